@@ -21,7 +21,7 @@ use crate::member::{LocalMember, open_members};
 use crate::old_binary::OldBinary;
 use crate::plan::Plan;
 use crate::release::Release;
-use crate::report::{Report, build_report_path};
+use crate::report::{Report, build_report_path, delete_reports, delete_stale_reports};
 use crate::version1::may_be_manifest;
 
 /// What the command did with one data directory.
@@ -187,6 +187,7 @@ fn migrate_group(
     let reports: BTreeMap<MemberIndex, &Report> =
         entries.filter_map(|(id, entry)| Some((id.member, reports.get(&entry.key)?))).collect();
     let plan = Plan::compute(&history, group, &reports)?;
+    delete_stale_reports(arguments, group, members[0].directory.release)?;
     run_in_threads(members, |member| {
         if !member.directory.has_backup() {
             return Ok(Outcome::Unchanged);
@@ -248,12 +249,7 @@ fn cancel_migration(arguments: &MigrateArguments, members: &[LocalMember]) -> Re
             "cannot cancel: replica {id} has blocks of the new version, which would be lost"
         );
     }
-    for entry in fs::read_dir(arguments.get_report_directory()).into_iter().flatten() {
-        let path = entry?.path();
-        if path.extension().is_some_and(|extension| extension == "report" || extension == "receipt") {
-            fs::remove_file(path)?;
-        }
-    }
+    delete_reports(arguments, |_| true)?;
     let restore_member = |LocalMember { id, directory, .. }: &LocalMember| {
         if directory.has_frozen_pointer() {
             // An interrupted freeze may not have renamed the backup.

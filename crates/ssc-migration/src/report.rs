@@ -10,7 +10,9 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use ssc_consensus::{Block, BlockId, SafetyRecord};
 use ssc_store::ScratchFileSystem;
-use ssc_types::{Bytes, Certificate, Digest, Height, PROTOCOL_VERSION, PublicKey, RegistryRecord, ReplicaId, codec};
+use ssc_types::{
+    Bytes, Certificate, Digest, GroupId, Height, PROTOCOL_VERSION, PublicKey, RegistryRecord, ReplicaId, codec,
+};
 
 use crate::MigrateArguments;
 use crate::member::LocalMember;
@@ -41,10 +43,37 @@ pub struct Report {
 /// The name has both versions, because the directory may still hold the reports of an earlier migration. It also has the
 /// excluded members of the group. Another list thus needs new reports, and a member that is bound to its block sends none.
 pub fn build_report_path(arguments: &MigrateArguments, id: ReplicaId, key: PublicKey, release: Release) -> PathBuf {
-    let excluded = BTreeSet::from_iter(arguments.without.iter().filter(|other| other.group == id.group));
-    let suffix = String::from_iter(excluded.iter().map(|other| format!("-without-{}", other.member)));
-    let name = format!("{id}-{key}-{}-to-{PROTOCOL_VERSION}{suffix}.report", release.get_version());
-    arguments.get_report_directory().join(name)
+    let suffix = build_name_suffix(arguments, id.group, release);
+    arguments.get_report_directory().join(format!("{id}-{key}{suffix}report"))
+}
+
+/// Returns the part of the name of a report between the key and the extension.
+fn build_name_suffix(arguments: &MigrateArguments, group: GroupId, release: Release) -> String {
+    let excluded = BTreeSet::from_iter(arguments.without.iter().filter(|other| other.group == group));
+    let list = String::from_iter(excluded.iter().map(|other| format!("-without-{}", other.member)));
+    format!("-{}-to-{PROTOCOL_VERSION}{list}.", release.get_version())
+}
+
+/// Deletes the reports and receipts of `group` for other `--without` lists. Their authors may become bound to the block of
+/// this list, which a later run could not see in them.
+pub fn delete_stale_reports(arguments: &MigrateArguments, group: GroupId, release: Release) -> Result<()> {
+    let (prefix, suffix) = (format!("{group}."), build_name_suffix(arguments, group, release));
+    delete_reports(arguments, |name| name.starts_with(&prefix) && !name.contains(&suffix))
+}
+
+/// Durably deletes the reports and receipts whose file name satisfies `is_selected`.
+pub fn delete_reports(arguments: &MigrateArguments, is_selected: impl Fn(&str) -> bool) -> Result<()> {
+    for entry in fs::read_dir(arguments.get_report_directory()).into_iter().flatten() {
+        let entry = entry?;
+        let path = entry.path();
+        if path.extension().is_some_and(|extension| extension == "report" || extension == "receipt")
+            && is_selected(&entry.file_name().to_string_lossy())
+        {
+            fs::remove_file(&path)?;
+            ssc_client::sync_parent_directory(&path)?;
+        }
+    }
+    Ok(())
 }
 
 impl Report {

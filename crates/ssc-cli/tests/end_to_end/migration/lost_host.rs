@@ -14,6 +14,7 @@ const WITHOUT: &str = "--without 0.3";
 test_each_release!(
     result_depends_only_on_the_last_command,
     member_keeps_the_migration_block_on_which_its_group_has_committed,
+    reports_of_an_earlier_run_do_not_replace_the_migration_block,
     group_that_started_on_two_migration_blocks_can_cancel_and_repeat,
     member_that_starts_on_a_cancelled_migration_fetches_the_state
 );
@@ -130,6 +131,18 @@ fn member_that_starts_on_a_cancelled_migration_fetches_the_state(release: Releas
 fn member_keeps_the_migration_block_on_which_its_group_has_committed(release: Release) {
     let group = Group::extract(release);
     run_shell(&group.cluster, "find . -name '*-without-*' -delete");
+    check_committed_block_is_kept(&group);
+}
+
+fn reports_of_an_earlier_run_do_not_replace_the_migration_block(release: Release) {
+    let group = Group::extract(release);
+    (0..3).for_each(|host| assert_eq!(group.migrate_host(host, WITHOUT), "converted"));
+    run_shell(&group.cluster, "rm ./*-without-*.report");
+    check_committed_block_is_kept(&group);
+}
+
+/// Commits on all hosts but host 2, which must then refuse to convert with [`WITHOUT`].
+fn check_committed_block_is_kept(group: &Group) {
     (0..4).for_each(|host| assert_eq!(group.migrate_host(host, ""), "converted"));
     let processes = [0, 1, 3].map(|host| group.start_host(host));
     group.check_update(72);
