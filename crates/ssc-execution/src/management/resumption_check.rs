@@ -6,12 +6,12 @@
 //! out of fuel lets the transaction commit.
 
 use ssc_types::{CallOutcome, FailureReason};
-use ssc_value::schema::CHECK_VALUES_METHOD;
+use ssc_value::schema::{CHECK_ARGUMENT_METHOD, CHECK_VALUES_METHOD};
 
 use super::deployment_checks::find_method;
 use super::schema::field_check::{Access, find_unsafe_access};
 use super::schema::{TypeChange, find_schema};
-use super::signatures::{ARGUMENT_TOO_LARGE, MethodComparison};
+use super::signatures::{ARGUMENT_CONVERTED, ARGUMENT_TOO_LARGE, MethodChange, MethodComparison};
 use super::{CommandError, CommandResult};
 use crate::ExecutionError;
 use crate::context::BlockContext;
@@ -61,16 +61,22 @@ fn find_lost_effect(
     }
     let mut timers = effects.timers.iter_new_timers().peekable();
     if timers.peek().is_some() {
-        let comparison = MethodComparison::new(context, name, module_id, service.module_id)?;
+        let mut comparison = MethodComparison::new(context, name, module_id, service.module_id)?;
+        // Without a round trip in the earlier module, a conversion may be one that this module performs too.
+        let has_round_trip = find_method(context, module_id, CHECK_ARGUMENT_METHOD)?.is_some();
         for timer in timers {
             if context.output.statistics.fuel_used >= max_fuel {
                 break;
             }
+            let change = match comparison.compare_method(context, &timer.method)? {
+                MethodChange::Unchanged | MethodChange::Parameters(TypeChange::Compatible) => TypeChange::Compatible,
+                _ => TypeChange::Opaque,
+            };
             // Only a forced upgrade can have removed the method.
             if find_method(context, service.module_id, timer.method.as_str())?.is_some()
-                && let Some(cause) =
-                    comparison.find_argument_error(context, &timer.method, &timer.argument, TypeChange::Opaque)?
+                && let Some(cause) = comparison.find_argument_error(context, &timer.method, &timer.argument, change)?
                 && cause != ARGUMENT_TOO_LARGE
+                && (has_round_trip || cause != ARGUMENT_CONVERTED)
             {
                 return Ok(Some(format!("the timer for `{}` could not run: {cause}", timer.method)));
             }

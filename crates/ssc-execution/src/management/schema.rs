@@ -68,6 +68,8 @@ enum Evidence {
     /// This value lacks these fields, each given by its node and its index.
     MissingFields(Bytes, Vec<(NodeIndex, usize)>),
     Unreadable(&'static str),
+    /// The examined values are readable, and others may exist for this cause.
+    Incomplete(&'static str),
 }
 
 /// The remaining fuel of a check.
@@ -236,12 +238,14 @@ pub(super) fn add_formats(
         }
     }
     history.retain(|format| !unchecked_fields.iter().any(|field| is_named(format, field)));
-    let mut budget = Budget(CHECK_FUEL);
-    let result = new_formats.iter().try_for_each(|new| add_format(context, change, history, new, &mut budget));
+    let (mut budget, mut alias_budget) = (Budget(CHECK_FUEL), Budget(CHECK_FUEL));
+    let result = new_formats
+        .iter()
+        .try_for_each(|new| add_format(context, change, history, new, &mut budget, &mut alias_budget));
     if result.is_ok() && check_size(history).is_err() {
         new_formats.iter().for_each(|new| remove_superseded_formats(history, new, &mut budget));
     }
-    context.charge_fuel(CHECK_FUEL - budget.0);
+    context.charge_fuel(2 * CHECK_FUEL - budget.0 - alias_budget.0);
     result?;
     check_size(history).map_err(|cause| build_command_error(RejectionReason::IncompatibleSchema, cause))
 }
@@ -261,12 +265,14 @@ fn remove_superseded_formats(history: &mut Vec<FieldFormat>, new: &FieldFormat, 
     });
 }
 
+/// `alias_budget` is for the scans that need not complete: those for an alias that no format shows as a written name.
 fn add_format(
     context: &mut BlockContext,
     change: &ModuleChange,
     history: &mut Vec<FieldFormat>,
     new: &FieldFormat,
     budget: &mut Budget,
+    alias_budget: &mut Budget,
 ) -> CommandResult<()> {
     budget.take_steps(history.len());
     let deployed = change.old_schema.formats.iter().find(|format| format.prefix == new.prefix);
@@ -278,6 +284,7 @@ fn add_format(
     while let Some(reader) = &mut reader
         && let Some(mismatch) = find_mismatch(reader, &writers, deployed_index, budget)
     {
+        let budget = if mismatch.has_only_unused_aliases { &mut *alias_budget } else { &mut *budget };
         let evidence = match examine_values(context, &change.service, &new.prefix, reader, &mismatch, budget)? {
             Evidence::Readable { has_unknown_field } => {
                 // Only the older formats describe the fields that the new one skips.
@@ -295,8 +302,10 @@ fn add_format(
                 }
                 continue;
             }
+            Evidence::Incomplete(_) if mismatch.has_only_unused_aliases => break,
+            Evidence::MissingFields(..) if mismatch.has_only_unused_aliases && budget.0 == 0 => break,
             Evidence::MissingFields(..) => "a stored value does not decode",
-            Evidence::Unreadable(evidence) => evidence,
+            Evidence::Unreadable(evidence) | Evidence::Incomplete(evidence) => evidence,
         };
         let (field, description) = (get_field_name(&new.prefix), mismatch.description);
         let message = format!("the module cannot read the storage field `{field}`: {description}, and {evidence}");
@@ -330,7 +339,7 @@ fn examine_values(
                     evidence = Some(Evidence::MissingFields(Bytes::copy_from_slice(value), findings.missing_fields))
                 }
                 None if budget.0 == 0 => {
-                    evidence = Some(Evidence::Unreadable("the field is too large to examine each value"))
+                    evidence = Some(Evidence::Incomplete("the field is too large to examine each value"))
                 }
                 None => evidence = Some(Evidence::Unreadable("a stored value does not decode")),
             }
@@ -339,7 +348,7 @@ fn examine_values(
     })?;
     Ok(evidence.unwrap_or(match context.state.invocations.get_suspended_bytes(service.id) {
         0 => Evidence::Readable { has_unknown_field },
-        _ => Evidence::Unreadable(
+        _ => Evidence::Incomplete(
             "a suspended invocation may still write such a value (pause the service until suspended_bytes is 0)",
         ),
     }))

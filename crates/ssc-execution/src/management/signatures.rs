@@ -6,7 +6,7 @@ use serde::Deserialize;
 use ssc_runtime::{End, Method, MethodKind};
 use ssc_types::{Bytes, Caller, FailureReason, MethodName, ServiceName};
 use ssc_value::cbor::{self, Head, Reader};
-use ssc_value::schema::{CHECK_ARGUMENT_METHOD, FieldSchema, LossMetric, PARAMETERS_METHOD, UNDECODABLE_VALUE};
+use ssc_value::schema::{CHECK_ARGUMENT_METHOD, FieldSchema, LossMetric, Node, PARAMETERS_METHOD, UNDECODABLE_VALUE};
 
 use super::CommandResult;
 use super::deployment_checks::{find_method, run_without_effects};
@@ -16,6 +16,8 @@ use crate::cost::SCHEMA_STEP_FUEL;
 
 /// The cause for an argument on which the check cannot decide.
 pub const ARGUMENT_TOO_LARGE: &str = "the check of its argument has run out of fuel";
+/// The cause for an argument that the new module decodes with a conversion.
+pub const ARGUMENT_CONVERTED: &str = "the module would read its argument as another value";
 /// The start of the message with which a guest aborts if it cannot decode its argument.
 const INVALID_ARGUMENT_PREFIX: &str = "invalid argument";
 /// The message with which every version of the SDK aborts after it has decoded the result of [`build_probe`].
@@ -215,8 +217,10 @@ pub struct MethodComparison<'a> {
     old: ModuleMethods<'a>,
     new: ModuleMethods<'a>,
     changes: BTreeMap<MethodName, MethodChange>,
-    /// The old and the new parameter types of the compared methods with [`TypeChange::Changed`].
-    changed_types: BTreeMap<MethodName, [Vec<FieldSchema>; 2]>,
+    /// The old parameter types of the compared methods with [`TypeChange::Changed`].
+    changed_types: BTreeMap<MethodName, Vec<FieldSchema>>,
+    /// The new parameter types of the compared methods.
+    new_types: BTreeMap<MethodName, Vec<FieldSchema>>,
     /// The unused part of [`TYPE_FUEL`].
     remaining_fuel: u64,
 }
@@ -224,7 +228,14 @@ pub struct MethodComparison<'a> {
 impl<'a> MethodComparison<'a> {
     pub fn new(context: &mut BlockContext, name: &'a ServiceName, old_id: u64, new_id: u64) -> CommandResult<Self> {
         let (old, new) = (ModuleMethods::load(context, name, old_id)?, ModuleMethods::load(context, name, new_id)?);
-        Ok(Self { old, new, changes: BTreeMap::new(), changed_types: BTreeMap::new(), remaining_fuel: TYPE_FUEL })
+        Ok(Self {
+            old,
+            new,
+            changes: BTreeMap::new(),
+            changed_types: BTreeMap::new(),
+            new_types: BTreeMap::new(),
+            remaining_fuel: TYPE_FUEL,
+        })
     }
 
     pub fn compare_method(&mut self, context: &mut BlockContext, method: &MethodName) -> CommandResult<MethodChange> {
@@ -269,20 +280,23 @@ impl<'a> MethodComparison<'a> {
             }
         }
         if self.remaining_fuel > 0
-            && let Some(old) = self.old.query_types(context, method, self.remaining_fuel)?
             && let Some(new) = self.new.query_types(context, method, self.remaining_fuel)?
         {
-            change = if is_renamed { TypeChange::Changed } else { compare_parameters(context, &old, &new) };
-            self.changed_types.extend((change == TypeChange::Changed).then(|| (method.clone(), [old, new])));
+            if let Some(old) = self.old.query_types(context, method, self.remaining_fuel)? {
+                change = if is_renamed { TypeChange::Changed } else { compare_parameters(context, &old, &new) };
+                self.changed_types.extend((change == TypeChange::Changed).then(|| (method.clone(), old)));
+            }
+            self.new_types.insert(method.clone(), new);
         }
         Ok(MethodChange::Parameters(change))
     }
 
     /// Returns whether the new module, if it decodes `argument`, reads it as another value than the old one does.
     fn is_converted(&self, context: &mut BlockContext, method: &MethodName, argument: &[u8]) -> CommandResult<bool> {
-        if let Some([old, new]) = self.changed_types.get(method)
+        let new_types = self.new_types.get(method).map_or(&[][..], Vec::as_slice);
+        if let Some(old) = self.changed_types.get(method)
             && let Some(values) = self.old.split_argument(method, argument)
-            && !has_parameter_structure(context, new, &values)
+            && !has_parameter_structure(context, new_types, &values)
             && has_parameter_structure(context, old, &values)
         {
             return Ok(true);
@@ -291,8 +305,16 @@ impl<'a> MethodComparison<'a> {
             return Ok(false);
         };
         let old_counts = self.old.measure_losses(context, method, argument, LossMetric::Misread)?;
-        let mut pairs = old_counts.unwrap_or_else(|| vec![0; counts.len()]).into_iter().zip(counts);
-        Ok(pairs.any(|(old_count, count)| count > old_count && count != UNDECODABLE_VALUE))
+        let values = self.new.split_argument(method, argument).unwrap_or_default();
+        // A round trip also replaces the alias of a variant, so a format that describes the whole value takes precedence.
+        let mut is_described = |index: usize| {
+            new_types.get(index..=index).zip(values.get(index..=index)).is_some_and(|(types, values)| {
+                !types[0].nodes.contains(&Node::Any) && has_parameter_structure(context, types, values)
+            })
+        };
+        let mut pairs = old_counts.unwrap_or_else(|| vec![0; counts.len()]).into_iter().zip(counts).enumerate();
+        Ok(pairs
+            .any(|(index, (old_count, count))| count > old_count && count != UNDECODABLE_VALUE && !is_described(index)))
     }
 
     /// Returns why the new module may not read `argument` as the old one does. `change` is that of the parameters.
@@ -319,7 +341,7 @@ impl<'a> MethodComparison<'a> {
             Decoding::Rejected(message) => message.clone(),
             Decoding::OutOfFuel if is_strict => ARGUMENT_TOO_LARGE.into(),
             Decoding::Accepted | Decoding::OutOfFuel => {
-                return Ok(is_converted.then(|| "the module would read its argument as another value".into()));
+                return Ok(is_converted.then(|| ARGUMENT_CONVERTED.into()));
             }
         };
         let is_lost_anyway = matches!(decode(&self.old, false)?, Decoding::Rejected(_));

@@ -16,6 +16,8 @@ pub struct Mismatch {
     /// Describes the first difference.
     pub description: String,
     pub has_other_keys: bool,
+    /// Whether each difference is the removal of an alias that no format shows as a written name.
+    pub has_only_unused_aliases: bool,
     /// The structs of the reader, each with a name under which one of its fields was stored and is no longer read.
     pub misread_names: BTreeMap<NodeIndex, BTreeSet<String>>,
 }
@@ -25,6 +27,8 @@ pub struct Mismatch {
 enum NameConflict<'a> {
     /// A field lacks this name, which it has in the format with this index.
     MissingAlias(usize, &'a str),
+    /// The same for an alias that no format shows as a written name. A `Serialize` may write it nevertheless.
+    UnusedAlias(usize, &'a str),
     /// A field has these two names, which one value may both contain.
     Duplicate(&'a str, &'a str),
     /// The struct denies this field of the format with this index.
@@ -60,20 +64,29 @@ pub fn find_mismatch(
         return Some(Mismatch { description, has_other_keys: true, ..Mismatch::default() });
     }
     let (mut description, mut misread_names) = (None, BTreeMap::<_, BTreeSet<_>>::new());
+    let opaque_indices = Vec::from_iter((0..writers.len()).filter(|index| writers[*index].nodes.contains(&Node::Any)));
+    let mut alias_description = None;
     let mut compare_positions = || {
         for position in list_positions(reader, writers, budget)? {
             let is_deployed = |writer: &&Part| Some(writer.format_index) == deployed_index && *writer.node != Node::Any;
             let deployed = Vec::from_iter(position.writers.iter().filter(is_deployed).copied());
-            let mut conflicts = list_name_conflicts(&position.reader, &position.writers, budget)?;
+            let mut conflicts = list_name_conflicts(&position.reader, &position.writers, &opaque_indices, budget)?;
             if let [deployed] = &deployed[..] {
-                let resolved = list_name_conflicts(deployed, &position.writers, budget)?;
+                let resolved = list_name_conflicts(deployed, &position.writers, &opaque_indices, budget)?;
                 conflicts.retain(|conflict, _| !resolved.contains_key(conflict));
             }
             for conflict in conflicts.keys() {
-                if let NameConflict::MissingAlias(_, name) = *conflict {
+                if let NameConflict::MissingAlias(_, name) | NameConflict::UnusedAlias(_, name) = *conflict {
                     misread_names.entry(position.reader.index).or_default().insert(name.to_owned());
                 }
             }
+            conflicts.retain(|conflict, cause| {
+                let is_unused_alias = matches!(conflict, NameConflict::UnusedAlias(..));
+                if is_unused_alias {
+                    alias_description.get_or_insert_with(|| format!("`{}` {cause}", position.path));
+                }
+                !is_unused_alias
+            });
             let mut writers = if deployed.is_empty() { &position.writers } else { &deployed }.iter();
             let cause =
                 conflicts.into_values().next().or_else(|| writers.find_map(|writer| compare_parts(&position, writer)));
@@ -84,13 +97,21 @@ pub fn find_mismatch(
     if compare_positions().is_none() {
         description = Some(TOO_LARGE.into());
     }
-    Some(Mismatch { description: description?, has_other_keys: false, misread_names })
+    let has_only_unused_aliases = description.is_none();
+    Some(Mismatch {
+        description: description.or(alias_description)?,
+        has_other_keys: false,
+        has_only_unused_aliases,
+        misread_names,
+    })
 }
 
-/// Returns each conflict with its description, or `None` if `budget` is used up.
+/// Returns each conflict with its description, or `None` if `budget` is used up. `opaque_indices` are those of the formats
+/// that contain [`Node::Any`].
 fn list_name_conflicts<'a>(
     reader: &Part<'a>,
     writers: &[Part<'a>],
+    opaque_indices: &[usize],
     budget: &mut Budget,
 ) -> Option<BTreeMap<NameConflict<'a>, String>> {
     let mut conflicts = BTreeMap::new();
@@ -101,11 +122,18 @@ fn list_name_conflicts<'a>(
                 .iter()
                 .flat_map(|(index, version)| if *index == 0 { &version.names[..] } else { &version.names[..1] }),
         );
+        // An opaque format that does not show the field may have written it under any name.
+        let has_opaque_writer =
+            opaque_indices.iter().any(|index| versions.binary_search_by_key(index, |version| version.0).is_err());
         for &(format_index, version) in &versions {
-            for name in version.names.iter().filter(|name| !names.contains(name) && stored_names.contains(name)) {
+            for name in version.names.iter().filter(|name| !names.contains(name)) {
                 let description = format!("has the field `{}`, which was stored as `{name}`", names[0]);
                 budget.take_steps(description.len()).then_some(())?;
-                conflicts.insert(NameConflict::MissingAlias(format_index, name), description);
+                let conflict = match has_opaque_writer || stored_names.contains(name) {
+                    true => NameConflict::MissingAlias(format_index, name),
+                    false => NameConflict::UnusedAlias(format_index, name),
+                };
+                conflicts.insert(conflict, description);
             }
         }
         // A write keeps a field whose name it does not know, beside its own.

@@ -151,6 +151,17 @@ fn resumed_invocation_commits_only_what_the_deployed_module_reads() {
 
 /// Uploads a module whose method `run` has one parameter of type `T` and the code `body`. `schedule` sets a timer for it.
 fn upload_method<T: DeserializeOwned>(cluster: &mut Cluster, body: &str) -> Digest {
+    upload_method_with_functions::<T>(cluster, body, "")
+}
+
+/// Uploads a module of [`upload_method`] that also has `ship_order`, and whose round trip changes every argument.
+fn upload_converting_method<T: DeserializeOwned>(cluster: &mut Cluster) -> Digest {
+    let functions = r#"(data (i32.const 4096) "\81\01") (func (export "ssc_update_ship_order"))
+        (func (export "ssc_query___check_argument") (call $reply (i32.const 4096) (i32.const 2) (i32.const 0)))"#;
+    upload_method_with_functions::<T>(cluster, "", functions)
+}
+
+fn upload_method_with_functions<T: DeserializeOwned>(cluster: &mut Cluster, body: &str, functions: &str) -> Digest {
     let mut schema = ssc_sdk::schema::Schema::default();
     schema.add_field::<T>("value", String::new(), Vec::new());
     let schema = encode_cbor(&schema);
@@ -160,7 +171,7 @@ fn upload_method<T: DeserializeOwned>(cluster: &mut Cluster, body: &str) -> Dige
              (import "ssc" "set_timer" (func $set_timer (param i32 i32 i32 i32 i64) (result i32)))
              (import "ssc" "get_argument" (func $get_argument (param i32 i32) (result i32)))
              (import "ssc" "reply" (func $reply (param i32 i32 i32)))
-             (memory (export "memory") 1) (data (i32.const 0) "run\f6{escaped}")
+             (memory (export "memory") 1) (data (i32.const 0) "run\f6{escaped}") {functions}
              (func (export "ssc_query___parameters") (call $reply (i32.const 4) (i32.const {length}) (i32.const 0)))
              (func (export "ssc_update_run") {body} (call $reply (i32.const 3) (i32.const 1) (i32.const 0)))
              (func (export "ssc_update_schedule")
@@ -183,4 +194,46 @@ fn rounded_argument_and_exhausted_fuel_refuse_the_upgrade() {
     assert_conflict(cluster.run_deploy(SERVICE, endless), "has run out of fuel");
     let required = upload_method::<f64>(&mut cluster, "");
     decode_reply::<()>(&cluster.run_deploy(SERVICE, required));
+}
+
+#[test]
+fn pending_timer_may_use_a_variant_alias_but_no_fallback_variant() {
+    #[derive(serde::Deserialize)]
+    enum Channel {
+        #[serde(alias = "Mail")]
+        Email,
+        #[serde(other)]
+        Unknown,
+    }
+    for variant in ["Mail", "Push"] {
+        let mut cluster = Cluster::new(1, build_limits());
+        let old = upload_method::<serde_json::Value>(&mut cluster, "");
+        cluster.force_deploy(SERVICE, old);
+        cluster.call_update::<()>(SERVICE, "schedule", (variant,));
+        let new = upload_converting_method::<Channel>(&mut cluster);
+        match cluster.run_deploy(SERVICE, new) {
+            outcome if variant == "Mail" => decode_reply(&outcome),
+            outcome => assert_conflict(outcome, "would read its argument as another value"),
+        }
+    }
+}
+
+#[test]
+fn round_trip_aborts_a_resumed_invocation_only_if_both_modules_measure_an_opaque_parameter() {
+    for (has_query, is_opaque) in [(false, true), (true, false), (false, false), (true, true)] {
+        let mut cluster = Cluster::new(1, build_limits());
+        let old = if has_query { ORDERS_V1 } else { remove_parameter_types(ORDERS_V1).leak() };
+        cluster.deploy_services(&[SERVICE.into()], old, ());
+        let payment = BTreeMap::from([("type", "Cash")]);
+        let suspended = cluster.submit_update(SERVICE, "pay_later", (payment, 1, 1, DELAY_MS));
+        let new = match is_opaque {
+            true => upload_converting_method::<serde_json::Value>(&mut cluster),
+            false => upload_converting_method::<u64>(&mut cluster),
+        };
+        cluster.force_deploy(SERVICE, new);
+        match cluster.wait_for_outcome(suspended) {
+            outcome if has_query && is_opaque => assert_eq!(expect_failure(&outcome), (FailureReason::Aborted, true)),
+            outcome => decode_reply(&outcome),
+        }
+    }
 }

@@ -279,6 +279,35 @@ fn alias_that_no_version_has_written_is_removed_without_a_scan() {
     }
 }
 
+fn deploy_field_names(cluster: &mut Cluster, names: &[&str]) -> RequestOutcome {
+    let names = names.iter().map(|name| name.to_string()).collect();
+    deploy_version(cluster, &[Field { identity: 1, names, is_required: false, content: Content::Unsigned(64) }])
+}
+
+#[test]
+fn alias_that_an_opaque_format_may_have_written_needs_a_complete_scan() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let format = FieldSchema { nodes: vec![Node::Any], ..FieldSchema::default() };
+    let module = upload_schema(&mut cluster, &Schema { fields: vec![("data\0".into(), format)], ..Schema::default() });
+    cluster.force_deploy(SERVICE, module);
+    cluster.call_update::<()>(SERVICE, "put", json!({"cents": 500, "author": 1}));
+    decode_reply::<()>(&deploy_field_names(&mut cluster, &["cents", "amount"]));
+    // During a suspension, the stored values cannot decide.
+    cluster.submit_update(SERVICE, "sleep", ());
+    let outcome = deploy_field_names(&mut cluster, &["cents"]);
+    assert!(format!("{outcome:?}").contains("was stored as `amount`"), "{outcome:?}");
+}
+
+#[test]
+fn alias_that_a_serializer_has_written_cannot_be_removed() {
+    let mut cluster = Cluster::new(1, build_limits());
+    decode_reply::<()>(&deploy_field_names(&mut cluster, &["amount"]));
+    decode_reply::<()>(&deploy_field_names(&mut cluster, &["amount", "cents"]));
+    cluster.call_update::<()>(SERVICE, "put", json!({"cents": 500}));
+    let outcome = deploy_field_names(&mut cluster, &["amount"]);
+    assert!(format!("{outcome:?}").contains("was stored as `cents`"), "{outcome:?}");
+}
+
 /// The patches that give [`ORDERS_V1`] the second version of its types, and another parameter name.
 const TYPE_PATCH: [&[u8]; 2] = [b"transfer type version 1", b"transfer type version 2"];
 const NAME_PATCH: [&[u8]; 2] = [b"transfer_index", b"transfer_count"];
