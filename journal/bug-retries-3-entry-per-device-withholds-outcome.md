@@ -7,7 +7,7 @@ at a service that counts the updates of each device.
 
 **Cause.** Each entry of the device counted as a decision about it, even one that the first update had written.
 
-**Fix.** An entry that a transaction reads and then writes no longer counts among the recorded hits. For the first signer, the probes read its values of those entries.
+**Fix.** A trial may have further hits for entries that it rewrites. Subtracting those from the record too caused [devices-1](bug-devices-1-revoked-device-reads-reply.md). For the first signer, the probes read its values of those entries.
 Writes whose key contains the device no longer distinguish its trial from that of the account key. A probe that ends before the last read of the account key counts as refused.
 
 **Test.** `refused_devices::counter_per_device_withholds_the_outcome_only_from_a_lost_device`.

@@ -67,7 +67,8 @@ pub(super) fn may_receive_outcome(
     }
     let has_first_entries = |trial: &Trial| match first_use {
         DeviceUse::BeforeAwait { hit_count, .. } => {
-            hit_count == trial.reads.hit_count - trial.trace.count_rewritten_hits()
+            // The first update may have created the entries that it rewrites, but none that it found may be gone.
+            (trial.reads.hit_count - trial.trace.count_rewritten_hits()..=trial.reads.hit_count).contains(&hit_count)
         }
         _ => true,
     };
@@ -238,7 +239,6 @@ pub fn classify_device_use(
     }
     let effect_digest = compute_effect_digest(context, effects, has_effects, |_| true);
     let DeviceReads { call_count, lookup_count, hit_count, .. } = reads;
-    let hit_count = hit_count - effects.storage_trace.as_ref().map_or(0, |trace| trace.count_rewritten_hits());
     Ok(DeviceUse::BeforeAwait { call_count, lookup_count, hit_count, effect_digest })
 }
 

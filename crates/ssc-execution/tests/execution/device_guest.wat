@@ -3,6 +3,7 @@
   (import "ssc" "get_device" (func $get_device (param i32 i32) (result i32)))
   (import "ssc" "storage_get" (func $get (param i32 i32 i32 i32) (result i32)))
   (import "ssc" "storage_put" (func $put (param i32 i32 i32 i32)))
+  (import "ssc" "storage_delete" (func $delete (param i32 i32)))
   (import "ssc" "sleep" (func $sleep (param i64) (result i32)))
   (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
   (import "ssc" "reply" (func $reply (param i32 i32 i32)))
@@ -78,6 +79,28 @@
   (func (export "ssc_update_count_and_withdraw") (call $count_use) (call $look_up_and_withdraw))
   (func (export "ssc_update_count_and_await") (call $count_use) (call $look_up_and_await))
   (func (export "ssc_update_count_and_record_attempt") (call $count_use) (call $look_up_and_record_attempt))
+
+  ;; Here an entry admits its device, and a payment rewrites it.
+  (func (export "ssc_update_register_device")
+    (drop (call $get_device (i32.const 64) (i32.const 32)))
+    (call $put (i32.const 64) (i32.const 32) (i32.const 1) (i32.const 1))
+    (call $reply (i32.const 1) (i32.const 1) (i32.const 0)))
+  (func (export "ssc_update_revoke_device")
+    (drop (call $get_device (i32.const 64) (i32.const 32)))
+    (call $delete (i32.const 64) (i32.const 32))
+    (call $reply (i32.const 0) (i32.const 1) (i32.const 0)))
+  (func (export "ssc_update_pay_if_registered")
+    (if (i32.eqz (call $has_entry)) (then (return (call $reply (i32.const 2) (i32.const 1) (i32.const 1)))))
+    (call $pay_and_rewrite_entry))
+  (func (export "ssc_update_pay_if_registered_or_account_key")
+    (if (i32.and (i32.eqz (call $has_entry)) (i32.ne (i32.load (i32.const 64)) (i32.const 0)))
+      (then (return (call $reply (i32.const 2) (i32.const 1) (i32.const 1)))))
+    (call $pay_and_rewrite_entry))
+  (func $pay_and_rewrite_entry
+    (if (call $has_paid) (then (return (call $reply (i32.const 3) (i32.const 1) (i32.const 1)))))
+    (call $put (i32.const 1) (i32.const 1) (i32.const 1) (i32.const 1))
+    (call $put (i32.const 64) (i32.const 32) (i32.const 2) (i32.const 1))
+    (call $reply (i32.const 1) (i32.const 1) (i32.const 0)))
 
   ;; These give a lost device the reply of a second redemption: the integer 3, or null.
   (func (export "ssc_update_redeem_after_check")

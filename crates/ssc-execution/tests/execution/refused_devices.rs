@@ -135,6 +135,18 @@ fn counter_per_device_withholds_the_outcome_only_from_a_lost_device() {
     }
 }
 
+#[test]
+fn device_whose_entry_the_update_rewrites_gets_the_outcome_only_while_it_has_that_entry() {
+    for (method, attempt_count) in [("pay_if_registered", 1), ("pay_if_registered_or_account_key", 2)] {
+        let mut cluster = start_cluster();
+        run_from(&mut cluster, PHONE, "register_device");
+        (0..attempt_count).for_each(|_| assert_eq!(run_from(&mut cluster, PHONE, method), PAID, "{method}"));
+        run_from(&mut cluster, PHONE, "revoke_device");
+        assert_eq!([PHONE, TABLET].map(|device| run_from(&mut cluster, device, method)), [WITHHELD; 2], "{method}");
+        cluster.finish_test();
+    }
+}
+
 /// A known issue: the entry could also hold a refusal on which the method acts after its await.
 #[test]
 #[should_panic(expected = "the counter has withheld the outcome")]
