@@ -2,14 +2,13 @@
 
 **Found by** a model, as the tester "records".
 
+**Status.** Open.
+
 **Symptom.** With `Vec::from_iter(map).serialize(..)`, 8 of 10 writes failed. Version 2 accepted them.
 
 **Cause.** The round-trip check compares a `Vec` in order, and a hash table decodes in another order.
 
-**Fix.** A `Vec` of references that no decoder can produce is a view of another collection, and counts as a set.
+**Failed attempt.** A `Vec` of references counted as a set. An ordered list that is encoded through references has the same type, so its reordering was
+discarded ([fields-1](bug-fields-1-reorder-is-discarded.md)). That is worse than a refusal, and the rule was removed.
 
-**Test.** `hash_map_that_is_encoded_as_pairs_is_writable` in `crates/ssc-sdk/src/storage/merge/ownership_tests.rs`.
-
-**Cost.** The check misses a decoder that only reorders such a view.
-
-**Limit.** A `Vec` of copies of the entries has the type of an ordered list, and is still refused. The remedy is `collect_seq`, or references.
+**Remedy.** The refusal loses nothing, and `collect_seq(map.iter())` is accepted: `hash_map_that_is_encoded_as_pairs_is_writable` in `crates/ssc-sdk/src/storage/merge/ownership_tests.rs`.

@@ -44,16 +44,7 @@ pub(super) fn classify_sequence(type_name: &str) -> ItemKind {
     let path = paths.find(|path| !path.starts_with(b"core::iter::")).unwrap_or_default();
     let is_set = path.starts_with(b"std::collections::hash::")
         || ["HashSet", "BTreeSet", "BinaryHeap"].iter().any(|name| path.ends_with(name.as_bytes()));
-    if is_set || is_collected_view(type_name) { ItemKind::Set } else { ItemKind::List }
-}
-
-/// Returns whether `type_name` is a `Vec` of references that no decoder can produce, such as `Vec<(&K, &V)>`. A `Serialize`
-/// implementation has collected it from another collection, which may be a hash table.
-fn is_collected_view(type_name: &str) -> bool {
-    let Some(element) = strip_pointers(type_name).strip_prefix(b"alloc::vec::Vec<") else { return false };
-    let is_decodable =
-        |target: &[u8]| matches!(target.split(|byte| b",)>".contains(byte)).next(), Some(b"str" | b"[u8]"));
-    matches!(element, [b'&', ..] | [b'(', ..]) && !element.split(|byte| *byte == b'&').skip(1).all(is_decodable)
+    if is_set { ItemKind::Set } else { ItemKind::List }
 }
 
 /// Returns the kind of a serde tuple of the type `type_name`, which may be an array such as `[T; 2]`.

@@ -1,16 +1,16 @@
 //! Finds the stored data that decoding loses, and the known item that owns it.
 
-use super::MAP_START;
 use super::probe::{Outcome, Prober};
 use super::tree::{Index, Node};
-use crate::cbor::{Head, ItemKind, NULL, Reader, are_bytes_equal, hash_integer};
+use super::{BREAK, MAP_START};
+use crate::cbor::{Head, ItemKind, NULL, Reader, are_bytes_equal, encode, hash_integer};
 
 const FALSE: &[u8] = &[0xf4];
 
 /// What a stored item has and the corresponding known item lacks.
 pub struct Loss<'a> {
     pub stored: &'a Node<'a>,
-    /// False if the known item lacks only fields that the type reads completely and does not write.
+    /// False if the known item lacks only fields that the type reads completely and does not write, and none is hidden.
     pub has_unknown_data: bool,
     /// `None` if the loss cannot be attributed to parts of the item, as in a rounded float.
     pub parts: Option<Parts<'a>>,
@@ -47,7 +47,7 @@ pub fn find_loss<'a>(prober: &mut Prober, context: u64, stored: &'a Node, known:
         Some(Parts { children, fields }) if fields.is_empty() && children.iter().all(Option::is_none) => return None,
         Some(Parts { children, fields }) => {
             children.iter().flatten().any(|child| child.has_unknown_data)
-                || fields.iter().any(|field| field.has_unknown_data)
+                || fields.iter().any(|field| field.has_unknown_data || field.is_hidden)
         }
         None if is_variant_alias(prober, context, stored, known) => return None,
         None if (stored.is_container() || known.is_container())
@@ -155,17 +155,57 @@ fn is_key_alias(prober: &mut Prober, stored: &Node, stored_key: &Node, known: &N
     may_be_alias && prober.is_equivalent_name(context, stored_key, key)
 }
 
+/// Returns whether `key` of `stored` is an alias of the field `name`: either decodes alone, and both are a duplicate field.
+fn is_field_alias(prober: &mut Prober, context: u64, stored: &Node, [key, value]: &[Node; 2], name: &str) -> bool {
+    let encoded_name = encode(&name);
+    let (Ok(name), Ok(value)) = (Node::parse_item(&encoded_name, &[]), Node::parse_item(value.bytes, &[])) else {
+        return false;
+    };
+    prober.is_equivalent_name(context, key, &name)
+        && prober.edit_map(hash_integer(context, key.digest), stored, &[], &[name, value]) == Outcome::Undecodable
+}
+
+/// Returns whether `zero` instead of `scalar`, which is within `entry`, changes the value once another field of `stored` is absent.
+fn is_fallback_scalar(
+    prober: &mut Prober,
+    context: u64,
+    stored: &Node,
+    entry: &[Node; 2],
+    scalar: &Node,
+    zero: &[u8],
+) -> bool {
+    let [key, value] = entry;
+    let (prefix, remainder) = value.bytes.split_at(scalar.bytes.as_ptr().addr() - value.bytes.as_ptr().addr());
+    let encoded = [&[MAP_START], key.bytes, prefix, zero, &remainder[scalar.bytes.len()..], &[BREAK]].concat();
+    let Ok(replacement) = Node::parse_item(&encoded, &[]) else { return false };
+    stored.get_entries().iter().any(|[other, _]| {
+        let outcome = prober.edit_map(context, stored, &[other, key], &replacement.children);
+        outcome != Outcome::Undecodable && outcome != prober.edit_map(context, stored, &[other], &[])
+    })
+}
+
 /// Returns whether `entry` of `stored`, which the type reads, has a nonzero value that has no effect on the encoding `known`.
 #[inline(never)]
 fn is_hidden_field(prober: &mut Prober, stored: &Node, entry: &[Node; 2], known: &Node) -> bool {
     let ([key, value], context) = (entry, known.type_digest);
-    if known.is_skipped_field(key) {
+    if known.is_skipped_field(key)
+        || known.skipped_fields.iter().any(|name| is_field_alias(prober, context, stored, entry, name))
+    {
         return false;
     }
-    // A flattened struct reports no skipped fields, but writes such a field once it has another value.
-    let is_flattened = known.bytes[0] == MAP_START;
     let field_context = hash_integer(context, key.digest);
-    let is_zero_or_visible = |prober: &mut Prober, context: u64, scalar: &Node| {
+    // A conversion may read the field into another one, or use it only in the absence of that.
+    let is_removable = |prober: &mut Prober| {
+        prober.edit_map(context, stored, &[key], &[]) == Outcome::SameValue
+            && stored.get_entries().iter().all(|[other, _]| {
+                prober.edit_map(field_context, stored, &[other], &[])
+                    == prober.edit_map(context, stored, &[other, key], &[])
+            })
+    };
+    // A flattened struct reports no skipped fields, so an undecodable probe may be that of an omitted enum.
+    let is_flattened = known.bytes[0] == MAP_START;
+    let mut removability = None;
+    let mut is_zero_or_visible = |prober: &mut Prober, context: u64, scalar: &Node| {
         let zero: &[u8] = match Reader::new(scalar.bytes).read_head() {
             Ok(Head::Float(0.0)) => return true,
             Ok(Head::Unsigned(_) | Head::Negative(_) | Head::Float(_)) => &[0],
@@ -173,7 +213,13 @@ fn is_hidden_field(prober: &mut Prober, stored: &Node, entry: &[Node; 2], known:
             _ if scalar.bytes == NULL => return true,
             _ => FALSE,
         };
-        scalar.bytes == zero || (is_flattened && prober.replace_item(context, scalar, &[zero]) != Outcome::SameValue)
+        scalar.bytes == zero
+            || !*removability.get_or_insert_with(|| is_removable(prober))
+            || match prober.replace_item(context, scalar, &[zero]) {
+                Outcome::SameValue => is_fallback_scalar(prober, context, stored, entry, scalar, zero),
+                Outcome::OtherValue(_) => true,
+                Outcome::Undecodable => is_flattened,
+            }
     };
     let (mut has_hidden_scalar, mut scalar_context) = (false, field_context);
     value.visit_nodes(&mut |node| {
@@ -183,13 +229,7 @@ fn is_hidden_field(prober: &mut Prober, stored: &Node, entry: &[Node; 2], known:
             has_hidden_scalar = has_hidden_scalar || !is_zero_or_visible(prober, scalar_context, scalar);
         }
     });
-    // A conversion may read the field into another one, or use it only in the absence of that.
     has_hidden_scalar
-        && prober.edit_map(context, stored, &[key], &[]) == Outcome::SameValue
-        && stored.get_entries().iter().all(|[other, _]| {
-            prober.edit_map(field_context, stored, &[other], &[])
-                == prober.edit_map(context, stored, &[other, key], &[])
-        })
 }
 
 /// Returns the context of the child `index` of a stored container that has no known counterpart.

@@ -150,7 +150,7 @@ fn set_with_an_unknown_variant_accepts_an_element() {
 #[test]
 fn hash_map_that_is_encoded_as_pairs_is_writable() {
     fn write_pairs<S: Serializer>(map: &HashMap<u8, impl Serialize>, output: S) -> Result<S::Ok, S::Error> {
-        Vec::from_iter(map).serialize(output)
+        output.collect_seq(map.iter())
     }
     fn read_pairs<'de, D: Deserializer<'de>, T: super::Value>(input: D) -> Result<HashMap<u8, T>, D::Error> {
         Vec::deserialize(input).map(HashMap::from_iter)
@@ -170,4 +170,73 @@ fn hash_map_that_is_encoded_as_pairs_is_writable() {
 fn value_that_differs_only_in_order_is_not_decoded_again() {
     let [stored, known, new] = [100, 100, 101].map(|count| cbor::encode(&HashSet::<u8>::from_iter(0..count)));
     assert_eq!(keep_unknown_fields(&stored, &known, &new, |_, _| panic!("decoded")), Ok(None));
+}
+
+#[test]
+fn list_that_is_encoded_as_references_keeps_its_new_order() {
+    fn write_references<S: Serializer>(list: &[(u8, OldMethod)], output: S) -> Result<S::Ok, S::Error> {
+        Vec::from_iter(list).serialize(output)
+    }
+    fn write_pairs<S: Serializer>(list: &[(u8, OldMethod)], output: S) -> Result<S::Ok, S::Error> {
+        Vec::from_iter(list.iter().map(|entry| (&entry.0, &entry.1))).serialize(output)
+    }
+    derive_traits! {
+        struct References(#[serde(serialize_with = "write_references")] Vec<(u8, OldMethod)>);
+        struct Pairs(#[serde(serialize_with = "write_pairs")] Vec<(u8, OldMethod)>);
+    }
+    let stored = vec![(1, Method::Voucher), (2, Method::Card)];
+    let expected = Ok(vec![(2, Method::Card), (1, Method::Voucher)]);
+    assert_eq!(rewrite(&stored, |list: &mut References| list.0.reverse()), expected);
+    assert_eq!(rewrite(&stored, |list: &mut Pairs| list.0.reverse()), expected);
+}
+
+#[test]
+fn changed_element_with_a_hidden_field_is_refused() {
+    derive_traits! {
+        struct Migrated { count: u8, #[serde(default, skip_serializing)] address: u8 }
+    }
+    assert_refusal(rewrite(&vec![ORDER], |orders: &mut Vec<Migrated>| orders[0].count += 1));
+    assert_eq!(rewrite(&vec![ORDER], Vec::<Migrated>::clear), Ok(vec![]));
+}
+
+#[test]
+fn renamed_or_converted_default_stays_writable() {
+    derive_traits! {
+        #[derive(Default)]
+        enum Theme { #[default] Light, Dark }
+        struct Settings { count: u8, #[serde(alias = "scheme")] theme: Theme }
+        struct Renamed { count: u8, #[serde(alias = "theme", default, skip_serializing_if = "is_default")] scheme: Theme }
+        struct Versions { count: u8, address: Option<u8>, addresses: Option<Vec<u8>> }
+        #[serde(from = "Versions")]
+        struct Converted { count: u8, addresses: Vec<u8> }
+    }
+    impl From<Versions> for Converted {
+        fn from(Versions { count, address, addresses }: Versions) -> Self {
+            Self { count, addresses: addresses.unwrap_or(vec![address.unwrap_or(ORDER.address)]) }
+        }
+    }
+    let stored = Settings { count: 1, theme: Theme::Light };
+    for theme in [Theme::Light, Theme::Dark] {
+        let rewritten = rewrite(&stored, |value: &mut Renamed| *value = Renamed { count: 2, scheme: theme.clone() });
+        assert_eq!(rewritten, Ok(Settings { count: 2, theme }));
+    }
+    assert_eq!(rewrite(&ORDER, |order: &mut Converted| order.count = 2), Ok(Order { count: 2, ..ORDER }));
+    let build_versions = |count| Versions { count, address: Some(ORDER.address), addresses: Some(vec![ORDER.address]) };
+    assert_eq!(rewrite(&build_versions(2), |order: &mut Converted| order.count = 3), Ok(build_versions(3)));
+}
+
+#[test]
+fn hidden_field_is_not_an_alias_of_an_omitted_field() {
+    derive_traits! {
+        struct Migrated<T> {
+            count: u8,
+            #[serde(default, skip_serializing)] address: u8,
+            #[serde(skip_serializing_if = "is_omitted")] note: Option<T>,
+        }
+    }
+    fn is_omitted<T>(_: &T) -> bool {
+        true
+    }
+    assert_refusal(rewrite(&ORDER, |order: &mut Migrated<u8>| order.address = 0));
+    assert_refusal(rewrite(&ORDER, |order: &mut Migrated<String>| order.address = 0));
 }

@@ -12,7 +12,7 @@ pub struct Node<'a> {
     /// A hash of the content. It ignores the order within a map or set, and the width of a number.
     pub digest: u64,
     /// See [`Annotation::skipped_fields`].
-    skipped_fields: &'a [&'static str],
+    pub skipped_fields: &'a [&'static str],
     /// In a map, keys and values alternate.
     pub children: Vec<Node<'a>>,
 }
