@@ -90,6 +90,7 @@ async fn local_cluster_grows_under_load_across_an_interruption() {
     assert_eq!(response.parse_json(200)["group"], 2);
     cluster.run_line("registry rotate-key 2").parse_json(0);
 
+    cluster.reserve_added_ports(2);
     cluster.stop_dev(Signal::TERM);
     cluster.run_line("replay --cluster .ssc/cluster.toml --replica 2.0").parse_json(0);
     fs::remove_dir_all(cluster.get_path(".ssc/data/1.3")).unwrap();

@@ -111,6 +111,7 @@ pub struct Cluster {
     /// The environment variables of `ssc dev` and its replicas.
     pub dev_environment: Vec<(&'static str, PathBuf)>,
     directory: TempDir,
+    added_ports: std::sync::OnceLock<ssc_node::PortReservation>,
 }
 
 impl Cluster {
@@ -121,6 +122,7 @@ impl Cluster {
             replica_pids: Vec::new(),
             dev_environment: Vec::new(),
             directory: TempDir::new().unwrap(),
+            added_ports: Default::default(),
         }
     }
 
@@ -151,6 +153,15 @@ impl Cluster {
         let replicas = event["replicas"].as_array().unwrap().iter();
         self.replica_pids = replicas.filter_map(|replica| Pid::from_raw(replica["pid"].as_i64()? as i32)).collect();
         self.dev_process = Some(process);
+    }
+
+    /// Keeps other tests from the ports of the groups up to the added `last_group` while their replicas are down.
+    pub fn reserve_added_ports(&self, last_group: u16) {
+        let key_path = self.get_path(&format!(".ssc/keys/{last_group}.0.key"));
+        let (_, history) = ssc_node::load_replica_history(&self.get_path(".ssc/cluster.toml"), &key_path).unwrap();
+        let members = history.get_registry().iter_replicas();
+        let ports = members.map(|(_, member)| member.address.rsplit_once(':').unwrap().1.parse().unwrap());
+        self.added_ports.set(ssc_node::PortReservation::reserve_ports(&Vec::from_iter(ports))).unwrap();
     }
 
     pub fn stop_dev(&mut self, signal: Signal) -> Output {

@@ -140,6 +140,7 @@ fn write_state_before_outage(release: Release, adds_group: bool) -> Hosts {
     let run = |line: String| release.run_line(&old.hosts.cluster, &line);
     if adds_group {
         run("cluster grow --groups 3".into());
+        old.hosts.cluster.reserve_added_ports(2);
     }
     deploy_services(release, &old.hosts.cluster);
     let Services { counters, moving, .. } = Services::open(&old.hosts.cluster);

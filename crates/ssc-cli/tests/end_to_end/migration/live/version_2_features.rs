@@ -78,6 +78,7 @@ fn backup_of_version_2_is_restored_by_that_release_and_then_migrated() {
     run_old(&format!("registry set-backup-keys {}", key.as_str().unwrap()));
     let [source, destination] = [0, 1].map(|group| old.hosts.cluster.find_name("counter", group));
     run_old("cluster grow --groups 3");
+    old.hosts.cluster.reserve_added_ports(2);
     run_old(&format!("service pause {destination}"));
     let transfer_line = format!("call {source} move_to [\"{destination}\",7] --idempotency-key open");
     let caller = Process::spawn(&mut VERSION_2.build_command(&old.hosts.cluster, &transfer_line));
