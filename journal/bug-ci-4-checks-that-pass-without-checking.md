@@ -1,0 +1,14 @@
+# ci-4: checks that pass without checking
+
+**Status.** Open. The last two rows were not tried, and have no test of their own.
+
+**Found by** a model that read the tests.
+
+| Check | State |
+|---|---|
+| `scripts/test` omitted the live migration tests | It runs them, and builds both old releases for that |
+| The small-disk test passed without user namespaces | It fails, and names the cause |
+| `ssc bench` and `ssc check` accepted unanswered calls | They exit with 1. `one_unanswered_operation_fails_a_run_without_any_option` failed before |
+| The audit dropped withheld outcomes | It checks them |
+| The audit accepts a failed `backup create`, and takes `RetryExpired` for `Expired` | Open |
+| The simulator exempts moved services from `Isolation`, steps no clock during a move, and sends only forced deletions | Open |

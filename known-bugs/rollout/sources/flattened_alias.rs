@@ -1,0 +1,59 @@
+use serde::{Deserialize, Serialize};
+use ssc_sdk::{Cell, Map};
+
+/// Version 2 renames `amount` to `cents`, with an alias.
+#[derive(Serialize, Deserialize)]
+pub struct Order {
+    #[serde(default)]
+    #[cfg_attr(feature = "v1", serde(rename = "amount"))]
+    #[cfg_attr(feature = "v2", serde(alias = "amount"))]
+    cents: u64,
+    #[serde(flatten)]
+    extra: Extra,
+}
+
+#[cfg(not(feature = "control"))]
+type Extra = std::collections::BTreeMap<String, u64>;
+
+#[cfg(feature = "control")]
+#[derive(Default, Serialize, Deserialize)]
+pub struct Extra {
+    fee: u64,
+}
+
+impl Order {
+    fn get_cents(&self) -> u64 {
+        self.cents
+    }
+}
+
+#[ssc_sdk::service]
+pub struct Shop {
+    orders: Map<u32, Order>,
+    paid_cents: Cell<u64>,
+}
+
+#[ssc_sdk::service]
+impl Shop {
+    #[update]
+    fn set_order(&mut self, id: u32, cents: u64) {
+        self.orders.insert(&id, &Order { cents, extra: Extra::default() });
+    }
+
+    #[update]
+    async fn pay_order(&mut self, id: u32) -> u64 {
+        ShopClient::new("dev/callee").ping().await.expect("the call succeeds");
+        let cents = self.orders.get(&id).expect("the order exists").get_cents();
+        self.orders.remove(&id);
+        self.paid_cents.update(|total| *total += cents);
+        cents
+    }
+
+    #[update]
+    fn ping(&self) {}
+
+    #[query]
+    fn sum_cents(&self) -> u64 {
+        self.paid_cents.get().unwrap_or(0) + self.orders.iter().map(|(_, order)| order.get_cents()).sum::<u64>()
+    }
+}
