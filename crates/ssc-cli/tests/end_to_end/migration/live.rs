@@ -15,6 +15,7 @@ use super::{migrate_hosts_and_check_scenario, run_shell, start_migration};
 use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, ROOT, wait_until};
 use crate::hosts::Hosts;
 
+const CLIENT_COUNT: u64 = 32;
 const INITIAL_COUNT: u64 = 1_000_000_000;
 /// By source group. They differ, so that errors in the two directions do not cancel out.
 const AMOUNTS: [u64; 2] = [1, 1000];
@@ -71,7 +72,8 @@ fn run_load(old: &OldCluster, inject_faults: impl FnOnce(&dyn Fn(u64))) -> Vec<T
         }
     };
     std::thread::scope(|scope| {
-        let clients = Vec::from_iter((0..32).map(|index| scope.spawn(move || run_client(index % 2))));
+        let clients =
+            Vec::from_iter((0..CLIENT_COUNT as usize).map(|index| scope.spawn(move || run_client(index % 2))));
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
             inject_faults(&|count| {
                 let target_count = total_count.load(Ordering::Relaxed) + count;

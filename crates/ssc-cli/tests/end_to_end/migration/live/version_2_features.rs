@@ -8,42 +8,66 @@ use ssc_types::{Action, GroupId, Inspection, MovePhase, MoveStatus};
 use super::super::old_cluster::{OldCluster, VERSION_1, VERSION_2};
 use super::super::scenario::build_update;
 use super::super::{run_shell, start_migration};
-use super::{check_transfers, migrate_cluster, run_load, start_counters};
+use super::{CLIENT_COUNT, check_transfers, migrate_cluster, run_load, start_counters};
 use crate::harness::{Process, ROOT, wait_until};
 
-/// Creates a service in group 0 with an idempotency key and timers. Returns its name and the start of its move to group 1.
+/// Creates a service in group 0 with an idempotency key, timers and a module that group 1 lacks. Returns its name and the start of its move there.
 fn prepare_move(old: &OldCluster, index: usize, max_bytes_per_second: u64) -> (String, Action) {
-    let name = old.hosts.cluster.find_name(&format!("mover{index}-"), 0);
-    let run_old = |line: String| VERSION_2.run_line(&old.hosts.cluster, &line);
-    run_old(format!("deploy {name} test-service.wasm"));
+    let cluster = &old.hosts.cluster;
+    let name = cluster.find_name(&format!("mover{index}-"), 0);
+    let custom_section = [0, 2, 0, u8::try_from(index).unwrap()];
+    let module = [std::fs::read(cluster.get_path("test-service.wasm")).unwrap(), custom_section.into()].concat();
+    std::fs::write(cluster.get_path("mover.wasm"), module).unwrap();
+    let run_old = |line: String| VERSION_2.run_line(cluster, &line);
+    run_old(format!("deploy {name} mover.wasm"));
     run_old(format!("call {name} append [\"keyed\"] --idempotency-key once"));
     run_old(format!("call {name} set_timers [3600000,false]"));
     let action = old.permit_move(&name, 1, max_bytes_per_second);
     (name, action)
 }
 
-/// Starts moves until it has paused group 1 while they are in all phases that depend on it. Returns the services.
-fn pause_moves_in_all_phases(old: &OldCluster) -> Vec<String> {
+/// Pauses group 1 while three moves are in the three phases that depend on it. Returns the services of all attempts.
+///
+/// The first move copies for 16 s. The second is handed off 1 s after group 1 has confirmed its module, without a further answer. The third starts last.
+fn pause_moves_in_all_phases(old: &OldCluster, wait_for_transfers: &dyn Fn(u64)) -> Vec<String> {
     let signal_destination =
         |signal| old.hosts.cluster.replica_pids[4..].iter().for_each(|pid| kill_process(*pid, signal).unwrap());
+    let list_moves = || -> Vec<MoveStatus> {
+        decode_cbor(old.run_action(0, Action::Inspect(Inspection::ListMoves)).get_reply()).unwrap()
+    };
+    let start_move = |action| decode_cbor::<MoveStatus>(old.run_action(0, action).get_reply()).unwrap().id;
+    let wait_for_status = |id, is_expected: fn(&MoveStatus) -> bool| {
+        wait_until("the move advances", || {
+            list_moves()
+                .iter()
+                .find(|status| status.id == id)
+                .is_none_or(|status| status.has_ended() || is_expected(status))
+        });
+    };
     let mut names = Vec::new();
     wait_until("moves are in all phases", || {
-        let moves = Vec::from_iter((0..8).map(|offset| prepare_move(old, names.len() + offset, 1 << 20)));
-        let large = old.hosts.cluster.open_service(&format!("mover{}-", names.len()), 0);
-        (0..8).for_each(|_| drop(old.run_action(0, build_update(&large, "append", &("x".repeat(500_000),)))));
-        moves.into_iter().any(|(name, action)| {
+        let [copying, installing, waiting] = [1 << 18, 1 << 30, 1 << 30].map(|max_bytes_per_second| {
+            let (name, action) = prepare_move(old, names.len(), max_bytes_per_second);
             names.push(name);
-            old.run_action(0, action);
-            signal_destination(Signal::STOP);
-            let statuses: Vec<MoveStatus> =
-                decode_cbor(old.run_action(0, Action::Inspect(Inspection::ListMoves)).get_reply()).unwrap();
-            let phases = [MovePhase::Waiting(GroupId(1)), MovePhase::Copying, MovePhase::Installing];
-            let has_all_phases = phases.iter().all(|phase| statuses.iter().any(|status| status.phase == *phase));
-            if !has_all_phases {
-                signal_destination(Signal::CONT);
-            }
-            has_all_phases
-        })
+            action
+        });
+        let large = old.hosts.cluster.open_service(&format!("mover{}-", names.len() - 3), 0);
+        (0..8).for_each(|_| drop(old.run_action(0, build_update(&large, "append", &("x".repeat(500_000),)))));
+        wait_for_status(start_move(copying), |status| status.copied_bytes > 0);
+        let installing_id = start_move(installing);
+        wait_for_status(installing_id, |status| status.copied_bytes > 0);
+        // One of these starts after the copy, and shares its streams.
+        wait_for_transfers(CLIENT_COUNT + 1);
+        signal_destination(Signal::STOP);
+        start_move(waiting);
+        wait_for_status(installing_id, |status| status.phase != MovePhase::Copying);
+        let statuses = list_moves();
+        let phases = [MovePhase::Waiting(GroupId(1)), MovePhase::Copying, MovePhase::Installing];
+        let has_all_phases = phases.iter().all(|phase| statuses.iter().any(|status| status.phase == *phase));
+        if !has_all_phases {
+            signal_destination(Signal::CONT);
+        }
+        has_all_phases
     });
     names
 }
@@ -54,7 +78,7 @@ fn moves_that_are_killed_under_load_in_any_phase_finish_with_all_data() {
     let (old, mut names) = (start_counters(VERSION_2), Vec::new());
     let transfers = run_load(&old, |wait_for_transfers| {
         wait_for_transfers(500);
-        names = pause_moves_in_all_phases(&old);
+        names = pause_moves_in_all_phases(&old, wait_for_transfers);
     });
     let mut hosts = old.kill_processes();
     migrate_cluster(VERSION_2, &hosts, "");
@@ -64,7 +88,7 @@ fn moves_that_are_killed_under_load_in_any_phase_finish_with_all_data() {
     for (index, name) in names.iter().enumerate() {
         wait_until("the move finishes", || run(format!("service describe {name}"))["group"] == 1);
         run(format!("call {name} append [\"keyed\"] --idempotency-key once"));
-        assert_eq!(run(format!("query {name} get_line_count"))["reply"], if index % 8 == 0 { 10 } else { 2 });
+        assert_eq!(run(format!("query {name} get_line_count"))["reply"], if index % 3 == 0 { 10 } else { 2 });
         assert_eq!(run(format!("service describe {name}"))["timer_count"], 2);
     }
 }
