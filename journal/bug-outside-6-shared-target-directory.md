@@ -1,13 +1,13 @@
-# outside-6: With a shared `CARGO_TARGET_DIR`, `ssc deploy` deploys the module of another project
+# outside-6: a shared target directory deploys the module of another project
 
-**Status.** Open. No fix has been tried. [shared_target_directory.py](../known-bugs/outside/shared_target_directory.py) is expected to fail.
+**Found by** a model, as the tester "outside".
 
-**Found by** a model, as the tester "outside". This is its report; the cause comes from reading the code of that time.
+**Symptom.** Two projects had crates of one name and one `CARGO_TARGET_DIR`. Both deployments exited with 0 and the same module.
 
-- Kind: wrong answer. Promise: S41, and docs/testing.md, Building.  After dfinity/sdk#1107.
-- Steps: two projects or checkouts have crates of one name, and share a target directory. Deploy one, then the other.
-- Expected: each service runs the code in its directory.
-- Got: both exit with 0 and the same module. The second service answers 1 instead of 100. 3 of 3.
-- Control: with separate target directories it answers 100.
-- Cause: cargo gives both crates one fingerprint, and takes the older sources as fresh.
-  crates/ssc-build/src/lib.rs:75 trusts its artifact and sets no `--target-dir`.
+**Cause.** Cargo identifies a crate by its path within its workspace, and took the older sources for fresh.
+
+**Fix.** A target directory outside the workspace gets one subdirectory per workspace, and is also the directory of intermediate files.
+
+**Test.** `crates_of_one_name_get_their_own_modules_in_a_shared_directory`.
+
+**Cost.** One `cargo metadata` per build. Such projects share no compiled dependency, and their modules have a new path.

@@ -114,3 +114,25 @@ fn service_in_c_stores_data_and_awaits_a_call_across_a_restart() {
     cluster.start_dev(&[]);
     wait_until("the amount is refunded", || cluster.open_service("c", 0).query("get_count", json!([])) == 75);
 }
+
+#[test]
+#[ignore = "needs a Wasm toolchain; scripts/test runs it"]
+fn crates_of_one_name_get_their_own_modules_in_a_shared_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let projects = ["first", "second"];
+    for project in projects {
+        let path = directory.path().join(project);
+        fs::create_dir_all(path.join("src")).unwrap();
+        fs::write(path.join("Cargo.toml"), "[package]\nname = 'same'\nedition = '2024'\n[workspace]\n").unwrap();
+        fs::write(path.join("src/lib.rs"), format!("#[unsafe(no_mangle)] extern \"C\" fn ssc_update_{project}() {{}}"))
+            .unwrap();
+    }
+    for variable in ["CARGO_TARGET_DIR", "CARGO_BUILD_BUILD_DIR"] {
+        let [first, second] = projects.map(|project| {
+            let mut command = build_command(SSC, directory.path());
+            command.args(["build", project, "--json"]).env_remove("CARGO_TARGET_DIR");
+            Output::from(command.env(variable, directory.path().join(variable)).output().unwrap()).parse_json(0)["module"].take()
+        });
+        assert_ne!(first, second, "{variable}");
+    }
+}
