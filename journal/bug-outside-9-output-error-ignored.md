@@ -1,12 +1,13 @@
-# outside-9: `ssc subscribe`, `query` and `cluster export` exit with 0 if their output cannot be written
+# outside-9: commands exit with 0 although their output is lost
 
-**Status.** Open. No fix has been tried. [output_error_ignored.py](../known-bugs/outside/output_error_ignored.py) is expected to fail.
+**Found by** a model, as the tester "outside".
 
-**Found by** a model, as the tester "outside". This is its report; the cause comes from reading the code of that time.
+**Symptom.** With standard output on a full disk, `subscribe`, `query` and `cluster export` exited with 0 without a message.
 
-- Kind: wrong answer. Promise: G20 (1 for a local error), G26.
-- Steps: redirect standard output to `/dev/full`, which behaves as a full disk.
-- Expected: exit 1 with the cause.
-- Got: exit 0 and no diagnostic. `subscribe --count 5` has delivered no event. 3 of 3.
-- Control: a regular file gets the output.
-- Cause: every write error is treated as a closed pipe (crates/ssc-cli/src/output.rs:33, subscribe.rs:60).
+**Cause.** Every write error counted as a closed pipe.
+
+**Fix.** The one function that prints records any other error, and `main` then turns exit code 0 into 1. For `call` it is 6, because a script may send an update again after 1.
+
+**Test.** `output_that_cannot_be_written_fails_the_command`.
+
+**Cost.** None.

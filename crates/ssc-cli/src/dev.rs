@@ -34,7 +34,7 @@ pub struct DevArguments {
     /// The first of the consecutive ports of a new cluster [default: any free ports]
     #[arg(long, value_name = "P")]
     base_port: Option<u16>,
-    /// The loopback port of the HTTP gateway [default: any free port]
+    /// The loopback port of the HTTP gateway [default: that of the previous run, or any free port]
     #[arg(long, value_name = "P")]
     gateway_port: Option<u16>,
 }
@@ -118,8 +118,18 @@ pub async fn run_dev(arguments: DevArguments, printer: Printer) -> Result<ExitSt
 async fn serve_cluster(directory: ClusterDirectory, arguments: &DevArguments, printer: Printer) -> Result<()> {
     let cluster = start_cluster(directory).await?;
     // The replicas listen first, so that the gateway cannot take one of their ports.
-    let gateway = bind_local_gateway(cluster.get_registry().clone(), arguments.gateway_port.unwrap_or(0)).await?;
-    let (gateway_url, url_path) = (gateway.get_url(), arguments.data_dir.join("gateway.url"));
+    let bind_gateway = |port| bind_local_gateway(cluster.get_registry().clone(), port);
+    let url_path = arguments.data_dir.join("gateway.url");
+    let previous_port = fs::read_to_string(&url_path).ok().and_then(|url| url.trim().rsplit(':').next()?.parse().ok());
+    let gateway = match bind_gateway(arguments.gateway_port.or(previous_port).unwrap_or(0)).await {
+        // A free port is an ephemeral one, which any connection of this host may have taken since.
+        Err(error) if arguments.gateway_port.is_none() => {
+            print_diagnostic(format_args!("warning: {error}; the gateway takes another port"));
+            bind_gateway(0).await?
+        }
+        result => result?,
+    };
+    let gateway_url = gateway.get_url();
     fs::write(&url_path, format!("{gateway_url}\n")).with_context(|| format!("cannot write {}", url_path.display()))?;
     tokio::spawn(gateway.serve_connections());
     print_ready(&cluster, &gateway_url, printer);

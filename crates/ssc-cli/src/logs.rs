@@ -55,7 +55,7 @@ pub async fn run_logs(LogsArguments { name, follow, request }: LogsArguments, pr
             )) if follow => print_diagnostic(format_args!("retrying after an error: {error}")),
             Err(error) => return Err(error.into()),
         }
-        if !follow || is_output_closed() {
+        if !follow || is_output_closed() || crate::output::get_output_error().is_some() {
             return Ok(ExitStatus::Success);
         }
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -184,7 +184,9 @@ fn main() -> ExitCode {
     let printer = Printer { is_json: json };
     ssc_node::raise_descriptor_limit();
     ssc_allocator::extend_purge_delay();
-    let status = run_command(command, printer).unwrap_or_else(|error| {
+    // After exit code 1, a script may send an update again.
+    let lost_output_status = if matches!(command, Command::Call(_)) { ExitStatus::Unknown } else { ExitStatus::Error };
+    let mut status = run_command(command, printer).unwrap_or_else(|error| {
         let message = format!("{error:#}");
         print_error(&message);
         if !prints_own_report {
@@ -192,6 +194,12 @@ fn main() -> ExitCode {
         }
         ExitStatus::Error
     });
+    if let Some(error) = output::get_output_error()
+        && status == ExitStatus::Success
+    {
+        print_error(&format!("the command has run, but cannot write to standard output: {error}"));
+        status = lost_output_status;
+    }
     ExitCode::from(status as u8)
 }
 

@@ -1,7 +1,8 @@
 //! Terminal output and exit codes.
 
 use std::fmt::{Display, Write as _};
-use std::io::Write as _;
+use std::io::{ErrorKind, Write as _};
+use std::sync::OnceLock;
 
 use serde::Serialize;
 
@@ -19,6 +20,13 @@ pub enum ExitStatus {
     Failed = 5,
     /// The request may have run, or may still run.
     Unknown = 6,
+}
+
+static OUTPUT_ERROR: OnceLock<String> = OnceLock::new();
+
+/// Returns the first error of a write to standard output, other than a closed pipe.
+pub fn get_output_error() -> Option<&'static String> {
+    OUTPUT_ERROR.get()
 }
 
 /// Prints plain text, or one JSON object per line. A closed pipe is not an error, so the exit code stays meaningful.
@@ -40,7 +48,11 @@ impl Printer {
         } else {
             text.to_string()
         };
-        writeln!(std::io::stdout(), "{}", escape_controls(&text))
+        writeln!(std::io::stdout(), "{}", escape_controls(&text)).inspect_err(|error| {
+            if error.kind() != ErrorKind::BrokenPipe {
+                OUTPUT_ERROR.get_or_init(|| error.to_string());
+            }
+        })
     }
 
     /// Prints one line, unless `--json` is set.

@@ -180,3 +180,29 @@ fn generated_key_signs_calls_and_is_never_overwritten() {
     let deployment = cluster.run(&["deploy", &service.name, COUNTER_MODULE, "--key=user.key", "--json"]);
     assert_eq!(deployment.parse_json(4)["outcome"], "rejected");
 }
+
+#[test]
+fn output_that_cannot_be_written_fails_the_command() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run(&["deploy", "dev/counter", COUNTER_MODULE, "--json"]).parse_json(0);
+    for (line, exit_code) in
+        [("query dev/counter get_count", 1), ("cluster export", 1), ("call dev/counter add [1]", 6)]
+    {
+        let full_device = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        let output = cluster.build_command().args(line.split(' ')).stdout(full_device).output().unwrap();
+        crate::harness::Output::from(output).assert_error(exit_code, "cannot write to standard output: No space left");
+    }
+}
+
+#[test]
+fn dev_resumes_with_the_port_of_its_gateway() {
+    let mut cluster = Cluster::start(1, 1);
+    let read_url = |cluster: &Cluster| std::fs::read_to_string(cluster.get_path(".ssc/gateway.url")).unwrap();
+    // Another process may take the port between the two runs.
+    wait_until("the gateway has kept its port", || {
+        let url = read_url(&cluster);
+        cluster.stop_dev(Signal::TERM);
+        cluster.start_dev(&[]);
+        read_url(&cluster) == url
+    });
+}
