@@ -1,11 +1,13 @@
-# outside-12: A TLS private key and a metrics token with mode 0644 are accepted
+# outside-12: a readable TLS key and metrics token are accepted
 
-**Status.** Open. No fix has been tried. [readable_tls_key.py](../known-bugs/outside/readable_tls_key.py) is expected to fail.
+**Found by** a model, as the tester "outside".
 
-**Found by** a model, as the tester "outside". This is its report; the cause comes from reading the code of that time.
+**Symptom.** The gateway and the node ran with those files in mode 0644.
 
-- Kind: security (minor). Promise: I20.
-- Steps: `ssc gateway --tls-key FILE` and `ssc node run --metrics-token-file FILE`, with mode 0644.
-- Expected: a refusal. Got: both run without a warning. 3 of 3.
-- Control: a user's key with that mode is refused.
-- Cause: crates/ssc-gateway/src/server.rs:150 and crates/ssc-node/src/monitoring/token.rs:27 check no mode.
+**Cause.** Only TOML secrets had the check.
+
+**Fix.** Both call `check_secret_mode`.
+
+**Test.** `tls_key_that_other_users_can_read_is_refused`, and the last case of `token_file_is_private_stable_and_validated`.
+
+**Cost.** Such files need `chmod 600`, and a scraper under another user needs its own copy of the token.

@@ -114,12 +114,18 @@ pub fn load_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> 
 /// Reads a TOML file that holds a secret, and refuses it if other users have access to it.
 pub fn load_secret_file<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let text = read_text(path)?;
+    check_secret_mode(path)?;
+    parse_toml(path, &text).map_err(|error| FileError { cause: redact_hex_strings(&error.cause), ..error })
+}
+
+/// Refuses a file with a secret if other users have access to it.
+pub fn check_secret_mode(path: &Path) -> Result<(), FileError> {
     let mode = fs::metadata(path).map_err(|error| FileError::new(path, error))?.permissions().mode() & 0o777;
     if mode & 0o077 != 0 {
         let cause = format!("the file holds a secret and has mode {mode:04o}; run `chmod 600` on it");
         return Err(FileError::new(path, cause));
     }
-    parse_toml(path, &text).map_err(|error| FileError { cause: redact_hex_strings(&error.cause), ..error })
+    Ok(())
 }
 
 /// The parser quotes a value that has the wrong type or stands where a field name belongs.

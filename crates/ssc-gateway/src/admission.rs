@@ -4,7 +4,7 @@
 //! share their limits. An IPv6 address counts as its /64 prefix, which one subscriber usually controls.
 
 use std::hash::{BuildHasher, RandomState};
-use std::net::IpAddr;
+use std::net::{AddrParseError, IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -123,7 +123,7 @@ pub(crate) fn find_client_address<'a>(
     forwarded_for: impl DoubleEndedIterator<Item = &'a str>,
     trusted_proxies: &[IpAddr],
 ) -> IpAddr {
-    let mut hops = forwarded_for.flat_map(|header| header.split(',')).rev().map(|hop| hop.trim().parse::<IpAddr>());
+    let mut hops = forwarded_for.flat_map(|header| header.split(',')).rev().map(|hop| parse_hop(hop.trim()));
     let mut address = peer;
     while trusted_proxies.contains(&address.to_canonical())
         && let Some(Ok(hop)) = hops.next()
@@ -133,9 +133,27 @@ pub(crate) fn find_client_address<'a>(
     address
 }
 
+/// Some proxies append the port, and then enclose an IPv6 address in brackets.
+fn parse_hop(hop: &str) -> Result<IpAddr, AddrParseError> {
+    hop.parse().map(|address: SocketAddr| address.ip()).or_else(|_| hop.trim_matches(['[', ']']).parse())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn forwarded_address_may_have_a_port() {
+        let proxy = parse_address("10.0.0.1");
+        for (header, expected) in [
+            ("192.0.2.1:5000", "192.0.2.1"),
+            ("[2001:db8::1]:80", "2001:db8::1"),
+            ("[::2]", "::2"),
+            ("::2, 10.0.0.1:1", "::2"),
+        ] {
+            assert_eq!(find_client_address(proxy, [header].into_iter(), &[proxy]), parse_address(expected));
+        }
+    }
 
     fn parse_address(text: &str) -> IpAddr {
         text.parse().unwrap()

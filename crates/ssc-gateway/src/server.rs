@@ -120,15 +120,24 @@ impl Connection {
         }
     }
 
-    async fn serve_http(self, stream: impl AsyncRead + AsyncWrite + Unpin + 'static) {
+    async fn serve_http(self, mut stream: impl AsyncRead + AsyncWrite + Unpin) {
         let service = TowerToHyperService::new(AddExtension::new(self.router, PeerAddress(self.peer)));
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(self.timeout).max_buf_size(MAX_READ_BUFFER_BYTES);
-        let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
-        if timeout(MAX_CONNECTION_AGE, connection.as_mut()).await.is_err() {
-            connection.as_mut().graceful_shutdown();
-            // The request in progress gets time for its body, its outcome, its response and its lease.
-            let _ = timeout(3 * self.timeout + self.lease_duration, connection).await;
+        let result = {
+            let mut connection = pin!(builder.serve_connection(TokioIo::new(&mut stream), service));
+            match timeout(MAX_CONNECTION_AGE, connection.as_mut()).await {
+                Err(_) => {
+                    connection.as_mut().graceful_shutdown();
+                    // The request in progress gets time for its body, its outcome, its response and its lease.
+                    timeout(3 * self.timeout + self.lease_duration, connection).await
+                }
+                result => result,
+            }
+        };
+        // A socket that is closed with unread bytes sends a reset, which can destroy the response to a refused body.
+        if let Ok(Ok(())) = result {
+            let _ = timeout(self.timeout, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
         }
     }
 }
@@ -148,6 +157,7 @@ fn load_tls_acceptor(files: &TlsFiles) -> Result<TlsAcceptor, GatewayError> {
         return Err(build_error(&files.certificate, &"it contains no PEM certificate"));
     }
     let key = PrivateKeyDer::from_pem_file(&files.key).map_err(|error| build_error(&files.key, &error))?;
+    ssc_client::check_secret_mode(&files.key).map_err(|error| build_error(&files.key, &error.cause))?;
     let config = ServerConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()
         .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))

@@ -278,3 +278,31 @@ fn a_group_without_quorum_gets_503_and_other_groups_serve() {
     });
     assert_eq!(send_query(1).parse_json(200)["reason"], "NoSuchService");
 }
+
+#[test]
+fn client_that_sends_all_of_an_oversized_body_gets_the_status() {
+    let cluster = Cluster::start(1, 1);
+    // It exceeds the buffers of both sockets.
+    let response = Gateway::open_dev(&cluster).send_request("POST /v1/requests?group=0", "", vec![0; 32 << 20]);
+    assert_eq!(response.status, 413);
+}
+
+#[test]
+fn tls_key_that_other_users_can_read_is_refused() {
+    let cluster = Cluster::start(1, 1);
+    let script =
+        "openssl req -x509 -newkey ed25519 -nodes -subj /CN=gateway -keyout tls.key -out tls.crt && chmod 644 tls.key";
+    assert!(
+        crate::harness::build_command("sh", &cluster.get_path(""))
+            .args(["-c", script])
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    // The address is in use, so a gateway that accepts the key exits too.
+    let address = Gateway::open_dev(&cluster).address;
+    cluster
+        .run_line(&format!("gateway --listen {address} --tls-certificate tls.crt --tls-key tls.key"))
+        .assert_error(1, "has mode 0644");
+}

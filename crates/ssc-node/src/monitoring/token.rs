@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
-use ssc_client::{FileError, create_private_file};
+use ssc_client::{FileError, check_secret_mode, create_private_file};
 use subtle::ConstantTimeEq;
 
 const MIN_TOKEN_LENGTH: usize = 16;
@@ -26,6 +26,7 @@ impl BearerToken {
         }
         let text = std::fs::read_to_string(path)
             .map_err(|error| FileError::new(path, format_args!("cannot read the token file: {error}")))?;
+        check_secret_mode(path)?;
         let token = text.trim_start_matches('\u{feff}').trim();
         let is_valid = |byte: u8| byte.is_ascii_alphanumeric() || b"-._~+/=".contains(&byte);
         if token.len() < MIN_TOKEN_LENGTH || !token.bytes().all(is_valid) {
@@ -75,5 +76,7 @@ mod tests {
         assert_eq!(load_token().unwrap(), "0123456789abcdef");
         std::fs::write(&path, "\n").unwrap();
         assert!(load_token().unwrap_err().to_string().contains("at least 16"));
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
+        assert!(load_token().unwrap_err().to_string().contains("has mode 0644"));
     }
 }
