@@ -1,13 +1,13 @@
-# outside-7: A committed update is reported as the method's error if its reply is a map with the one key "Err"
+# outside-7: a reply with the one key "Err" is reported as an error
 
-**Status.** Open. No fix has been tried. [err_key_reported_as_error.py](../known-bugs/outside/err_key_reported_as_error.py) is expected to fail.
+**Found by** a model, as the tester "outside".
 
-**Found by** a model, as the tester "outside". This is its report; the cause comes from reading the code of that time.
+**Symptom.** An update returned a map whose only key was the user's text "Err". It committed, and `ssc call` exited with 3.
 
-- Kind: wrong answer. Promise: G20, S2.
-- Steps: a synchronous update without a `Result` returns `BTreeMap<String, u64>`, and a user passes the label "Err".
-- Expected: exit 0.
-- Got: exit 3, `is_error: true` and "the method returned an error", which by S2 means that nothing was stored. The write is
-  committed. 3 of 3. docs/abi.md names the convention, but the SDK does not enforce it.
-- Control: the label "Error" gives exit 0.
-- Cause: the outcome lacks the flag `is_error` of `reply`, so crates/ssc-client/src/json/outcome.rs:30 infers it from the bytes.
+**Cause.** The outcome has no flag, so clients take the first bytes of a reply for it.
+
+**Fix.** The SDK encodes any other reply that starts with those bytes with a longer head of the key. Every decoder reads the same value. A flag in the outcome would have changed a released encoding.
+
+**Test.** `reply_with_the_key_err_is_no_error_unless_it_is_a_result`.
+
+**Cost.** One comparison per reply. A deployed module keeps the bug until it is rebuilt.

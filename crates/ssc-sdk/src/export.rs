@@ -50,10 +50,20 @@ fn refuse_reply(error: cbor::Error) -> ! {
     host::abort(&format!("cannot send the reply: {error}"))
 }
 
+/// Clients take the shortest encoding of `{"Err": value}` for an error, so any other reply gives the length of that key its own byte.
+#[cold]
+fn lengthen_key_head(encoded: &mut Vec<u8>) {
+    encoded[1] = 3;
+    encoded.insert(1, 0x78);
+}
+
 /// Ends the invocation with the encoding of `value`. The host resets the memory, so nothing is freed.
 #[inline]
 pub fn send_encoded_reply<T>(encoded: Result<Vec<u8>, cbor::Error>, value: T, is_error: bool) {
-    let encoded = encoded.unwrap_or_else(|error| refuse_reply(error));
+    let mut encoded = encoded.unwrap_or_else(|error| refuse_reply(error));
+    if !is_error && encoded.starts_with(b"\xa1\x63Err") {
+        lengthen_key_head(&mut encoded);
+    }
     host::reply(&encoded, is_error);
     std::mem::forget((value, encoded));
 }

@@ -95,6 +95,13 @@ impl ValueService {
         ValueServiceClient::new(peer).set_value(value).await
     }
 
+    /// Increments the write count, and returns it under the key `label`.
+    #[update]
+    fn label_write_count(&mut self, label: String) -> BTreeMap<String, u64> {
+        self.write_count.update(|count| *count += 1);
+        [(label, self.get_write_count())].into()
+    }
+
     /// Increments the write count, and then sends the value of `source` to `destination`.
     #[update]
     fn write_value(&mut self, source: Source, destination: Destination) -> Option<Value> {

@@ -183,6 +183,15 @@ fn unreadable_value_fails_its_write_with_the_cause() {
 }
 
 #[test]
+fn reply_with_the_key_err_is_no_error_unless_it_is_a_result() {
+    let cluster = Cluster::start(1, 1);
+    let outcome =
+        cluster.deploy("values", 0, VALUE_MODULE).run("call", "label_write_count", json!(["Err"])).parse_json(0);
+    assert_eq!([&outcome["reply"], &outcome["is_error"]], [&json!({ "Err": 1 }), &json!(false)]);
+    assert_eq!(decode_cbor::<Result<(), u8>>(b"\xa1\x78\x03Err\x01").unwrap(), Err(1));
+}
+
+#[test]
 fn callee_refuses_an_ambiguous_argument() {
     let cluster = Cluster::start(1, 1);
     let service = cluster.deploy("values", 0, VALUE_MODULE);
