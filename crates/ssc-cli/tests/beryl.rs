@@ -208,6 +208,40 @@ async fn transfer_to_a_key_without_an_account_is_refunded() {
 }
 
 #[tokio::test]
+async fn transfer_to_a_missing_profile_is_refunded_although_payments_is_aborted() {
+    let fixture = Fixture::start(Limits::default()).await;
+    let sender = fixture.find_service(ServiceType::Profile, 0).0;
+    let (payments_service, payments) = fixture.find_service(ServiceType::Payments, 0);
+    let route_profile =
+        |index| fixture.cluster.get_registry().route_service(&format!("beryl/profile/{index}").parse().unwrap());
+    let missing_profile = (POPULATION.profiles..).find(|index| route_profile(*index) == GroupId(1)).unwrap();
+    let run_command = |command: &str, arguments: &[&str]| -> serde_json::Value {
+        let mut process = std::process::Command::new(env!("CARGO_BIN_EXE_ssc"));
+        process
+            .args(["invocation", command, &fixture.beryl.get_name(payments_service).to_string(), "--json"])
+            .args(arguments);
+        let output = process.env("SSC_CLUSTER", fixture.cluster.get_directory().get_cluster_path()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        serde_json::from_slice(&output.stdout).unwrap()
+    };
+    fixture.cluster.kill(get_replica(1)).unwrap();
+    let abort_payments = async {
+        wait_until(async || fixture.beryl.audit_service(payments_service).await.unwrap().sequence == 1).await;
+        run_command("abort", &[&run_command("list", &[])["invocations"][0]["id"].to_string()]);
+        fixture.cluster.restart(get_replica(1)).unwrap();
+    };
+    let (key, parameters) =
+        (fixture.get_key(sender), (1, payments, missing_profile, ByteBuf::from([7; 32]), 50, ByteBuf::new()));
+    let (reply, ()) = tokio::join!(
+        fixture.run_update::<Reply<TransferReceipt>>(&key, sender, "transfer", parameters),
+        abort_payments
+    );
+    let receipt = reply.unwrap();
+    assert_eq!((receipt.payments, receipt.recipient), (Delivery::Unknown, Delivery::Rejected));
+    fixture.assert_money_is_conserved().await;
+}
+
+#[tokio::test]
 async fn settling_a_transfer_before_its_credit_refunds_it_once() {
     let fixture = Fixture::start(Limits::default()).await;
     let [sender, recipient] = [0, 2].map(|group| fixture.find_service(ServiceType::Profile, group).0);

@@ -113,6 +113,10 @@ pub trait PaymentsApi {
     /// Records a debited transfer and credits it. Returns the number of the record and the result of the credit.
     #[update]
     fn forward_transfer(transfer: Transfer, memo: Bytes) -> Result<(u64, Delivery), Error>;
+
+    /// Returns whether `profile` is missing after all earlier credits of this service have reached its name.
+    #[update]
+    fn is_profile_missing(profile: u32) -> Result<bool, Error>;
 }
 
 /// What other services call on a profile.

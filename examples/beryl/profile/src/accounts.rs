@@ -4,12 +4,12 @@
 //! is known to have happened, or together with the refund when it is known never to happen. If the payments service
 //! fails after it has committed, neither is known. The sender's profile then asks the recipient's, which either
 //! reports the credit or records that it must deny it. Until that succeeds the record stays, and `settle_transfer`
-//! tries again.
+//! tries again. If the recipient's profile does not exist, the payments service confirms that no credit is on its way.
 
 use beryl_common::{Delivery, Directory, Error, PaymentsApiClient, ProfileApiClient, Role, Transfer};
 use serde::{Deserialize, Serialize};
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
-use ssc_sdk::{Bytes, PublicKey};
+use ssc_sdk::{Bytes, CallError, PublicKey};
 
 use crate::Profile;
 
@@ -65,6 +65,7 @@ impl Profile {
         let balance = self.get_balance(sender).checked_sub(amount).ok_or(Error::InsufficientFunds)?;
         self.balances.overwrite(&sender, &balance);
         self.unsettled.overwrite(&sequence, &transfer);
+        self.unsettled_payments.overwrite(&sequence, &payments);
         let call = PaymentsApiClient::new(Directory::open().build_name(Role::Payments, payments))
             .forward_transfer(transfer, memo);
         let (payments, mut recipient) = match call.await {
@@ -85,10 +86,22 @@ impl Profile {
     pub(crate) async fn resolve_transfer(&mut self, sequence: u64, recipient_profile: u32) -> Delivery {
         let call = ProfileApiClient::new(Directory::open().build_name(Role::Profile, recipient_profile))
             .cancel_transfer(sequence);
-        let Ok(Ok(credit_sequence)) = call.await else { return Delivery::Unknown };
-        let credit = credit_sequence.map_or(Delivery::Denied, Delivery::Applied);
+        let credit = match call.await {
+            Ok(Ok(credit_sequence)) => credit_sequence.map_or(Delivery::Denied, Delivery::Applied),
+            Err(CallError::Rejected(_)) if self.is_credit_rejected(sequence, recipient_profile).await => {
+                Delivery::Rejected
+            }
+            _ => return Delivery::Unknown,
+        };
         self.finish_transfer(sequence, credit);
         credit
+    }
+
+    /// A profile that is missing now could be created before the credit arrives. So this asks on the path of the credit, which keeps its order.
+    async fn is_credit_rejected(&self, sequence: u64, recipient_profile: u32) -> bool {
+        let Some(payments) = self.unsettled_payments.get(&sequence) else { return false };
+        let payments = PaymentsApiClient::new(Directory::open().build_name(Role::Payments, payments));
+        matches!(payments.is_profile_missing(recipient_profile).await, Ok(Ok(true)))
     }
 
     /// Settles a transfer whose `credit` is known, unless another invocation has done so during the await.
@@ -99,6 +112,7 @@ impl Profile {
             self.add_to_balance(&transfer.sender, transfer.amount).expect("the refund overflows the balance");
         }
         self.unsettled.remove(&sequence);
+        self.unsettled_payments.remove(&sequence);
     }
 
     pub(crate) fn apply_credit(&mut self, sender_profile: u32, transfer: Transfer, memo: Bytes) -> Result<u64, Error> {

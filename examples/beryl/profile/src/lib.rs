@@ -22,6 +22,8 @@ pub struct Profile {
     unsettled: Map<u64, Transfer>,
     /// The incoming transfers, by the sender's profile and sequence number. `None` marks a cancelled one.
     credits: Map<(u32, u64), Option<Credit>>,
+    /// The payments service of each unsettled transfer.
+    unsettled_payments: Map<u64, u32>,
 }
 
 /// A public part of a user's profile.
