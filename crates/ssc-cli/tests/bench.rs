@@ -102,6 +102,16 @@ fn expect_clean_run(output: Output) -> Value {
     report
 }
 
+/// A wipe is skipped if the load ends before the previous one has recovered. Then this repeats the run with a longer load. Each must be clean.
+fn run_all_wipes(fixture: &Fixture, options: &str) -> Value {
+    let run_bench = |scale| {
+        let output = fixture.build_bench(&format!("{options} --duration-scale {scale}")).output().unwrap();
+        let is_skipped = String::from_utf8_lossy(&output.stderr).contains("is skipped, because the phases have ended");
+        Some(expect_clean_run(output)).filter(|_| !is_skipped)
+    };
+    [8, 24, 72].into_iter().find_map(run_bench).expect("the first wipe has not recovered in 72 s")
+}
+
 fn sum_classes(report: &Value, field: &str) -> u64 {
     let classes = report["phases"].as_array().unwrap().iter().flat_map(|phase| phase["operations"].as_array().unwrap());
     classes.map(|class| class[field].as_u64().unwrap()).sum()
@@ -198,7 +208,7 @@ fn replacing_the_leaders_twice_loses_and_duplicates_nothing() {
         )
     };
     let fixture = Fixture::new(&[0.1, 0.5].map(format_fault).concat());
-    let report = expect_clean_run(fixture.build_bench("--groups 2 --replicas 4 --duration-scale 8").output().unwrap());
+    let report = run_all_wipes(&fixture, "--groups 2 --replicas 4");
     let faults = report["faults"].as_array().unwrap();
     assert_eq!(faults.len(), 2);
     for fault in faults {
@@ -216,7 +226,7 @@ fn replacing_the_leaders_twice_loses_and_duplicates_nothing() {
 fn overlapping_wipes_never_leave_more_than_f_replicas_without_a_disk() {
     let fault = "[[fault]]\nat_s = 0.05\nduration_s = 0.05\nkind = \"wipe\"\nscope = \"f_replicas\"\n";
     let fixture = Fixture::new(&fault.repeat(2));
-    let report = expect_clean_run(fixture.build_bench("--groups 1 --replicas 4 --duration-scale 8").output().unwrap());
+    let report = run_all_wipes(&fixture, "--groups 1 --replicas 4");
     let faults = report["faults"].as_array().unwrap();
     assert!(
         faults.iter().all(|fault| fault["is_quorum_lost"] == false && fault["serving_after_repair_s"].is_number()),
