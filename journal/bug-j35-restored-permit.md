@@ -1,6 +1,8 @@
 # J35: a restored permit allows a second initialization
 
-**Found by** a model, in the [design of the deployment](fleet.md). **Open.** [Its script](../known-bugs/repro/restored_permit_loses_updates.py) is expected to fail.
+**Found by** a model, in the [design of the deployment](fleet.md).
+
+**Status.** Open. [Its script](../known-bugs/repro/restored_permit_loses_updates.py) is expected to fail.
 
 **Trigger.** An operator restores `keys/` from before `ssc node init` on a host that lost its disk, and runs `ssc node init` without
 `--replacement` while no member of the group answers. If the group is still in its first epoch, the member then votes without a rejoin

@@ -1,4 +1,6 @@
-# known-9: a recorded refusal uses up an idempotency key (open)
+# known-9: a recorded refusal uses up an idempotency key
+
+**Status.** Open.
 
 Found by a model, as the tester "known". A lost phone sent an update with a predictable key. The service refused it and logged the attempt. The account key
 then got that refusal as the outcome of the key.

@@ -1,4 +1,6 @@
-# migrate-5: a host that has missed `--cancel` sends no report (open)
+# migrate-5: a host that has missed `--cancel` sends no report
+
+**Status.** Open.
 
 Found by a model, as the tester "migrate". In the next migration, that host printed `unchanged`, and the others failed after their timeout. Nothing is lost.
 
