@@ -6,11 +6,10 @@
 
 **Cause.** `check_queued_call` answered a call that did not fit with `StorageFull`.
 
-**Fix.** That check is gone. Calls have an allowance, and beyond it they stay in the stream of their source. See [the rule for all replicated bytes](full-disks.md#every-byte-passes-one-check).
+**Fix.** The destination declines such a call, and it waits in its source, outside the stream. See [declined calls](full-disks.md#declined-calls).
 
-**Test.** `calls_to_a_paused_service_wait_in_their_source_and_then_run` and `groups_that_defer_the_calls_of_each_other_finish_them` in `ssc-execution`.
+**Failed attempt.** The first fix left the call in its stream. Every later message of that source then waited for the resume, which caused space-2, space-3 and space-4.
 
-**Cost.** A paused callee on full disks can stop the stream from its caller's group, responses included, until it resumes or space is free. The test that expected these calls to fail now expects that none does.
+**Test.** `full_disks::deferral` and `calls_that_wait_for_random_pauses_delay_no_other_call` in `ssc-execution`, and `calls_beyond_the_disks_wait_in_their_source_and_all_run` in `ssc-sim`.
 
-**Status.** Open. No call is dropped any more, but that stop remains. Once the calls to paused services exceed their share of the disks, every later message of their source
-waits: calls to other services, responses, fences and the messages of moves. A resume needs none of them. Ending the stop needs a stream that can skip a message, which was not tried.
+**Cost.** A new kind of stream message, one table and one record of streams. A declined call is sent twice.

@@ -66,8 +66,8 @@ outcome, and every other byte is compared with the capacity before it is written
 | Replace each response that does not fit | It loses replies during an outage, where waiting helps. It remains for responses at the caller, which may await all of them |
 | **Defer the resumption while the stream to its caller is full** | No reply is lost, and a deferred resumption is one small record |
 | A message that tells senders to stop | Calls of 256 MiB may already be accepted |
-| **Leave a message in its source** | The existing timeout of acknowledgements is the signal, and the puller already repeats slices. Responses wait behind it |
-| Start the blocked calls of any group whose message is deferred | It ends the deadlock of two full groups, but would lose the replies to a group without quorum. So the deferred slices must show that their source makes blocks |
+| Leave a message in its source | The existing timeout of acknowledgements is the signal, and the puller already repeats slices. Responses wait behind it, so it was [replaced](#declined-calls) and remains only for handoffs |
+| Start the blocked calls of any group whose message is deferred | It ends the deadlock of two full groups, but would lose the replies to a group without quorum. Requiring that the source makes blocks still mistook a pause for a deadlock, so it was removed |
 
 A queue that took all space for growth would make its own calls fail when they run, so it takes half.
 
@@ -83,6 +83,24 @@ Five attempts failed in the tests:
 Some bytes have a fixed bound instead of a check: queued requests (`max_queued_request_bytes`), one response per peer group, the window of a move, and 2 MiB per
 refused batch, because its source may hand it off until that much is unconfirmed. Dozens of refused batches or of stopped peers at once could exceed the margin of the smallest
 disks. That was not tested.
+
+## Declined calls
+
+A call that stays in its stream stops all later messages: responses, calls to other services and moves. So the destination now *declines* the call and
+continues. The source copies it into a FIFO of its callee, and sends it again when the destination has reserved space. `call_deferral/mod.rs` has the steps.
+
+| Option | Verdict |
+|---|---|
+| Return the call in the reverse stream | It needs the space that the destination lacks, and two groups that return each other's calls wait for each other |
+| A window of calls per callee, granted by messages | Every call pays for it, and many paused callees fill any total |
+| Withhold the acknowledgement until the decline is acknowledged | It deadlocks if both groups decline |
+| **The source keeps an acknowledged segment until it has inducted the head that acknowledges it** | It then has every decline for that segment. A slice that reaches its head releases it at once, as before |
+
+A fence of a move follows the calls to its callees, so the part for a callee with declined calls waits for those, and the rest continues. The copies are never
+refused, so they are paced like the writes below. The source bounds what it keeps by refusing new calls with `NoCredit`.
+
+A declined call crosses the network twice, and waits at least two more round trips. Its callee gets at most 1 MiB, or one call, per round trip. Deferred calls do not count in
+`queued_call_count`, and an upgrade does not check them, like all calls in transit.
 
 ## Writes that are never refused
 

@@ -4,6 +4,7 @@ use ssc_messaging::CreditWaiter;
 use ssc_runtime::Handle;
 use ssc_types::{StateError, StateWrite};
 
+use crate::call_deferral::send_call;
 use crate::context::BlockContext;
 use crate::cost::CALL_FUEL;
 use crate::host::{NewCall, TransactionState};
@@ -48,7 +49,7 @@ impl BlockContext<'_> {
             } else if callee.group == self.group {
                 self.state.scheduler.push_task(&callee_name, Task::Call(call));
             } else {
-                self.state.outbox.push_call(&mut self.state.streams, callee.group, &callee_name, call);
+                send_call(self, callee, &callee_name, call);
             }
         }
         Ok(service)

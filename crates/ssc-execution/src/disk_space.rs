@@ -6,7 +6,8 @@
 //! | Bytes | Level | If they do not fit |
 //! |---|---|---|
 //! | Growth by a new invocation | `Growth` | It fails |
-//! | Calls from other groups | `Growth` | They stay in the stream of their source: see [`calls`] |
+//! | Calls from other groups | `Growth` | They are declined and wait in their source: see [`calls`] |
+//! | Calls to other groups | `Growth` | They are refused with `NoCredit` |
 //! | Preimages; the pages of a move | `Growth` | The snapshot is dropped; the move fails |
 //! | Large overwrites, calls, suspension and idempotency key of a new invocation | `Reserve` | It fails |
 //! | A large reply to a client | `Reserve` | The update fails; after an await, only its reply does |
@@ -128,8 +129,6 @@ pub struct DiskState {
     reply_allowance_bytes: u64,
     #[serde(skip)]
     call_admission: CallAdmission,
-    #[serde(skip)]
-    deadlocks: calls::Deadlocks,
     /// The groups with an entry in [`Table::DeferredResume`].
     #[serde(skip)]
     deferred_groups: BTreeSet<GroupId>,
@@ -140,8 +139,7 @@ impl DiskState {
         let state: Self = read_record(tree, &Table::Disk.build_key(&[]))?.unwrap_or_default();
         let deferred_groups = responses::list_deferred_groups(tree)?;
         let pressure = read_record(tree, &Table::DiskPressure.build_key(&[]))?.unwrap_or_default();
-        let deadlocks = read_record(tree, &calls::build_deadlocks_key())?.unwrap_or_default();
-        Ok(Self { capacity_bytes: UNLIMITED_CAPACITY_BYTES, deadlocks, pressure, deferred_groups, ..state })
+        Ok(Self { capacity_bytes: UNLIMITED_CAPACITY_BYTES, pressure, deferred_groups, ..state })
     }
 
     /// Returns the size of the files, plus what the open block has added so far.
@@ -229,7 +227,6 @@ impl BlockContext<'_> {
             self.tree.put(&Table::Disk.build_key(&[]), codec::encode(&self.state.disk));
         }
         self.update_disk_pressure();
-        self.end_stream_deadlocks(None);
     }
 
     /// Computes the allowances of the open block, and returns whether the [`Exhaustion`] has changed.

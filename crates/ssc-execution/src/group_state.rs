@@ -13,6 +13,7 @@ use ssc_types::{
 };
 
 pub use self::open_calls::OpenCalls;
+use crate::call_deferral::CallDeferrals;
 use crate::clock::GroupClock;
 use crate::cost::MIN_DEBT_DIVISOR;
 use crate::disk_space::DiskState;
@@ -91,6 +92,7 @@ pub struct GroupState {
     pub waiters: CreditWaiters,
     pub streams: Streams,
     pub outbox: Outbox,
+    pub call_deferrals: CallDeferrals,
     pub moves: crate::moving::Moves,
     /// All that guests write. The other fields are the ledgers of the group.
     pub service_states: ServiceStates,
@@ -131,6 +133,7 @@ impl GroupState {
             #[cfg(feature = "injection")]
             injections: None,
             outbox: Outbox::new(registry.groups.len()),
+            call_deferrals: CallDeferrals::load(tree)?,
             moves: crate::moving::Moves::load(registry, tree)?,
         })
     }
@@ -183,6 +186,7 @@ impl GroupState {
         let (counters, limits) = (&self.counters, &registry.limits);
         let is_blocked = |lane_id| is_lane_blocked(&self.streams, &self.disk, limits, own_group, lane_id);
         if counters.deleted_service_count > 0
+            || self.call_deferrals.has_work()
             || self.disk.has_runnable_resumption(&self.streams, limits)
             || self.scheduler.has_runnable_task(is_blocked)
         {
@@ -218,7 +222,6 @@ pub fn is_lane_blocked(streams: &Streams, disk: &DiskState, limits: &Limits, own
     group != own_group
         && (streams.get_unacknowledged_response_bytes(group) >= max_bytes
             || !disk.has_response_space(streams, limits, group))
-        && !disk.is_deadlocked(group)
 }
 
 #[cfg(test)]

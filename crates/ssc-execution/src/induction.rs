@@ -4,13 +4,15 @@ use ssc_messaging::{Callee, Slice, SliceError};
 use ssc_runtime::Handle;
 use ssc_types::{CallOutcome, GroupId, RejectionReason, StateError};
 
+use crate::call_deferral::{DEFERRAL_MESSAGE_TAG, accept_call, decline_calls, induct_deferral_message};
 use crate::context::BlockContext;
 use crate::cost::OUTCOME_BYTE_FUEL;
 use crate::error_reports::{ErrorKind, describe_error, truncate_outcome};
 use crate::idempotency::complete_idempotency_key;
 use crate::invocation::SlotState;
 use crate::moving::{
-    MOVE_MESSAGE_TAG, dispatch_call, induct_move_message, may_send_call, relay_response, take_foreign_request,
+    MOVE_MESSAGE_TAG, dispatch_call, has_move_message_space, induct_move_message, may_send_call, relay_response,
+    take_foreign_request,
 };
 use crate::requests::{build_rejection, measure_outcome};
 use crate::task::{CallOrigin, InvocationKey, Origin, RequestOrigin, Task, compute_task_bytes};
@@ -28,7 +30,7 @@ impl BlockContext<'_> {
         slices.iter().try_for_each(|slice| self.induct_slice(slice))
     }
 
-    /// Inducts the new messages of `slice` for which the disks have space. A stale, forged or misaddressed slice changes nothing.
+    /// Inducts the new messages of `slice`, up to a handoff for which the disks have no space. A stale, forged or misaddressed slice changes nothing.
     fn induct_slice(&mut self, slice: &Slice) -> Result<(), StateError> {
         let source = slice.get_source();
         let induction = match self.state.streams.begin_induction(self.registry, slice) {
@@ -40,18 +42,30 @@ impl BlockContext<'_> {
             Ok(None) | Err(_) => return Ok(()),
         };
         let (mut verified_caller, mut message_count) = (None, 0);
-        for message in induction.messages.clone() {
-            if !self.admit_message(source, &message)? {
-                self.detect_stream_deadlock(slice)?;
+        for (message_index, message) in (induction.start_index..).zip(induction.messages.clone()) {
+            let is_move_message = message.first() == Some(&MOVE_MESSAGE_TAG);
+            if is_move_message && !has_move_message_space(self, source, &message)? {
                 break;
             }
             message_count += 1;
-            self.end_stream_deadlocks(Some(source));
-            if message.first() == Some(&MOVE_MESSAGE_TAG) {
+            if is_move_message {
                 induct_move_message(self, source, &message)?;
                 continue;
             }
-            for incoming in MessageReader::new(source, &message) {
+            if let [DEFERRAL_MESSAGE_TAG, encoding @ ..] = &message[..] {
+                induct_deferral_message(self, source, encoding)?;
+                continue;
+            }
+            let admits_all_calls = self.has_space_for_all_calls() && !self.state.call_deferrals.has_declined_calls();
+            let mut declined_indices = Vec::new();
+            for (item_index, incoming) in (0..).zip(MessageReader::new(source, &message)) {
+                if !admits_all_calls
+                    && let Incoming::Call { callee, call } = &incoming
+                    && !accept_call(self, source, callee, call)?
+                {
+                    declined_indices.push(item_index);
+                    continue;
+                }
                 self.output.statistics.inducted_message_count += 1;
                 match incoming {
                     Incoming::Response { invocation, handle, outcome } => {
@@ -79,6 +93,9 @@ impl BlockContext<'_> {
                         }
                     }
                 }
+            }
+            if !declined_indices.is_empty() {
+                decline_calls(self, source, message_index, declined_indices);
             }
         }
         self.state.streams.finish_induction(self.registry, induction, message_count, self.state.clock.timer_time);

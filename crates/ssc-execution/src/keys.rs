@@ -41,7 +41,7 @@ pub enum Table {
     Clock = 0x71,
     /// What limits the writes of accepted work on full disks.
     DiskPressure = 0x79,
-    /// Nothing → the disk space that the members have reported. Group → the header of its last deferred slice.
+    /// Nothing → the disk space that the members have reported.
     Disk = 0x7a,
     /// Nothing → the size of all retained outcomes. Name → the size of the large replies of that service.
     OutcomeUsage = 0x7b,
@@ -67,6 +67,8 @@ pub enum Table {
     AbortingService = 0x37,
     /// Service ID → the next key of a deleted service to delete.
     ErasingService = 0x38,
+    /// Section, group, suffix → the calls that wait in their source for disk space in their destination.
+    CallDeferral = 0x39,
     /// Group, invocation ID → the service and the key of an invocation that resumes once the stream to that group has space.
     DeferredResume = 0x3a,
     /// Service ID → the number of its queued tasks whose timers were cancelled, unless it is 0.

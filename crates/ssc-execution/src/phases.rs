@@ -1,6 +1,7 @@
 //! The order of the phases of a block. Each phase uses the [`BlockContext`], which uses none of them.
 
 use crate::admission::Admission;
+use crate::call_deferral::{advance_deferred_calls, request_declined_calls};
 use crate::context::BlockContext;
 use crate::diagnostics::answer_diagnostic_queries;
 use crate::management::reclaim_unused;
@@ -27,6 +28,8 @@ pub fn execute_payloads(
     context.apply_disk_reports(payloads);
     let (capacity_bytes, allowance_bytes) = (context.get_disk_capacity_bytes(), context.find_outcome_allowance_bytes());
     context.state.requests.usage.set_bounds(context.limits, capacity_bytes, allowance_bytes);
+    // The limits of the previous block are not stored, so they must not affect this one.
+    context.state.credits.set_disk_limits(None);
     if !repair_streams(context, payloads)? {
         advance_moves(context)?;
     }
@@ -34,6 +37,8 @@ pub fn execute_payloads(
         context.induct_slices(&payload.slices)?;
     }
     context.state.update_unavailable_groups(context.registry, context.state.clock.timer_time);
+    advance_deferred_calls(context)?;
+    context.limit_outgoing_calls();
     reclaim_deleted_services(context)?;
     reclaim_unused(context)?;
     context.grant_all_credits()?;
@@ -53,6 +58,7 @@ pub fn execute_payloads(
     }
     let BlockStatistics { fuel_used, query_fuel_used, .. } = context.output.statistics;
     context.tree.add_replay_fuel(fuel_used + if must_replay_reads { query_fuel_used } else { 0 });
+    request_declined_calls(context)?;
     answer_move_peers(context);
     context.state.write_changes(context.tree, context.limits);
     mirror_writes(context)?;

@@ -27,14 +27,14 @@ mod moving;
 mod start_share;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::BinaryHeap;
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use ssc_types::{GroupId, ServiceName, StateError, StateRead, StateWrite, Timestamp, prefetch_value};
+use ssc_types::{ServiceName, StateError, StateRead, StateWrite, Timestamp, prefetch_value};
 
 pub use self::lending::LentTasks;
 use self::start_share::StartShare;
@@ -217,27 +217,21 @@ impl Scheduler {
         records.fold((0, 0), |(count, bytes), record| (count + record.call_count, bytes + record.call_bytes))
     }
 
-    /// Returns the size of the queued calls to services that are not paused, and the groups that have sent them.
-    pub fn measure_unpaused_calls(&self) -> (u64, BTreeSet<GroupId>) {
-        let records = self.queues.iter().map(|queue| &queue.record).filter(|record| !record.is_paused);
-        let groups = records.clone().flat_map(|record| &record.lanes).filter_map(|lane| match lane.id {
-            LaneId::Calls(group) | LaneId::SealedGroupCalls(_, group) => Some(group),
-            _ => None,
-        });
-        (records.map(|record| record.call_bytes).sum(), groups.collect())
+    /// Returns the size of the queued calls to paused services.
+    pub fn measure_paused_calls(&self) -> u64 {
+        self.queues.iter().filter(|queue| queue.record.is_paused).map(|queue| queue.record.call_bytes).sum()
     }
 
-    /// Iterates over the services that are not paused and have a blocked lane, each with the size of its queued calls.
-    pub fn iter_blocked_services(
-        &self,
-        is_blocked: impl Fn(LaneId) -> bool,
-    ) -> impl Iterator<Item = (&ServiceName, u64)> {
-        let has_blocked_lane =
-            move |record: &QueueRecord| !record.is_paused && record.lanes.iter().any(|lane| is_blocked(lane.id));
-        self.queues
-            .iter()
-            .filter(move |queue| has_blocked_lane(&queue.record))
-            .map(|queue| (&queue.service, queue.record.call_bytes))
+    /// Iterates over the services that are not paused and have queued calls, in a local order, each with the size of those.
+    pub fn iter_unpaused_calls(&self) -> impl Iterator<Item = (&ServiceName, u64)> {
+        let queues = self.queues.iter().filter(|queue| !queue.record.is_paused && queue.record.call_count > 0);
+        queues.map(|queue| (&queue.service, queue.record.call_bytes))
+    }
+
+    /// Iterates over the lanes of `service` that hold calls.
+    pub fn iter_call_lanes(&self, service: &ServiceName) -> impl Iterator<Item = LaneId> {
+        let ids = self.find_record(service).into_iter().flat_map(|record| &record.lanes).map(|lane| lane.id);
+        ids.filter(|id| matches!(id, LaneId::Calls(_)) || id.is_sealed())
     }
 
     /// Returns the number of queued calls to `service`.

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ssc_types::{FailureReason, GroupId, RegistryRecord, StateError, StreamGeneration};
 
 use crate::Payload;
+use crate::call_deferral::discard_deferrals;
 use crate::context::BlockContext;
 use crate::cost::SLOT_FUEL;
 use crate::invocation::SlotState;
@@ -30,6 +31,7 @@ pub fn repair_streams(context: &mut BlockContext, payloads: &[&Payload]) -> Resu
         }
     }
     if !peers.is_empty() {
+        peers.iter().try_for_each(|peer| discard_deferrals(context, *peer))?;
         end_open_calls(context, &peers)?;
         peers.iter().try_for_each(|peer| repair_moves(context, *peer))?;
     }

@@ -2,7 +2,7 @@
 //!
 //! A call holds one credit and its size in bytes from its acceptance until its response arrives. A group's budgets
 //! are divided equally among the source groups, which gives each source one *window* per callee and one per
-//! destination group. No message grants credit, so only a lack of disk space delays an induction.
+//! destination group. No message grants credit. A source with little disk space also sets [`DiskLimits`].
 //!
 //! Shares within a window follow a dynamic threshold, in calls and in bytes:
 //!
@@ -17,7 +17,7 @@
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use ssc_types::{GroupId, Registry, RouteTable, ServiceName};
 
@@ -86,6 +86,15 @@ struct Change {
     is_release: bool,
 }
 
+/// The further bounds on new calls of a source that has little disk space.
+#[derive(Clone, Debug, Default)]
+pub struct DiskLimits {
+    /// For each group, the size of the open calls from which it gets no credit.
+    pub max_open_bytes: Vec<u64>,
+    /// The callees that get no credit.
+    pub refused_callees: HashSet<Callee>,
+}
+
 /// The credits that the open calls of one group hold. Callers are identified by a number that is never reused.
 #[derive(Clone, Debug)]
 pub struct Credits {
@@ -96,6 +105,7 @@ pub struct Credits {
     callers: HashMap<(Callee, u64), Usage>,
     /// The changes that `callees` and `callers` do not reflect yet, oldest first.
     pending_changes: Vec<Change>,
+    disk_limits: Option<DiskLimits>,
 }
 
 impl PartialEq for Credits {
@@ -123,6 +133,7 @@ impl Credits {
             callees: HashMap::default(),
             callers: HashMap::default(),
             pending_changes: Vec::new(),
+            disk_limits: None,
         }
     }
 
@@ -132,20 +143,31 @@ impl Credits {
         self.groups.resize(registry.groups.len(), Usage::default());
     }
 
+    /// Replaces the limits, which must cover all groups.
+    pub fn set_disk_limits(&mut self, disk_limits: Option<DiskLimits>) {
+        self.disk_limits = disk_limits;
+    }
+
     /// Returns whether [`Self::count_available`] is positive.
     #[inline]
     pub fn has_credit(&mut self, callee: Callee, caller: u64) -> bool {
         // The usage of the group bounds those of its callees and their callers.
         let bound = self.groups[callee.group.to_index()];
-        (self.group_window.has_capacity(bound, bound, 1)
+        (self.disk_limits.is_none()
+            && self.group_window.has_capacity(bound, bound, 1)
             && self.callee_window.has_capacity(bound, bound, CALLER_FACTOR))
             || self.count_available(callee, caller) > 0
     }
 
     /// Returns how many calls of negligible size `caller` may make to `callee` now.
     pub fn count_available(&mut self, callee: Callee, caller: u64) -> u64 {
-        self.apply_pending_changes();
         let group_usage = self.groups[callee.group.to_index()];
+        if let Some(DiskLimits { max_open_bytes, refused_callees }) = &self.disk_limits
+            && (group_usage.bytes >= max_open_bytes[callee.group.to_index()] || refused_callees.contains(&callee))
+        {
+            return 0;
+        }
+        self.apply_pending_changes();
         let callee_usage = self.callees.get(&callee).copied().unwrap_or_default();
         let mut group_credit = self.group_window.count_available(group_usage, callee_usage, 1);
         let caller_usage = if callee_usage.call_count == 0 {
@@ -196,6 +218,11 @@ impl Credits {
                 self.callers.entry((callee, caller)).or_default().add_call(bytes);
             }
         }
+    }
+
+    /// Returns the size of the open calls to `group`.
+    pub fn get_open_bytes(&self, group: GroupId) -> u64 {
+        self.groups[group.to_index()].bytes
     }
 
     /// Returns the size of the open calls.

@@ -16,11 +16,14 @@ use ssc_types::{
 };
 
 use crate::accumulator::Frontier;
-use crate::continuity::truncate_accumulator;
+use crate::continuity::{IncomingHistory, truncate_accumulator};
 use crate::record::{decode_entry, write_entry};
+use crate::retention::{Acknowledgement, Retention};
 use crate::segment::{SegmentBuilder, SegmentSummary, build_segment_key, decode_segment};
 use crate::snapshot::{IncomingState, OutgoingState, PairSnapshot, PendingAck};
-use crate::{Continuity, HeadId, MAX_MESSAGE_BYTES, MessageList, Slice, SliceError, StreamHead, StreamSnapshot};
+use crate::{
+    Continuity, HeadId, MAX_MESSAGE_BYTES, MessageList, Slice, SliceError, StreamHead, StreamIndex, StreamSnapshot,
+};
 
 /// The first key byte of the [`OutgoingState`] of a peer group. A new format takes a new prefix.
 const OUTGOING_PREFIX: u8 = 0x10;
@@ -28,6 +31,8 @@ const OUTGOING_PREFIX: u8 = 0x10;
 const INCOMING_PREFIX: u8 = 0x11;
 /// The first key byte of the [`PendingAck`] of a peer group.
 const PENDING_ACK_PREFIX: u8 = 0x13;
+/// The first key byte of the [`Retention`] of a peer group.
+const RETENTION_PREFIX: u8 = 0x14;
 /// How many segments of earlier blocks a snapshot caches. A replica can apply three blocks before it serves the first.
 const MAX_INHERITED_SEGMENT_COUNT: usize = 2;
 
@@ -54,6 +59,12 @@ pub(crate) fn read_generation(state: &impl StateRead, peer: GroupId) -> Result<S
     Ok(entry.unwrap_or_default().1.generation)
 }
 
+/// Returns the highest acknowledgement of `peer` in `state`.
+pub(crate) fn read_ack_index(state: &impl StateRead, peer: GroupId) -> Result<StreamIndex, StateError> {
+    let entry: Option<(IncomingState, IncomingHistory)> = read_entry(state, INCOMING_PREFIX, peer)?;
+    Ok(entry.unwrap_or_default().0.ack_index)
+}
+
 /// Both streams between this group and one peer group, including the changes of the current block.
 #[derive(Clone, Debug, Default)]
 struct Pair {
@@ -62,10 +73,17 @@ struct Pair {
     pending_ack: Option<PendingAck>,
     /// The value of `pending_ack` in the state.
     stored_pending_ack: Option<PendingAck>,
-    /// The stored segments, oldest first.
+    /// The segments that were unacknowledged before the current block, oldest first.
     segments: VecDeque<SegmentSummary>,
     /// The number of leading `segments` that the current block acknowledged.
     acknowledged_segment_count: usize,
+    /// The acknowledged segments that `retention` has not released, oldest first. They still count in the sizes below.
+    retained_segments: VecDeque<SegmentSummary>,
+    /// The start indices of the segments that the current block deletes.
+    released_indices: Vec<StreamIndex>,
+    retention: Retention,
+    /// The value of `retention` in the state.
+    stored_retention: Retention,
     new_segments: Vec<SegmentBuilder>,
     unacknowledged_bytes: u64,
     unacknowledged_response_bytes: u64,
@@ -77,7 +95,10 @@ impl Pair {
         let pending_ack = read_entry(state, PENDING_ACK_PREFIX, peer)?.map(|(ack, ())| ack);
         let (outgoing, continuity) = read_entry(state, OUTGOING_PREFIX, peer)?.unwrap_or_default();
         let (incoming, history) = read_entry(state, INCOMING_PREFIX, peer)?.unwrap_or_default();
+        let (retention, ()) = read_entry(state, RETENTION_PREFIX, peer)?.unwrap_or_default();
         let mut pair = Self {
+            retention,
+            stored_retention: retention,
             outgoing: Arc::new(OutgoingState { continuity, ..outgoing }),
             incoming: Arc::new(IncomingState { history, ..incoming }),
             pending_ack,
@@ -85,7 +106,7 @@ impl Pair {
             ..Self::default()
         };
         let end_index = pair.outgoing.frontier.get_end_index();
-        if pair.incoming.ack_index < end_index {
+        if pair.incoming.ack_index < end_index || retention != Retention::default() {
             let mut summaries = Vec::new();
             let (start_key, end_key) = (build_segment_key(peer, 0), build_segment_key(peer, end_index));
             state.scan(&start_key, &end_key, Direction::Forward, &mut |key, value| {
@@ -95,6 +116,8 @@ impl Pair {
             pair.segments = summaries.into_iter().collect::<Result<_, _>>()?;
             pair.unacknowledged_bytes = pair.segments.iter().map(|segment| segment.message_bytes).sum();
             pair.unacknowledged_response_bytes = pair.segments.iter().map(|segment| segment.response_bytes).sum();
+            let retained_count = pair.segments.partition_point(|segment| segment.end_index <= pair.incoming.ack_index);
+            pair.retained_segments.extend(pair.segments.drain(..retained_count));
         }
         Ok(pair)
     }
@@ -121,24 +144,38 @@ impl Pair {
         Ok(())
     }
 
-    /// Releases the segments below `head.ack_index`, which is the highest acknowledgement so far.
+    /// Acknowledges the segments below `head.ack_index`, which is the highest acknowledgement so far.
     fn apply_ack(&mut self, head: &StreamHead) {
         let incoming = Arc::make_mut(&mut self.incoming);
         (incoming.ack_index, incoming.history.ack_end_index) = (head.ack_index, Some(head.end_index));
         let segments = self.segments.range(self.acknowledged_segment_count..);
         for segment in segments.take_while(|segment| segment.end_index <= head.ack_index) {
             incoming.history.acknowledged_heads.push((segment.end_index, segment.digest));
+            self.retained_segments.push_back(*segment);
+            self.acknowledged_segment_count += 1;
+        }
+    }
+
+    /// Must follow each change of the acknowledgement, the inducted messages or the pinned index.
+    fn release_segments(&mut self) {
+        let IncomingState { ack_index, frontier, history, .. } = &*self.incoming;
+        let latest = Acknowledgement { ack_index: *ack_index, end_index: history.ack_end_index.unwrap_or(0) };
+        for segment in self.retention.release_segments(&mut self.retained_segments, latest, frontier.get_end_index()) {
             self.unacknowledged_bytes -= segment.message_bytes;
             self.unacknowledged_response_bytes -= segment.response_bytes;
-            self.acknowledged_segment_count += 1;
+            self.released_indices.push(segment.start_index);
         }
     }
 
     /// Writes the changes of the block, and returns the successor of `previous`.
     fn write_changes(&mut self, state: &mut impl StateWrite, previous: &PairSnapshot, time: Timestamp) -> PairSnapshot {
         let peer = previous.head.destination;
-        for segment in self.segments.drain(..std::mem::take(&mut self.acknowledged_segment_count)) {
-            state.delete(&build_segment_key(peer, segment.start_index));
+        self.segments.drain(..std::mem::take(&mut self.acknowledged_segment_count));
+        self.released_indices.drain(..).for_each(|start_index| state.delete(&build_segment_key(peer, start_index)));
+        match std::mem::replace(&mut self.stored_retention, self.retention) {
+            stored if stored == self.retention => {}
+            _ if self.retention == Retention::default() => state.delete(&build_key(RETENTION_PREFIX, peer)),
+            _ => state.put_record(&build_key(RETENTION_PREFIX, peer), &self.retention, false),
         }
         let has_new_messages = !self.new_segments.is_empty();
         let keeps_accumulator =
@@ -183,6 +220,8 @@ impl Pair {
 pub struct Induction {
     /// The messages, in order.
     pub messages: MessageList,
+    /// The index of the first of `messages`.
+    pub start_index: StreamIndex,
     source: GroupId,
     head: HeadId,
     /// The frontier after all of `messages`.
@@ -289,12 +328,20 @@ impl Streams {
             return Err(error);
         }
         let new_messages = slice.verify_new_messages(&pair.incoming.frontier)?;
+        let start_index = pair.incoming.frontier.get_end_index();
         if head.ack_index > pair.incoming.ack_index {
             let pair = self.mark_changed(source);
             pair.apply_ack(head);
+            pair.release_segments();
             Arc::make_mut(&mut pair.incoming).trim_acknowledged_heads();
         }
-        Ok(new_messages.map(|(messages, frontier)| Induction { messages, source, head: head.get_id(), frontier }))
+        Ok(new_messages.map(|(messages, frontier)| Induction {
+            messages,
+            start_index,
+            source,
+            head: head.get_id(),
+            frontier,
+        }))
     }
 
     /// Inducts the first `message_count` messages of `induction`, which is the last one that has begun for its source. The
@@ -303,7 +350,7 @@ impl Streams {
         if message_count == 0 {
             return;
         }
-        let Induction { messages, source, head, frontier } = induction;
+        let Induction { messages, source, head, frontier, .. } = induction;
         let pair = self.mark_changed(source);
         let incoming = Arc::make_mut(&mut pair.incoming);
         let mut message_bytes = messages.0.len() as u64;
@@ -324,16 +371,26 @@ impl Streams {
         if ack.message_bytes >= registry.limits.stream_ack_bytes {
             ack.deadline = time;
         }
+        pair.release_segments();
+    }
+
+    /// Keeps the stored messages to `destination` from `index` on, also after their acknowledgement. It replaces the previous pin.
+    pub fn pin_messages(&mut self, destination: GroupId, index: Option<StreamIndex>) {
+        let pair = self.mark_changed(destination);
+        pair.retention.pinned_index = index;
+        pair.release_segments();
     }
 
     /// Discards both streams with `peer`, and starts empty ones. It must precede all other changes of its block.
     pub fn start_generation(&mut self, state: &mut impl StateWrite, peer: GroupId, generation: StreamGeneration) {
         let pair = self.mark_changed(peer);
         assert!(pair.new_segments.is_empty(), "generation {generation} starts after a message to group {peer}");
-        pair.segments.iter().for_each(|segment| state.delete(&build_segment_key(peer, segment.start_index)));
+        let segments = pair.retained_segments.iter().chain(&pair.segments);
+        segments.for_each(|segment| state.delete(&build_segment_key(peer, segment.start_index)));
         let continuity = Continuity { generation, ..Continuity::default() };
         let outgoing = Arc::new(OutgoingState { continuity, ..OutgoingState::default() });
-        *pair = Pair { outgoing, stored_pending_ack: pair.stored_pending_ack, is_changed: true, ..Pair::default() };
+        let Pair { stored_pending_ack, stored_retention, .. } = *pair;
+        *pair = Pair { outgoing, stored_pending_ack, stored_retention, is_changed: true, ..Pair::default() };
     }
 
     /// Returns the generation of the streams with `peer`.
@@ -380,6 +437,11 @@ impl Streams {
     /// Returns the snapshot of the last finished block.
     pub fn get_snapshot(&self) -> Arc<StreamSnapshot> {
         self.snapshot.clone()
+    }
+
+    /// Returns the number of messages to `destination`, including those of the current block.
+    pub fn get_end_index(&self, destination: GroupId) -> StreamIndex {
+        self.pairs[destination.to_index()].outgoing.frontier.get_end_index()
     }
 
     /// Returns the size of all stored messages to `destination`, including those of the current block.

@@ -149,10 +149,9 @@ impl Simulation {
                 Invocation { calls: (0..6).map(&mut create_call).collect(), ..self.workload.create_invocation(1) };
             self.schedule_operation(Duration::ZERO, Operation::Update { invocation, must_run: true });
         }
-        self.wait_until(Property::Backpressure, "the refusal of calls at their sender", |simulation| {
-            simulation
-                .get_details(GROUP_SIZE)
-                .is_some_and(|details| details.streams.iter().any(|stream| stream.refuses_calls))
+        self.wait_until(Property::Backpressure, "the deferral of calls in their source", |simulation| {
+            let mut queues = simulation.get_details(GROUP_SIZE).into_iter().flat_map(|details| details.queues);
+            queues.any(|queue| queue.name == "deferred_calls" && queue.bytes > Some(0))
         })?;
         self.count_occurrence("calls_deferred");
         self.wait_for_operations("the deferred calls")

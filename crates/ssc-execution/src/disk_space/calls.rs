@@ -1,125 +1,194 @@
-//! Which stream messages the disks have space for.
+//! Which calls between groups the disks have space for, in their destination and in their source.
 //!
-//! A message whose calls do not fit is *deferred*: it and all later messages stay unacknowledged in their source, which
-//! refuses new calls after `acknowledgement_timeout_ms`. So no accepted call is dropped, and calls keep their order.
-//!
-//! Responses wait behind a deferred message. Two groups that defer each other's calls would therefore never start the queued
-//! ones, because their responses stay unacknowledged. A group that detects this starts them anyway.
+//! The destination declines a call that does not fit, and [`crate::call_deferral`] keeps it in its source. Calls that wait for
+//! a pause or for an acknowledgement have shares of their own, and so have the first calls of each queue. A callee that can
+//! run therefore gets its calls, whatever waits for other callees.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use ssc_messaging::{MAX_MESSAGE_BYTES, Slice};
-use ssc_types::{Bytes, Digest, GroupId, ServiceName, StateError, StateWrite, Timestamp, codec};
+use ssc_messaging::{Callee, DiskLimits, MAX_MESSAGE_BYTES};
+use ssc_types::{GroupId, ServiceName, StateError};
 
 use super::responses::MIN_STREAM_BYTES;
 use super::{DiskLevel, SMALL_STEP_BYTES};
 use crate::context::BlockContext;
 use crate::group_state::is_lane_blocked;
 use crate::host::TransactionState;
-use crate::keys::{Key, Table, read_record};
-use crate::moving::{MOVE_MESSAGE_TAG, has_move_message_space, may_hold_calls, measure_held_calls};
+use crate::moving::{may_hold_calls, measure_held_calls};
 use crate::task::{LaneId, compute_task_bytes};
-use crate::wire::{Incoming, MessageReader};
 
-/// What a group without queued calls may add in one block, however large the queues of other groups are.
-const MIN_SOURCE_BYTES: u64 = 1 << 20;
-/// How long the header of a deferred slice is remembered. It exceeds the longest interval at which a puller repeats a slice.
-const DEFERRED_HEADER_LIFETIME_MS: u64 = 120_000;
-/// How long a detected deadlock lasts without an induction. It exceeds that interval too.
-const DEADLOCK_DURATION_MS: u64 = 10_000;
+/// The *minimum* of a lane, up to which it does not compete with longer queues, is this fraction of an allowance.
+const LANE_MINIMUM_DIVISOR: u64 = 8;
+const MAX_LANE_MINIMUM_BYTES: u64 = 1 << 20;
+/// The calls of one block leave this fraction of the space for growth that their stream has left.
+const BURST_MARGIN_DIVISOR: u64 = 8;
 
-/// The groups whose calls start although their responses are unacknowledged, each with the timer time at which that ends.
-pub(super) type Deadlocks = BTreeMap<GroupId, Timestamp>;
-
-pub(super) fn build_deadlocks_key() -> Key {
-    Table::DiskPressure.build_key(&[0])
-}
-
-/// The state of the admission of calls during one block.
+/// The sizes that the admission of calls has measured in the current phase of a block, plus what it has admitted since.
 #[derive(Debug, Default)]
 pub(super) struct CallAdmission {
     /// It is measured only if the disks cannot hold all calls that the credits allow.
     backlog: Option<CallBacklog>,
+    held_bytes: Option<u64>,
 }
 
+/// Each size but `blocked_bytes` includes the declined calls that have been requested and have yet to arrive.
 #[derive(Debug)]
 struct CallBacklog {
+    requested_bytes: u64,
     /// The size of the calls to paused services.
     waiting_bytes: u64,
-    /// The size of the other queued calls.
-    runnable_bytes: u64,
-    /// The services with calls that wait for an acknowledgement, and their part of `runnable_bytes`.
-    blocked_services: BTreeSet<ServiceName>,
+    /// The size of the calls to other services that have a blocked lane. A queue has one size for all its lanes.
     blocked_bytes: u64,
-    /// How much of [`MIN_SOURCE_BYTES`] each group has used.
-    source_bytes: BTreeMap<GroupId, u64>,
+    /// The size of the remaining queued calls.
+    runnable_bytes: u64,
+    /// The size of the queues that can start a call, if each counts up to the minimum of a lane.
+    minimum_bytes: u64,
+    /// An upper bound of the size of each lane that has been offered a call, by source and hash of the callee.
+    lane_bytes: BTreeMap<(GroupId, u64), u64>,
 }
 
 impl BlockContext<'_> {
-    /// Returns whether the disks have space for what the induction of `message` from `source` stores.
+    /// Returns whether [`Self::admit_calls`] would admit all calls of any message.
     #[inline]
-    pub fn admit_message(&mut self, source: GroupId, message: &Bytes) -> Result<bool, StateError> {
-        if message.first() == Some(&MOVE_MESSAGE_TAG) {
-            return has_move_message_space(self, source, message);
-        }
-        if self.has_credit_space(MAX_MESSAGE_BYTES as u64) {
-            return Ok(true);
-        }
-        self.admit_calls(source, message)
+    pub fn has_space_for_all_calls(&self) -> bool {
+        self.has_credit_space(MAX_MESSAGE_BYTES as u64)
     }
 
+    /// Must follow the tasks of a block before it admits further calls.
+    pub fn reset_call_admission(&mut self) {
+        self.state.disk.call_admission = CallAdmission::default();
+    }
+
+    /// Returns the size up to which a lane of calls does not compete with longer queues for disk space.
+    pub fn compute_lane_minimum_bytes(&self) -> u64 {
+        (self.state.disk.compute_allowance_bytes() / LANE_MINIMUM_DIVISOR).min(MAX_LANE_MINIMUM_BYTES)
+    }
+
+    /// Counts `bytes` of calls from `source` to `callee` and returns `true`, if the disks have space for them. `is_request`
+    /// marks calls that arrive in a later block.
     #[cold]
-    fn admit_calls(&mut self, source: GroupId, message: &Bytes) -> Result<bool, StateError> {
-        let (mut waiting_bytes, mut runnable_bytes, mut held_bytes, mut forwarded_bytes) = (0, 0, 0, 0);
-        let mut runnable_callees = Vec::new();
-        for incoming in MessageReader::new(source, message) {
-            let Incoming::Call { callee, call } = incoming else { continue };
-            let bytes = u64::from(compute_task_bytes(call.payload.argument.len()));
-            let host = self.state.moves.routes.route_service(&callee);
-            if may_hold_calls(self, source, &callee) {
-                held_bytes += bytes;
-            } else if self.state.scheduler.is_paused(&callee) {
-                waiting_bytes += bytes;
-            } else if host == self.group {
-                runnable_bytes += bytes;
-                runnable_callees.push(callee);
-            } else if self.state.streams.get_unacknowledged_bytes(host) >= MIN_STREAM_BYTES {
-                forwarded_bytes += bytes;
-            }
-        }
-        // Fences wait behind held and forwarded calls, so those have no share, which two moves could exhaust for each other.
-        if !self.has_disk_space(DiskLevel::Files, held_bytes + forwarded_bytes)
-            && (forwarded_bytes > 0
-                || (held_bytes > 0 && measure_held_calls(self, MIN_STREAM_BYTES)? >= MIN_STREAM_BYTES))
-        {
-            return Ok(false);
-        }
-        if waiting_bytes + runnable_bytes == 0 {
+    pub fn admit_calls(
+        &mut self,
+        source: GroupId,
+        callee: &ServiceName,
+        bytes: u64,
+        is_request: bool,
+    ) -> Result<bool, StateError> {
+        if self.has_space_for_all_calls() {
             return Ok(true);
         }
         let mut backlog = self.state.disk.call_admission.backlog.take().unwrap_or_else(|| self.measure_backlog());
-        // The blocked calls of one group do not count against the share of the others. A queue has one size for all its lanes,
-        // so no share covers the other calls of a blocked service, and they need space for growth instead.
-        let has_unblocked_share = !self.is_call_lane_blocked(LaneId::Calls(source))
-            && self.has_temporary_space(backlog.runnable_bytes - backlog.blocked_bytes, runnable_bytes)
-            && (self.has_disk_space(DiskLevel::Growth, runnable_bytes + self.state.disk.compute_allowance_bytes())
-                || !runnable_callees.iter().any(|callee| backlog.blocked_services.contains(callee)));
-        let source_bytes = backlog.source_bytes.entry(source).or_default();
-        let is_admitted = (waiting_bytes == 0 || self.has_temporary_space(backlog.waiting_bytes, waiting_bytes))
-            && (runnable_bytes == 0
-                || has_unblocked_share
-                || self.has_temporary_space(backlog.runnable_bytes, runnable_bytes)
-                || (*source_bytes < MIN_SOURCE_BYTES && self.has_disk_space(DiskLevel::Files, runnable_bytes)));
-        if is_admitted {
-            *source_bytes += runnable_bytes;
-            backlog.runnable_bytes += runnable_bytes;
-            backlog.waiting_bytes += waiting_bytes;
-        }
+        let target = Callee::resolve(&self.state.moves.routes, callee);
+        let is_admitted = if may_hold_calls(self, source, callee) {
+            self.admit_held_calls(backlog.requested_bytes, bytes)?
+        } else if target.group != self.group {
+            self.has_forwarding_space(target, backlog.requested_bytes, bytes)
+        } else if self.state.scheduler.is_paused(callee) {
+            let has_space = self.has_temporary_space(backlog.waiting_bytes, bytes);
+            backlog.waiting_bytes += if has_space { bytes } else { 0 };
+            has_space
+        } else {
+            self.admit_runnable_calls(&mut backlog, (source, target.name_hash), callee, bytes)
+        };
+        backlog.requested_bytes += if is_admitted && is_request { bytes } else { 0 };
         self.state.disk.call_admission.backlog = Some(backlog);
         Ok(is_admitted)
     }
 
-    /// Checks that the calls of `transaction` to paused services of this group fit the share of such calls. They have no stream
+    /// A hold can last as long as a pause, so it keeps few calls.
+    fn admit_held_calls(&mut self, requested_bytes: u64, bytes: u64) -> Result<bool, StateError> {
+        let held_bytes = match self.state.disk.call_admission.held_bytes {
+            Some(held_bytes) => held_bytes,
+            None => measure_held_calls(self, MIN_STREAM_BYTES)? + requested_bytes,
+        };
+        let has_space = held_bytes < MIN_STREAM_BYTES;
+        self.state.disk.call_admission.held_bytes = Some(held_bytes + if has_space { bytes } else { 0 });
+        Ok(has_space)
+    }
+
+    /// Returns whether `bytes` of calls fit into the stream to the host of `callee`, or among its deferred calls.
+    fn has_forwarding_space(&self, callee: Callee, requested_bytes: u64, bytes: u64) -> bool {
+        let deferred_bytes = self.state.call_deferrals.get_deferred_bytes();
+        if self.state.call_deferrals.has_deferred_calls(callee) {
+            return self.has_temporary_space(deferred_bytes + requested_bytes, bytes);
+        }
+        // The host may decline them, after which they count as deferred.
+        self.has_temporary_space(self.measure_streamed_calls(callee.group) + requested_bytes, bytes)
+            && (self.has_disk_space(DiskLevel::Files, requested_bytes + bytes)
+                || deferred_bytes < self.state.disk.compute_allowance_bytes())
+    }
+
+    fn admit_runnable_calls(
+        &self,
+        backlog: &mut CallBacklog,
+        (source, callee_hash): (GroupId, u64),
+        callee: &ServiceName,
+        bytes: u64,
+    ) -> bool {
+        let (scheduler, lane_id) = (&self.state.scheduler, LaneId::Calls(source));
+        let lane_bytes = backlog.lane_bytes.entry((source, callee_hash)).or_insert_with(|| {
+            if scheduler.iter_call_lanes(callee).any(|id| id == lane_id) { scheduler.get_call_bytes(callee) } else { 0 }
+        });
+        let is_lane_blocked = self.is_call_lane_blocked(lane_id);
+        let is_queue_blocked =
+            is_lane_blocked || scheduler.iter_call_lanes(callee).any(|id| self.is_call_lane_blocked(id));
+        let is_within_minimum = !is_lane_blocked && *lane_bytes < self.compute_lane_minimum_bytes();
+        let competing_bytes = backlog.runnable_bytes + if is_queue_blocked { backlog.blocked_bytes } else { 0 };
+        // No share covers the other lanes of a blocked queue, so they need space for growth instead.
+        let has_space = self.has_temporary_space(competing_bytes, bytes)
+            || (!is_lane_blocked
+                && self.has_temporary_space(backlog.runnable_bytes, bytes)
+                && self.has_disk_space(DiskLevel::Growth, bytes + self.state.disk.compute_allowance_bytes()))
+            || (is_within_minimum && self.has_temporary_space(backlog.minimum_bytes, bytes));
+        if has_space {
+            *lane_bytes += bytes;
+            *if is_queue_blocked { &mut backlog.blocked_bytes } else { &mut backlog.runnable_bytes } += bytes;
+            backlog.minimum_bytes += if is_within_minimum { bytes } else { 0 };
+        }
+        has_space
+    }
+
+    /// Limits the calls of the open block to other groups. The calls in each stream, and all deferred calls, leave as much
+    /// space for growth as they take, unless they are within one allowance.
+    pub fn limit_outgoing_calls(&mut self) {
+        if self.has_space_for_all_calls() {
+            return;
+        }
+        let (free_bytes, allowance_bytes) =
+            (self.compute_growth_space_bytes(), self.state.disk.compute_allowance_bytes());
+        let compute_max_open_bytes = |(group, _)| {
+            if group == self.group {
+                return u64::MAX;
+            }
+            let stored_bytes = self.measure_streamed_calls(group);
+            let share_bytes = free_bytes.saturating_sub(stored_bytes);
+            let added_bytes = share_bytes - share_bytes / BURST_MARGIN_DIVISOR;
+            self.state.credits.get_open_bytes(group) + added_bytes.max(allowance_bytes.saturating_sub(stored_bytes))
+        };
+        let mut limits = DiskLimits {
+            max_open_bytes: self.registry.iter_groups().map(compute_max_open_bytes).collect(),
+            ..DiskLimits::default()
+        };
+        if !self.has_temporary_space(self.state.call_deferrals.get_deferred_bytes(), 0) {
+            limits.refused_callees.extend(self.state.call_deferrals.iter_deferred_callees());
+        }
+        self.state.credits.set_disk_limits(Some(limits));
+    }
+
+    /// Returns the most bytes that fit at [`DiskLevel::Growth`], or 0.
+    fn compute_growth_space_bytes(&self) -> u64 {
+        // The caller has found less space than twice the credits of a group, which are far below this bound.
+        (0..50).rev().fold(0, |bytes, bit| {
+            if self.has_disk_space(DiskLevel::Growth, bytes | 1 << bit) { bytes | 1 << bit } else { bytes }
+        })
+    }
+
+    /// Returns the size of the stored messages to `group` that are not responses.
+    fn measure_streamed_calls(&self, group: GroupId) -> u64 {
+        self.state.streams.get_unacknowledged_bytes(group) - self.state.streams.get_unacknowledged_response_bytes(group)
+    }
+
+    /// Checks that the calls of `transaction` to paused services of this group fit the share of such calls. They have no source
     /// to wait in. If `is_started`, calls of up to [`SMALL_STEP_BYTES`] always pass, because the transaction may be a refund.
     pub fn check_paused_calls(&self, transaction: &TransactionState, is_started: bool) -> Result<(), String> {
         let scheduler = &self.state.scheduler;
@@ -128,7 +197,7 @@ impl BlockContext<'_> {
         if added_bytes == 0 || (is_started && added_bytes <= SMALL_STEP_BYTES) || self.has_credit_space(added_bytes) {
             return Ok(());
         }
-        let waiting_bytes = scheduler.measure_calls().1 - scheduler.measure_unpaused_calls().0;
+        let waiting_bytes = scheduler.measure_paused_calls();
         if self.has_temporary_space(waiting_bytes, added_bytes) {
             return Ok(());
         }
@@ -145,53 +214,31 @@ impl BlockContext<'_> {
         self.has_disk_space(DiskLevel::Growth, max_queued_bytes + 2 * added_bytes)
     }
 
-    fn is_call_lane_blocked(&self, id: LaneId) -> bool {
+    /// Returns whether the calls in the lane `id` wait for an acknowledgement.
+    pub fn is_call_lane_blocked(&self, id: LaneId) -> bool {
         is_lane_blocked(&self.state.streams, &self.state.disk, self.limits, self.group, id)
     }
 
     fn measure_backlog(&self) -> CallBacklog {
         let scheduler = &self.state.scheduler;
-        let (runnable_bytes, sources) = scheduler.measure_unpaused_calls();
-        let blocked_services = Vec::from_iter(scheduler.iter_blocked_services(|id| self.is_call_lane_blocked(id)));
-        CallBacklog {
-            blocked_bytes: blocked_services.iter().map(|(_, bytes)| bytes).sum(),
-            blocked_services: blocked_services.into_iter().map(|(name, _)| name.clone()).collect(),
-            waiting_bytes: scheduler.measure_calls().1 - runnable_bytes,
-            runnable_bytes,
-            source_bytes: sources.into_iter().map(|source| (source, MIN_SOURCE_BYTES)).collect(),
+        // A source without quorum would keep its reservation for the whole outage.
+        let requests = self.state.call_deferrals.iter_requests();
+        let requests = requests.filter(|(source, _)| !self.state.counters.unavailable_groups.contains(source));
+        let requested_bytes = requests.map(|(_, bytes)| bytes).sum();
+        let mut backlog = CallBacklog {
+            requested_bytes,
+            waiting_bytes: requested_bytes + scheduler.measure_paused_calls(),
+            blocked_bytes: 0,
+            runnable_bytes: requested_bytes,
+            minimum_bytes: requested_bytes,
+            lane_bytes: BTreeMap::new(),
+        };
+        for (service, bytes) in scheduler.iter_unpaused_calls() {
+            let has_lane =
+                |is_blocked| scheduler.iter_call_lanes(service).any(|id| self.is_call_lane_blocked(id) == is_blocked);
+            *if has_lane(true) { &mut backlog.blocked_bytes } else { &mut backlog.runnable_bytes } += bytes;
+            backlog.minimum_bytes += if has_lane(false) { bytes.min(self.compute_lane_minimum_bytes()) } else { 0 };
         }
-    }
-
-    /// Ends the deadlocks that have expired, and that with `inducted_source`.
-    #[inline]
-    pub fn end_stream_deadlocks(&mut self, inducted_source: Option<GroupId>) {
-        let (deadlocks, time) = (&mut self.state.disk.deadlocks, self.state.clock.timer_time);
-        let previous_count = deadlocks.len();
-        deadlocks.retain(|group, end_time| Some(*group) != inducted_source && time < *end_time);
-        match deadlocks.len() {
-            count if count == previous_count => {}
-            0 => self.tree.delete(&build_deadlocks_key()),
-            _ => self.tree.put_record(&build_deadlocks_key(), deadlocks, false),
-        }
-    }
-
-    /// Examines a deferred `slice`. If its source makes blocks and does not advance its overdue acknowledgement,
-    /// then it defers the messages of this group too, and its queued calls start until its next message is inducted.
-    #[cold]
-    pub fn detect_stream_deadlock(&mut self, slice: &Slice) -> Result<(), StateError> {
-        let source = slice.get_source();
-        if !self.state.counters.unavailable_groups.contains(&source)
-            || slice.head.ack_index != self.state.streams.get_snapshot().get_acknowledged_index(source)
-        {
-            return Ok(());
-        }
-        let key = Table::Disk.build_key(&[source.0.into()]);
-        if read_record::<Digest>(self.tree, &key)?.is_some_and(|digest| digest != slice.body_digest) {
-            self.state.disk.deadlocks.insert(source, self.state.clock.timer_time.add_ms(DEADLOCK_DURATION_MS));
-            self.tree.put_record(&build_deadlocks_key(), &self.state.disk.deadlocks, false);
-        }
-        let expiry = self.state.clock.served_time.add_ms(DEFERRED_HEADER_LIFETIME_MS);
-        self.tree.put_expiring(&key, codec::encode(&slice.body_digest), expiry);
-        Ok(())
+        backlog
     }
 }

@@ -56,12 +56,6 @@ impl DiskState {
                 > if bytes > SMALL_STEP_BYTES { self.compute_allowance_bytes() / 2 } else { bytes }
     }
 
-    /// Returns whether this group and `group` defer each other's messages.
-    #[inline]
-    pub fn is_deadlocked(&self, group: GroupId) -> bool {
-        self.deadlocks.contains_key(&group)
-    }
-
     /// Returns whether the next block can run a deferred resumption.
     pub fn has_runnable_resumption(&self, streams: &Streams, limits: &Limits) -> bool {
         self.deferred_groups.iter().any(|group| self.has_response_space(streams, limits, *group))

@@ -8,8 +8,17 @@ use crate::group_state::GroupState;
 impl Executor {
     /// Measures the queues.
     pub fn list_queues(&self) -> Vec<QueueStatus> {
-        let Some(GroupState { counters, scheduler, invocations, credits, waiters, streams, requests, .. }) =
-            &self.state
+        let Some(GroupState {
+            counters,
+            scheduler,
+            invocations,
+            credits,
+            waiters,
+            streams,
+            requests,
+            call_deferrals,
+            ..
+        }) = &self.state
         else {
             return Vec::new();
         };
@@ -19,6 +28,8 @@ impl Executor {
             QueueStatus::from_count("backlogged_services", scheduler.get_active_count()),
             QueueStatus::from_bytes("accepted_requests", scheduler.get_request_bytes()),
             QueueStatus::new("inducted_calls", scheduler.measure_calls()),
+            QueueStatus::from_count("declined_callees", call_deferrals.count_declined_callees()),
+            QueueStatus::from_bytes("deferred_calls", call_deferrals.get_deferred_bytes()),
             QueueStatus::from_count("timers", counters.timer_count),
             QueueStatus::new("suspended_invocations", invocations.measure_suspended()),
             QueueStatus::new("open_calls", (credits.count_open_calls(), credits.compute_open_bytes())),

@@ -12,6 +12,7 @@ use super::build_prefix_end;
 use super::messages::{MoveMessage, send_move_message};
 use super::routes::{MAX_HOP_COUNT, RoutedCall, dispatch_call, set_routes};
 use super::trust::{exchange_successors, may_speak_for};
+use crate::call_deferral::delay_fence;
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
 use crate::keys::{Key, Table, decode_record, scan_records};
@@ -51,12 +52,12 @@ pub struct Fence {
     hold_id: u64,
     /// Those of [`HoldKind::Callers`], or none.
     callers: HashRanges,
-    callees: HashRanges,
+    pub callees: HashRanges,
     hop_count: u32,
 }
 
 impl Fence {
-    fn with_callees(&self, callees: HashRanges) -> Self {
+    pub fn with_callees(&self, callees: HashRanges) -> Self {
         Self { callees, callers: self.callers.clone(), ..*self }
     }
 }
@@ -166,17 +167,21 @@ pub(super) fn hold_call(context: &mut BlockContext, callee_hash: u64, routed: Ro
     None
 }
 
-pub(super) fn handle_fence(context: &mut BlockContext, source: GroupId, fence: Fence) -> Result<(), StateError> {
+pub(super) fn handle_fence(context: &mut BlockContext, source: GroupId, mut fence: Fence) -> Result<(), StateError> {
     let is_trusted = source == fence.owner
         || [&fence.callers, &fence.callees].iter().any(|names| may_speak_for(context, source, names.get_ranges()));
     // In the previous host of its callers, a fence follows the calls of that group, and not those of its sender.
     let is_in_previous_host = !fence.callers.is_empty() && fence.hop_count == 0;
     let call_source = if is_in_previous_host { context.group } else { source };
-    if is_trusted { dispatch_fence(context, call_source, fence) } else { Ok(()) }
+    if !is_trusted {
+        return Ok(());
+    }
+    delay_fence(context, call_source, &mut fence);
+    dispatch_fence(context, call_source, fence)
 }
 
 /// Holds, forwards or answers a fence that follows the calls from `source`.
-fn dispatch_fence(context: &mut BlockContext, source: GroupId, mut fence: Fence) -> Result<(), StateError> {
+pub fn dispatch_fence(context: &mut BlockContext, source: GroupId, mut fence: Fence) -> Result<(), StateError> {
     for (id, hold) in context.state.moves.holds.iter_mut().filter(|(_, hold)| hold.holds_source(source)) {
         let callees = fence.callees.take_intersection(&hold.callees);
         let part = fence.with_callees(callees);

@@ -33,6 +33,7 @@ pub use self::arriving_calls::{count_arriving_calls, count_queued_calls};
 pub use self::copy::mirror_writes;
 use self::destination::{IncomingBatch, answer_sources, discard_batches_from};
 use self::holds::Hold;
+pub use self::holds::{Fence, dispatch_fence};
 use self::messages::take_fragments;
 pub use self::messages::{MOVE_MESSAGE_TAG, has_move_message_space, induct_move_message};
 pub use self::orders::{find_move_status, list_moves, list_routes, run_move_action};

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use ssc_messaging::Callee;
 use ssc_types::{Action, GroupId, HashRanges, RejectionReason, Route, ServiceName, StateError, StateWrite};
 
 use super::arriving_calls::record_arrival;
 use super::holds::hold_call;
 use super::messages::{MoveMessage, send_move_message};
 use super::relays::{RelayTarget, count_hops, create_relay};
+use crate::call_deferral::send_call;
 use crate::context::BlockContext;
 use crate::keys::Table;
 use crate::requests::build_rejection;
@@ -76,7 +78,7 @@ pub(super) fn route_call(
         record_arrival(context, &callee)?;
         context.state.scheduler.push_task(&callee, Task::Call(call));
     } else {
-        context.state.outbox.push_call(&mut context.state.streams, group, &callee, call);
+        send_call(context, Callee { group, name_hash: hash }, &callee, call);
     }
     Ok(())
 }

@@ -100,10 +100,12 @@ fn calls_to_a_paused_service_wait_or_are_refused_before_they_fill_the_disks() {
     cluster.run_rounds(10);
     let file_bytes = cluster.groups[0].replica.executor.get_tree().get_file_bytes();
     assert!(file_bytes < 7 << 20, "the state has {file_bytes} bytes");
-    cluster.run_rounds(4000 / BLOCK_INTERVAL_MS);
+    // The other calls wait in their source, and exceed its share of these disks.
+    cluster.set_group_capacity(1, 8 << 20);
     let result: Result<Result<(), String>, ssc_sdk::CallError> = cluster.call_update(&caller, "forward", &arguments);
-    assert_eq!(result, Err(ssc_sdk::CallError::Refused(ssc_sdk::Refusal::GroupUnavailable)));
+    assert_eq!(result, Err(ssc_sdk::CallError::Refused(ssc_sdk::Refusal::NoCredit)));
 
+    cluster.set_group_capacity(1, UNLIMITED_CAPACITY_BYTES);
     cluster.call_command::<()>(&callee, Command::Resume);
     let results: Vec<Result<Result<(), String>, ssc_sdk::CallError>> =
         ids.into_iter().map(|id| cluster.wait_for_reply(id)).collect();

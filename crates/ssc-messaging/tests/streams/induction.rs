@@ -169,7 +169,9 @@ fn remove_extensions(group: &mut TestGroup) {
             0x10 => take_base::<(u64, Vec<Digest>, u64)>(value),
             0x11 => take_base::<(u64, Vec<Digest>, u64, u64)>(value),
             0x12 => take_base::<([u64; 4], &[u8], &[u8])>(value),
-            _ => take_base::<(u64, u64)>(value),
+            0x13 => take_base::<(u64, u64)>(value),
+            // A migrated state retains no acknowledged segment.
+            _ => return ControlFlow::Continue(()),
         };
         group.state.put(key, base);
         ControlFlow::Continue(())

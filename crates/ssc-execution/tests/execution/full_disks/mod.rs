@@ -1,5 +1,6 @@
 //! No workload makes the state outgrow small disks, and none makes a group drop an accepted call.
 
+mod deferral;
 mod random;
 mod scenarios;
 mod timers;

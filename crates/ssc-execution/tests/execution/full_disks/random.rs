@@ -84,6 +84,30 @@ impl Workload {
         self.cluster.run_checked_rounds(round_count);
     }
 
+    /// Ends the outages, and checks that the pauses then stop no stream and no call between the `probes`. Returns the
+    /// number of those calls.
+    fn check_isolation(&mut self, probes: &[String]) -> u32 {
+        let cluster = &mut self.cluster;
+        cluster.groups.iter_mut().for_each(|group| group.is_down = false);
+        let is_drained = (0..5000).any(|_| {
+            cluster.run_checked_rounds(1);
+            let mut snapshots = cluster.groups.iter().map(|group| group.replica.executor.get_stream_snapshot());
+            snapshots.all(|snapshot| snapshot.count_unacknowledged_messages() == 0)
+        });
+        assert!(is_drained, "a stream has stopped");
+        let mut call_count = 0;
+        for (caller, callee) in probes.iter().flat_map(|caller| probes.iter().map(move |callee| (caller, callee))) {
+            let outcome = cluster.run_guest_update(caller, "send_calls", Parameters { callee, ..Default::default() });
+            if is_replied(&outcome) {
+                assert_eq!(CallCounts::from_outcome(&outcome).replied, 1, "{caller} calls {callee}");
+                call_count += 1;
+            } else {
+                assert_eq!(expect_failure(&outcome), (FailureReason::StorageFull, false));
+            }
+        }
+        call_count
+    }
+
     /// Ends the outages and the pauses.
     fn end_faults(&mut self) {
         self.cluster.groups.iter_mut().for_each(|group| group.is_down = false);
@@ -134,6 +158,34 @@ fn random_workloads_fit_small_disks_and_lose_no_call() {
         let (random, fan_outs, deletion_ids) = (ChaCha8Rng::seed_from_u64(seed), Vec::new(), Vec::new());
         let mut workload = Workload { cluster, services, random, fan_outs, deletion_ids };
         (0..STEP_COUNT).for_each(|_| workload.run_step());
+        workload.end_faults();
+        workload.check_outcomes(previous_counts);
+        workload.cluster.verify_replay(seed);
+    }
+}
+
+#[test]
+fn calls_that_wait_for_random_pauses_delay_no_other_call() {
+    for seed in read_seeds(3) {
+        println!("seed {seed}");
+        let (mut cluster, [services @ .., first, second, third]) =
+            start_cluster([0, 0, 1, 1, 2, 2, 0, 1, 2], &[0, 1, 2][..1 + seed as usize % GROUP_COUNT]);
+        // Acknowledgements overtake the declines.
+        cluster.max_slice_bytes = [256 << 10, usize::MAX][seed as usize % 2];
+        let previous_counts = services.each_ref().map(|service| cluster.count_runs(service));
+        let (random, fan_outs, deletion_ids) = (ChaCha8Rng::seed_from_u64(seed), Vec::new(), Vec::new());
+        let (mut workload, probes) =
+            (Workload { cluster, services, random, fan_outs, deletion_ids }, [first, second, third]);
+        let mut probe_count = 0;
+        for _ in 0..4 {
+            for service in workload.services.clone() {
+                let command = if workload.random.random_bool(0.6) { Command::Pause } else { Command::Resume };
+                workload.cluster.submit_command(OWNER, &service, command);
+            }
+            (0..STEP_COUNT / 4).for_each(|_| workload.run_step());
+            probe_count += workload.check_isolation(&probes);
+        }
+        assert!(probe_count >= 9, "only {probe_count} probes have run");
         workload.end_faults();
         workload.check_outcomes(previous_counts);
         workload.cluster.verify_replay(seed);

@@ -117,14 +117,14 @@ fn calls_to_a_paused_service_wait_in_their_source_and_then_run() {
     cluster.call_command::<()>(&callee, Command::Pause);
     let small_call = Parameters { callee: &neighbour, ..Default::default() };
     let mut ids = Vec::new();
-    for (padding_bytes, expected_count) in [(0, 1), (VALUE_BYTES, 0)] {
+    for padding_bytes in [0, VALUE_BYTES] {
         let parameters = Parameters { callee: &callee, call_count: 100, padding_bytes, ..Default::default() };
         ids.push(cluster.submit_guest_update(&caller, "send_calls", parameters));
         cluster.run_checked_rounds(200);
-        // Only the source of the deferred calls refuses new ones.
-        for (service, expected_count) in [(&caller, expected_count), (&other_caller, 1)] {
+        // The deferred calls delay no call to another service, not even from their source.
+        for service in [&caller, &other_caller] {
             let id = cluster.submit_guest_update(service, "send_calls", small_call);
-            cluster.expect_all_replies(id, expected_count);
+            cluster.expect_all_replies(id, 1);
         }
     }
     cluster.call_command::<()>(&callee, Command::Resume);

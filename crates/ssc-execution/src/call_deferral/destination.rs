@@ -1,0 +1,163 @@
+//! Declining calls, and requesting them once the disks have space.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use ssc_messaging::StreamIndex;
+use ssc_types::{GroupId, HashRange, HashRanges, ServiceName, StateError, StateWrite};
+
+use super::{DeferralMessage, DeferredBacklog, Section, send_deferral_message};
+use crate::context::BlockContext;
+use crate::cost::STATE_ENTRY_FUEL;
+use crate::moving::{Fence, dispatch_fence};
+use crate::task::{QueuedCall, compute_task_bytes};
+
+/// A source gets no further request while this multiple of the minimum of a lane has yet to arrive from it.
+const MAX_REQUESTED_LANE_COUNT: u64 = 4;
+
+/// A callee for which one source keeps calls.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct DeclinedCallee {
+    name: ServiceName,
+    phase: Phase,
+    /// The fences behind those calls, each with the size of the calls before it once a status has told that.
+    fences: Vec<(Fence, Option<u64>)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Phase {
+    /// The source has yet to stop sending calls.
+    Declining,
+    /// It waits for space. `sequence` orders the requests.
+    Waiting { backlog: DeferredBacklog, sequence: u64 },
+    /// The calls up to the next status are inducted.
+    Requested { max_bytes: u64, received_bytes: u64 },
+}
+
+impl DeclinedCallee {
+    /// Returns the size that has been requested and has yet to arrive.
+    pub fn get_requested_bytes(&self) -> Option<u64> {
+        let Phase::Requested { max_bytes, received_bytes } = self.phase else { return None };
+        Some(max_bytes - received_bytes)
+    }
+}
+
+fn store_record(context: &mut BlockContext, (source, hash): (GroupId, u64), record: DeclinedCallee) {
+    context.tree.put_record(&Section::DeclinedCallee.build_key(source, &[hash]), &record, false);
+    context.state.call_deferrals.declined_callees.insert((source, hash), record);
+}
+
+/// Returns whether `call` from `source` is inducted. Otherwise [`decline_calls`] must name it.
+#[cold]
+pub fn accept_call(
+    context: &mut BlockContext,
+    source: GroupId,
+    callee: &ServiceName,
+    call: &QueuedCall,
+) -> Result<bool, StateError> {
+    let (key, bytes) = ((source, callee.compute_hash()), u64::from(compute_task_bytes(call.payload.argument.len())));
+    let records = &mut context.state.call_deferrals.declined_callees;
+    let Some(record) = records.get_mut(&key) else {
+        if context.admit_calls(source, callee, bytes, false)? {
+            return Ok(true);
+        }
+        context.charge_fuel(STATE_ENTRY_FUEL);
+        store_record(
+            context,
+            key,
+            DeclinedCallee { name: callee.clone(), phase: Phase::Declining, fences: Vec::new() },
+        );
+        return Ok(false);
+    };
+    match &mut record.phase {
+        Phase::Requested { max_bytes, received_bytes } if *received_bytes + bytes <= *max_bytes => {
+            *received_bytes += bytes;
+            context.tree.put_record(&Section::DeclinedCallee.build_key(source, &[key.1]), record, false);
+            Ok(true)
+        }
+        _ => Ok(false),
+    }
+}
+
+/// Tells `source` that the calls at `item_indices` of its message `message_index` were not inducted.
+#[cold]
+pub fn decline_calls(context: &mut BlockContext, source: GroupId, message_index: StreamIndex, item_indices: Vec<u32>) {
+    send_deferral_message(context, source, &DeferralMessage::Declined { message_index, item_indices });
+}
+
+/// Splits off the parts of `fence` that follow declined calls from `source`. They continue after those calls.
+pub fn delay_fence(context: &mut BlockContext, source: GroupId, fence: &mut Fence) {
+    let records = context.state.call_deferrals.declined_callees.range_mut((source, 0)..=(source, u64::MAX));
+    let mut delayed_ranges = Vec::new();
+    for (&(_, hash), record) in records.filter(|((_, hash), _)| fence.callees.contains_hash(*hash)) {
+        delayed_ranges.push(HashRange::from_hash(hash));
+        let part = fence.with_callees(vec![HashRange::from_hash(hash)].into());
+        if record.fences.iter().all(|(other, _)| *other != part) {
+            record.fences.push((part, None));
+            context.tree.put_record(&Section::DeclinedCallee.build_key(source, &[hash]), record, false);
+        }
+    }
+    fence.callees.take_intersection(&HashRanges::from(delayed_ranges));
+}
+
+pub(super) fn handle_status(
+    context: &mut BlockContext,
+    source: GroupId,
+    hash: u64,
+    backlog: Option<DeferredBacklog>,
+) -> Result<(), StateError> {
+    let Some(mut record) = context.state.call_deferrals.declined_callees.remove(&(source, hash)) else { return Ok(()) };
+    // Only the answer to a request counts all declined calls.
+    if let (Phase::Requested { received_bytes, .. }, Some(backlog)) = (record.phase, backlog) {
+        for (_, earlier_bytes) in &mut record.fences {
+            *earlier_bytes =
+                Some(earlier_bytes.map_or(backlog.total_bytes, |bytes| bytes.saturating_sub(received_bytes)));
+        }
+    }
+    let fences = Vec::from_iter(record.fences.extract_if(.., |(_, bytes)| backlog.is_none() || *bytes == Some(0)));
+    if let Some(backlog) = backlog {
+        record.phase = Phase::Waiting { backlog, sequence: context.state.counters.allocate_sequence() };
+        store_record(context, (source, hash), record);
+    } else {
+        context.tree.delete(&Section::DeclinedCallee.build_key(source, &[hash]));
+    }
+    fences.into_iter().try_for_each(|(fence, _)| dispatch_fence(context, source, fence))
+}
+
+/// Requests the declined calls for which the disks have space, those that have waited longest first. It follows all changes
+/// of the queues, pauses and holds in its block, so no later block is needed to notice them.
+pub fn request_declined_calls(context: &mut BlockContext) -> Result<(), StateError> {
+    let deferrals = &context.state.call_deferrals;
+    if !deferrals.has_declined_calls() {
+        return Ok(());
+    }
+    let mut requested_sizes = BTreeMap::<GroupId, u64>::new();
+    deferrals.iter_requests().for_each(|(source, bytes)| *requested_sizes.entry(source).or_default() += bytes);
+    let mut candidates = Vec::from_iter(deferrals.declined_callees.iter().filter_map(|(key, record)| {
+        let Phase::Waiting { backlog, sequence } = record.phase else { return None };
+        Some((sequence, *key, backlog))
+    }));
+    candidates.sort_unstable_by_key(|(sequence, ..)| *sequence);
+    context.reset_call_admission();
+    let lane_bytes = context.compute_lane_minimum_bytes();
+    for (_, key @ (source, callee_hash), backlog) in candidates {
+        let requested_bytes = requested_sizes.entry(source).or_default();
+        if *requested_bytes >= MAX_REQUESTED_LANE_COUNT * lane_bytes {
+            continue;
+        }
+        let first_call_bytes = backlog.first_call_bytes.min(compute_task_bytes(ssc_types::MAX_PAYLOAD_BYTES));
+        let max_bytes = backlog.total_bytes.min(lane_bytes).max(first_call_bytes.into());
+        let name = context.state.call_deferrals.declined_callees[&key].name.clone();
+        if context.admit_calls(source, &name, max_bytes, true)? {
+            *requested_bytes += max_bytes;
+            let record = context.state.call_deferrals.declined_callees.remove(&key).expect("a candidate has a record");
+            store_record(
+                context,
+                key,
+                DeclinedCallee { phase: Phase::Requested { max_bytes, received_bytes: 0 }, ..record },
+            );
+            send_deferral_message(context, source, &DeferralMessage::Request { callee_hash, max_bytes });
+        }
+    }
+    Ok(())
+}
