@@ -1,14 +1,19 @@
 # rollout-5: After a variant rename with an alias in a plain enum, a suspended invocation reads `Unknown` and commits
 
-**Status.** Open. No fix has been tried. [variant_alias_misread.py](../known-bugs/rollout/variant_alias_misread.py) is expected to fail.
+**Found by** a model, as the tester "rollout".
 
-**Found by** a model, as the tester "rollout". This is its report; the cause comes from reading the code of that time.
+**Symptom.** `Open` was renamed to `Unpaid` with an alias during an await. The invocation read an order of 500 as the
+`#[serde(other)]` variant, and committed a payment of 0.
 
-- **Kind:** wrong answer and loss; incomplete fix of deploy-2 (version 2 has it too). **Promises:** safe writes and upgrades;
-  docs/services.md ("if ... the earlier module has misread one, that transaction fails").
-- Script `variant_alias_misread.py`.
-- **Steps:** `enum Status { Open, Cancelled, #[serde(other)] Unknown }`. While `pay_order` is suspended, rename `Open` to `Unpaid` with an
-  alias. The new module sets the order to 500. The invocation resumes and pays the order if it is open.
-- **Expected:** A refusal or `Aborted`, as for a tagged enum.
-- **Got:** All commands exit with 0. `pay_order` replies 0, and the 500 are gone.
-- **Cause:** `find_concurrent_conflict` compares field names, not variant names. `find_unsafe_access` skips reads unless the field is opaque.
+**Cause.** A format listed the names and aliases of an enum without their variants, so a rename looked like a new variant. Reads
+of a field without an opaque type were not checked.
+
+**Fix.** The tracer groups the names by the discriminant that they select (`variant_aliases`). A resumed transaction fails if it
+has read a name that its module lacks, and that the deployed module groups with a name that it has. The formats decide this, so
+it also covers an earlier module with the SDK of version 2. A new variant still reads as `other`.
+
+**Test.** `resumed_transaction_fails_exactly_if_it_decodes_a_renamed_variant`.
+
+**Cost.** A deployed module with the SDK of version 2 shows no groups, so each of its new variants counts as renamed.
+
+**Rejected.** Refusing the upgrade: a format does not show which name is written, so an added alias would be refused too.

@@ -1,12 +1,14 @@
 # rollout-6: Beside a flattened map, a suspended invocation still reads 0 for a renamed field and commits
 
-**Status.** Open. No fix has been tried. [flattened_map_hides_misread.py](../known-bugs/rollout/flattened_map_hides_misread.py) is expected to fail.
+**Found by** a model, as the tester "rollout".
 
-**Found by** a model, as the tester "rollout". This is its report; the cause comes from reading the code of that time.
+**Symptom.** As in [deploy-2](bug-deploy-2-opaque-rename-while-suspended.md), beside a flattened map: the invocation read 0 for 500, and committed it.
 
-- **Kind:** wrong answer and loss; incomplete fix of deploy-2 (version 2 has it too). **Promises:** as in 5.
-- Script `flattened_map_hides_misread.py`.
-- **Steps:** Those of deploy-2 with `#[serde(flatten)] extra: BTreeMap<String, u64>`, and no stored order at the upgrade. Both modules have the new SDK.
-- **Expected:** `Aborted`.
-- **Got:** `pay_order` replies 0, and the 500 are gone.
-- **Cause:** The old module keeps `cents` in `extra` and adds `amount: 0`. `count_lost_entries` sees no removed key, so `Misread` is 0.
+**Cause.** The earlier module kept `cents` in the map and added `amount: 0`, so its round trip lost no part.
+
+**Fix.** The deployed module must also decode the round trip of each opaque value that the earlier module has read. With both
+names of one field, it does not. A new field that the map absorbs is no misread.
+
+**Test.** `opaque_value_or_named_argument_arrives_unchanged_unless_its_upgrade_or_transaction_fails`, with `Fee` and `Tip`.
+
+**Cost.** Up to two more decodings of a value that the earlier module does not reproduce. The limit of deploy-2 remains.

@@ -27,6 +27,7 @@ use crate::idempotency::{DeviceReads, StorageTrace};
 use crate::invocation::{HandleSlot, SlotState, Slots};
 use crate::invocation_table::build_blob_key;
 use crate::keys::{decode_record, read_required};
+use crate::read_values::ReadValues;
 use crate::row_cache::KeyRange;
 use crate::service_log::LogBuffer;
 use crate::services::Service;
@@ -56,8 +57,8 @@ pub struct Effects {
     pub device_reads: Cell<DeviceReads>,
     /// `None` until a storage read follows `get_device`, except in a trial.
     pub storage_trace: Option<Box<StorageTrace>>,
-    /// The first value that it has read under each key. Only a transaction of an earlier module records them.
-    pub read_values: Option<BTreeMap<Vec<u8>, Bytes>>,
+    /// Only a transaction of an earlier module records them.
+    pub read_values: Option<ReadValues>,
     /// Whether an answer has depended on the counters in the record of the service.
     pub has_read_record: Cell<bool>,
     /// The log is kept even if the transaction is discarded.
@@ -120,11 +121,6 @@ impl Effects {
         self.sequence_count += 1;
         self.sequence_count
     }
-}
-
-#[cold]
-fn record_read(values: &mut BTreeMap<Vec<u8>, Bytes>, key: &[u8], value: &[u8]) {
-    values.entry(key.into()).or_insert_with(|| Bytes::copy_from_slice(value));
 }
 
 /// What the waits for credit of an invocation reserved for one callee. Calls within it are accepted in any case.
@@ -450,7 +446,7 @@ impl Host for TransactionHost<'_, '_> {
         let result = self.storage.get_value(alias.as_deref().unwrap_or(key)).map_err(HostError::State);
         self.transaction.effects.observe_storage_read(self.transaction.caller, key, matches!(result, Ok(Some(_))));
         if let (Some(values), Ok(Some(value))) = (&mut self.transaction.effects.read_values, &result) {
-            record_read(values, key, value);
+            values.record_read(key, value);
         }
         convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)
     }
@@ -460,7 +456,14 @@ impl Host for TransactionHost<'_, '_> {
     }
 
     fn delete_value(&mut self, key: &[u8]) -> Result<usize, HostError> {
+        if let Some(values) = &mut self.transaction.effects.read_values {
+            values.record_deletion(key);
+        }
         self.set_value(key, None)
+    }
+
+    fn discard_reads(&mut self, start: &[u8], end: Option<&[u8]>) -> u64 {
+        self.transaction.effects.read_values.as_mut().map_or(0, |values| values.discard_reads(start, end))
     }
 
     fn scan_values(
@@ -475,7 +478,7 @@ impl Host for TransactionHost<'_, '_> {
         let result = match &mut self.transaction.effects.read_values {
             None => self.storage.scan_values(range, visit),
             Some(values) => self.storage.scan_values(range, &mut |key, value| {
-                record_read(values, key, value);
+                values.record_read(key, value);
                 visit(key, value)
             }),
         };

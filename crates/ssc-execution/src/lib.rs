@@ -66,6 +66,7 @@ mod phases;
 mod prefetch;
 mod preload;
 mod query_cache;
+mod read_values;
 mod reads;
 mod reclaim;
 mod requests;

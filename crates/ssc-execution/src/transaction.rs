@@ -220,7 +220,6 @@ impl BlockContext<'_> {
         let mut verdict = self.compute_verdict(&mut transaction, entry, frame.await_count, end);
         if frame.module_id != service.module_id
             && !matches!(verdict, Verdict::Discard(_))
-            && !self.is_upgrade_before_migration(&service, key.invocation_id)?
             && let Some(failure) = crate::management::check_resumed_transaction(self, frame.module_id, &transaction)?
         {
             verdict = Verdict::Discard(failure);

@@ -29,10 +29,12 @@ pub const HOST_CALL: u64 = 40;
 pub const STORAGE_READ: u64 = 1000;
 /// Each `storage_put` or `storage_delete`.
 pub const STORAGE_WRITE: u64 = 1000;
-/// Each `storage_scan`.
+/// Each `storage_scan` with a `max_count` above 0.
 pub const SCAN: u64 = 3000;
 /// Each entry that a scan returns.
 pub const SCANNED_ENTRY: u64 = 100;
+/// Each recorded read that a scan with a `max_count` of 0 visits.
+pub const DISCARDED_ENTRY: u64 = 20;
 /// Each `call`, `wait_for_credit`, `sleep`, `set_timer`, `emit_event` or `revoke_subscriptions`.
 pub const MESSAGE: u64 = 1500;
 /// Each `get_credit` or `log`.

@@ -186,11 +186,14 @@ fn storage_scan(
 ) -> ImportResult<i32> {
     // The successor of a key of the maximum size is one byte longer.
     check_limit("the size of a scan bound in bytes", start.length.max(end.length) as usize, MAX_KEY_BYTES + 1)?;
-    guest.fuel.charge_cost(fuel::SCAN)?;
+    guest.fuel.charge_cost(if max_count == 0 { fuel::SCANNED_ENTRY } else { fuel::SCAN })?;
     let (memory, buffer) = (&guest.instance.memory, &mut guest.instance.buffer);
     let (start, end) = (start.read_from(memory)?, Some(end.read_from(memory)?).filter(|end| !end.is_empty()));
     buffer.clear();
-    if max_count > 0 && end.is_none_or(|end| start < end) {
+    let has_keys = end.is_none_or(|end| start < end);
+    if has_keys && max_count == 0 {
+        guest.fuel.charge_cost(guest.host.discard_reads(start, end) * fuel::DISCARDED_ENTRY)?;
+    } else if has_keys {
         let direction = if is_reverse == 0 { Direction::Forward } else { Direction::Reverse };
         let (mut entry_count, mut charge_result) = (0, Ok(()));
         guest.host.scan_values(start, end, direction, &mut |key, value| {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use ssc_sdk::{CallError, Cell, Log, Map, ModuleDigest, Refusal, ServiceName};
 
-use self::transfers::{Payee, Transfer};
+use self::transfers::{Payee, Status, Transfer};
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type")]
@@ -61,6 +61,7 @@ pub struct Orders {
     account: Cell<Account>,
     transfers: Map<u64, Transfer>,
     payees: Map<u64, Payee>,
+    statuses: Map<u64, Vec<Status>>,
 }
 
 #[ssc_sdk::service]
@@ -138,10 +139,34 @@ impl Orders {
     async fn copy_transfer(&mut self, source_id: u64, target_id: u64, is_scan: bool) {
         ssc_sdk::sleep(10_000).await.expect("the sleep is accepted");
         let transfer = match is_scan {
-            true => self.transfers.iter_range(source_id..=source_id).next().map(|(_, transfer)| transfer),
+            true => self.transfers.iter_range(source_id..).next().map(|(_, transfer)| transfer),
             false => self.transfers.get(&source_id),
         };
         self.transfers.overwrite(&target_id, &transfer.expect("the transfer exists"));
+    }
+
+    #[update]
+    fn set_statuses(&mut self, id: u64, statuses: Vec<Status>) {
+        self.statuses.overwrite(&id, &statuses);
+    }
+
+    /// After an await, tests each of `tested_ids` for presence and decodes the entries of each scan: its direction and count.
+    #[update]
+    async fn scan_statuses(&self, tested_ids: Vec<u64>, scans: Vec<(bool, usize)>) -> usize {
+        ssc_sdk::sleep(10_000).await.expect("the sleep is accepted");
+        let count_entries = |(is_reverse, count)| match is_reverse {
+            true => self.statuses.iter().rev().take(count).count(),
+            false => self.statuses.iter().take(count).count(),
+        };
+        let entry_count: usize = scans.into_iter().map(count_entries).sum();
+        entry_count + tested_ids.iter().filter(|id| self.statuses.contains_key(id)).count()
+    }
+
+    /// Sets a timer for `ship_order` once `peer` has replied.
+    #[update]
+    async fn ship_after_call(&self, peer: ServiceName, id: u64) {
+        OrdersClient::new(peer).audit_order(id).await.expect("the call succeeds");
+        ssc_sdk::set_timer("ship_order", (id,), DAY_MS).expect("the timer is accepted");
     }
 
     #[query]

@@ -24,6 +24,7 @@ impl<'de, Old: Deserialize<'de>, New: Deserialize<'de>> Deserialize<'de> for Ver
 }
 
 pub type Transfer = Versioned<OldTransfer, NewTransfer>;
+pub type Status = Versioned<OldStatus, NewStatus>;
 pub type Payee = Versioned<OldPayee, NewPayee>;
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +42,16 @@ pub enum OldTransfer {
     },
     Batch {
         items: BTreeMap<String, OldItem>,
+    },
+    Fee {
+        #[serde(default)]
+        amount: u64,
+        #[serde(flatten)]
+        extra: BTreeMap<String, u64>,
+    },
+    Tip {
+        #[serde(flatten)]
+        extra: BTreeMap<String, u64>,
     },
 }
 
@@ -60,6 +71,37 @@ pub enum NewTransfer {
     Batch {
         items: BTreeMap<String, NewItem>,
     },
+    Fee {
+        #[serde(default, alias = "amount")]
+        cents: u64,
+        #[serde(flatten)]
+        extra: BTreeMap<String, u64>,
+    },
+    Tip {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        rank: Option<u64>,
+        #[serde(flatten)]
+        extra: BTreeMap<String, u64>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum OldStatus {
+    Open,
+    Paid,
+    #[serde(other)]
+    Unknown,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum NewStatus {
+    #[serde(alias = "Open")]
+    Unpaid,
+    Refunded,
+    #[serde(alias = "Settled")]
+    Paid,
+    #[serde(other)]
+    Unknown,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use super::{CommandError, CommandResult};
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::host::TransactionState;
+use crate::read_values::ReadValues;
 use crate::transaction::build_failure;
 
 /// The fuel after which the check of one transaction decodes no further value or timer.
@@ -27,7 +28,7 @@ pub fn check_resumed_transaction(
     module_id: u64,
     transaction: &TransactionState,
 ) -> Result<Option<CallOutcome>, ExecutionError> {
-    match find_lost_effect(context, module_id, transaction) {
+    match find_new_loss(context, module_id, transaction) {
         Ok(cause) => Ok(cause.map(|cause| {
             build_failure(
                 FailureReason::Aborted,
@@ -40,20 +41,38 @@ pub fn check_resumed_transaction(
     }
 }
 
-fn find_lost_effect(
+/// An earlier protocol version has promised to finish the invocation beside the module that it deployed. The transaction
+/// therefore fails only if that module would have lost nothing.
+fn find_new_loss(
     context: &mut BlockContext,
     module_id: u64,
-    TransactionState { name, service, effects, .. }: &TransactionState,
+    transaction: &TransactionState,
+) -> CommandResult<Option<String>> {
+    let deployed_id = transaction.service.module_id;
+    let migrated_id = context.find_migrated_module(transaction.key)?.filter(|id| *id != module_id);
+    if let Some(id) = migrated_id
+        && (id == deployed_id
+            || find_schema(context, id)?.is_none()
+            || find_lost_effect(context, [module_id, id], transaction)?.is_some())
+    {
+        return Ok(None);
+    }
+    find_lost_effect(context, [module_id, deployed_id], transaction)
+}
+
+fn find_lost_effect(
+    context: &mut BlockContext,
+    module_ids @ [module_id, deployed_id]: [u64; 2],
+    TransactionState { name, effects, .. }: &TransactionState,
 ) -> CommandResult<Option<String>> {
     let max_fuel = context.output.statistics.fuel_used + CHECK_FUEL;
-    let reads = effects.read_values.as_ref().filter(|values| !values.is_empty()).map(|values| (Access::Read, values));
-    if (reads.is_some() || effects.storage.has_writes())
-        && find_method(context, service.module_id, CHECK_VALUES_METHOD)?.is_some()
+    let reads = effects.read_values.as_ref().map(ReadValues::copy_values).unwrap_or_default();
+    if (!reads.is_empty() || effects.storage.has_writes())
+        && find_method(context, deployed_id, CHECK_VALUES_METHOD)?.is_some()
     {
         let writes = context.state.service_states.copy_written_values(&effects.storage);
-        let formats = find_schema(context, service.module_id)?.unwrap_or_default().formats;
-        for accesses in reads.into_iter().chain([(Access::Write, &writes)]) {
-            let module_ids = [module_id, service.module_id];
+        let formats = find_schema(context, deployed_id)?.unwrap_or_default().formats;
+        for accesses in [(Access::Read, &reads), (Access::Write, &writes)] {
             if let Some(cause) = find_unsafe_access(context, name, module_ids, &formats, accesses, max_fuel)? {
                 return Ok(Some(cause));
             }
@@ -61,7 +80,7 @@ fn find_lost_effect(
     }
     let mut timers = effects.timers.iter_new_timers().peekable();
     if timers.peek().is_some() {
-        let mut comparison = MethodComparison::new(context, name, module_id, service.module_id)?;
+        let mut comparison = MethodComparison::new(context, name, module_id, deployed_id)?;
         // Without a round trip in the earlier module, a conversion may be one that this module performs too.
         let has_round_trip = find_method(context, module_id, CHECK_ARGUMENT_METHOD)?.is_some();
         for timer in timers {
@@ -73,7 +92,7 @@ fn find_lost_effect(
                 _ => TypeChange::Opaque,
             };
             // Only a forced upgrade can have removed the method.
-            if find_method(context, service.module_id, timer.method.as_str())?.is_some()
+            if find_method(context, deployed_id, timer.method.as_str())?.is_some()
                 && let Some(cause) = comparison.find_argument_error(context, &timer.method, &timer.argument, change)?
                 && cause != ARGUMENT_TOO_LARGE
                 && (has_round_trip || cause != ARGUMENT_CONVERTED)

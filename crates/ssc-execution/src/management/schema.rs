@@ -107,7 +107,7 @@ fn decode_format(format: &FieldFormat) -> Option<FieldSchema> {
         && is_name(&schema.key_layout)
         && schema.key_names.len() <= MAX_KEY_NAME_COUNT
         && schema.key_names.iter().all(|(name, _)| is_name(name))
-        && schema.tagged_variants.iter().flat_map(|(_, names)| names).all(is_name);
+        && schema.tagged_variants.iter().chain(&schema.variant_aliases).flat_map(|(_, names)| names).all(is_name);
     (is_index(&0) && has_valid_names && schema.nodes.iter().all(is_valid)).then_some(schema)
 }
 

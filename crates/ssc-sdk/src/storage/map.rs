@@ -5,8 +5,8 @@ use std::marker::PhantomData;
 use std::ops::RangeBounds;
 
 use super::{
-    Field, HasPrefix, Key, Range, Value, build_key, overwrite_value, read_value, update_existing_value, update_value,
-    write_value,
+    Field, HasPrefix, Key, Range, Value, build_key, has_value, overwrite_value, read_value, update_existing_value,
+    update_value, write_value,
 };
 use crate::host;
 
@@ -37,7 +37,7 @@ impl<K: Key, V: Value> Map<K, V> {
     where
         K: Borrow<Q>,
     {
-        host::has_value(&build_key(self.prefix, key))
+        has_value(&build_key(self.prefix, key))
     }
 
     /// Sets the value of `key`. Stored fields that `V` does not know are kept, which costs a read.

@@ -22,7 +22,7 @@ pub use range::Range;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{cbor, host};
+use crate::{cbor, executor, host};
 
 /// The type of a field of a service struct.
 #[diagnostic::on_unimplemented(note = "memory does not persist, so a field of a service is a `Cell`, `Map` or `Log`")]
@@ -100,6 +100,21 @@ fn encode_value<T: Value>(key: &[u8], value: &T) -> cbor::Writer {
 /// Writes `value` without reading the stored one.
 fn overwrite_value<T: Value>(key: &[u8], value: &T) {
     host::put_value(key, &encode_value(key, value).into_bytes());
+}
+
+/// Reports that the values from `min_key` to `max_key` were read and not decoded. The group then does not fail a resumed
+/// transaction for one that a later module has written.
+#[inline(never)]
+fn discard_reads(min_key: &[u8], max_key: &[u8]) {
+    host::discard_reads(min_key, &[max_key, &[0]].concat());
+}
+
+fn has_value(key: &[u8]) -> bool {
+    let is_present = host::has_value(key);
+    if is_present && executor::get_transaction_index() > 0 {
+        discard_reads(key, key);
+    }
+    is_present
 }
 
 #[inline(never)]

@@ -3,7 +3,7 @@
 use std::marker::PhantomData;
 use std::ops::Bound;
 
-use super::{Key, Value, abort_access, build_key, decode_value, start_key};
+use super::{Key, Value, abort_access, build_key, decode_value, discard_reads, start_key};
 use crate::{executor, host};
 
 /// Without a limit, a scan fetches few entries first, and more with each fetch.
@@ -91,8 +91,44 @@ impl<K: Key, V> Range<'_, K, V> {
     }
 }
 
+impl Drop for Cursor {
+    #[inline]
+    fn drop(&mut self) {
+        self.discard_buffered_entries();
+    }
+}
+
+/// Returns the position of the key of the entry at `offset` of `buffer`, and the end of that entry.
+#[inline(always)]
+fn locate_entry(buffer: &[u8], offset: usize) -> Option<(std::ops::Range<usize>, usize)> {
+    let (key_length, remainder) = buffer[offset..].split_first_chunk()?;
+    let value_length = u32::from_le_bytes(*remainder.first_chunk()?) as usize;
+    let value_start = offset + 8 + u32::from_le_bytes(*key_length) as usize;
+    Some((offset + 8..value_start, value_start + value_length))
+}
+
 impl Cursor {
+    /// Reports the entries that a resumed transaction has fetched and does not decode.
+    #[inline]
+    fn discard_buffered_entries(&self) {
+        if self.transaction_index > 0 && self.transaction_index == executor::get_transaction_index() {
+            self.report_buffered_entries();
+        }
+    }
+
+    #[inline(never)]
+    fn report_buffered_entries(&self) {
+        let Some((first, mut offset)) = locate_entry(&self.buffer, self.offset) else { return };
+        let mut last = first.clone();
+        while let Some(entry) = locate_entry(&self.buffer, offset) {
+            (last, offset) = entry;
+        }
+        let (min_key, max_key) = if self.is_reverse { (last, first) } else { (first, last) };
+        discard_reads(&self.buffer[min_key], &self.buffer[max_key]);
+    }
+
     fn fetch_entries(&mut self, is_reverse: bool) {
+        self.discard_buffered_entries();
         let buffer = std::mem::take(&mut self.buffer);
         match &buffer[std::mem::take(&mut self.last_key)] {
             [] => {}
@@ -120,14 +156,9 @@ impl Cursor {
             self.fetch_count = FIRST_FETCH_COUNT;
             self.fetch_entries(is_reverse);
         }
-        let (key_length, remainder) = self.buffer[self.offset..].split_first_chunk()?;
-        let value_length = u32::from_le_bytes(*remainder.first_chunk()?) as usize;
-        let key_start = self.offset + 8;
-        let value_start = key_start + u32::from_le_bytes(*key_length) as usize;
-        self.offset = value_start + value_length;
-        self.last_key = key_start..value_start;
+        (self.last_key, self.offset) = locate_entry(&self.buffer, self.offset)?;
         self.remaining_count = self.remaining_count.map(|count| count - 1);
-        Some((&self.buffer[key_start..value_start], &self.buffer[value_start..self.offset]))
+        Some((&self.buffer[self.last_key.clone()], &self.buffer[self.last_key.end..self.offset]))
     }
 }
 

@@ -9,7 +9,7 @@ use super::Value;
 use super::reencode_stored;
 use crate::cbor::{self, Encodable, Error, Head, Reader, hash_bytes, sort_hashes};
 use crate::macro_support::{ArgumentReader, get_argument, send_reply};
-use crate::schema::{LossMetric, Schema, UNDECODABLE_VALUE};
+use crate::schema::{LossMetric, ROUND_TRIP_MODE, Schema, UNDECODABLE_VALUE};
 use crate::{Bytes, host};
 
 const INDEFINITE_MAP: u8 = 0xbf;
@@ -34,14 +34,17 @@ fn register_field(prefix: &str, reencode: Reencode) -> bool {
     FIELDS.with_borrow_mut(|fields| fields.as_mut().map(|fields| fields.push((prefix.into(), reencode))).is_some())
 }
 
-/// Returns the prefix or method name, the values and the metric.
-fn read_check_parameters() -> (String, Vec<Bytes>, LossMetric) {
+/// Returns the prefix or method name, the values and the number of the metric.
+fn read_check_parameters() -> (String, Vec<Bytes>, u8) {
     let mut buffer = host::InputBuffer::uninit();
     let argument = get_argument(&mut buffer);
     let mut reader = ArgumentReader::new(&argument, &["prefix", "values", "metric"]);
     let (name, values) = (reader.read_parameter(|_| None), reader.read_parameter(|_| None));
-    let number = reader.read_parameter::<Option<u8>>(|_| None).unwrap_or_default();
-    (name, values, [LossMetric::Lost, LossMetric::LostOrRenamed, LossMetric::Misread][usize::from(number)])
+    (name, values, reader.read_parameter::<Option<u8>>(|_| None).unwrap_or_default())
+}
+
+fn get_metric(number: u8) -> LossMetric {
+    [LossMetric::Lost, LossMetric::LostOrRenamed, LossMetric::Misread][usize::from(number)]
 }
 
 /// Answers the query for the service whose fields `describe_fields` visits.
@@ -52,13 +55,18 @@ pub fn check_values(describe_fields: fn(&mut Schema)) {
     let Some((_, reencode)) = FIELDS.take().into_iter().flatten().find(|field| field.0 == prefix) else {
         host::abort("no storage field has that prefix")
     };
-    let mut counter = LossCounter::new(reencode, metric);
+    if metric == ROUND_TRIP_MODE {
+        let reencode_value = |value: &Bytes| reencode(value).ok().filter(|read| !cbor::are_bytes_equal(read, value));
+        return send_reply(Vec::from_iter(values.iter().filter_map(reencode_value).map(Bytes)), false);
+    }
+    let mut counter = LossCounter::new(reencode, get_metric(metric));
     send_reply(Vec::from_iter(values.iter().map(|value| counter.measure_loss(value))), false);
 }
 
 /// Answers [`CHECK_ARGUMENT_METHOD`](crate::schema::CHECK_ARGUMENT_METHOD). `list_codecs` takes the name of a method.
 pub fn check_parameter_values(list_codecs: fn(&str) -> &'static [Reencode]) {
     let (method, values, metric) = read_check_parameters();
+    let metric = get_metric(metric);
     let measure_loss = |(reencode, value): (&Reencode, &Bytes)| LossCounter::new(*reencode, metric).measure_loss(value);
     send_reply(Vec::from_iter(list_codecs(&method).iter().zip(&values).map(measure_loss)), false);
 }

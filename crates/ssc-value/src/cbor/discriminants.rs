@@ -54,6 +54,13 @@ impl Hasher for DiscriminantHasher {
     }
 }
 
+/// Returns a hash of the enum variant of `value`.
+pub fn compute_variant_digest<T>(value: &T) -> u64 {
+    let mut hasher = DiscriminantHasher(0);
+    discriminant(value).hash(&mut hasher);
+    hasher.0
+}
+
 /// # Safety
 ///
 /// `value` must point to a valid `T`.

@@ -28,6 +28,7 @@ pub use containment::is_contained;
 pub use deserializer::deserialize_content;
 pub use digest::compute_digest;
 pub use digest::{hash_bytes, hash_integer, sort_hashes};
+pub(crate) use discriminants::compute_variant_digest;
 pub use exact::{always_round_trips, decode_exactly};
 use reader::Observations;
 pub use reader::{Head, Reader};

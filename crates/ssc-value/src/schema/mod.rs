@@ -15,6 +15,8 @@ pub const SCHEMA_METHOD: &str = "__schema";
 /// returns how many parts are lost by decoding and encoding it with the type of the field, or [`UNDECODABLE_VALUE`].
 /// An optional third parameter is the number of a [`LossMetric`].
 pub const CHECK_VALUES_METHOD: &str = "__check_values";
+/// With this third parameter, [`CHECK_VALUES_METHOD`] instead returns the encodings that differ from their values.
+pub const ROUND_TRIP_MODE: u8 = 3;
 /// Like [`CHECK_VALUES_METHOD`], for the name of a method and one value per parameter. A type without `Serialize` has the
 /// result [`UNDECODABLE_VALUE`].
 pub const CHECK_ARGUMENT_METHOD: &str = "__check_argument";
@@ -61,6 +63,9 @@ pub struct FieldSchema {
     /// The variant names and aliases of each [`Node::Any`] that is an internally tagged enum.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tagged_variants: Vec<(NodeIndex, Vec<String>)>,
+    /// The names of each variant of a [`Node::Enum`] that has more than one. The SDK of version 2 omits them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub variant_aliases: Vec<(NodeIndex, Vec<String>)>,
 }
 
 /// The CBOR items that a type accepts.

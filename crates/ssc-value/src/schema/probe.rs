@@ -7,7 +7,7 @@ use serde::Deserializer;
 use serde::de::{DeserializeSeed, EnumAccess, MapAccess, SeqAccess, VariantAccess, Visitor};
 
 use super::Node;
-use crate::cbor::{Error, Reader};
+use crate::cbor::{Error, Reader, compute_variant_digest};
 
 /// Enters a container: the encoded items that precede the part, such as a field name or earlier elements.
 pub type Step = Vec<Vec<u8>>;
@@ -33,6 +33,8 @@ pub struct Probe<'de> {
     pub input: Option<&'de [u8]>,
     /// The observation, and a text that identifies the type, or an empty one for the content of a variant.
     pub output: &'de Cell<Option<(Observation, &'static str)>>,
+    /// Identifies the last variant on the path. A name and its aliases have the same digest.
+    pub variant_digest: &'de Cell<u64>,
 }
 
 /// The items of a step, followed by the part to enter.
@@ -227,6 +229,8 @@ impl<'de> EnumAccess<'de> for Children<'de> {
     type Variant = Probe<'de>;
 
     fn variant_seed<V: DeserializeSeed<'de>>(mut self, seed: V) -> Result<(V::Value, Probe<'de>), Error> {
-        Ok((self.read_next(seed)?, self.probe))
+        let variant = self.read_next(seed)?;
+        self.probe.variant_digest.set(compute_variant_digest(&variant));
+        Ok((variant, self.probe))
     }
 }

@@ -26,14 +26,18 @@ struct Tracer {
     /// Ends the recursion of recursive types.
     known_types: Vec<(&'static str, NodeIndex)>,
     tagged_variants: Vec<(NodeIndex, Vec<String>)>,
+    variant_aliases: Vec<(NodeIndex, Vec<String>)>,
+    /// See [`Probe::variant_digest`].
+    variant_digest: Cell<u64>,
 }
 
 /// Returns the format of the type that `deserialize` reads, without keys.
 pub fn trace_type(deserialize: fn(Probe)) -> FieldSchema {
-    let (path, nodes, known_types, tagged_variants) = Default::default();
-    let mut tracer = Tracer { deserialize, path, nodes, known_types, tagged_variants };
+    let (path, nodes, known_types, tagged_variants, variant_aliases, variant_digest) = Default::default();
+    let mut tracer = Tracer { deserialize, path, nodes, known_types, tagged_variants, variant_aliases, variant_digest };
     tracer.trace_node();
-    FieldSchema { nodes: tracer.nodes, tagged_variants: tracer.tagged_variants, ..FieldSchema::default() }
+    let Tracer { nodes, tagged_variants, variant_aliases, .. } = tracer;
+    FieldSchema { nodes, tagged_variants, variant_aliases, ..FieldSchema::default() }
 }
 
 fn start_item(major_type: u8, length: usize) -> Vec<u8> {
@@ -49,7 +53,7 @@ fn encode_text(text: &str) -> Vec<u8> {
 impl Tracer {
     fn run_probe(&self, input: Option<&[u8]>) -> Option<(Observation, &'static str)> {
         let output = Cell::new(None);
-        (self.deserialize)(Probe { path: &self.path, input, output: &output });
+        (self.deserialize)(Probe { path: &self.path, input, output: &output, variant_digest: &self.variant_digest });
         output.take()
     }
 
@@ -117,11 +121,30 @@ impl Tracer {
                         variants.push((String::from(*name), content));
                     }
                 }
+                self.trace_variant_aliases(index, names);
                 return Some(index);
             }
             Observation::UnitVariant | Observation::Decoded(_) => Node::Any,
         };
         Some(index)
+    }
+
+    /// Records the `names` of the enum `index` that select the same variant.
+    fn trace_variant_aliases(&mut self, index: NodeIndex, names: &[&str]) {
+        let mut variants = Vec::<(u64, Vec<String>)>::new();
+        for name in names {
+            self.path.push(vec![encode_text(name)]);
+            self.run_probe(None);
+            self.path.pop();
+            let digest = self.variant_digest.get();
+            match variants.iter_mut().find(|variant| variant.0 == digest) {
+                Some((_, names)) => names.push(String::from(*name)),
+                None => variants.push((digest, vec![String::from(*name)])),
+            }
+        }
+        for (_, names) in variants.into_iter().filter(|(_, names)| names.len() > 1) {
+            self.variant_aliases.push((index, names));
+        }
     }
 
     /// An internally tagged enum names its tag in the error for an empty map, and its variants in that for an empty tag.

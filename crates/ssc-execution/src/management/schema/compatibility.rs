@@ -211,6 +211,32 @@ pub fn find_concurrent_conflict(new: &FieldSchema, old: &FieldSchema, budget: &m
     })
 }
 
+/// Returns the variant names of `new` that `old` lacks although it may have that variant under another name, or `None` if
+/// `budget` is used up. `has_aliases` tells whether `new` shows which names belong to one variant.
+pub fn list_renamed_variants<'a>(
+    new: &'a FieldSchema,
+    old: &'a FieldSchema,
+    has_aliases: bool,
+    budget: &mut Budget,
+) -> Option<BTreeSet<&'a String>> {
+    let mut renamed = BTreeSet::new();
+    for Position { reader, writers, .. } in list_positions(new, slice::from_ref(old), budget)? {
+        for old_variants in writers.iter().map(Part::index_variants).filter(|variants| !variants.is_empty()) {
+            let is_known = |name: &String| old_variants.contains_key(name);
+            if !has_aliases {
+                renamed.extend(reader.index_variants().into_keys().filter(|name| !is_known(name)));
+            }
+            for (index, names) in &new.variant_aliases {
+                budget.take_steps(names.len()).then_some(())?;
+                if *index == reader.index && names.iter().any(is_known) {
+                    renamed.extend(names.iter().filter(|name| !is_known(name)));
+                }
+            }
+        }
+    }
+    Some(renamed)
+}
+
 fn find_tagged_variants<'a>(schema: &'a FieldSchema, part: &Part) -> Option<&'a [String]> {
     schema.tagged_variants.iter().find(|(index, _)| *index == part.index).map(|(_, names)| &names[..])
 }

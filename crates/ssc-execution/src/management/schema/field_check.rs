@@ -9,11 +9,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use ssc_runtime::End;
 use ssc_types::{Bytes, Caller, FailureReason, FieldFormat, ServiceName};
 use ssc_value::cbor;
-use ssc_value::schema::{CHECK_VALUES_METHOD, FieldSchema, LOG_KEY_LAYOUT, LossMetric, Node, UNDECODABLE_VALUE};
+use ssc_value::schema::{
+    CHECK_VALUES_METHOD, FieldSchema, LOG_KEY_LAYOUT, LossMetric, Node, PARAMETERS_METHOD, ROUND_TRIP_MODE,
+    UNDECODABLE_VALUE,
+};
 
-use super::compatibility::{find_concurrent_conflict, find_renamed_field};
+use super::compatibility::{Mismatch, find_concurrent_conflict, find_renamed_field, list_renamed_variants};
 use super::defaults::DefaultSearch;
 use super::named_fields::NamedFieldSearch;
+use super::values::check_value;
 use super::{Budget, CHECK_FUEL, build_field_range, decode_format, find_schema, get_field_name};
 use crate::context::BlockContext;
 use crate::cost::SCHEMA_STEP_FUEL;
@@ -25,6 +29,7 @@ use crate::management::deployment_checks::{
 /// The fuel after which an upgrade decodes no further page of opaque values, and the same for the other values.
 const DECODING_FUEL: u64 = 300_000_000;
 const MAX_REPORTED_FIELD_COUNT: usize = 16;
+const VALUE_MISREAD: &str = "a value that the earlier module misreads";
 const VALUE_TOO_LARGE: &str = "a type that the schema check cannot see into, and a value that is too large to check";
 
 /// Compares how two modules read the values of one storage field.
@@ -181,17 +186,33 @@ pub(in crate::management) fn find_unsafe_access(
     (access, values): (Access, &BTreeMap<Vec<u8>, Bytes>),
     max_fuel: u64,
 ) -> CommandResult<Option<String>> {
+    let has_reads = access == Access::Read && !values.is_empty();
+    let old_formats =
+        if has_reads { find_schema(context, module_ids[0])?.unwrap_or_default().formats } else { Vec::new() };
+    let old_formats = BTreeMap::from_iter(old_formats.iter().map(|format| (&format.prefix, format)));
     for format in formats {
         let prefix = format.prefix.as_bytes();
         let mut entries = values.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix)).peekable();
         let Some(reader) = entries.peek().and_then(|_| decode_format(format)) else { continue };
         context.charge_fuel(format.schema.len() as u64 * SCHEMA_STEP_FUEL);
         let check = FieldCheck::new(name, module_ids, &format.prefix, &reader);
-        if access == Access::Read && !check.is_opaque {
-            continue;
-        }
         let values =
             Vec::from_iter(entries.filter(|(key, _)| !check.is_log || *key != prefix).map(|(_, value)| value.clone()));
+        let describe_cause = |cause| {
+            let verb = if access == Access::Read { "holds" } else { "would hold" };
+            Some(format!("the storage field `{}` {verb} {cause}", get_field_name(&format.prefix).escape_debug()))
+        };
+        if access == Access::Read {
+            let old = old_formats.get(&format.prefix).filter(|old| **old != format).and_then(|old| decode_format(old));
+            if let Some(old) = &old
+                && check.has_renamed_variant(context, [old, &reader], &values)?
+            {
+                return Ok(describe_cause(VALUE_MISREAD));
+            }
+            if !check.is_opaque && !old.is_some_and(|old| old.nodes.contains(&Node::Any)) {
+                continue;
+            }
+        }
         let max_value_bytes = values.iter().map(Bytes::len).fold(1, usize::max);
         for page in values.chunks((PAGE_BYTES as usize).div_ceil(max_value_bytes)) {
             let cause = match access {
@@ -200,9 +221,7 @@ pub(in crate::management) fn find_unsafe_access(
                 Access::Write => check.find_unread_value(context, page)?.filter(|cause| *cause != VALUE_TOO_LARGE),
             };
             if let Some(cause) = cause {
-                let field = get_field_name(&format.prefix).escape_debug();
-                let verb = if access == Access::Read { "holds" } else { "would hold" };
-                return Ok(Some(format!("the storage field `{field}` {verb} {cause}")));
+                return Ok(describe_cause(cause));
             }
         }
     }
@@ -271,19 +290,60 @@ impl<'a> FieldCheck<'a> {
         Ok(())
     }
 
+    /// Returns whether one of `values` names a variant that the `old` format has under another name.
+    fn has_renamed_variant(
+        &self,
+        context: &mut BlockContext,
+        [old, new]: [&FieldSchema; 2],
+        values: &[Bytes],
+    ) -> CommandResult<bool> {
+        // The SDK that exports this query also records the aliases of variants.
+        let has_aliases = find_method(context, self.module_ids[1], PARAMETERS_METHOD)?.is_some();
+        let budget = &mut Budget(CHECK_FUEL);
+        let names = list_renamed_variants(new, old, has_aliases, budget);
+        let is_misread = |value: &Bytes| {
+            let mut has_name = |name: &&String| {
+                let name = cbor::encode(name);
+                !budget.take_fuel(value.len() as u64) || value.windows(name.len()).any(|window| window == name)
+            };
+            names.as_ref().is_none_or(|names| names.iter().any(&mut has_name))
+                && check_value(&old.nodes, &Mismatch::default(), value, budget).is_none()
+        };
+        let has_misread_value = values.iter().any(is_misread);
+        context.charge_fuel(CHECK_FUEL - budget.0);
+        Ok(has_misread_value)
+    }
+
     /// Describes one of `values` of which the old module misreads more than the new one. A module that lacks
     /// [`LossMetric::Misread`] cannot tell a renamed field from an added one, and passes.
     fn find_misread_value(&self, context: &mut BlockContext, values: &[Bytes]) -> CommandResult<Option<&'static str>> {
-        let mut count_misreads =
-            |module_id| measure_losses(context, self.name, module_id, self.prefix, values, LossMetric::Misread);
-        let counts = match count_misreads(self.module_ids[0])? {
+        let (&Self { name, prefix, .. }, [old_id, new_id]) = (self, self.module_ids);
+        let round_trips = query_values(context, name, old_id, &cbor::encode(&(prefix, values, ROUND_TRIP_MODE)))?;
+        let round_trips = round_trips.ok().and_then(|reply| cbor::decode::<Vec<Bytes>>(&reply).ok());
+        if round_trips.as_ref().is_some_and(Vec::is_empty) {
+            return Ok(None);
+        }
+        let mut count_losses =
+            |module_id, values: &[Bytes], metric| measure_losses(context, name, module_id, prefix, values, metric);
+        // A flattened map keeps the new name of a field beside the default under its old name, so no part is lost.
+        if let Some(round_trips) = round_trips {
+            let mut count_undecodable = |values: &[Bytes]| {
+                let losses = count_losses(new_id, values, LossMetric::Lost)?.unwrap_or_default();
+                CommandResult::Ok(losses.into_iter().filter(|loss| *loss == UNDECODABLE_VALUE).count())
+            };
+            let undecodable_count = count_undecodable(&round_trips)?;
+            if undecodable_count > 0 && undecodable_count > count_undecodable(values)? {
+                return Ok(Some(VALUE_MISREAD));
+            }
+        }
+        let counts = match count_losses(old_id, values, LossMetric::Misread)? {
             Ok(counts) if counts.iter().any(|count| *count > 0) => counts,
             _ => return Ok(None),
         };
-        let new_counts = count_misreads(self.module_ids[1])?.unwrap_or_else(|_| vec![0; values.len()]);
+        let new_counts = count_losses(new_id, values, LossMetric::Misread)?.unwrap_or_else(|_| vec![0; values.len()]);
         // A transaction that has decoded an undecodable value has failed.
         let is_misread = |(count, new_count)| count > new_count && count != UNDECODABLE_VALUE;
-        Ok(counts.into_iter().zip(new_counts).any(is_misread).then_some("a value that the earlier module misreads"))
+        Ok(counts.into_iter().zip(new_counts).any(is_misread).then_some(VALUE_MISREAD))
     }
 
     /// Returns whether a field name in `values` is one for the old module only. It adds to `used_fuel`, and stops at its limit.
@@ -356,23 +416,36 @@ fn measure_losses(
     values: &[Bytes],
     metric: LossMetric,
 ) -> CommandResult<Result<Vec<u32>, QueryError>> {
-    let Some(method) = find_method(context, module_id, CHECK_VALUES_METHOD)? else {
-        return Ok(Err(QueryError::Missing));
-    };
     let argument = match metric {
         LossMetric::Lost => cbor::encode(&(prefix, values)),
         _ => cbor::encode(&(prefix, values, metric as u8)),
     };
-    let caller = Caller::Service(name.clone());
-    Ok(match run_without_effects(context, name, &caller, module_id, method, &argument, DECODING_FUEL)? {
-        End::Replied { value, .. } => {
-            cbor::decode::<Vec<u32>>(&value).ok().filter(|list| list.len() == values.len()).ok_or(QueryError::Failed)
+    Ok(match query_values(context, name, module_id, &argument)? {
+        Ok(reply) => {
+            cbor::decode::<Vec<u32>>(&reply).ok().filter(|list| list.len() == values.len()).ok_or(QueryError::Failed)
         }
-        End::Failed { reason: FailureReason::OutOfFuel, .. } => Err(QueryError::OutOfFuel),
         // The SDK of version 2 takes no metric, and counts renamed fields.
-        _ if metric == LossMetric::LostOrRenamed => {
+        Err(QueryError::Failed) if metric == LossMetric::LostOrRenamed => {
             measure_losses(context, name, module_id, prefix, values, LossMetric::Lost)?
         }
+        Err(error) => Err(error),
+    })
+}
+
+/// Runs [`CHECK_VALUES_METHOD`], and returns its encoded reply.
+fn query_values(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    module_id: u64,
+    argument: &[u8],
+) -> CommandResult<Result<Bytes, QueryError>> {
+    let Some(method) = find_method(context, module_id, CHECK_VALUES_METHOD)? else {
+        return Ok(Err(QueryError::Missing));
+    };
+    let caller = Caller::Service(name.clone());
+    Ok(match run_without_effects(context, name, &caller, module_id, method, argument, DECODING_FUEL)? {
+        End::Replied { value, .. } => Ok(value),
+        End::Failed { reason: FailureReason::OutOfFuel, .. } => Err(QueryError::OutOfFuel),
         _ => Err(QueryError::Failed),
     })
 }

@@ -334,11 +334,13 @@ fn build_batch(ids: std::ops::Range<u64>) -> Value {
 /// Returns a transfer with `marker` as each version of its type encodes it. The second version may not represent it.
 fn generate_transfer(random: &mut ChaCha8Rng, marker: u64) -> [Option<Value>; 2] {
     let build_split = |currency: &str| Some(json!({"type": "Split", "shares": {currency: marker}}));
-    match random.random_range(0..7) {
+    match random.random_range(0..10) {
         0 => [build_split("Pound"), None],
         1 => [Some(json!({"type": "Rate", "value": marker as f64 + 0.1})), None],
         2 => ["Euro"; 2].map(build_split),
         3 | 4 => ["amount", "cents"].map(|name| Some(json!({"type": "Open", name: marker}))),
+        5 | 6 => ["amount", "cents"].map(|name| Some(json!({"type": "Fee", name: marker, "tax": 1}))),
+        7 => [(); 2].map(|()| Some(json!({"type": "Tip", "rank": marker, "tax": 1}))),
         _ => {
             let old = build_batch(marker..marker + random.random_range(1..40));
             let mut new = old.clone();
@@ -350,7 +352,7 @@ fn generate_transfer(random: &mut ChaCha8Rng, marker: u64) -> [Option<Value>; 2]
 
 /// Returns whether the upgrade is accepted, and whether the suspended invocation is aborted.
 fn run_opaque_seed(cluster: &mut Cluster, [original, retyped, renamed]: [Digest; 3], seed: u64) -> (bool, bool) {
-    let [stored_id, timer_id, source_id, target_id, timeout_id] = [1u64, 2, 3, 4, 5];
+    let [stored_id, timer_id, source_id, target_id, timeout_id, prefetched_id] = [1u64, 2, 3, 4, 5, 6];
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     cluster.submit_delete(SERVICE);
     cluster.force_deploy(SERVICE, original);
@@ -371,7 +373,7 @@ fn run_opaque_seed(cluster: &mut Cluster, [original, retyped, renamed]: [Digest;
         is_suspended.then(|| cluster.submit_update(SERVICE, "copy_transfer", (source_id, target_id, is_scan)));
     let outcome = cluster.run_deploy(SERVICE, if changes_types { retyped } else { renamed });
     let is_accepted = matches!(outcome, RequestOutcome::Completed(CallOutcome::Replied(_)));
-    let is_renamed = |transfer: &[Option<Value>; 2]| transfer[0].as_ref().unwrap()["type"] == "Open";
+    let is_renamed = |transfer: &[Option<Value>; 2]| transfer[0].as_ref().unwrap().get("amount").is_some();
     let is_type_change_unsafe = expected.values().any(|transfer| transfer[1].is_none())
         || (is_suspended && expected.get(&stored_id).is_some_and(is_renamed));
     assert_eq!(
@@ -384,6 +386,8 @@ fn run_opaque_seed(cluster: &mut Cluster, [original, retyped, renamed]: [Digest;
         let mut transfers = std::iter::repeat_with(|| generate_transfer(random, 300));
         let transfer = transfers.find(|transfer| transfer[1].is_some()).unwrap();
         cluster.call_update::<()>(SERVICE, "set_transfer", (source_id, &transfer[version]));
+        let prefetched = json!({"type": "Open", ["amount", "cents"][version]: 1});
+        cluster.call_update::<()>(SERVICE, "set_transfer", (prefetched_id, prefetched));
         cluster.time = cluster.time.add_ms(10_000);
         is_aborted = version == 1 && is_renamed(&transfer);
         match cluster.wait_for_outcome(suspended) {
@@ -409,6 +413,38 @@ fn opaque_value_or_named_argument_arrives_unchanged_unless_its_upgrade_or_transa
     let results = Vec::from_iter((0..SEED_COUNT).map(|seed| run_opaque_seed(&mut cluster, modules, seed)));
     cluster.verify_replay(0);
     assert!([(false, false), (true, false), (true, true)].iter().all(|result| results.contains(result)));
+}
+
+#[test]
+fn resumed_transaction_fails_exactly_if_it_decodes_a_renamed_variant() {
+    const ENTRY_COUNT: usize = 24;
+    let mut cluster = start_transfers();
+    let [original, retyped] = [cluster.upload_module(ORDERS_V1), upload_patched_module(&mut cluster, TYPE_PATCH)];
+    let mut abort_count = 0;
+    for seed in 0..60 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        cluster.submit_delete(SERVICE);
+        cluster.force_deploy(SERVICE, original);
+        let renamed_id = random.random_range(0..ENTRY_COUNT);
+        let scans = [(); 2].map(|()| (random.random::<bool>(), random.random_range(0..ENTRY_COUNT * 2 / 3)));
+        let suspended = cluster.submit_update(SERVICE, "scan_statuses", ([renamed_id], scans));
+        decode_reply::<()>(&cluster.run_deploy(SERVICE, retyped));
+        for id in 0..ENTRY_COUNT {
+            let statuses = ["Paid", if id == renamed_id { "Unpaid" } else { "Refunded" }];
+            cluster.submit_update(SERVICE, "set_statuses", (id, statuses));
+        }
+        cluster.run_rounds(3);
+        cluster.time = cluster.time.add_ms(10_000);
+        let outcome = cluster.wait_for_outcome(suspended);
+        let get_position = |is_reverse| if is_reverse { ENTRY_COUNT - 1 - renamed_id } else { renamed_id };
+        if scans.iter().any(|(is_reverse, count)| get_position(*is_reverse) < *count) {
+            assert!(format!("{outcome:?}").contains("misreads"), "seed {seed}: {outcome:?}");
+            abort_count += 1;
+        } else {
+            assert_eq!(decode_reply::<usize>(&outcome), 1 + scans[0].1 + scans[1].1, "seed {seed}");
+        }
+    }
+    assert!((10..50).contains(&abort_count), "{abort_count}");
 }
 
 #[test]

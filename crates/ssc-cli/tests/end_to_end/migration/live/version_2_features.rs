@@ -183,3 +183,41 @@ fn invocation_finishes_after_an_upgrade_that_version_2_has_accepted() {
     hosts.cluster.start_dev(&[]);
     assert_eq!(hosts.cluster.run_line(&line).parse_json(0)["outcome"], "replied");
 }
+
+/// The module `orders-v2` refuses the ID of the timer. That aborts an invocation only if version 2 has not deployed it.
+#[test]
+#[ignore = "needs the old binaries; run scripts/test-migration"]
+fn later_upgrade_aborts_a_migrated_invocation_only_for_a_new_loss() {
+    let old = OldCluster::create(VERSION_2);
+    let run_old = |line: String| VERSION_2.run_line(&old.hosts.cluster, &line);
+    for name in ["orders-v1", "orders-v2"] {
+        let module = std::fs::read(format!("{ROOT}/examples/modules/{name}.wasm")).unwrap();
+        std::fs::write(old.hosts.cluster.get_path(&format!("{name}.wasm")), [module, vec![0, 2, 0, 0]].concat())
+            .unwrap();
+    }
+    let fields = ["invoice", "account", "settings", "payments", "quantities"];
+    let options = fields.map(|field| format!(" --unchecked-field {field}")).concat();
+    let cases = [("dev/lossy", "orders-v2", 0), ("dev/lossless", "orders-v1", 5)];
+    let build_call = |name: &str| format!("call {name} ship_after_call [\"dev/peer\",300] --idempotency-key once");
+    run_old(format!("deploy dev/peer {ROOT}/examples/modules/orders-v1.wasm"));
+    run_old("service pause dev/peer".into());
+    for (name, module, _) in cases {
+        run_old(format!("deploy {name} {ROOT}/examples/modules/orders-v1.wasm"));
+        let _caller = Process::spawn(&mut VERSION_2.build_command(&old.hosts.cluster, &build_call(name)));
+        wait_until("the invocation is suspended", || {
+            run_old(format!("service describe {name}"))["suspended_bytes"] != 0
+        });
+        run_old(format!("deploy {name} {module}.wasm --force{options}"));
+    }
+    let mut hosts = old.kill_processes();
+    migrate_cluster(VERSION_2, &hosts, "");
+    hosts.cluster.start_dev(&[]);
+    for (name, ..) in cases {
+        let line = format!("deploy {name} {ROOT}/examples/modules/orders-v2.wasm --force{options}");
+        hosts.cluster.run_line(&line).parse_json(0);
+    }
+    hosts.cluster.run_line("service resume dev/peer").parse_json(0);
+    for (name, _, exit_code) in cases {
+        hosts.cluster.run_line(&build_call(name)).parse_json(exit_code);
+    }
+}
