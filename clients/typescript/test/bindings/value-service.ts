@@ -67,6 +67,17 @@ export class ValueServiceCalls {
     };
   }
 
+  /** Increments the write count, and returns it under the key `label`. */
+  labelWriteCount(label: string): ssc.Call<"update", Map<string, bigint>> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "label_write_count",
+      argument: [ssc.codec.text.encode(label)],
+      reply: ssc.codec.defineMap(ssc.codec.text, ssc.codec.u64),
+    };
+  }
+
   /** Increments the write count, and then sends the value of `source` to `destination`. */
   writeValue(source: ssc.CborValue, destination: ssc.CborValue): ssc.Call<"update", Value | null> {
     return {
