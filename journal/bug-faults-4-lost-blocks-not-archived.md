@@ -1,12 +1,17 @@
-# faults-4: A returning member whose lost blocks are below the group's trimmed log gets no archive
+# faults-4: a member whose lost blocks were below the trimmed log got no archive
 
-**Status.** Open. No fix has been tried. [lost_blocks_not_archived.py](../known-bugs/faults/lost_blocks_not_archived.py) is expected to fail.
+**Found by** a model, as the tester "faults".
 
-**Found by** a model, as the tester "faults". This is its report; the cause comes from reading the code of that time.
+**Symptom.** A member returned with 20 lost updates after the others had trimmed their logs. It synced the state without an archive.
 
-- **Kind:** other. **Promise:** C24; docs/operations.md, Broken streams, has no exception. The journal admits it as the cost of known-2.
-- **Steps:** Three of four members restart from old copies, and write 120 MB. The fourth returns with 20 acknowledged, lost updates.
-- **Expected:** It logs an error and moves its files to `abandoned-1/`.
-- **Got:** It syncs and serves without an archive. The only copy of those updates remains in a file that the replica no longer needs.
-- **Runs:** 2 of 2. **Version 2:** has it too. **Control** (no trimmed log): passes.
-- **Cause:** As in 1 and 3: `forks.rs` cannot compare a block below the trimmed log, and then assumes one chain.
+**Cause.** Nobody could compare a block below the trimmed log.
+
+**Fix.** A leader resigns after a restart, so a history from old copies begins with a new view. The log now keeps the ID of the first block
+of each of the last 256 views, and a tip names its newest one. A block of an earlier view at a greater height, or another first block of the
+same view, shows the fork.
+
+**Test.** `lost_blocks_below_the_trimmed_log_are_abandoned` in `ssc-replica` failed before.
+`only_the_digest_or_the_view_of_a_certified_block_shows_a_fork` now uses block 2, because the ID of block 1 outlasts a trim.
+
+**Cost.** A new kind of log record, of at most 12 KB per trim. A member that returns after more than 256 views, or after its peers have
+fetched the state, can still go unnoticed.

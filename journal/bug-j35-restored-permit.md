@@ -1,18 +1,18 @@
-# J35: a restored permit allows a second initialization
+# j35: a restored permit allowed a second initialization
 
 **Found by** a model, in the [design of the deployment](fleet.md).
 
-**Status.** Open. [Its script](../known-bugs/repro/restored_permit_loses_updates.py) is expected to fail.
+**Symptom.** An operator restored `keys/` from before `ssc node init` on a host that had lost its disk, and ran `ssc node init` while no
+peer answered. The member then voted without a rejoin.
 
-**Trigger.** An operator restores `keys/` from before `ssc node init` on a host that lost its disk, and runs `ssc node init` without
-`--replacement` while no member of the group answers. If the group is still in its first epoch, the member then votes without a rejoin
-until a peer shows it a forgotten vote. Assumption A4 excludes this.
+**Cause.** The files, the command and the silence of the peers equal those of a first initialization, so only a peer can expose the member.
+A peer kept its votes in memory, and after a restart knew only those in its newest lock.
 
-**Why it stays.** The files, the command and the silence of the peers equal those of a first initialization.
+**Fix.** The log keeps the highest vote of each member in the locks of the current epoch, also across a trim. The answer to the probe of the
+member holds that vote, so it recovers. The same exposes an old copy of a disk.
 
-| Option | Why not |
-|---|---|
-| A member with an initial record rejoins if its group has certified blocks | A member that starts late could not complete a quorum, so one crash would halt a group with intact disks |
-| The permit names its inode | Dealt host directories are copied to their hosts before the initialization |
+**Test.** `restarted_peers_prove_the_votes_of_a_member_that_is_initialized_again` in `ssc-replica` failed before.
 
-After a handover such a key file lacks the share, so the member rejoins.
+**Cost.** About 110 bytes per member in each trim. If none of the 2f peers that answer has a vote of the member, it still counts as one of
+the f faults, so assumption A4 stays. Two options were rejected. A rejoin of every member that starts late would let one crash halt a group
+with intact disks. A permit that names its inode fails because dealt directories are copied to their hosts.

@@ -11,5 +11,4 @@ which caused [faults-1](bug-faults-1-lost-history-replaces-the-new-one.md).
 
 **Test.** `only_the_digest_or_the_view_of_a_certified_block_shows_a_fork` replaces a test that asserted the comparison of times.
 
-**Cost.** After more than f rollbacks, a member whose lost blocks lie below the trimmed log and have no later view always looks like a
-lagging one. A state sync then replaces its state without an archive.
+**Cost.** A member whose lost blocks lay below the trimmed log looked like a lagging one; see [faults-4](bug-faults-4-lost-blocks-not-archived.md).

@@ -1,12 +1,16 @@
-# operations-9: A joining member that holds lost blocks never archives them, so the replacement hangs
+# operations-9: a joining member that held lost blocks never archived them
 
-**Status.** Open. No fix has been tried. [joining_member_after_rollback.py](../known-bugs/operations/joining_member_after_rollback.py) is expected to fail.
+**Found by** a model, as the tester "operations".
 
-**Found by** a model, as the tester "operations". This is its report; the cause comes from reading the code of that time.
+**Symptom.** A joining member held blocks that `ssc cluster recover` had given up. It reconnected without end, and the replacement never
+finished.
 
-- Kind: hang (needs more than f lost disks). Promises: C24, O19.
-- Steps (group of 4): a replacement of 0.2 is pending and its new member follows the group. 0.0, 0.1 and 0.2 lose their disks; `recover --accept-loss-after-height` restarts from the lagging 0.3. Repeat `ssc node replace`.
-- Expected: the joining member moves its files to `abandoned-1/` and joins, or stops with an error.
-- Got: it logs "the blocks do not lead from height 31 to the certified block" and reconnects without end; `replace` exits with 6 after 75 s. The group keeps serving.
-- Runs: 3 of 3. Control (joining member wiped): 2 of 2 pass.
-- Cause: members do not check the history tip of a joining member (crates/ssc-replica/src/replica/peers.rs:15), and only the higher side can detect a fork (forks.rs).
+**Cause.** Members did not check the tip of a joining member, it took no part in a deferral, and the certificates that it got later were not
+compared.
+
+**Fix.** A joining member follows the same rules as a member, and a forwarded certificate counts as a new tip of its sender; see
+[repro-1](bug-repro-1-lagging-member-relays-lost-history.md). It counts neither as a witness nor towards the 2f + 1 reports.
+
+**Test.** `a_joining_member_abandons_its_lost_blocks` in `ssc-replica` failed before.
+
+**Cost.** One message delay on each connection of a joining member.

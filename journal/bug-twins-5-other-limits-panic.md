@@ -1,13 +1,15 @@
-# twins-5: A member of a new group with other `[limits]` panics with "more than f replicas are faulty"
+# twins-5: a member of a new group with other `[limits]` panicked
 
-**Status.** Open. No fix has been tried. [other_limits_panic.py](../known-bugs/twins/other_limits_panic.py) is expected to fail.
+**Found by** a model, as the tester "twins".
 
-**Found by** a model, as the tester "twins". This is its report; the cause comes from reading the code of that time.
+**Symptom.** A member of a new group with other `[limits]` panicked with "more than f replicas are faulty", or archived its empty data
+directory without end.
 
-- **Kind:** crash, of the misconfigured member only (minor). **Promise:** C20; docs/operations.md, Divergence, names other `[limits]` as a usual cause of the phase `diverged`.
-- **Steps:** start a new group of 4, in which the cluster file of 0.3 has `max_call_depth = 16`. Send one request.
-- **Expected:** 0.3 halts as `diverged`, or exits with an error about its cluster file.
-- **Got:** it panics: "more than f replicas are faulty: the certified block ... does not descend from the committed ...". After a restart (1 run) it stays `catching_up` at height 0 and keeps closing its connections; nothing names the limits.
-- **Runs:** 3 of 4 single attempts; the script makes up to 6. **Control** (exact copy of the file): 3 of 3 pass.
-- **Cause:** the genesis digest covers the limits (crates/ssc-execution/src/executor.rs:36), but neither the hello nor the `HistoryTip` check compares it, so block 1 reaches the `panic!` at crates/ssc-consensus/src/consensus/certification.rs:281.
--
+**Cause.** The genesis digest covers the limits, but a peer with blocks did not compare it.
+
+**Fix.** A tip at height 0 is compared with the own genesis. A replica without blocks that 2f + 1 members report as forked exits with an
+error that names the cluster file.
+
+**Test.** `a_member_with_other_limits_stops_with_an_error_about_its_cluster_file` in `ssc-replica` failed before.
+
+**Cost.** None.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use ssc_consensus::{Block, SafetyRecord};
+use ssc_consensus::{Block, BlockId, SafetyRecord};
 use ssc_store::{FileSystem, Log, LogPosition, LogRecovery, LogSettings};
 use ssc_types::{Bytes, Certificate, ClusterId, Digest, Header, Height, ReplicaId, codec};
 
@@ -16,6 +16,8 @@ use crate::batch::Batch;
 use crate::config::ReplicaConfig;
 use crate::error::ReplicaError;
 use crate::logged_block::LoggedBlock;
+use crate::peer_votes::PeerVotes;
+use crate::view_starts::ViewStarts;
 
 const FORMAT_VERSION: u32 = 3;
 /// The size of the unwritten records at which no batches are appended.
@@ -47,12 +49,16 @@ enum Record {
     Block(Arc<Block>),
     Batches(BlockKey, Vec<Bytes>),
     Certificate(Box<Certificate>),
+    /// Precedes each trim, with what the replica still needs of the trimmed records.
+    Summary(ViewStarts, PeerVotes),
 }
 
 /// The records of one block. They are appended in the order of the fields, except that a certificate may precede the
 /// batches.
 struct Location {
     parent_digest: Digest,
+    /// Set if the block is the first one of its view.
+    view_start: Option<BlockId>,
     block: LogPosition,
     batches: Option<LogPosition>,
     certificate: Option<LogPosition>,
@@ -80,6 +86,8 @@ pub(crate) struct BlockLog {
     pub is_recovering: bool,
     /// The end of the safety record that last cleared `is_recovering`.
     recovery_end: Option<LogPosition>,
+    pub view_starts: ViewStarts,
+    pub peer_votes: PeerVotes,
 }
 
 impl BlockLog {
@@ -107,7 +115,8 @@ impl BlockLog {
         checkpoint: &Header,
     ) -> Result<(Self, RecoveredLog), ReplicaError> {
         let owner = Owner::new(cluster, replica);
-        let mut scan = Scan { owner, index: BTreeMap::new(), safety: None, highest_certificate: None };
+        let (index, view_starts, peer_votes) = Default::default();
+        let mut scan = Scan { owner, index, safety: None, highest_certificate: None, view_starts, peer_votes };
         let mut scan_result = Ok(());
         let (log, recovery) = Log::open(file_system, settings, |position, bytes| {
             if scan_result.is_ok() {
@@ -119,8 +128,16 @@ impl BlockLog {
             tracing::warn!("the log is damaged; the replica repairs it from its peers before it votes");
         }
         let safety = scan.safety.filter(|_| recovery == LogRecovery::Intact);
-        let mut block_log =
-            Self { log, owner, index: scan.index, certified_height: 0, is_recovering: false, recovery_end: None };
+        let mut block_log = Self {
+            log,
+            owner,
+            index: scan.index,
+            certified_height: 0,
+            is_recovering: false,
+            recovery_end: None,
+            view_starts: scan.view_starts,
+            peer_votes: scan.peer_votes,
+        };
         let root = block_log.recover_chain(checkpoint)?;
         let highest_certificate = scan.highest_certificate;
         let highest_height = highest_certificate.as_ref().map_or(0, |certificate| certificate.header.height);
@@ -146,6 +163,7 @@ impl BlockLog {
         let mut key = root_key;
         while let Some(location) = self.index.remove(&key) {
             let parent_key = (key.0 - 1, location.parent_digest);
+            self.view_starts.extend_starts(location.view_start);
             index.insert(key, location);
             key = parent_key;
         }
@@ -196,6 +214,7 @@ impl BlockLog {
             (true, false) => tracing::info!(view = safety.view, "the recovery has ended"),
             _ => {}
         }
+        self.peer_votes.record_lock(&safety);
         self.append_record(&Record::Safety(self.owner, Box::new(safety)));
         if was_recovering {
             self.recovery_end = Some(self.log.get_end());
@@ -229,6 +248,7 @@ impl BlockLog {
             let same_height = (block.height, Digest::default())..(block.height + 1, Digest::default());
             self.index.extract_if(same_height, |key, _| key.1 != block.get_digest()).for_each(drop);
             self.certified_height = block.height;
+            self.view_starts.extend_starts(ViewStarts::find_start(block));
         }
         if let Some(certificate) = certificate {
             self.append_record(&Record::Certificate(Box::new(certificate)));
@@ -298,7 +318,8 @@ impl BlockLog {
             self.index = self.index.split_off(&(last_height + 1, Digest::default()));
         }
         let first_needed = self.index.values().map(|location| location.block).fold(self.log.get_end(), Ord::min);
-        // The trim takes effect only once this copy is durable.
+        // The trim takes effect only once these copies are durable.
+        self.append_record(&Record::Summary(self.view_starts.clone(), self.peer_votes.clone()));
         self.append_safety(safety);
         self.log.trim_before(first_needed);
         last_height.is_some()
@@ -312,10 +333,11 @@ fn decode_record(bytes: &[u8]) -> Result<Record, ReplicaError> {
 /// Adds a record to `index`. Batches and certificates of blocks that are not in the index are ignored.
 fn index_record(index: &mut BTreeMap<BlockKey, Location>, record: &Record, position: LogPosition, size: usize) {
     let key = match record {
-        Record::Safety(..) => return,
+        Record::Safety(..) | Record::Summary(..) => return,
         Record::Block(block) => {
-            let parent_digest = block.parent_digest;
-            let location = Location { parent_digest, block: position, batches: None, certificate: None, size: 0 };
+            let (parent_digest, view_start) = (block.parent_digest, ViewStarts::find_start(block));
+            let location =
+                Location { parent_digest, view_start, block: position, batches: None, certificate: None, size: 0 };
             index.entry(get_block_key(block)).or_insert(location);
             get_block_key(block)
         }
@@ -327,7 +349,7 @@ fn index_record(index: &mut BTreeMap<BlockKey, Location>, record: &Record, posit
     match record {
         Record::Batches(..) => location.batches = Some(position),
         Record::Certificate(_) => location.certificate = Some(position),
-        Record::Safety(..) | Record::Block(_) => {}
+        Record::Safety(..) | Record::Block(_) | Record::Summary(..) => {}
     }
 }
 
@@ -337,6 +359,8 @@ struct Scan {
     index: BTreeMap<BlockKey, Location>,
     safety: Option<SafetyRecord>,
     highest_certificate: Option<Certificate>,
+    view_starts: ViewStarts,
+    peer_votes: PeerVotes,
 }
 
 impl Scan {
@@ -344,7 +368,10 @@ impl Scan {
         let record = decode_record(bytes)?;
         index_record(&mut self.index, &record, position, bytes.len());
         match record {
-            Record::Safety(owner, safety) if owner == self.owner => self.safety = Some(*safety),
+            Record::Safety(owner, safety) if owner == self.owner => {
+                self.peer_votes.record_lock(&safety);
+                self.safety = Some(*safety);
+            }
             Record::Safety(Owner { format_version: FORMAT_VERSION, cluster, replica }, _) => {
                 return Err(ReplicaError::ForeignDirectory { cluster, replica });
             }
@@ -354,6 +381,7 @@ impl Scan {
                 )));
             }
             Record::Certificate(certificate) => self.highest_certificate = Some(*certificate),
+            Record::Summary(view_starts, peer_votes) => (self.view_starts, self.peer_votes) = (view_starts, peer_votes),
             Record::Block(_) | Record::Batches(..) => {}
         }
         Ok(())

@@ -48,6 +48,12 @@ pub enum ReplicaError {
          replica needs the state of its peers"
     )]
     AbandonedHistory(ssc_types::Height),
+    /// 2f + 1 members start from another genesis.
+    #[error(
+        "the cluster file differs from that of the other members, for example in its [limits]; copy the file with which \
+         the cluster was created to this host"
+    )]
+    OtherGenesis,
     /// The replica computed another header than its group certified.
     #[error("execution diverged at height {}: computed {computed:?}, certified {certified:?}", .certified.height)]
     Diverged {

@@ -34,6 +34,7 @@ mod member_keys;
 mod message;
 mod own_batch;
 mod pacer;
+mod peer_votes;
 mod pipeline;
 mod replay;
 mod replica;
@@ -43,6 +44,7 @@ mod serve_budget;
 mod step_detector;
 mod subscribers;
 mod unverified_batches;
+mod view_starts;
 mod waiters;
 mod write_throttle;
 

@@ -77,16 +77,19 @@ pub enum PeerMessage {
     ShareContribution(ShareContribution),
     /// The sender has verified the batches with these digests.
     Attestation(Vec<Digest>),
-    /// The first message of a connection between two members.
+    /// The first message of a connection within a group. On an open one, it starts the exchange of tips again.
     HistoryTip(HistoryTip),
     /// The [`Self::HistoryTip`] of the recipient is not on the certified chain of the sender.
     Forked,
+    /// The sender has adopted this tip without the proposals that lead to it.
+    TipUpdate(HistoryTip),
 }
 
 impl PeerMessage {
     /// Returns whether a joining member needs the message to follow the group and to generate the next key.
     pub(crate) fn is_open_to_joining_member(&self) -> bool {
         matches!(self, Self::GetBatches { .. } | Self::GetBlocks { .. } | Self::SyncRequest(_) | Self::KeyGeneration(_))
+            || matches!(self, Self::HistoryTip(_) | Self::Forked | Self::TipUpdate(_))
     }
 
     /// Batches share the priority of consensus, because a vote waits for them, and a proposal that overtook the

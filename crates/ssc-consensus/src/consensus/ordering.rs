@@ -27,6 +27,13 @@ pub(super) struct PendingProposal {
 }
 
 impl Consensus {
+    /// Returns whether the lock and the highest certificate are within the proposals that this replica has accepted.
+    pub fn has_followed_proposals(&self) -> bool {
+        let lock = self.safety.lock.get_rank();
+        Some(lock) <= self.view_state.proposal_rank.max(Some(self.safety.highest_vote))
+            && self.get_certified_height() <= lock.height
+    }
+
     /// Returns the slot for a block if this replica is the leader and may propose now.
     pub fn can_propose(&self) -> Option<ProposalSlot> {
         if !self.is_leader() || !self.is_participating() || self.view_state.proposal.is_some() || self.must_resign() {

@@ -216,7 +216,8 @@ impl Consensus {
         }
     }
 
-    pub(super) fn record_peer_vote(&mut self, member: MemberIndex, vote: Vote) {
+    /// Keeps `vote` of `member` for its next probe, unless a higher one is known (R2).
+    pub fn record_peer_vote(&mut self, member: MemberIndex, vote: Vote) {
         let highest_vote = &mut self.peers[usize::from(member)].highest_vote;
         if highest_vote.is_none_or(|highest| vote.block.rank > highest.block.rank) {
             *highest_vote = Some(vote);

@@ -2,71 +2,105 @@
 //!
 //! After more than f members are restored from old copies, the group certifies other blocks than a member that was down
 //! still holds. The certificate, the lock or the votes of that member would stop the group. So a connection between two
-//! members starts with a [`HistoryTip`] from each side, and carries nothing else unless both lie on one chain. The higher
-//! side can tell, and reports a fork to the other one.
+//! members, or with a joining member, starts with a [`HistoryTip`] from each side, and carries nothing else unless both lie
+//! on one chain. The side that can tell reports a fork to the other one.
 //!
 //! Only two certificates that cannot both exist with at most f faults show a fork. Block times show none, because they
 //! decrease when clocks are corrected.
 //!
-//! The higher side cannot tell once it has trimmed the lower block. If the higher block is also the older one, it may have been lost
-//! in a rollback. The lower side then *defers* the connection until it can compare that block itself, or until f + 1 members have
-//! such tips, as the signers of any block of the group do. It ends the deferral with a second tip.
+//! Of its trimmed blocks, the higher side knows only the first one of each recent view. If the higher block is also the older one, it
+//! may have been lost in a rollback. The lower side then *defers* the connection until it can compare that block itself, or until
+//! f + 1 members have such tips, as the signers of any block of the group do. It ends the deferral with a second tip.
+//!
+//! These rules hold for as long as the connection is open, because a member that precedes both histories can enter either one
+//! later. A member announces each tip that it has adopted without the proposal, before any message that depends on it. The
+//! recipient compares the last tip of a member with its own one before each message that can carry a certificate or a lock. If a
+//! deferral is due, both sides repeat the exchange of tips, as on a new connection.
 //!
 //! No claim needs a proof: a faulty member can only end its own connections. A replica gives up its history once 2f + 1
 //! members have another one, because it can then never be part of a quorum.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use ssc_consensus::{BlockId, Rank};
-use ssc_types::{Certificate, Digest, Epoch, Header, MemberIndex, Now, ReplicaId, Timestamp};
+use ssc_execution::compute_genesis_header;
+use ssc_types::{
+    Certificate, Digest, Epoch, Header, Height, JOINING_MEMBER_OFFSET, MemberIndex, Now, ReplicaId, Timestamp,
+};
 
 use super::Replica;
 use crate::error::ReplicaError;
 use crate::message::PeerMessage;
 
 /// The newest blocks of a member.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HistoryTip {
     /// Its highest certified block, and the time of that block.
     certified: Option<(BlockId, Timestamp)>,
     lock: (Epoch, Rank),
+    /// The newest block of its log that is the first one of a view.
+    view_start: Option<BlockId>,
 }
 
 impl HistoryTip {
+    fn get_height(&self) -> Height {
+        self.certified.map_or(0, |(block, _)| block.rank.height)
+    }
+
+    /// Returns the tip of a member that had this one, and has then sent `message`.
+    fn apply_message(self, message: &PeerMessage) -> Self {
+        match message {
+            PeerMessage::TipUpdate(tip) => *tip,
+            PeerMessage::Certificate(certificate)
+                if certificate.header.handover.is_none() && certificate.header.height > self.get_height() =>
+            {
+                Self { certified: Some(((&certificate.header).into(), certificate.header.time)), ..self }
+            }
+            _ => self,
+        }
+    }
+
     fn is_newer_than(&self, other: &Self) -> bool {
         self.certified.zip(other.certified).is_some_and(|((_, time), (_, other_time))| time > other_time)
     }
 
     /// Returns whether the block of `other` is older than this one, and higher than any that this member can have signed.
     fn defers_tip(&self, other: &Self) -> bool {
-        let get_height = |tip: &Self| tip.certified.map_or(0, |(block, _)| block.rank.height);
-        self.is_newer_than(other) && get_height(other) > get_height(self).max(self.lock.1.height)
-    }
-
-    /// Returns whether the certified block is at most as high as the committed `header`, and is not on its chain.
-    /// `logged_digest` is that chain's block at the same height.
-    fn has_conflicting_block(&self, header: &Header, logged_digest: Option<Digest>) -> bool {
-        self.certified.is_some_and(|(block, _)| {
-            let own_digest = logged_digest.or((block.rank.height == header.height).then_some(header.block_digest));
-            is_rank_inverted(block.rank, header) || own_digest.is_some_and(|digest| digest != block.digest)
-        })
+        self.is_newer_than(other) && other.get_height() > self.get_height().max(self.lock.1.height)
     }
 
     /// Returns whether the lock contradicts `certificate`, from whose block all prepared blocks of later views descend.
     ///
     /// That does not hold for the ancestors of that block: a later view may have prepared a sibling of one of them.
     fn has_conflicting_lock(&self, certificate: &Certificate) -> bool {
-        self.lock.0 == certificate.header.epoch && is_rank_inverted(self.lock.1, &certificate.header)
+        self.lock.0 == certificate.header.epoch
+            && is_rank_inverted(self.lock.1, BlockId::from(&certificate.header).rank)
     }
 }
 
-/// Returns whether `rank` has a later view than `header` and no greater height. The view never decreases along a chain.
-fn is_rank_inverted(rank: Rank, header: &Header) -> bool {
-    rank.height <= header.height && rank.view > header.view
+/// Returns whether `rank` has a later view than `other` and no greater height. The view never decreases along a chain.
+fn is_rank_inverted(rank: Rank, other: Rank) -> bool {
+    rank.height <= other.height && rank.view > other.view
 }
 
-/// The connected members whose messages are ignored.
+/// Returns whether no chain holds both blocks.
+fn are_conflicting(block: BlockId, other: BlockId) -> bool {
+    (block.rank.height == other.rank.height && block != other)
+        || is_rank_inverted(block.rank, other.rank)
+        || is_rank_inverted(other.rank, block.rank)
+}
+
+/// A connection that carries all messages.
+struct OpenConnection {
+    /// The last tip of the peer.
+    tip: HistoryTip,
+    /// Whether f + 1 members have ended a deferral that the tips still call for.
+    is_confirmed: bool,
+}
+
+/// The connected members and joining members. The messages of all but `open_members` are ignored.
 #[derive(Default)]
 pub(super) struct ForkGuard {
     /// Their [`HistoryTip`] has not arrived. Each has the tip that was sent to it.
@@ -76,6 +110,10 @@ pub(super) struct ForkGuard {
     /// Those that defer this replica.
     deferring_members: BTreeSet<MemberIndex>,
     forked_members: BTreeSet<MemberIndex>,
+    open_members: BTreeMap<MemberIndex, OpenConnection>,
+    /// The tip of the last [`PeerMessage::TipUpdate`].
+    announced_tip: HistoryTip,
+    genesis_digest: OnceCell<Digest>,
 }
 
 impl ForkGuard {
@@ -96,7 +134,13 @@ impl ForkGuard {
         self.deferred_members.remove(&member);
         self.deferring_members.remove(&member);
         self.forked_members.remove(&member);
+        self.open_members.remove(&member);
     }
+}
+
+/// Returns the number of `peers` that are no joining members.
+fn count_members<'a>(peers: impl IntoIterator<Item = &'a MemberIndex>) -> usize {
+    peers.into_iter().filter(|peer| **peer < JOINING_MEMBER_OFFSET).count()
 }
 
 impl Replica {
@@ -112,42 +156,88 @@ impl Replica {
         HistoryTip {
             certified: header.map(|header| (header.into(), header.time)),
             lock: (safety.epoch, safety.lock.get_rank()),
+            view_start: self.log.view_starts.get_newest_start(),
         }
     }
 
-    /// Starts a new connection to `member`. A joining member sends no consensus messages, so its own tip is not checked.
+    /// Starts a new connection to `member`, or ends a deferral.
     pub(super) fn send_history_tip(&mut self, member: MemberIndex) -> HistoryTip {
         let tip = self.build_history_tip();
         self.outbox.send_member(member, &PeerMessage::HistoryTip(tip));
         tip
     }
 
-    /// Both sides decide on a deferral from the same two tips. A joining member takes no part in one.
+    /// Sends the tip to all peers if it has changed by other means than the proposals of a leader.
+    pub(super) fn announce_adopted_tip(&mut self) {
+        if self.consensus.has_followed_proposals() {
+            return;
+        }
+        let (tip, guard) = (self.build_history_tip(), &mut self.membership.fork_guard);
+        if std::mem::replace(&mut guard.announced_tip, tip) != tip {
+            // The peer of an unchecked connection gets the update after the first tip.
+            let peers = guard.open_members.keys().chain(guard.unchecked_members.keys()).chain(&guard.deferring_members);
+            peers.for_each(|peer| self.outbox.send_member(*peer, &PeerMessage::TipUpdate(tip)));
+        }
+    }
+
+    /// Both sides decide on a deferral from the same two tips.
     pub(super) fn handle_history_tip(&mut self, now: Now, peer: ReplicaId, tip: HistoryTip) {
-        let member_key = self.get_history().get_registry().get_member(self.config.id).map(|member| member.key);
-        let is_member = member_key == Some(self.config.keys.identity.get_public_key());
+        if self.membership.fork_guard.open_members.contains_key(&peer.member) {
+            self.repeat_tip_exchange(now, peer);
+        }
         let guard = &mut self.membership.fork_guard;
         if guard.deferring_members.remove(&peer.member) {
-            return self.check_history_tip(now, peer, tip);
+            return self.check_history_tip(now, peer, tip, false);
         }
         let Some(sent_tip) = guard.unchecked_members.remove(&peer.member) else { return };
-        if is_member && sent_tip.defers_tip(&tip) {
+        if self.has_conflict(&tip) {
+            self.report_fork(now, peer, &tip);
+        } else if sent_tip.defers_tip(&tip) {
             tracing::warn!(%peer, ?tip, "a member has higher but older blocks; its messages are ignored until others confirm them");
-            guard.deferred_members.insert(peer.member, tip);
-        } else if is_member && tip.defers_tip(&sent_tip) && !self.has_conflict(&tip) {
+            self.membership.fork_guard.deferred_members.insert(peer.member, tip);
+        } else if tip.defers_tip(&sent_tip) {
             self.membership.fork_guard.deferring_members.insert(peer.member);
             self.check_abandonment();
         } else {
-            self.check_history_tip(now, peer, tip);
+            self.check_history_tip(now, peer, tip, false);
+        }
+    }
+
+    /// Each side discards the messages before the tip of the other one, and sends them again as on a new connection.
+    fn repeat_tip_exchange(&mut self, now: Now, peer: ReplicaId) {
+        self.handle_peer_disconnected(now, peer);
+        self.handle_peer_connected(now, peer);
+    }
+
+    /// Records the tip that `message` of `peer` shows, and applies the rules of a new connection before its dispatch.
+    pub(super) fn check_open_connection(&mut self, now: Now, peer: ReplicaId, message: &PeerMessage) {
+        let parent = match message {
+            PeerMessage::Blocks { blocks, .. } => blocks.first().map(|block| block.get_parent_id()),
+            PeerMessage::TipUpdate(_) | PeerMessage::Certificate(_) | PeerMessage::Consensus(_) => None,
+            _ => return,
+        };
+        let (own_tip, guard) = (self.build_history_tip(), &mut self.membership.fork_guard);
+        guard.deferred_members.entry(peer.member).and_modify(|tip| *tip = tip.apply_message(message));
+        let Some(connection) = guard.open_members.get_mut(&peer.member) else { return };
+        let tip = connection.tip.apply_message(message);
+        let old_tip = std::mem::replace(&mut connection.tip, tip);
+        connection.is_confirmed &= own_tip.defers_tip(&tip);
+        // Only a new tip can show that the peer would defer this replica, because the peer may have advanced since.
+        let is_deferral_due = (own_tip.defers_tip(&tip) && !connection.is_confirmed)
+            || (tip.defers_tip(&own_tip) && !old_tip.defers_tip(&own_tip));
+        if self.has_conflict(&tip) || parent.is_some_and(|parent| self.has_conflicting_block(parent)) {
+            self.report_fork(now, peer, &tip);
+        } else if is_deferral_due {
+            self.repeat_tip_exchange(now, peer);
         }
     }
 
     pub(super) fn end_deferrals(&mut self, now: Now) {
-        let deferred_count = self.membership.fork_guard.deferred_members.len();
-        if deferred_count == 0 {
+        let deferred_members = &self.membership.fork_guard.deferred_members;
+        if deferred_members.is_empty() {
             return;
         }
-        let is_confirmed = deferred_count > self.config.get_group().get_fault_tolerance();
+        let is_confirmed = count_members(deferred_members.keys()) > self.config.get_group().get_fault_tolerance();
         let (own_tip, height) = (self.build_history_tip(), self.log.get_certified_height());
         let is_ended = |_: &_, tip: &mut HistoryTip| {
             is_confirmed
@@ -156,27 +246,51 @@ impl Replica {
         };
         for (member, tip) in Vec::from_iter(self.membership.fork_guard.deferred_members.extract_if(.., is_ended)) {
             self.send_history_tip(member);
-            self.check_history_tip(now, ReplicaId { member, ..self.config.id }, tip);
+            self.check_history_tip(now, ReplicaId { member, ..self.config.id }, tip, is_confirmed);
         }
+    }
+
+    /// Returns whether the committed `block` of a peer is known not to lie on the own chain.
+    fn has_conflicting_block(&self, block: BlockId) -> bool {
+        let height = block.rank.height;
+        let compute_genesis_digest =
+            || compute_genesis_header(&self.config.registry, self.config.id.group).block_digest;
+        let own_digest = match height {
+            0 => Some(*self.membership.fork_guard.genesis_digest.get_or_init(compute_genesis_digest)),
+            _ => self.log.find_certified_digest(height),
+        };
+        let headers = self.get_certified_header().into_iter().chain(self.get_applied_header());
+        let mut own_blocks = headers.map(BlockId::from).chain(self.log.view_starts.iter_adjacent_starts(height));
+        own_digest.is_some_and(|digest| digest != block.digest) || own_blocks.any(|own| are_conflicting(own, block))
     }
 
     fn has_conflict(&self, tip: &HistoryTip) -> bool {
-        let logged_digest = tip.certified.and_then(|(block, _)| self.log.find_certified_digest(block.rank.height));
-        self.get_certified_header().is_some_and(|header| tip.has_conflicting_block(header, logged_digest))
+        let mut blocks = tip.certified.map(|(block, _)| block).into_iter().chain(tip.view_start);
+        blocks.any(|block| self.has_conflicting_block(block))
+            || tip.view_start.is_some_and(|start| self.log.view_starts.has_other_start(start))
             || self.consensus.get_highest_certificate().is_some_and(|own| tip.has_conflicting_lock(own))
     }
 
-    fn check_history_tip(&mut self, now: Now, peer: ReplicaId, tip: HistoryTip) {
-        if !self.has_conflict(&tip) {
-            return self.add_member_connection(now, peer);
+    fn check_history_tip(&mut self, now: Now, peer: ReplicaId, tip: HistoryTip, is_confirmed: bool) {
+        if self.has_conflict(&tip) {
+            return self.report_fork(now, peer, &tip);
         }
+        self.membership.fork_guard.open_members.insert(peer.member, OpenConnection { tip, is_confirmed });
+        if peer.member >= JOINING_MEMBER_OFFSET {
+            self.add_group_peer(now, peer.member);
+        } else {
+            self.add_member_connection(now, peer);
+        }
+    }
+
+    fn report_fork(&mut self, now: Now, peer: ReplicaId, tip: &HistoryTip) {
         tracing::info!(%peer, ?tip, "the newest blocks of a member are not on the own chain");
         self.outbox.send_member(peer.member, &PeerMessage::Forked);
         self.handle_fork(now, peer);
     }
 
     pub(super) fn handle_fork(&mut self, now: Now, peer: ReplicaId) {
-        tracing::warn!(%peer, "a member has certified blocks that conflict with the own ones; its messages are ignored");
+        tracing::warn!(%peer, "a member has another cluster file, or certified blocks that conflict with the own ones; its messages are ignored");
         self.handle_peer_disconnected(now, peer);
         self.membership.fork_guard.forked_members.insert(peer.member);
         self.check_abandonment();
@@ -185,9 +299,17 @@ impl Replica {
     /// With at most f faults, any 2f + 1 members include a signer of the own tip, which neither has forked nor defers it.
     fn check_abandonment(&mut self) {
         let ForkGuard { forked_members, deferring_members, .. } = &self.membership.fork_guard;
-        if forked_members.len() + deferring_members.len() >= self.config.get_group().get_quorum_size() {
-            self.record_error(Err(ReplicaError::AbandonedHistory(self.log.get_certified_height())));
+        if count_members(forked_members.iter().chain(deferring_members)) < self.config.get_group().get_quorum_size() {
+            return;
         }
+        let has_block =
+            self.consensus.get_certified_height() > 0 || self.consensus.get_safety_record().lock.get_block().is_some();
+        let height = self.log.get_certified_height();
+        self.record_error(Err(if has_block {
+            ReplicaError::AbandonedHistory(height)
+        } else {
+            ReplicaError::OtherGenesis
+        }));
     }
 }
 
@@ -200,6 +322,7 @@ mod tests {
         let build_tip = |height, time_ms| HistoryTip {
             certified: Some((BlockId { rank: Rank { view: 5, height }, ..BlockId::default() }, Timestamp(time_ms))),
             lock: (0, Rank { view: 5, height: height + 1 }),
+            view_start: None,
         };
         for (height, time_ms, expected) in [
             (100, 100_000, true),

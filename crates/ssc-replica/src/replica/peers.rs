@@ -12,9 +12,6 @@ impl Replica {
         if peer == self.config.id {
             // A joining member has no use for the member that it replaces.
             return;
-        } else if peer.member >= JOINING_MEMBER_OFFSET {
-            self.send_history_tip(peer.member);
-            return self.add_group_peer(now, peer.member);
         }
         if peer.group == self.config.id.group {
             let sent_tip = self.send_history_tip(peer.member);
@@ -28,6 +25,9 @@ impl Replica {
     pub(super) fn add_member_connection(&mut self, now: Now, peer: ReplicaId) {
         self.exchange.handle_peer_connected(now, peer);
         self.outbox.set_connected(peer.member, true);
+        if let Some(vote) = self.log.peer_votes.find_vote(self.get_epoch(), peer.member) {
+            self.consensus.record_peer_vote(peer.member, vote);
+        }
         self.add_group_peer(now, peer.member);
         self.outbox.send_member(peer.member, &self.build_load_report());
         let budget = &mut self.serve_budgets[usize::from(peer.member)];
@@ -64,8 +64,19 @@ impl Replica {
 
     /// Handles an encoded [`PeerMessage`] from the authenticated replica `peer`.
     pub fn handle_peer_message(&mut self, now: Now, peer: ReplicaId, message: Bytes) -> Result<(), PeerError> {
+        let message = codec::decode(&message)?;
+        if peer.group != self.config.id.group {
+            return self.dispatch_peer_message(now, peer, message);
+        }
+        self.check_open_connection(now, peer, &message);
+        let result = self.dispatch_peer_message(now, peer, message);
+        self.announce_adopted_tip();
+        result
+    }
+
+    fn dispatch_peer_message(&mut self, now: Now, peer: ReplicaId, message: PeerMessage) -> Result<(), PeerError> {
         let (is_member, member) = (peer.group == self.config.id.group, peer.member);
-        match codec::decode(&message)? {
+        match message {
             PeerMessage::Stream(message) if !is_member => self.exchange.handle_message(now, peer, message)?,
             PeerMessage::Stream(_) => return Err(PeerError::WrongSender(peer)),
             _ if !is_member => return Err(PeerError::WrongSender(peer)),
@@ -74,6 +85,7 @@ impl Replica {
             _ if peer == self.config.id => {}
             PeerMessage::HistoryTip(tip) => self.handle_history_tip(now, peer, tip),
             PeerMessage::Forked => self.handle_fork(now, peer),
+            PeerMessage::TipUpdate(_) => {}
             _ if self.membership.fork_guard.is_ignored(member) => {}
             PeerMessage::OfferBatch { .. }
             | PeerMessage::KeyGeneration(_)

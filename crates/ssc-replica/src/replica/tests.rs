@@ -2,6 +2,7 @@
 
 mod attestations;
 mod clock;
+mod forks;
 mod key_generation;
 mod recovery;
 mod speculation;

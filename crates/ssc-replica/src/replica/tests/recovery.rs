@@ -155,7 +155,8 @@ fn a_share_recovery_keeps_the_secret_of_the_next_key_generation() {
 
 /// Returns whether member 1 reports a fork to a member that connects with this tip.
 fn is_reported_as_fork(group: &mut Group, certified: (BlockId, Timestamp), lock: Rank) -> bool {
-    let tip = codec::decode(&codec::encode(&(Some(certified), (0 as ssc_types::Epoch, lock)))).unwrap();
+    let tip =
+        codec::decode(&codec::encode(&(Some(certified), (0 as ssc_types::Epoch, lock), None::<BlockId>))).unwrap();
     let (now, replica) = (group.get_now(), &mut group.replicas[1]);
     replica.handle_peer_disconnected(now, build_id(TARGET));
     replica.handle_peer_connected(now, build_id(TARGET));
@@ -191,14 +192,15 @@ fn a_lock_on_a_sibling_of_the_handover_block_is_no_fork() {
 #[test]
 fn only_the_digest_or_the_view_of_a_certified_block_shows_a_fork() {
     let mut group = Group::start();
-    group.commit_blocks(1, 0);
+    // The log keeps the ID of the first block of a view.
+    group.commit_blocks(2, 0);
     let block = BlockId::from(group.replicas[0].get_applied_header().unwrap());
     group.commit_blocks(3, 0);
     let sibling = BlockId { digest: Default::default(), ..block };
     let later_sibling = BlockId { rank: Rank { view: 1, ..block.rank }, ..sibling };
     group.time += 100 * SECOND;
     for is_trimmed in [false, true] {
-        group.replicas[1].log.skip_to(if is_trimmed { 2 } else { 0 });
+        group.replicas[1].log.skip_to(if is_trimmed { 3 } else { 0 });
         for (block, expected) in [(block, false), (sibling, !is_trimmed), (later_sibling, true)] {
             for time in [0, 1_050_000, 2_000_000].map(Timestamp) {
                 let is_fork = is_reported_as_fork(&mut group, (block, time), Rank::default());
