@@ -1,13 +1,12 @@
 # known-23: One unreadable log sector keeps a replica from starting
 
-**Status.** Open. No fix has been tried. [unreadable_log_sector.py](../known-bugs/known/unreadable_log_sector.py) is expected to fail.
+**Found by** a model, as the tester "known".
 
-**Found by** a model, as the tester "known". This is its report; the cause comes from reading the code of that time.
-
-- **Kind:** crash. **Promise:** C9.
-- **Steps:** Kill a member. With an LD_PRELOAD library, fail reads of one sector of its log with EIO until that sector is written or the file is replaced. Start it 10 times.
-- **Expected:** It cuts the log and rejoins, as for corrupt bytes.
-- **Got:** Each start exits with 1: "cannot read log-0000000000000000 ... Input/output error". The group serves on.
-- **Runs:** 2 of 2. **Control** (random bytes in that sector; it serves within 2 s): passes, 1 of 1.
-- **Cause:** crates/ssc-store/src/log/recovery.rs:80.
-- **Documented:** crates/ssc-store/src/storage.md:59.
+- **Symptom:** with one sector of its log that failed with `EIO`, a replica exited at every start.
+- **Cause:** recovery read each segment at once, and treated any read error as fatal.
+- **Fix:** after an error it reads the segment page by page. A page that fails four times counts as corrupt, and is overwritten. If it may
+  hide a record, the log counts as damaged, so the replica rejoins before it votes. More than 16 such pages in a segment, or one in 16, still
+  stop the start and change nothing: a transient error on all members must not cut all logs.
+- **Test:** `unreadable_sector_cuts_the_log_and_is_damage_if_it_may_hide_a_record` and `many_unreadable_sectors_stop_the_start_and_change_nothing`
+  in `crates/ssc-store/tests/log.rs`.
+- **Cost:** none for a readable log.

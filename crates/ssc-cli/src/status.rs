@@ -62,7 +62,7 @@ fn format_status(status: &ReplicaStatus) -> String {
         newest_version if newest_version == *protocol_version => protocol_version.to_string(),
         newest_version => format!("{protocol_version} of {newest_version}"),
     };
-    let sync_progress = status.sync.map(|sync| {
+    let sync_progress = status.sync.filter(|_| status.phase == ssc_types::ReplicaPhase::Syncing).map(|sync| {
         let (missing_mib, total_mib) = (to_mib(sync.missing_bytes), to_mib(sync.total_bytes));
         format!("  {missing_mib:.1} of {total_mib:.1} MiB missing for height {}", sync.checkpoint_height)
     });

@@ -117,10 +117,13 @@ impl BlockTree {
     }
 
     /// Bounds the memory of a lagging replica. Catch-up supplies the blocks up to `certified_height` again.
+    ///
+    /// A stored block stays, because it may have the vote of this replica while no peer has committed it yet.
     pub fn evict_certified_blocks(&mut self, certified_height: Height) {
         let highest_evicted = certified_height.saturating_sub(MAX_BUFFERED_BLOCKS as Height);
         if self.entries.len() > MAX_BUFFERED_BLOCKS {
-            self.entries.retain(|_, entry| entry.block.height > highest_evicted);
+            self.entries
+                .retain(|_, entry| entry.block.height > highest_evicted || entry.payload_state == PayloadState::Stored);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ssc_crypto::{GroupKeyShare, SigningKey};
-use ssc_types::{Certificate, Group, MemberIndex, PublicKey, Scope};
+use ssc_types::{Certificate, Group, Height, MemberIndex, PublicKey, Scope};
 
 /// Timing settings. Agreement does not depend on them. All members of a group should use the same values.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +28,9 @@ pub struct ConsensusSettings {
     /// needs about (n - 1)² more messages per block. Turn it on for round trips of 20 ms or more, where blocks are rare
     /// enough for that not to matter. Members with different values interoperate. See `journal/vote-collection.md`.
     pub broadcasts_votes: bool,
+    /// How far commits may be ahead of the applied height, which bounds the log of a replica that cannot execute. Later
+    /// certified blocks count as missing, and the replica fetches them.
+    pub max_unapplied_block_count: Height,
 }
 
 impl Default for ConsensusSettings {
@@ -41,6 +44,7 @@ impl Default for ConsensusSettings {
             rejoin_interval: Duration::from_secs(5),
             max_clock_skew: Duration::from_secs(5),
             broadcasts_votes: false,
+            max_unapplied_block_count: 4096,
         }
     }
 }

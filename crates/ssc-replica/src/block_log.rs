@@ -197,6 +197,16 @@ impl BlockLog {
         self.log.get_buffered_bytes() >= FULL_BUFFER_BYTES
     }
 
+    /// Returns whether the records of the certified blocks above `height` have more than `max_bytes`.
+    pub fn exceeds_size_above(&self, height: Height, max_bytes: u64) -> bool {
+        let blocks = self.index.range((height + 1, Digest::default())..);
+        let mut total_bytes = 0;
+        blocks.take_while(|(key, _)| key.0 <= self.certified_height).any(|(_, location)| {
+            total_bytes += location.size;
+            total_bytes > max_bytes
+        })
+    }
+
     pub fn has_batches(&self, key: BlockKey) -> bool {
         self.index.get(&key).is_some_and(|location| location.batches.is_some())
     }

@@ -10,7 +10,7 @@ use ssc_types::{Digest, Height, MemberIndex, MonotonicTime, View};
 use crate::batch::{Batch, BatchList, MAX_BLOCK_COST_US};
 use crate::block_log::{BlockKey, BlockLog, get_block_key};
 
-/// The timeout of the first request for the batches of a block. It grows with each attempt.
+/// The timeout of the first request for the batches of a block, beyond twice the latency. It grows with each attempt.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -32,8 +32,13 @@ pub(crate) struct WindowBlock {
     pub first_peer: Option<MemberIndex>,
     /// Whether a batch of the block is invalid.
     has_invalid_batch: bool,
-    next_fetch_time: MonotonicTime,
+    /// The time of the newest request, or before the first one, the time at which that is due.
+    fetch_time: MonotonicTime,
     fetch_count: u32,
+    /// The recipient of the newest request.
+    pub last_peer: Option<MemberIndex>,
+    /// By peer, when it was first asked for the batches.
+    pub request_times: BTreeMap<MemberIndex, MonotonicTime>,
 }
 
 impl WindowBlock {
@@ -48,9 +53,21 @@ impl WindowBlock {
             request_view: 0,
             first_peer: None,
             has_invalid_batch: false,
-            next_fetch_time: first_fetch_time,
+            fetch_time: first_fetch_time,
             fetch_count: 0,
+            last_peer: None,
+            request_times: BTreeMap::new(),
         }
+    }
+
+    /// Returns when the next request is due, if the block lacks a batch that `policy` allows to fetch.
+    fn compute_fetch_deadline(&self, policy: FetchPolicy) -> Option<MonotonicTime> {
+        let timeout = match self.fetch_count {
+            _ if self.is_complete() || (policy.is_catching_up && !self.is_certified) => return None,
+            0 => Duration::ZERO,
+            fetch_count => 2 * policy.latency + FETCH_TIMEOUT.saturating_mul(fetch_count).min(MAX_FETCH_TIMEOUT),
+        };
+        Some(self.fetch_time + timeout)
     }
 
     pub fn iter_missing(&self) -> impl Iterator<Item = &Digest> {
@@ -83,6 +100,15 @@ impl WindowBlock {
             }
         }
     }
+}
+
+/// Decides which requests are due.
+#[derive(Clone, Copy)]
+pub(crate) struct FetchPolicy {
+    /// How long the peers take to answer.
+    pub latency: Duration,
+    /// If set, the batches of uncertified blocks are not requested. Their broadcast is behind the answers in the queue of the link.
+    pub is_catching_up: bool,
 }
 
 /// A request for the missing batches of a block.
@@ -134,6 +160,11 @@ impl BlockWindow {
         self.blocks.values().any(|entry| entry.fetch_count > 0 && entry.iter_missing().any(|missing| missing == digest))
     }
 
+    /// Returns when `peer` was first asked for the batch, if a block still lacks it.
+    pub fn find_request_time(&mut self, peer: MemberIndex, digest: &Digest) -> Option<MonotonicTime> {
+        self.iter_lacking(digest).filter_map(|entry| entry.request_times.get(&peer).copied()).min()
+    }
+
     /// Gives a valid batch to the blocks that lack it.
     pub fn add_batch(&mut self, batch: &Arc<Batch>) {
         for entry in self.iter_lacking(&batch.digest) {
@@ -151,19 +182,27 @@ impl BlockWindow {
         self.blocks = self.blocks.split_off(&(height + 1, Digest::default()));
     }
 
-    /// Returns the requests that are due.
-    pub fn collect_fetches(&mut self, now: MonotonicTime) -> Vec<Fetch> {
-        let due = self.blocks.iter_mut().filter(|(_, entry)| !entry.is_complete() && entry.next_fetch_time <= now);
+    /// Returns the requests that are due, or whose previous recipient is not among `connected_peers`.
+    pub fn collect_fetches(
+        &mut self,
+        now: MonotonicTime,
+        policy: FetchPolicy,
+        connected_peers: &[MemberIndex],
+    ) -> Vec<Fetch> {
+        let due = self.blocks.iter_mut().filter(|(_, entry)| {
+            let is_lost = entry.last_peer.is_some_and(|peer| !connected_peers.contains(&peer));
+            entry.compute_fetch_deadline(policy).is_some_and(|deadline| deadline <= now || is_lost)
+        });
         due.map(|(&key, entry)| {
             let attempt = entry.fetch_count;
             entry.fetch_count = attempt.saturating_add(1);
-            entry.next_fetch_time = now + FETCH_TIMEOUT.saturating_mul(entry.fetch_count).min(MAX_FETCH_TIMEOUT);
+            (entry.fetch_time, entry.last_peer) = (now, None);
             Fetch { key, digests: entry.iter_missing().copied().collect(), attempt, is_certified: entry.is_certified }
         })
         .collect()
     }
 
-    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
-        self.blocks.values().filter(|entry| !entry.is_complete()).map(|entry| entry.next_fetch_time).min()
+    pub fn get_next_deadline(&self, policy: FetchPolicy) -> Option<MonotonicTime> {
+        self.blocks.values().filter_map(|entry| entry.compute_fetch_deadline(policy)).min()
     }
 }

@@ -1,15 +1,34 @@
 //! Decides when to ask which peer for certified blocks, and when the log of the peers no longer suffices.
+//!
+//! Connections lose no message, so a late answer is usually still in the queue of a link, and a second request would only
+//! lengthen that queue. The timeouts and the size of the block window therefore follow the measured latency.
+
+mod lag_monitor;
+mod latency;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub(crate) use lag_monitor::{LagMonitor, LagSample};
+use latency::ResponseLatency;
+use ssc_store::SizeScale;
 use ssc_types::{Height, MemberIndex, MonotonicTime};
 
+/// The shortest timeout of a request for blocks.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 /// After a slower answer the next peer is asked, so a faulty peer cannot hold the rate below that of new blocks.
 const MAX_ANSWER_DURATION: Duration = Duration::from_millis(50);
-/// How long a peer that left a request unanswered gets no first requests.
+/// How long a peer that left a request unanswered gets no first requests, plus this many latencies.
 const SILENCE_PENALTY: Duration = Duration::from_secs(5);
+const PENALTY_LATENCY_COUNT: u32 = 16;
+/// The least and the most certified blocks above the applied height whose batches are loaded or fetched at once.
+pub(crate) const WINDOW_BLOCK_COUNTS: (Height, Height) = (64, 1024);
+/// Between those limits, the window has one block per this much latency.
+const LATENCY_PER_WINDOW_BLOCK: Duration = Duration::from_micros(400);
+/// The limits of the size of their batches at which no further block is added.
+const WINDOW_BYTES: (u64, u64) = (4 << 20, 16 << 20);
+/// That size grows while batches arrive within this latency, and shrinks otherwise.
+const TARGET_LATENCY: Duration = Duration::from_secs(1);
 /// How long a replica without progress believes fewer than f + 1 peers that their log is trimmed.
 const TRIMMED_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -27,9 +46,52 @@ pub(crate) struct CatchUp {
     trimmed_reports: Option<(Vec<MemberIndex>, MonotonicTime)>,
     /// When a replica without a state next reads its local checkpoint.
     pub checkpoint_retry_time: MonotonicTime,
+    /// By peer, the start of the newest unanswered request for blocks.
+    request_times: BTreeMap<MemberIndex, MonotonicTime>,
+    block_latency: ResponseLatency,
+    batch_latency: ResponseLatency,
+    /// The size of the window beyond its minimum.
+    extra_window_bytes: u64,
+    pub lag_monitor: LagMonitor,
 }
 
 impl CatchUp {
+    /// Records the latency of an answer of `peer` with blocks, even if its request has timed out.
+    pub fn observe_blocks(&mut self, now: MonotonicTime, peer: MemberIndex, fault_tolerance: usize) {
+        if let Some(request_time) = self.request_times.remove(&peer) {
+            self.block_latency.add_sample(now, peer, request_time, fault_tolerance);
+        }
+    }
+
+    /// Records a batch of `size` bytes that `peer` was asked for at `request_time`.
+    pub fn observe_batch(
+        &mut self,
+        now: MonotonicTime,
+        peer: MemberIndex,
+        request_time: MonotonicTime,
+        size: u64,
+        fault_tolerance: usize,
+    ) {
+        self.batch_latency.add_sample(now, peer, request_time, fault_tolerance);
+        // Each batch changes the size by a quarter of its own, so a round trip lengthens the queue by less than the timeout.
+        self.extra_window_bytes = if self.get_batch_latency(now) < TARGET_LATENCY {
+            (self.extra_window_bytes + size / 4).min(WINDOW_BYTES.1 - WINDOW_BYTES.0)
+        } else {
+            self.extra_window_bytes.saturating_sub(size / 4)
+        };
+    }
+
+    pub fn get_batch_latency(&self, now: MonotonicTime) -> Duration {
+        self.batch_latency.get_estimate(now)
+    }
+
+    /// Returns the number of blocks and the size of their batches at which the window is full, on disks of `scale`.
+    pub fn compute_window_limits(&self, now: MonotonicTime, scale: SizeScale) -> (Height, u64) {
+        let block_count = (self.get_batch_latency(now).as_micros() / LATENCY_PER_WINDOW_BLOCK.as_micros()) as Height;
+        let size = WINDOW_BYTES.0.max(scale.scale_bytes(WINDOW_BYTES.0 + self.extra_window_bytes));
+        (block_count.clamp(WINDOW_BLOCK_COUNTS.0, WINDOW_BLOCK_COUNTS.1), size)
+    }
+
     /// Returns the peer to ask for blocks now, unless a request is open.
     pub fn start_request(&mut self, now: MonotonicTime, peers: &[MemberIndex]) -> Option<MemberIndex> {
         if self.get_next_deadline().is_some_and(|deadline| now < deadline) {
@@ -43,6 +105,7 @@ impl CatchUp {
         let holder = self.choose_responsive_peer(now, holder.as_slice(), 0);
         let peer = holder.or_else(|| self.rotation.checked_rem(peers.len()).map(|index| peers[index]));
         self.request = peer.map(|peer| (peer, now));
+        self.request_times.extend(self.request);
         self.request.map(|(peer, _)| peer)
     }
 
@@ -54,12 +117,14 @@ impl CatchUp {
     }
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
-        self.request.map(|(_, start_time)| start_time + REQUEST_TIMEOUT)
+        let (_, start_time) = self.request?;
+        let latency = self.block_latency.get_estimate(start_time).max(self.get_batch_latency(start_time));
+        Some(start_time + REQUEST_TIMEOUT.max(2 * latency))
     }
 
     /// Records that `peer` did not answer a request in time.
     pub fn penalize_peer(&mut self, now: MonotonicTime, peer: MemberIndex) {
-        self.penalty_ends.insert(peer, now + SILENCE_PENALTY);
+        self.penalty_ends.insert(peer, now + SILENCE_PENALTY + PENALTY_LATENCY_COUNT * self.get_batch_latency(now));
     }
 
     /// Returns the peer at `rotation` modulo the number of those `peers` that have no penalty.

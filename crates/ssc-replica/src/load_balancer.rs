@@ -56,6 +56,10 @@ pub(crate) struct LoadBalancer {
     /// One bit per measurement, the newest lowest, for each of the two thresholds.
     standby_history: u8,
     resignation_history: u8,
+    /// The time since the last measurement in which a block waited for the slow own disk.
+    disk_wait: Duration,
+    /// One bit per measurement: whether that took half of the interval, while a quorum of peers had fast disks.
+    disk_history: u8,
     /// The number of measurements until the own standby ends.
     standby_count: u32,
     pub resignation_count: u64,
@@ -71,6 +75,8 @@ impl LoadBalancer {
             response_delay_us: 0,
             standby_history: 0,
             resignation_history: 0,
+            disk_wait: Duration::ZERO,
+            disk_history: 0,
             standby_count: 0,
             resignation_count: 0,
         }
@@ -78,6 +84,11 @@ impl LoadBalancer {
 
     pub fn observe_round(&mut self, duration: Duration) {
         self.squared_duration_sum += duration.as_micros().pow(2);
+    }
+
+    /// Records a log write or a wait for a checkpoint, on a disk that limits the own batches.
+    pub fn observe_disk_wait(&mut self, duration: Duration) {
+        self.disk_wait += duration;
     }
 
     /// Records that this replica lags or drains. Returns whether that starts a standby, which lasts at least one whole interval.
@@ -111,6 +122,10 @@ impl LoadBalancer {
         let [needs_standby, needs_resignation] = [STANDBY_MULTIPLE, RESIGNATION_MULTIPLE].map(exceeds);
         self.standby_history = self.standby_history << 1 | u8::from(needs_standby);
         self.resignation_history = self.resignation_history << 1 | u8::from(needs_resignation);
+        let is_disk_bound = 2 * std::mem::take(&mut self.disk_wait) > elapsed;
+        let fast_disk_count = self.iter_current_reports().filter(|report| !report.is_disk_slow).count();
+        let quorum_size = 2 * ((self.peers.len() - 1) / 3) + 1;
+        self.disk_history = self.disk_history << 1 | u8::from(is_disk_bound && fast_disk_count >= quorum_size);
         self.standby_count = if self.is_slow() { RECOVERY_COUNT } else { self.standby_count.saturating_sub(1) };
         for peer in &mut self.peers {
             peer.missed_report_count = peer.missed_report_count.saturating_add(1);
@@ -118,10 +133,16 @@ impl LoadBalancer {
         true
     }
 
+    fn iter_current_reports(&self) -> impl Iterator<Item = LoadReport> {
+        self.peers
+            .iter()
+            .filter(|peer| peer.missed_report_count < MAX_MISSED_REPORT_COUNT)
+            .filter_map(|peer| peer.report)
+    }
+
     /// Returns the median of the current reports, if they are so many that it is not below all honest ones.
     fn compute_median_delay_us(&self) -> Option<u32> {
-        let current_peers = self.peers.iter().filter(|peer| peer.missed_report_count < MAX_MISSED_REPORT_COUNT);
-        let mut delays: Vec<_> = current_peers.filter_map(|peer| Some(peer.report?.response_delay_us)).collect();
+        let mut delays: Vec<_> = self.iter_current_reports().map(|report| report.response_delay_us).collect();
         delays.sort_unstable();
         delays.get((delays.len() / 2).max((self.peers.len() - 1) / 3)).copied()
     }
@@ -134,6 +155,11 @@ impl LoadBalancer {
     /// Returns whether this replica is so slow that it should not lead.
     pub fn should_resign(&self) -> bool {
         self.resignation_history.count_ones() >= MIN_SLOW_COUNT
+    }
+
+    /// Returns whether the own disk would pace the group under this replica, although a quorum of peers has fast ones.
+    pub fn is_disk_bound(&self) -> bool {
+        self.disk_history.count_ones() >= MIN_SLOW_COUNT
     }
 
     pub fn build_report(&self, pause: Duration, is_disk_slow: bool) -> LoadReport {

@@ -194,6 +194,7 @@ impl Replica {
             config,
         };
         replica.follow_opened_state(now);
+        replica.resume_sync(now, checkpoint.height)?;
         Ok(replica)
     }
 

@@ -225,6 +225,8 @@ fn draw_settings(random: &mut Random) -> ReplicaSettings {
         settings.sync.max_active_files => 1, 16;
         settings.sync.max_buffered_bytes => 1000, 100_000;
     }
+    settings.consensus.max_unapplied_block_count =
+        [2, 16, 4096][settings.consensus.rejoin_interval.as_millis() as usize % 3];
     settings.sync.max_duplicate_bytes = settings.sync.max_buffered_bytes as u64 / 4;
     settings
 }

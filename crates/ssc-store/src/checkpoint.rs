@@ -17,7 +17,8 @@ use crate::{FileSystem, SizeScale, StoreError};
 const FORMAT_VERSION: u32 = 2;
 
 const POINTER_NAME: &str = "checkpoint";
-/// An empty file that marks the blobs beside those of the durable checkpoint as the progress of a state sync.
+/// Marks the blobs beside those of the durable checkpoint as the progress of a state sync. It is empty, or names the
+/// target of that sync in the format of the pointer.
 pub const SYNC_MARKER_NAME: &str = "syncing";
 
 /// A merge in progress. It advances by one step per checkpoint.
@@ -179,11 +180,23 @@ fn strip_version<'a>(name: &str, content: &'a [u8]) -> Result<&'a [u8], StoreErr
 
 /// Returns the checkpoint that a restart opens.
 pub(crate) fn read_pointer(directory: &Directory) -> Result<CheckpointId, StoreError> {
-    let Some(file) = directory.open_file(POINTER_NAME)? else { return Ok(CheckpointId::default()) };
+    Ok(read_checkpoint_id(directory, POINTER_NAME)?.unwrap_or_default())
+}
+
+/// Returns the target of an unfinished state sync in `file_system`, if its marker names one.
+pub fn read_sync_target(file_system: Arc<dyn FileSystem>) -> Result<Option<CheckpointId>, StoreError> {
+    match read_checkpoint_id(&Directory(file_system), SYNC_MARKER_NAME) {
+        Err(StoreError::CorruptPointer) => Ok(None),
+        result => result,
+    }
+}
+
+fn read_checkpoint_id(directory: &Directory, name: &str) -> Result<Option<CheckpointId>, StoreError> {
+    let Some(file) = directory.open_file(name)? else { return Ok(None) };
     let data = file.read_range(0, file.get_length()? as usize)?.unwrap_or_default();
     match data.split_last_chunk() {
         Some((content, checksum)) if xxh3_64(content).to_le_bytes() == *checksum => {
-            codec::decode(strip_version(POINTER_NAME, content)?).map_err(|_| StoreError::CorruptPointer)
+            codec::decode(strip_version(name, content)?).map(Some).map_err(|_| StoreError::CorruptPointer)
         }
         _ => Err(StoreError::CorruptPointer),
     }
@@ -202,12 +215,17 @@ pub(crate) fn remove_pointer(directory: &Directory) -> Result<(), StoreError> {
 
 /// Atomically and durably makes `id` the checkpoint that a restart opens. Its blobs must be durable.
 pub(crate) fn write_pointer(directory: &Directory, id: CheckpointId) -> Result<(), StoreError> {
+    write_checkpoint_id(directory, POINTER_NAME, id)?;
+    directory.remove_file(SYNC_MARKER_NAME)
+}
+
+/// Atomically and durably replaces the file `name` by one that holds `id`.
+pub(crate) fn write_checkpoint_id(directory: &Directory, name: &str, id: CheckpointId) -> Result<(), StoreError> {
     let mut content = encode_with_version(&id);
     content.put_u64_le(xxh3_64(&content));
-    let file = directory.create_file(&format!("{TEMPORARY_PREFIX}{POINTER_NAME}"))?;
+    let file = directory.create_file(&format!("{TEMPORARY_PREFIX}{name}"))?;
     file.write_at(0, &content)?;
     file.sync()?;
-    file.rename_to(directory, POINTER_NAME)?;
-    directory.sync()?;
-    directory.remove_file(SYNC_MARKER_NAME)
+    file.rename_to(directory, name)?;
+    directory.sync()
 }

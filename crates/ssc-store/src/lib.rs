@@ -18,7 +18,7 @@ mod table;
 mod tree;
 
 pub use archive::{OpenStateFile, StateFile, select_checkpoint};
-pub use checkpoint::{SYNC_MARKER_NAME, has_readable_checkpoint};
+pub use checkpoint::{SYNC_MARKER_NAME, has_readable_checkpoint, read_sync_target};
 pub use error::StoreError;
 pub use file_system::{
     DiskSpace, File, FileSystem, LockedFile, MemoryFileSystem, MemorySnapshot, OsFileSystem, ScratchFileSystem,

@@ -133,6 +133,48 @@ fn damage_is_reported_until_a_new_record_is_synced() {
     assert_eq!(open_log(&file_system).unwrap().1, LogRecovery::Damaged);
 }
 
+/// Opens a log with the default segment size, and returns the number of its records.
+fn open_default_log(file_system: &MemoryFileSystem) -> Result<(Log, LogRecovery, usize), StoreError> {
+    let mut record_count = 0;
+    let (log, recovery) = Log::open(Arc::new(file_system.clone()), LogSettings::default(), |_, _| record_count += 1)?;
+    Ok((log, recovery, record_count))
+}
+
+/// Returns a disk with 20 synced records, which take 1,040 bytes each from offset 32 on.
+fn create_default_log() -> MemoryFileSystem {
+    let file_system = MemoryFileSystem::new();
+    let (mut log, ..) = open_default_log(&file_system).unwrap();
+    for _ in 0..20 {
+        log.append(&[&[1; 1000]]);
+        sync_log(&mut log).unwrap();
+    }
+    file_system
+}
+
+#[test]
+fn unreadable_sector_cuts_the_log_and_is_damage_if_it_may_hide_a_record() {
+    for offset in (0..32 << 10).step_by(512) {
+        let (file_system, page_offset) = (create_default_log(), offset / 4096 * 4096);
+        file_system.make_sector_unreadable(FIRST_SEGMENT, offset as u64).unwrap();
+        let expected_recovery = if page_offset <= 32 + 20 * 1040 { LogRecovery::Damaged } else { LogRecovery::Intact };
+        let expected_count = (page_offset.max(32_usize) - 32) / 1040;
+        for _ in 0..2 {
+            let (_, recovery, record_count) = open_default_log(&file_system).unwrap();
+            assert_eq!((recovery, record_count), (expected_recovery, expected_count.min(20)), "offset {offset}");
+            file_system.lose_power(offset as u64);
+        }
+    }
+}
+
+#[test]
+fn many_unreadable_sectors_stop_the_start_and_change_nothing() {
+    let file_system = create_default_log();
+    (1..6).for_each(|index| file_system.make_sector_unreadable(FIRST_SEGMENT, index * 4096).unwrap());
+    let (names, written_bytes) = (file_system.list_files().unwrap(), file_system.get_written_bytes());
+    assert!(matches!(open_default_log(&file_system), Err(StoreError::Io { operation: "read", .. })));
+    assert_eq!((file_system.list_files().unwrap(), file_system.get_written_bytes()), (names, written_bytes));
+}
+
 #[test]
 fn read_detects_a_flipped_bit() {
     let file_system = MemoryFileSystem::new();

@@ -268,7 +268,7 @@ pub struct ReplicaStatus {
     pub broken_streams: Vec<crate::BrokenStream>,
     /// The size of its state files.
     pub state_bytes: u64,
-    /// The progress of the state sync, if one is running.
+    /// The progress of the state sync, if one is running. For a catch-up that is too slow, it has only the rates.
     pub sync: Option<SyncProgress>,
     /// The version of its registry.
     pub registry_version: u64,

@@ -212,15 +212,18 @@ fn diagnose_replica(group: &GroupReport, report: &ReplicaReport) -> Vec<(Severit
             return vec![(Severity::Warning, message)];
         }
         ReplicaPhase::Starting => predicates.push("has started and waits for the state of 2f peers".into()),
-        ReplicaPhase::Syncing => predicates.push(match status.sync.and_then(|sync| sync.insufficient_rates) {
-            Some(rates) => format!(
-                "cannot finish its state sync: it stores {:.1} MB/s, and each member writes {:.1} MB/s. Give it a \
-                 faster disk or link, or reduce the writes",
+        ReplicaPhase::Syncing | ReplicaPhase::CatchingUp
+            if let Some(rates) = status.sync.and_then(|sync| sync.insufficient_rates) =>
+        {
+            predicates.push(format!(
+                "cannot finish its {}: it stores {:.1} MB/s, and each member writes {:.1} MB/s. Give it a faster disk \
+                 or link, or reduce the writes",
+                if status.phase == ReplicaPhase::Syncing { "state sync" } else { "catch-up" },
                 rates.own_bytes_per_s as f64 / 1e6,
                 rates.group_bytes_per_s as f64 / 1e6
-            ),
-            None => "fetches the state from its peers, and does not vote yet".into(),
-        }),
+            ))
+        }
+        ReplicaPhase::Syncing => predicates.push("fetches the state from its peers, and does not vote yet".into()),
         ReplicaPhase::CatchingUp => predicates.push(format!("is catching up from height {}", status.height)),
         ReplicaPhase::Recovering => {
             predicates.push("has lost its safety record, and votes once its rejoin is certified".into())

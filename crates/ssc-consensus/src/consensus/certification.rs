@@ -269,20 +269,24 @@ impl Consensus {
         }
     }
 
-    /// Commits up to the highest certificate, unless blocks are missing. The replica fetches those.
+    /// Returns whether execution is close enough to the newest committed block for a further commit.
+    pub fn can_commit(&self) -> bool {
+        self.tree.get_root().rank.height < self.applied_height.saturating_add(self.settings.max_unapplied_block_count)
+    }
+
+    /// Commits up to the highest certificate, unless execution lags or blocks are missing. The replica fetches those.
     pub(super) fn commit_certified_chain(&mut self) {
         self.commit_start_block();
         let root = self.tree.get_root();
         let is_above_root = |certificate: &&Certificate| certificate.header.height > root.rank.height;
         let Some(certificate) = self.highest_certificate.as_ref().filter(is_above_root).cloned() else { return };
         match self.tree.find_chain((&certificate.header).into()) {
-            Ok(blocks) => self.commit_blocks(blocks, Some(certificate)),
-            Err(ChainError::Missing(_)) if certificate.header.height > self.evicted_height => {
+            Ok(blocks) if self.can_commit() => self.commit_blocks(blocks, Some(certificate)),
+            Ok(_) | Err(ChainError::Missing(_)) if certificate.header.height > self.evicted_height => {
                 self.evicted_height = certificate.header.height;
-                // A complete chain is never evicted, because no peer may have committed it yet.
                 self.tree.evict_certified_blocks(certificate.header.height);
             }
-            Err(ChainError::Missing(_)) => {}
+            Ok(_) | Err(ChainError::Missing(_)) => {}
             Err(ChainError::Conflict) => panic!(
                 "more than f replicas are faulty: the certified block {:?} does not descend from the committed {root:?}",
                 BlockId::from(&certificate.header)

@@ -52,14 +52,18 @@ pub(crate) struct BackgroundStatus {
     /// The height of the durable checkpoint.
     pub checkpoint_height: Height,
     pub table_bytes: u64,
+    /// See [`ssc_store::TreeStatistics::total_written_bytes`].
+    pub total_written_bytes: u64,
 }
 
 impl BackgroundStatus {
     fn new(executor: &Executor) -> Self {
+        let statistics = executor.get_tree().get_statistics();
         Self {
             is_preloading: executor.is_preloading(),
             checkpoint_height: executor.get_tree().get_durable_checkpoint().height,
-            table_bytes: executor.get_tree().get_statistics().table_bytes,
+            table_bytes: statistics.table_bytes,
+            total_written_bytes: statistics.total_written_bytes,
         }
     }
 }

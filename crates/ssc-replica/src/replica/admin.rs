@@ -2,7 +2,7 @@
 
 use ssc_types::{
     AdminCommand, AdminError, AdminIdentity, AdminReply, MemberIndex, Now, PublicKey, ReplicaDetails, ReplicaPhase,
-    ReplicaStatus, SUPPORTED_PROTOCOL_VERSIONS, ServiceName,
+    ReplicaStatus, SUPPORTED_PROTOCOL_VERSIONS, ServiceName, SyncProgress,
 };
 
 use super::Replica;
@@ -102,7 +102,10 @@ impl Replica {
             connected_peers: self.outbox.get_connected_peers().to_vec(),
             broken_streams: self.get_stream_snapshot().map(|streams| streams.list_broken_streams()).unwrap_or_default(),
             state_bytes: background.map_or(0, |status| status.table_bytes),
-            sync: self.state.get_sync_progress(),
+            sync: self.state.get_sync_progress().or_else(|| {
+                let insufficient_rates = self.catch_up.lag_monitor.insufficient_rates;
+                insufficient_rates.map(|_| SyncProgress { insufficient_rates, ..SyncProgress::default() })
+            }),
             registry_version: registry.version,
             protocol_version: registry.get_protocol_version(),
             supported_protocol_versions: SUPPORTED_PROTOCOL_VERSIONS,

@@ -41,6 +41,13 @@ impl Replica {
         self.load_balancer.observe_round(duration);
     }
 
+    /// Records that a block has waited for the own disk. It counts only while that disk limits the own batches.
+    pub(super) fn observe_disk_wait(&mut self, duration: Duration) {
+        if self.write_throttle.is_disk_slow() {
+            self.load_balancer.observe_disk_wait(duration);
+        }
+    }
+
     /// Sets how much the driver's thread waits for a core: 0 if it has one of its own, and 1 if it waits most of the time.
     pub fn set_cpu_contention(&mut self, contention: f64) {
         self.pacer.set_cpu_contention(contention);
@@ -84,8 +91,11 @@ impl Replica {
         if self.consensus.get_status().leader == self.config.id.member {
             self.pacer.update_pause();
             // On shared cores and saturated disks, delays vary with their queues more than with the machine.
-            if self.load_balancer.should_resign() && !self.pacer.is_contended() && !self.write_throttle.is_group_slow()
-            {
+            let is_delay_long = self.load_balancer.should_resign()
+                && !self.pacer.is_contended()
+                && !self.write_throttle.is_group_slow();
+            // Each certificate needs the header of the leader, so a quorum cannot leave its disk behind.
+            if is_delay_long || self.load_balancer.is_disk_bound() {
                 tracing::info!("resigning, because this replica responds much slower than its peers");
                 self.load_balancer.resignation_count += 1;
                 self.consensus.resign(now);

@@ -53,7 +53,7 @@ fn is_significant(change_bytes: u64, capacity_bytes: u64, required_bytes: u64) -
 
 impl Replica {
     /// Returns the factor by which the disks of the group shrink its checkpoints.
-    fn compute_size_scale(&self) -> SizeScale {
+    pub(super) fn compute_size_scale(&self) -> SizeScale {
         let capacity_bytes = self.state.get_executor_status().map_or(u64::MAX, |status| status.disk_capacity_bytes);
         SizeScale::from_capacity(&self.config.registry.limits, capacity_bytes)
     }

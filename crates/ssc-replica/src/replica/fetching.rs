@@ -9,39 +9,63 @@ use ssc_types::{Certificate, Digest, Height, MemberIndex, Now};
 use super::Replica;
 use crate::batch::{Batch, MAX_BLOCK_BATCH_COUNT};
 use crate::block_log::BlockKey;
-use crate::block_window::Fetch;
+use crate::block_window::{Fetch, FetchPolicy};
+use crate::catch_up::{LagMonitor, LagSample, WINDOW_BLOCK_COUNTS};
 use crate::error::{PeerError, ReplicaError};
 use crate::message::PeerMessage;
 use crate::pipeline::SyncLease;
 
 /// An answer ends with the first certificate at or after this many blocks.
-const BLOCKS_PER_ANSWER: Height = 64;
-/// How far the certified chain is fetched ahead of execution.
-const MAX_FETCHED_BLOCK_COUNT: Height = 4096;
+const BLOCKS_PER_ANSWER: Height = WINDOW_BLOCK_COUNTS.1;
 
 impl Replica {
     pub(super) fn fetch_missing(&mut self, now: Now) {
-        for fetch in self.window.collect_fetches(now.monotonic) {
+        self.monitor_lag(now);
+        let latency = self.catch_up.get_batch_latency(now.monotonic);
+        let policy = FetchPolicy { latency, is_catching_up: self.is_catching_up() };
+        for fetch in self.window.collect_fetches(now.monotonic, policy, self.outbox.get_connected_peers()) {
             if let Some(peer) = self.choose_batch_source(now, &fetch) {
+                let entry = self.window.blocks.get_mut(&fetch.key).expect("a fetch belongs to a block of the window");
+                entry.last_peer = Some(peer);
+                entry.request_times.entry(peer).or_insert(now.monotonic);
                 self.outbox
                     .send_member(peer, &PeerMessage::GetBatches { block: Some(fetch.key), digests: fetch.digests });
             }
         }
-        if let Some(deadline) = self.window.get_next_deadline() {
+        if let Some(deadline) = self.window.get_next_deadline(policy) {
             self.wake_at(deadline);
         }
 
         let certified_height = self.log.get_certified_height();
         let is_behind = self.consensus.get_certified_height() > certified_height;
-        if is_behind
-            && self.get_applied_height().is_some_and(|height| certified_height < height + MAX_FETCHED_BLOCK_COUNT)
-        {
+        if is_behind && self.state.get_pipeline().is_some() && self.consensus.can_commit() {
             if let Some(peer) = self.catch_up.start_request(now.monotonic, self.outbox.get_connected_peers()) {
                 self.outbox.send_member(peer, &PeerMessage::GetBlocks { start_height: certified_height + 1 });
             }
             if let Some(deadline) = self.catch_up.get_next_deadline() {
                 self.wake_at(deadline);
             }
+        }
+    }
+
+    fn monitor_lag(&mut self, now: Now) {
+        let pipeline = self.state.get_pipeline().filter(|_| self.is_catching_up());
+        match pipeline.zip(self.consensus.get_highest_certificate()) {
+            Some((pipeline, certificate)) => self.catch_up.lag_monitor.observe_lag(LagSample {
+                time: now.monotonic,
+                applied_time: pipeline.get_applied_header().time,
+                certified_time: certificate.header.time,
+                written_bytes: pipeline.executor.get_background_status().total_written_bytes,
+            }),
+            None => self.catch_up.lag_monitor = LagMonitor::default(),
+        }
+    }
+
+    /// Records the latency of the batch with `digest` and `size` bytes, if `peer` was asked for it.
+    pub(super) fn observe_fetched_batch(&mut self, now: Now, peer: MemberIndex, digest: &Digest, size: usize) {
+        if let Some(request_time) = self.window.find_request_time(peer, digest) {
+            let fault_tolerance = self.config.get_group().get_fault_tolerance();
+            self.catch_up.observe_batch(now.monotonic, peer, request_time, size as u64, fault_tolerance);
         }
     }
 
@@ -71,8 +95,9 @@ impl Replica {
         // Commits that consensus has queued move its root, so the log must have them before the comparison.
         let result = self.run_consensus(now);
         self.record_error(result);
+        self.catch_up.observe_blocks(now.monotonic, peer, self.config.get_group().get_fault_tolerance());
         blocks.retain(|block| block.height > self.log.get_certified_height());
-        if !blocks.is_empty() {
+        if !blocks.is_empty() && self.consensus.can_commit() {
             let is_answer_short = (blocks.len() as Height) < BLOCKS_PER_ANSWER;
             let mut blocks = blocks.into_iter().peekable();
             let epoch = self.get_epoch();

@@ -9,8 +9,9 @@ use ssc_types::{Certificate, Digest, Height, MemberIndex, MonotonicTime, Now};
 
 use super::Replica;
 use crate::batch::{Batch, BatchList, MAX_BLOCK_COST_US};
-use crate::block_log::get_block_key;
+use crate::block_log::{BlockLog, get_block_key};
 use crate::block_window::WindowBlock;
+use crate::catch_up::WINDOW_BLOCK_COUNTS;
 use crate::error::ReplicaError;
 use crate::message::PeerMessage;
 
@@ -19,10 +20,6 @@ const MIN_FETCH_DELAY: Duration = Duration::from_millis(5);
 /// Bounds that wait. It follows the prepare latency, which includes it, so an origin that sends its batches to the leader
 /// alone would otherwise lengthen it with every block.
 const MAX_FETCH_DELAY: Duration = Duration::from_millis(50);
-/// The number of certified blocks above the applied height whose batches are loaded or fetched at once.
-const MAX_WINDOW_BLOCK_COUNT: Height = 64;
-/// The size of their batches at which no further block is added.
-const MAX_WINDOW_BYTES: u64 = 4 << 20;
 /// If all senders have a batch of this cost, the leader proposes without waiting for the previous certificate.
 const LARGE_BATCH_COST_US: u64 = 5000;
 /// A leader with several cores also does so once their batches together have this cost.
@@ -122,9 +119,16 @@ impl Replica {
     /// Adds the next certified blocks to the window, for a replay or a catch-up.
     fn load_certified_blocks(&mut self, now: Now) -> Result<(), ReplicaError> {
         let Some(pipeline) = self.state.get_pipeline() else { return Ok(()) };
-        let (applied_height, mut size) = (pipeline.get_applied_header().height, 0);
-        for height in applied_height + 1..=applied_height + MAX_WINDOW_BLOCK_COUNT {
-            let Some(key) = self.log.find_certified_key(height).filter(|_| size < MAX_WINDOW_BYTES) else { break };
+        let (applied_height, (max_block_count, max_bytes)) = (
+            pipeline.get_applied_header().height,
+            self.catch_up.compute_window_limits(now.monotonic, self.compute_size_scale()),
+        );
+        let entries = self.window.blocks.values().zip(applied_height + 1..);
+        let (loaded_height, mut size) = entries
+            .take_while(|(entry, height)| entry.is_certified && entry.block.height == *height)
+            .fold((applied_height, 0), |(_, size), (entry, height)| (height, size + entry.list.compute_size()));
+        for height in loaded_height + 1..=applied_height + max_block_count {
+            let Some(key) = self.log.find_certified_key(height).filter(|_| size < max_bytes) else { break };
             let block = match self.window.blocks.get(&key) {
                 Some(entry) => entry.block.clone(),
                 None => self.log.read_block(key)?,
@@ -141,6 +145,11 @@ impl Replica {
     /// The abandoned blocks of earlier views leave the window. The log keeps those that got a vote.
     fn store_complete_blocks(&mut self, now: Now) {
         let view = self.consensus.get_status().view;
+        // Only execution allows a trim of the log, so a replica that lags logs few batches ahead of it.
+        let max_bytes = self.compute_size_scale().scale_bytes(self.config.registry.limits.flush_log_bytes);
+        let applied_height = self.get_applied_height();
+        let has_space =
+            |log: &BlockLog| applied_height.is_some_and(|height| !log.exceeds_size_above(height, max_bytes));
         self.window.blocks.retain(|key @ &(height, digest), entry| {
             if entry.request_view < view
                 && height > self.log.get_certified_height()
@@ -152,7 +161,11 @@ impl Replica {
                 self.consensus.handle_payload_invalid(now, digest);
                 return false;
             }
-            if !entry.is_stored && entry.is_complete() && (!self.log.is_buffer_full() || self.log.has_batches(*key)) {
+            if !entry.is_stored
+                && entry.is_complete()
+                && (self.log.has_batches(*key)
+                    || (!self.log.is_buffer_full() && (entry.is_certified || has_space(&self.log))))
+            {
                 self.log
                     .append_batches(&entry.block, entry.iter_batches().map(|batch| batch.encoded.clone()).collect());
                 entry.is_stored = true;
@@ -190,9 +203,11 @@ impl Replica {
             self.leader_monitor.observe_commit(now.monotonic, has_capacity, &arrivals);
         }
         // Forks of certified blocks are obsolete. While the replica lags, the log holds the certified ones.
-        let (log, last_height) = (&self.log, self.get_applied_height().unwrap_or(0) + MAX_WINDOW_BLOCK_COUNT);
-        self.window.blocks.retain(|&key, _| {
-            key.0 > log.get_certified_height() || (key.0 <= last_height && log.find_certified_key(key.0) == Some(key))
+        let (log, last_height) = (&self.log, self.get_applied_height().unwrap_or(0) + WINDOW_BLOCK_COUNTS.0);
+        self.window.blocks.retain(|&key, entry| {
+            entry.is_certified
+                || key.0 > log.get_certified_height()
+                || (key.0 <= last_height && log.find_certified_key(key.0) == Some(key))
         });
         Ok(())
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use ssc_execution::{ExecutionError, ExecutorStatus};
 use ssc_store::{
     FileSystem, ServeJob, StateSync, StateTree, StoreError, SyncJobResult, SyncRequest, SyncResponse,
-    has_readable_checkpoint,
+    has_readable_checkpoint, read_sync_target,
 };
 use ssc_types::{
     CheckpointId, Digest, Header, Height, MemberIndex, MonotonicTime, Now, StateError, SyncProgress, codec,
@@ -232,16 +232,28 @@ impl Replica {
             }
         };
         if is_sync_needed {
-            tracing::info!(checkpoint_height = newest.height, "state sync starts");
-            let sync = StateSync::new(
-                self.file_system.clone(),
-                newest,
-                self.config.settings.sync.clone(),
-                &self.config.registry.limits,
-            );
-            self.state = State::Syncing(Box::new(sync));
-            self.catch_up.checkpoint_retry_time = now.monotonic + MANIFEST_TIMEOUT;
+            self.start_sync(now, newest);
         }
+    }
+
+    /// Continues the sync that the previous process left, unless the log leads from `checkpoint_height` to its target.
+    /// A replay of an older log would publish a checkpoint, and thereby delete the fetched files.
+    pub(super) fn resume_sync(&mut self, now: Now, checkpoint_height: Height) -> Result<(), ReplicaError> {
+        let is_logged = |height| self.log.find_certified_key(height).is_some_and(|key| self.log.has_batches(key));
+        if let Some(target) = read_sync_target(self.file_system.clone())?
+            && !(checkpoint_height + 1..=target.height).all(is_logged)
+        {
+            self.start_sync(now, target);
+        }
+        Ok(())
+    }
+
+    fn start_sync(&mut self, now: Now, target: CheckpointId) {
+        tracing::info!(checkpoint_height = target.height, "state sync starts");
+        let ReplicaConfig { settings, registry, .. } = &self.config;
+        let sync = StateSync::new(self.file_system.clone(), target, settings.sync.clone(), &registry.limits);
+        self.state = State::Syncing(Box::new(sync));
+        self.catch_up.checkpoint_retry_time = now.monotonic + MANIFEST_TIMEOUT;
     }
 
     fn run_sync(&mut self, now: Now) -> Result<(), ReplicaError> {

@@ -1,6 +1,7 @@
 //! Faulty peers and slow disks against a group of 4 replicas whose messages and jobs take no time.
 
 mod attestations;
+mod catch_up;
 mod clock;
 mod forks;
 mod key_generation;

@@ -18,6 +18,7 @@ impl Replica {
         let wait = pipeline.disk_wait.take();
         if let Some((start_time, poll_time)) = wait {
             self.consensus.exclude_wait(now.monotonic - poll_time);
+            self.observe_disk_wait(now.monotonic - poll_time);
             self.leader_monitor.observe_execution(now.monotonic - start_time);
         }
         self.write_throttle.observe_backlog(now.monotonic, backlog);

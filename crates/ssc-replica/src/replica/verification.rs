@@ -18,6 +18,7 @@ impl Replica {
         if self.is_in_own_epoch(sender) {
             self.unverified_batches.attestations.insert_attestation(sender, digest);
         }
+        self.observe_fetched_batch(now, sender, &digest, encoded.len());
         let demand = self.window.find_demand(&digest);
         let is_known = self.pool.get(&digest).is_some()
             || self.unverified_batches.iter_entries().any(|entry| entry.batch.digest == digest)

@@ -1,6 +1,7 @@
 //! Finds the end of the log at start, and tells a torn tail from damage.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -8,10 +9,12 @@ use super::format::{
     RECORD_ALIGNMENT, RecordHeader, RecordKind, SEGMENT_HEADER_BYTES, compute_record_size, decode_record,
     decode_segment_header,
 };
-use super::segment::{SPARE_PREFIX, Segment, format_segment_name, parse_segment_name, prepare_segment, write_zeros};
+use super::segment::{
+    SPARE_PREFIX, Segment, format_segment_name, parse_segment_name, prepare_segment, read_segment, write_zeros,
+};
 use super::{LogPosition, LogRecovery, LogSettings};
 use crate::StoreError;
-use crate::file_system::Directory;
+use crate::file_system::{Directory, NamedFile};
 
 /// Exists from the discovery of damage until the next synced append, so that a crash cannot hide the damage.
 pub(super) const DAMAGE_MARKER_NAME: &str = "log-damaged";
@@ -29,6 +32,15 @@ struct Prefix {
     /// The highest position that a record of the prefix names as synced.
     proven_synced_end: LogPosition,
     has_records: bool,
+    unreadable_pages: Vec<(NamedFile, Range<usize>)>,
+    /// Whether the record at `end` overlaps an unreadable page, so that it may have been synced.
+    is_end_unreadable: bool,
+}
+
+struct LoadedSegment {
+    segment: Segment,
+    data: Vec<u8>,
+    unreadable_pages: Vec<Range<usize>>,
 }
 
 pub(super) fn recover_log(
@@ -43,7 +55,7 @@ pub(super) fn recover_log(
     let has_last_segment = prefix.segments.back().is_some_and(|segment| segment.sequence == end.segment);
 
     let mut is_damaged = names.iter().any(|name| name == DAMAGE_MARKER_NAME);
-    is_damaged |= !has_last_segment && !sequences.is_empty();
+    is_damaged |= prefix.is_end_unreadable || (!has_last_segment && !sequences.is_empty());
     for &sequence in sequences.iter().filter(|sequence| **sequence >= end.segment) {
         is_damaged = is_damaged || proves_sync_beyond(directory, sequence, end)?;
     }
@@ -59,6 +71,11 @@ pub(super) fn recover_log(
         }
     }
     directory.sync()?;
+    // A write of the whole page needs no read, and makes the disk replace its sector.
+    for (file, page) in &prefix.unreadable_pages {
+        write_zeros(file, page.start as u64, page.end as u64)?;
+        file.sync()?;
+    }
     for segment in prefix.segments.iter().filter(|segment| segment.sequence >= prefix.proven_synced_end.segment) {
         rewrite_tail(segment, prefix.proven_synced_end, end)?;
     }
@@ -75,11 +92,12 @@ pub(super) fn recover_log(
 }
 
 /// Returns a segment and its contents, or `None` if it is missing or its header is damaged.
-fn load_segment(directory: &Directory, sequence: u64) -> Result<Option<(Segment, Vec<u8>)>, StoreError> {
+fn load_segment(directory: &Directory, sequence: u64) -> Result<Option<LoadedSegment>, StoreError> {
     let Some(file) = directory.open_file(&format_segment_name(sequence))? else { return Ok(None) };
-    let data = file.read_all()?;
+    let (data, unreadable_pages) = read_segment(&file)?;
     let salt = decode_segment_header(file.get_name(), sequence, &data)?;
-    Ok(salt.map(|salt| (Segment { sequence, salt, capacity: data.len() as u64, file }, data)))
+    let segment = salt.map(|salt| Segment { sequence, salt, capacity: data.len() as u64, file });
+    Ok(segment.map(|segment| LoadedSegment { segment, data, unreadable_pages }))
 }
 
 fn read_prefix(
@@ -88,9 +106,18 @@ fn read_prefix(
     visit: &mut dyn FnMut(LogPosition, Bytes),
 ) -> Result<Prefix, StoreError> {
     let start = LogPosition::at_segment_start(first_sequence);
-    let mut prefix = Prefix { segments: VecDeque::new(), end: start, proven_synced_end: start, has_records: false };
-    'segments: while let Some((segment, data)) = load_segment(directory, prefix.end.segment)? {
+    let mut prefix = Prefix {
+        segments: VecDeque::new(),
+        end: start,
+        proven_synced_end: start,
+        has_records: false,
+        unreadable_pages: Vec::new(),
+        is_end_unreadable: false,
+    };
+    'segments: while let Some(loaded) = load_segment(directory, prefix.end.segment)? {
+        let LoadedSegment { segment, data, unreadable_pages } = loaded;
         let salt = segment.salt;
+        prefix.unreadable_pages.extend(unreadable_pages.iter().map(|page| (segment.file.clone(), page.clone())));
         prefix.segments.push_back(segment);
         while let Some((header, payload)) = decode_record(&data[prefix.end.offset as usize..], prefix.end, salt) {
             prefix.proven_synced_end = prefix.proven_synced_end.max(header.synced_end);
@@ -102,6 +129,10 @@ fn read_prefix(
             prefix.has_records = true;
             prefix.end.offset += compute_record_size(header.length) as u64;
         }
+        let start = prefix.end.offset as usize;
+        let length = RecordHeader::decode(&data[start..], prefix.end, salt).map_or(0, |header| header.length);
+        let end = start + compute_record_size(length);
+        prefix.is_end_unreadable = unreadable_pages.iter().any(|page| page.start < end && start < page.end);
         break;
     }
     Ok(prefix)
@@ -109,7 +140,7 @@ fn read_prefix(
 
 /// Returns whether a record in segment `sequence` shows that the log was once durable beyond `end`.
 fn proves_sync_beyond(directory: &Directory, sequence: u64, end: LogPosition) -> Result<bool, StoreError> {
-    let Some((segment, data)) = load_segment(directory, sequence)? else { return Ok(false) };
+    let Some(LoadedSegment { segment, data, .. }) = load_segment(directory, sequence)? else { return Ok(false) };
     let start = if sequence == end.segment { end.offset as usize } else { SEGMENT_HEADER_BYTES };
     Ok((start..data.len()).step_by(RECORD_ALIGNMENT).any(|offset| {
         let position = LogPosition { segment: sequence, offset: offset as u64 };

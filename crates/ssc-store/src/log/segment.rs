@@ -1,4 +1,6 @@
-//! Creates and recycles segment files.
+//! Creates, reads and recycles segment files.
+
+use std::ops::Range;
 
 use super::format::encode_segment_header;
 use crate::StoreError;
@@ -6,6 +8,11 @@ use crate::file_system::{Directory, NamedFile, SYNC_INTERVAL_BYTES};
 
 /// The prefix of segments that are being prepared or wait for recycling. They are not part of the log.
 pub(super) const SPARE_PREFIX: &str = "spare-";
+/// The unit in which the kernel reads a file.
+const PAGE_BYTES: usize = 4096;
+/// A segment may have this many unreadable pages, and one in this many.
+const MAX_UNREADABLE_PAGE_COUNT: usize = 16;
+const READ_RETRY_COUNT: usize = 3;
 
 #[derive(Clone)]
 pub(super) struct Segment {
@@ -26,6 +33,36 @@ pub(super) fn parse_segment_name(name: &str) -> Option<u64> {
 
 pub(super) fn format_spare_name(sequence: u64) -> String {
     format!("{SPARE_PREFIX}{sequence:016x}")
+}
+
+/// Returns the contents of a segment, with zeros for its unreadable pages, and the ranges of those pages.
+///
+/// The log is cut at such a page, so a read error that may be transient, and may hit all members, stays an error: a page
+/// counts as lost only if it fails repeatedly while almost all others are readable.
+pub(super) fn read_segment(file: &NamedFile) -> Result<(Vec<u8>, Vec<Range<usize>>), StoreError> {
+    let error = match file.read_all() {
+        Ok(data) => return Ok((data, Vec::new())),
+        Err(error) => error,
+    };
+    let (mut data, mut unreadable_pages) = (vec![0; file.get_length()? as usize], Vec::new());
+    let max_page_count = MAX_UNREADABLE_PAGE_COUNT.min(data.len() / PAGE_BYTES / MAX_UNREADABLE_PAGE_COUNT);
+    for (offset, page) in (0..).step_by(PAGE_BYTES).zip(data.chunks_mut(PAGE_BYTES)) {
+        if !file.read_into(offset as u64, page)? {
+            unreadable_pages.push(offset..offset + page.len());
+            if unreadable_pages.len() > max_page_count {
+                return Err(error);
+            }
+        }
+    }
+    for _ in 0..READ_RETRY_COUNT {
+        for page in std::mem::take(&mut unreadable_pages) {
+            if !file.read_into(page.start as u64, &mut data[page.clone()])? {
+                data[page.clone()].fill(0);
+                unreadable_pages.push(page);
+            }
+        }
+    }
+    Ok((data, unreadable_pages))
 }
 
 /// Overwrites the bytes from `start` to `end` with zeros.

@@ -13,7 +13,9 @@ use crate::StoreError;
 use crate::blob::{
     ChunkList, StagedBlob, format_blob_name, format_partial_name, remove_temporary_files, remove_unlisted_blobs,
 };
-use crate::checkpoint::{Checkpoint, SYNC_MARKER_NAME, read_pointer, remove_pointer, write_pointer};
+use crate::checkpoint::{
+    Checkpoint, SYNC_MARKER_NAME, read_pointer, remove_pointer, write_checkpoint_id, write_pointer,
+};
 use crate::file_system::{Directory, NamedFile};
 use crate::job_scope::{JobToken, ScopedResult};
 use crate::table::Geometry;
@@ -68,8 +70,9 @@ pub(super) enum Task {
         checkpoint: Arc<Checkpoint>,
         successor: Arc<Checkpoint>,
     },
-    /// Deletes the blobs that are neither needed nor part of a local checkpoint that is kept.
+    /// Records `target` for a restart, and deletes the blobs that are neither needed nor part of a local checkpoint that is kept.
     Collect {
+        target: CheckpointId,
         needed_blobs: BTreeSet<Digest>,
         keeps_local_checkpoint: bool,
     },
@@ -131,7 +134,8 @@ impl Task {
                 run_local_merge_steps(directory, geometry, &checkpoint.manifest, &successor.manifest, token)
                     .map(Output::Merged)
             }
-            Self::Collect { needed_blobs, keeps_local_checkpoint } => {
+            Self::Collect { target, needed_blobs, keeps_local_checkpoint } => {
+                write_checkpoint_id(directory, SYNC_MARKER_NAME, target)?;
                 collect_garbage(directory, needed_blobs, keeps_local_checkpoint).map(|()| Output::Collected)
             }
             Self::Publish(id) => {
@@ -147,10 +151,6 @@ fn collect_garbage(
     mut live_blobs: BTreeSet<Digest>,
     keeps_local_checkpoint: bool,
 ) -> Result<(), StoreError> {
-    if directory.open_file(SYNC_MARKER_NAME)?.is_none() {
-        directory.create_file(SYNC_MARKER_NAME)?;
-        directory.sync()?;
-    }
     if keeps_local_checkpoint {
         match read_pointer(directory).and_then(|id| Checkpoint::read(directory, id)) {
             // Any blob may belong to a checkpoint that is unreadable now.

@@ -12,7 +12,7 @@ use crate::job_scope::JobToken;
 use crate::table::Geometry;
 use crate::tree::run_merge_step;
 
-/// Runs each merge step of `manifest` whose inputs are local, and returns the tables of `successor` that this has
+/// Runs each merge step of `manifest` as far as its inputs are local, and returns the tables of `successor` that this has
 /// installed. An output counts only if `successor` lists its digest, so the inputs need no verification.
 pub(super) fn run_local_merge_steps(
     directory: &Directory,
@@ -27,8 +27,14 @@ pub(super) fn run_local_merge_steps(
     for level_index in 0..manifest.levels.len() {
         let Some(merge) = &mut manifest.levels[level_index].merge else { continue };
         remove_later_inputs(merge, successor);
-        if !merge.inputs.iter().flatten().all(|table| local_blobs.contains(&table.digest)) {
-            continue;
+        let missing_inputs = merge.inputs.iter().flatten().filter(|table| !local_blobs.contains(&table.digest));
+        // The outputs below the first missing input do not depend on it, and keep what the sync has fetched of that range.
+        if let Some(end_key) = missing_inputs.map(|table| table.first_key.clone()).min() {
+            let mut missing_outputs = successor.iter_tables().filter(|table| !local_blobs.contains(&table.digest));
+            if !missing_outputs.any(|table| table.first_key >= merge.next_key && table.last_key < end_key) {
+                continue;
+            }
+            merge.inputs.iter_mut().for_each(|run| run.retain(|table| table.first_key < end_key));
         }
         let staged_blobs = match run_merge_step(directory, geometry, &manifest, level_index, token) {
             Err(StoreError::CorruptFile(_)) => continue,

@@ -27,7 +27,7 @@ use peer::Peer;
 pub use protocol::{BlobPart, ServeJob, SyncRequest, SyncResponse};
 use rate_monitor::RateMonitor;
 use ssc_types::{CheckpointId, Digest, Limits, MemberIndex, MonotonicTime, SyncProgress};
-use target::Target;
+use target::{Convergence, Target};
 
 use crate::file_system::Directory;
 use crate::job_scope::JobScope;
@@ -117,6 +117,7 @@ pub struct StateSync {
     /// The size of the tables that local merge steps have installed.
     merged_bytes: u64,
     rate_monitor: RateMonitor,
+    convergence: Convergence,
     /// The time from which `max_bytes_per_s` allows the next request.
     next_request_time: MonotonicTime,
     next_verification_time: MonotonicTime,
@@ -156,6 +157,7 @@ impl StateSync {
             fetched_bytes: 0,
             merged_bytes: 0,
             rate_monitor: RateMonitor::default(),
+            convergence: Convergence::default(),
             next_request_time: MonotonicTime::ZERO,
             next_verification_time: MonotonicTime::ZERO,
             now: MonotonicTime::ZERO,
@@ -466,9 +468,13 @@ impl StateSync {
 
     /// Deletes the blobs that are not needed, once the target is a checkpoint. No job may be in flight.
     fn collect_garbage(&mut self) {
-        if self.target.as_ref().and_then(Target::get_id).is_some() {
+        if let Some(target) = self.target.as_ref().and_then(Target::get_id) {
             let needed_blobs = self.abandon_unneeded_blobs();
-            self.tasks.push(Task::Collect { needed_blobs, keeps_local_checkpoint: self.keeps_local_checkpoint });
+            self.tasks.push(Task::Collect {
+                target,
+                needed_blobs,
+                keeps_local_checkpoint: self.keeps_local_checkpoint,
+            });
         }
     }
 }

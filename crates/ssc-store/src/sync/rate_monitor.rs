@@ -1,6 +1,6 @@
 //! Detects a sync that cannot finish, because the group replaces its files faster than the replica stores them.
 //!
-//! A sync finishes if it follows every checkpoint, or if it stores more than a member writes. It is too slow if it does neither.
+//! A sync finishes if it gains on the group while it follows every checkpoint, or if it stores more than a member writes. It is too slow if it does neither.
 
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ pub(super) struct RateMonitor {
     target: CheckpointId,
     /// Whether the target has skipped a checkpoint in the current window.
     has_jumped: bool,
+    /// Whether following the checkpoints has ever stopped reducing the missing bytes.
+    pub has_stalled: bool,
     window_start: Option<Sample>,
     /// The rates in the last window, if the sync was too slow in it.
     pub insufficient_rates: Option<SyncRates>,
@@ -49,7 +51,8 @@ impl RateMonitor {
                 end.block_time.get_ms_since(start.block_time),
             ),
         };
-        let is_too_slow = std::mem::take(&mut self.has_jumped) && rates.own_bytes_per_s < rates.group_bytes_per_s;
+        let is_too_slow = (std::mem::take(&mut self.has_jumped) || self.has_stalled)
+            && rates.own_bytes_per_s < rates.group_bytes_per_s;
         self.insufficient_rates = is_too_slow.then_some(rates);
         self.window_start = Some(end);
     }

@@ -6,7 +6,8 @@
 //! are local up to some key, and stay so. The link thus carries the state once, plus the flushes.
 //!
 //! A sync that cannot keep up with the flushes *holds* its target instead, and fetches the deepest level first, which
-//! changes least. Once the peers have deleted a file of it, it jumps to the newest checkpoint and follows again.
+//! changes least. So does one whose gain the merges undo, because each pass costs it the table at the end of its range.
+//! Once the peers have deleted a file of it, it jumps to the newest checkpoint and follows again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -31,6 +32,14 @@ enum Mode {
         has_kept_up: bool,
     },
     Holding,
+}
+
+/// Whether following the checkpoints reduces the missing bytes.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Convergence {
+    min_missing_bytes: Option<u64>,
+    /// The number of checkpoints since that minimum.
+    stalled_count: usize,
 }
 
 /// The files to complete.
@@ -112,6 +121,10 @@ impl StateSync {
         };
         let lag_limit = MIN_LAG_LIMIT + target.tables.len() / TABLES_PER_LAG_CHECKPOINT;
         match target.mode {
+            Mode::Following { .. } if self.convergence.stalled_count >= MIN_LAG_LIMIT.max(target.tables.len()) => {
+                (self.candidate, self.rate_monitor.has_stalled) = (None, true);
+                self.replace_target(Target::new(checkpoint, Mode::Holding, VecDeque::new()));
+            }
             Mode::Following { .. } if !is_chain_broken && self.newer_checkpoints.len() <= lag_limit => {
                 let is_local = |digest| self.complete_blobs.contains(&digest);
                 let successor = target.successors.front().filter(|next| iter_flushed_tables(next).all(is_local));
@@ -135,6 +148,7 @@ impl StateSync {
     fn load_candidate(&mut self, id: CheckpointId, is_jumping: bool) {
         (self.candidate, self.is_jumping) = (Some(id), is_jumping);
         if is_jumping {
+            self.convergence = Convergence::default();
             self.target.iter_mut().for_each(|target| target.successors.clear());
             self.abandon_unneeded_blobs();
         }
@@ -163,6 +177,11 @@ impl StateSync {
         let next = successors.pop_front().expect("merge steps lead to a successor");
         let mode = if next.id == self.newest { Mode::Following { has_kept_up: true } } else { mode };
         self.replace_target(Target::new(next, mode, successors));
+        let (missing_bytes, convergence) = (self.get_progress().missing_bytes, &mut self.convergence);
+        convergence.stalled_count += 1;
+        if convergence.min_missing_bytes.is_none_or(|min_bytes| missing_bytes < min_bytes) {
+            *convergence = Convergence { min_missing_bytes: Some(missing_bytes), stalled_count: 0 };
+        }
     }
 
     fn replace_target(&mut self, target: Target) {

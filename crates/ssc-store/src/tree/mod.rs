@@ -143,6 +143,8 @@ pub struct TreeStatistics {
     pub skipped_entry_count: u64,
     /// The size of the tables that have been written since the start.
     pub written_bytes: u64,
+    /// The size of all blocks and tables from the genesis up to the newest checkpoint.
+    pub total_written_bytes: u64,
 }
 
 /// What a rollback of a block restores.
@@ -474,6 +476,7 @@ impl StateTree {
             prefetched_block_count: self.reader.get_prefetched_count(),
             skipped_entry_count: self.skipped_entry_count.load(Ordering::Relaxed),
             written_bytes: self.checkpointer.written_bytes,
+            total_written_bytes: manifest.written_bytes,
         }
     }
 }

@@ -223,6 +223,30 @@ fn sync_finishes_on_a_link_that_is_barely_faster_than_the_flushes_and_disks_stay
     }
 }
 
+#[test]
+fn sync_of_a_small_state_finishes_although_merges_rewrite_all_its_tables() {
+    // The source writes 8.4 kB/s. A case that may not finish must report the rates.
+    let cases =
+        [(130, 11_000, true), (200, 13_000, true), (400, 17_000, true), (400, 11_000, false), (800, 11_000, false)];
+    for (key_count, bytes_per_s, must_finish) in cases {
+        for write_count in [400, 520] {
+            let (mut source, file_system) = (create_bounded_source(key_count), MemoryFileSystem::new());
+            overwrite_keys(&mut source, key_count, write_count);
+            let (mut sync, mut network) =
+                (start_limited_sync(&file_system, &source, bytes_per_s), Network::new(&HONEST_PEERS, 0));
+            while !sync.is_complete() && network.now.as_secs() < 400 {
+                run_with_overwrites(&mut network, &mut sync, &mut source, key_count);
+                let is_reported = !must_finish && sync.get_progress().insufficient_rates.is_some();
+                assert!(
+                    is_reported || network.now.as_secs() < if must_finish { 60 } else { 350 },
+                    "{key_count} keys at {bytes_per_s} B/s: {:?}",
+                    sync.get_progress()
+                );
+            }
+        }
+    }
+}
+
 /// Returns a source under [`run_with_overwrites`], and the rate at which it writes tables and manifests.
 fn create_overwritten_source(key_count: u64) -> (Replica, u64) {
     let mut source = create_bounded_source(key_count);

@@ -104,12 +104,15 @@ fn faults_of_a_serving_group_are_named() {
     assert_first_problem("needs 110% of its disk space, and refuses", |_, details| {
         (details.disk_required_bytes, details.disk_capacity_bytes) = (11, 10)
     });
-    let problems = diagnose_cluster(|member, details| {
-        let rates = ssc_types::SyncRates { own_bytes_per_s: 10_000_000, group_bytes_per_s: 45_000_000 };
-        details.status.sync = Some(ssc_types::SyncProgress { insufficient_rates: Some(rates), ..Default::default() });
-        details.status.phase = if member == 3 { ReplicaPhase::Syncing } else { details.status.phase };
-    });
-    assert!(problems[1].contains("it stores 10.0 MB/s, and each member writes 45.0 MB/s"), "{problems:?}");
+    for phase in [ReplicaPhase::Syncing, ReplicaPhase::CatchingUp] {
+        let problems = diagnose_cluster(|member, details| {
+            let rates = ssc_types::SyncRates { own_bytes_per_s: 10_000_000, group_bytes_per_s: 45_000_000 };
+            details.status.sync =
+                Some(ssc_types::SyncProgress { insufficient_rates: Some(rates), ..Default::default() });
+            details.status.phase = if member == 3 { phase } else { details.status.phase };
+        });
+        assert!(problems[1].contains("it stores 10.0 MB/s, and each member writes 45.0 MB/s"), "{problems:?}");
+    }
     assert_first_problem("awaits next member 0.2", |_, details| details.status.awaited_members = vec![2]);
     assert_first_problem("at most 40% of its request limit", |_, details| details.admission_percent = 40);
     assert_first_problem("100% of group_storage_bytes", |_, details| details.storage_bytes = 1 << 40);
