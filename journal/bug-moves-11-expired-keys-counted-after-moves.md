@@ -1,13 +1,13 @@
 # moves-11: Expired idempotency keys keep counting after moves, so new keys fail with `StorageFull`
 
-**Status.** Open. No fix has been tried. [expired_keys_counted_after_moves.py](../known-bugs/moves/expired_keys_counted_after_moves.py) is expected to fail.
+**Found by** a model, as the tester "moves".
 
-**Found by** a model, as the tester "moves". This is its report; the cause comes from reading the code of that time.
+**Symptom.** With a retention of 12 s and a move every 6 s, 100 keys still counted after 36 s, and new keys failed with `StorageFull`.
 
-- **Kind:** wrong answer (a false refusal). **Promises:** I10, O12.
-- **Steps:** With a retention of 12 s and `max_idempotency_bytes` = 40,000, send 100 keyed updates. Move the service every 6 s for 36 s.
-  Send 100 more.
-- **Expected:** All run, because the first keys have long expired. **Got:** The 39th fails; "the service [counts] 17916" bytes.
-- **Runs:** 2 of 2. **Control** (no moves): passes.
-- **Cause:** `install_key_totals` (`idempotency/moving.rs:44-52`) counts the total for a whole new period. That is intended for one move,
-  and undocumented. With one move per period the count never falls.
+**Cause.** A handoff carried only the total of the keys, which the destination counted for a whole new period.
+
+**Fix.** It carries each bucket with its remaining lifetime. The destination rounds that to its nearest bucket, because rounding up would add up to a 24th of the period in every move.
+
+**Test.** `idempotency_keys_stop_counting_after_their_retention_however_often_they_move` in `ssc-execution`.
+
+**Cost.** One new stream message. A moved key can outlast its count by the duration of the copy and half a bucket. No attempt failed.

@@ -1,14 +1,18 @@
 # moves-3: `get_time_ms()` decreases by 14 s in a move if the destination's clocks step back during the copy
 
-**Status.** Open. No fix has been tried. [service_time_decreases_in_move.py](../known-bugs/moves/service_time_decreases_in_move.py) is expected to fail.
+**Found by** a model, as the tester "moves".
 
-**Found by** a model, as the tester "moves". This is its report; the cause comes from reading the code of that time.
+**Symptom.** The clocks of the destination stepped back by 35 s during a copy of 32 s. Two consecutive updates then returned times that decreased by 14 s.
 
-- **Kind:** wrong answer. **Promises:** C27, O15.
-- **Steps:** Move 32 MB at 1 MiB/s. After 3 s, step the clocks of the destination back by 35 s.
-- **Expected:** The move fails with the service left in place, or the time does not decrease.
-- **Got:** The move succeeds. Two consecutive updates return 1799395901481 and 1799395887585.
-- **Runs:** 3 of 3. **Control** (no step): passes.
-- **Cause:** The lag is checked only for the offer (`moving/destination.rs:153`). Receipts carry no time, and at the handoff
-  `advance_timer_time` (`moving/destination.rs:121`, `clock.rs:127`) silently stops at 15 s. The window is the whole copy.
-  Known items 5, 16 and 57 are about a start with clocks ahead, and say only that this case is not simulated.
+**Cause.** Only the offer compared the timer times, and the handoff advances that of the destination by at most 15 s.
+
+**Fix.** A source hands off only within the *conditions* that the destination has confirmed (`moving/conditions.rs`). The destination advances its timer time to
+that of the conditions, or refuses if it is over 15 s behind. The source hands off at most 15 s later, and otherwise sends new conditions first. Timer time never
+decreases, so the advance at the handoff always suffices, whatever the clocks do afterwards.
+
+Delaying the handoff in the destination was rejected: after a step of a day it would stop the service and the stream for as long.
+
+**Test.** `time_of_a_service_does_not_decrease_if_the_clocks_of_the_destination_step_back_in_any_round` in `ssc-execution`.
+
+**Cost.** One more round trip before the handoff of a batch whose copy takes over 15 s; the service runs meanwhile. A destination that is behind fires its timers
+early from the offer on, instead of from the handoff on. There is one new stream message and one new table.

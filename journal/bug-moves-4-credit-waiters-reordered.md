@@ -1,13 +1,13 @@
 # moves-4: Moving a caller reorders its invocations that wait for credit
 
-**Status.** Open. No fix has been tried. [credit_waiters_reordered.py](../known-bugs/moves/credit_waiters_reordered.py) is expected to fail.
+**Found by** a model, as the tester "moves".
 
-**Found by** a model, as the tester "moves". This is its report; the cause comes from reading the code of that time.
+**Symptom.** Four invocations waited for credit in another order than they had started. After a move of their service, their calls ran as 4, 3, 2, 1.
 
-- **Kind:** wrong answer (order). **Promises:** S8, O12.
-- **Steps:** Exhaust the credit for a paused callee. Four invocations of the caller begin `wait_for_credit` 1.5 s apart, in
-  another order than they started. Move the caller, and resume the callee. No fault.
-- **Expected:** The calls run as message 1, 2, 3, 4. **Got:** 4, 3, 2, 1.
-- **Runs:** 3 of 3. **Control** (no move): passes.
-- **Cause:** `moving/installation.rs:111-115` gives each wait a new sequence number in the order of the invocation IDs
-  (`moving/handoff.rs:119`), and not in that of the old `wait.sequence`.
+**Cause.** The destination numbered the waits in the order of the invocation IDs. So it did with sleeps of equal due time, and with queued resumptions.
+
+**Fix.** The destination renumbers all timers, sleeps and waits of a batch in the order of their previous numbers. The source lists runnable invocations in the order of its queue.
+
+**Test.** `credit_waiters_of_a_moved_caller_keep_their_order` in `ssc-execution`.
+
+**Cost.** One sort per handoff. No attempt failed.

@@ -1,14 +1,13 @@
 # moves-5: After a callee moves, new invocations overtake its credit waiters, which time out with `NoCredit`
 
-**Status.** Open. No fix has been tried. [credit_waiters_overtaken.py](../known-bugs/moves/credit_waiters_overtaken.py) is expected to fail.
+**Found by** a model, as the tester "moves".
 
-**Found by** a model, as the tester "moves". This is its report; the cause comes from reading the code of that time.
+**Symptom.** After a paused callee had moved, 33 new calls were accepted, and an earlier waiter ended with `NoCredit`.
 
-- **Kind:** other promise. **Promises:** S8, O12.
-- **Steps:** Exhaust the credit for a paused callee, let one invocation wait for 20 s, move the callee, and send further calls
-  from new invocations of the same caller. No fault.
-- **Expected:** The waiter gets credit first. **Got:** 33 later calls are accepted, and the waiter ends with `Err(NoCredit)`.
-- **Runs:** 3 of 3. **Control** (no move): passes.
-- **Cause:** Credits and waiters are keyed by `Callee { group, name_hash }` (`crates/ssc-messaging/src/credit.rs:33`), and
-  `set_routes` (`moving/routes.rs:83`) does not rekey the waiters. They wait on the old window, while new calls
-  (`host.rs:295`) get an empty one. So the callee also gets a second full window from each group (C28).
+**Cause.** The window and the waiters of a callee were keyed by its group and its name. After a move, new calls had an empty window, and the waiters stayed at the full one.
+
+**Fix.** Both are keyed by the name alone, and a grant uses the current route. Only the window of a group belongs to the group to which a call was sent.
+
+**Test.** `moved_callee_keeps_its_window_and_its_credit_waiters` in `ssc-execution`.
+
+**Cost.** The check without a hash lookup now compares the open calls to all groups with one window, so a busy group does the lookup more often. That was not measured.

@@ -1,10 +1,14 @@
 # seen-2: Ten services with 10 MB of timers each make every repetition of a growth fail
 
-**Status.** Open. No fix has been tried. [growth_exceeds_handoff_limit.py](../known-bugs/repro/growth_exceeds_handoff_limit.py) is expected to fail.
+**Found by** a model, as the tester "repro".
 
-**Found by** a model, as the tester "repro". This is its report; the cause comes from reading the code of that time.
+**Symptom.** Ten services with 10 MB of timers each, in one range of slots, failed every repetition of `ssc cluster grow`.
 
-- **Kind:** other. **Promise:** docs/growing.md; docs/moving.md, the limit of 64 MiB.
-- **Steps:** Create the services in one range of slots, and grow from 1 to 2 groups.
-- **Expected:** Exit 0. **Got:** "cannot move slots 32768 to 36863 ... exceed 67108864 bytes", also in the repetition.
-- **Cause:** `ssc-execution/src/moving/handoff.rs:83` limits the whole range, and `cluster grow` does not split a range that fails.
+**Cause.** The limit of 64 MiB applies to the handoff of a batch, and only the number of services divided a range into batches.
+
+**Fix.** An offer ends its batch before the service at which timers, invocations and queued calls exceed half of that limit. A batch that outgrows the limit during its copy starts again,
+and is then divided. Only a single service above the limit fails a move.
+
+**Test.** `slots_whose_pending_work_exceeds_one_handoff_move_in_several` in `ssc-execution`.
+
+**Cost.** An offer of several services reads their timers and invocations, 64 MiB at most. No attempt failed.

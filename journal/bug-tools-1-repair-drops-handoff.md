@@ -1,17 +1,26 @@
 # tools-1: `ssc stream repair --between` of two healthy groups destroys a service that is being handed off
 
-**Status.** Open. No fix has been tried. [repair_drops_handoff.py](../known-bugs/tools/repair_drops_handoff.py) is expected to fail.
+**Found by** a model, as the tester "tools".
 
-**Found by** a model, as the tester "tools". This is its report; the cause comes from reading the code of that time.
+**Symptom.** A repair during the handoff of 30 MB of timers exited with 0. The service was then in neither group, its name could not be
+created again, and every listing failed. This is J37 without a rollback.
 
-- **Kind:** loss. **Promises:** B1, O12, O28. It reproduces J37, but without any fault or rollback.
-- **Steps:** Two healthy groups. `ssc service move` a service with 30 MB of timers. During the handoff, run the documented
-  `ssc stream repair --between 0 1`.
-- **Expected:** The repair only ends open calls, or it is refused or waits. The service is in one group with its acknowledged updates.
-- **Got:** The repair exits with 0, and the service is in neither group: the source has erased it, and the destination its staged copy.
-  `ssc status` is clean. The name can never be created again, and every `ssc service list` of the cluster fails with
-  "services are between two groups" (rollouts use that list).
-- **Runs:** 3 of 3. **Control** (repair after the move): passes.
-- **Cause:** `ssc-execution/src/moving/handoff.rs` (`detach_service` -> `remove_service`) erases the source's copy before `Installed`, so the
-  stream has the only copy of the handoff. `repair_moves` (`moving/mod.rs`) discards it with `fail_moves_to` and `discard_batches_from`.
-  `ssc-cli/src/registry/stream_repair.rs` does not look at unfinished moves.
+**Cause.** The source erased its copy at the handoff, so the stream had the only copy of the timers, the invocations and the last writes. The
+repair discarded that stream, and the destination discarded the staged storage.
+
+**Fix.** A repair discards no handoff (`moving/retransmission.rs`). The source retains every message that can be unconfirmed at the handoff until the
+destination confirms the installation, and starts each repaired stream with them. The destination keeps its staged copy until then, applies a message only at
+its offset in the batch, and repeats a discarded confirmation. Calls that were open between the two groups end with `OUTCOME_UNKNOWN`, as in any repair.
+
+| Option | Verdict |
+|---|---|
+| The command refuses a repair during a move | No. A move can start after the check, and a broken stream needs the repair |
+| The destination asks for what it lacks | No. Calls would circle between the groups for a round trip, and lose their order |
+| The source takes the service back | No. Other groups have been redirected, and the destination may already run it |
+
+**Test.** `repairs_of_healthy_streams_at_any_step_keep_the_service_in_one_group` in `ssc-execution` applies two repairs from each round of a move on, at different
+times in the two groups. `destination_that_was_rolled_back_installs_no_incomplete_copy` checks the offsets.
+
+**Cost.** The source writes the handoff and the writes after the last page twice, and keeps at most 2 MiB of the latter. There are three new stream messages and two new tables.
+
+**Limit.** A destination that is rolled back to before the end of the copy, by more than f faults, still loses the service. The move then fails with that cause.

@@ -47,7 +47,7 @@ authoritative. Any other entry names a group that has hosted those names later t
    everything under new service IDs to which no name refers.
 4. Once the copy is acknowledged, the source sends the *handoff* at the start of one block: service records, timers and invocations. In the same
    block it changes its route, forwards the queued calls, answers the queued requests, ends the leases and starts to erase its copy.
-5. The destination installs the handoff in one block, and confirms it.
+5. The destination installs the handoff in one block, and confirms it. Until then, the source retains the handoff.
 
 Until step 4 the source may abort, and the service has never stopped. The destination can only ask for an abort, and stores what arrives until it hears of one.
 
@@ -73,6 +73,7 @@ their indices and the service ID that subscribers know. The counters of the dest
 **Trust.** A group used to reject a call whose caller did not hash to the source, which confines a group with more than f Byzantine members.
 Now each group announces its *successors*, the groups to which it moves names, and waits until all groups have acknowledged a new one.
 A group may speak for a name if a chain of successors leads to it from the group of the slot. So the first move between two groups waits, with the service running, while any group lacks its quorum.
+The exception is an added group that [cannot host a name yet](bug-known-14-unstarted-group-blocks-backups.md).
 
 The permit exists because a destination installs records that it cannot check. Without it, a corrupt group could halt any other with a malformed handoff.
 
@@ -83,7 +84,7 @@ A second model reviewed the design before its code existed.
 | Finding | Resolution |
 |---|---|
 | A stream repair drops pages, fences and forwarded calls | It fails the move and the relays. A hold repeats its fence after 5 s |
-| A repair can also drop the handoff after the source has erased its copy | Not resolved. A repair follows a rollback, and a destination that is rolled back a moment later loses the service too |
+| A repair can also drop the handoff after the source has erased its copy | The source [retains and repeats it](bug-tools-1-repair-drops-handoff.md) |
 | Migrated idempotency keys without a service would stay behind | The move fails while the name has any |
 | `Moved` for a request whose record has expired would let it run twice | The record, the expiry and the space for a record are checked before the route |
 | Served time and timer time differ between groups | Expiries travel as durations, and timers keep their remaining delay. A [later review](review-operations.md) corrected both |

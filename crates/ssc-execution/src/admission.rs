@@ -141,7 +141,7 @@ fn accept_request(
             return Ok(());
         }
         Action::PermitMove(_) | Action::StartMove(_) => {
-            let outcome = run_move_action(context, sender, &request.action);
+            let outcome = run_move_action(context, sender, &request.action)?;
             context.complete_request(&origin, outcome);
             return Ok(());
         }

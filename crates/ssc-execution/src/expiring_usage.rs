@@ -30,6 +30,19 @@ impl ExpiringUsage {
         }
     }
 
+    /// Returns the lifetime after `time` and the amount of each bucket.
+    pub fn list_amounts(&self, time: Timestamp) -> Vec<(u64, u64)> {
+        self.buckets.iter().map(|(end_time, amount)| (end_time.get_ms_since(time), *amount)).collect()
+    }
+
+    /// Adds each of `amounts` to the bucket nearest to its lifetime after `time`. Rounding up would extend it in every move.
+    pub fn add_moved_amounts(&mut self, amounts: &[(u64, u64)], time: Timestamp, retention_ms: u64) {
+        for (lifetime_ms, amount) in amounts {
+            let lifetime_ms = lifetime_ms.saturating_sub(retention_ms.div_ceil(BUCKET_COUNT) / 2).min(retention_ms);
+            self.add_amount(*amount, time.add_ms(lifetime_ms), retention_ms);
+        }
+    }
+
     /// Removes the amounts of `part`, which were also added to this sum.
     pub fn subtract_usage(&mut self, part: &Self) {
         for (part_time, part_amount) in &part.buckets {

@@ -28,7 +28,7 @@ use ssc_types::{
 use self::device::{WITHHELD_OUTCOME, free_key_of_refused_device, has_missed_check, may_receive_outcome};
 pub use self::device::{build_request_outcome, classify_device_use};
 use self::former::find_former_outcome;
-pub use self::moving::{MovedKeyTotals, RunningKey};
+pub use self::moving::{MovedKeyTotals, MovedKeyUsage, RunningKey};
 pub use self::quota::RECORD_OVERHEAD_BYTES;
 pub use self::trace::StorageTrace;
 pub use self::transfer::{erase_idempotency_keys, import_known_account};

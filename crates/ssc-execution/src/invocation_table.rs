@@ -220,6 +220,11 @@ impl InvocationTable {
         self.suspended_bytes.by_service.get(&service_id).copied().unwrap_or(0)
     }
 
+    /// Returns the highest [`Self::get_suspended_bytes`] of all services.
+    pub fn find_max_suspended_bytes(&self) -> u64 {
+        self.suspended_bytes.by_service.values().copied().max().unwrap_or(0)
+    }
+
     /// Iterates over the modules on which invocations of the service `service_id` are suspended, in a local order.
     pub fn iter_suspended_modules(&self, service_id: u64) -> impl Iterator<Item = u64> {
         self.suspended_bytes.counts_by_module.keys().filter(move |key| key.0 == service_id).map(|key| key.1)

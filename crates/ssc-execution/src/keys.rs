@@ -127,7 +127,8 @@ pub enum Table {
     MovePermit = 0x67,
     /// Move ID → an unfinished move out of this group.
     OutgoingMove = 0x48,
-    /// Move ID → the services of its current batch. Move ID, 0 → its last reservation for a handoff.
+    /// Move ID → the services of its current batch. Move ID, 0 → its last reservation for a handoff. Move ID, 1 → its last
+    /// conditions.
     MoveMembers = 0x49,
     /// Move ID → its last status.
     EndedMove = 0x4a,
@@ -139,6 +140,14 @@ pub enum Table {
     StagedKeyCursor = 0x4d,
     /// Name hash, name → the number of calls that were queued at the handoff and have yet to arrive.
     ArrivingCalls = 0x4e,
+    /// Destination, batch ID, offset, index → a fragment of a message that a repaired stream must repeat.
+    RetainedMessage = 0x4f,
+    /// Source, batch ID → the conditions that this group has accepted for that batch.
+    IncomingConditions = 0x47,
+    /// Source, batch ID → nothing, for some time after the installation of that batch.
+    InstalledBatch = 0x6e,
+    /// Name hash → nothing, for a name that was moved to this group singly, before the slots around it.
+    SingleName = 0x6f,
 }
 
 impl Table {

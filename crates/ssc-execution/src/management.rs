@@ -34,7 +34,7 @@ pub use self::inspection::run_inspection;
 pub use self::module_store::{pin_module, read_module_digest, release_module, upload_module};
 pub use self::moving::{
     MovedModule, MovedRecords, install_moved_records, list_pinned_modules, read_moved_module, read_moved_records,
-    store_moved_module,
+    read_moved_schemas, store_moved_module, store_moved_schema,
 };
 pub use self::resumption_check::check_resumed_transaction;
 pub use self::retention::reclaim_unused;

@@ -364,9 +364,11 @@ impl BlockContext<'_> {
     }
 
     /// Checks that, with `bytes` more, the suspended invocations of a service are not larger than the unused part of
-    /// `max_suspended_bytes`. For an invocation that has committed, that limit is an eighth higher.
+    /// `max_suspended_bytes`. For an invocation that has committed, that limit is an eighth higher. For a new one, the
+    /// reservations of incoming moves are used too.
     fn check_suspension(&self, service_id: u64, bytes: u64, has_committed: bool) -> Result<(), String> {
-        let total_bytes = self.state.invocations.get_total_suspended_bytes();
+        let reserved_bytes = if has_committed { 0 } else { self.state.moves.compute_reserved_suspended_bytes() };
+        let total_bytes = self.state.invocations.get_total_suspended_bytes() + reserved_bytes;
         let service_bytes = self.state.invocations.get_suspended_bytes(service_id);
         let max_bytes = self.limits.max_suspended_bytes;
         if total_bytes + service_bytes + 2 * bytes <= max_bytes + if has_committed { max_bytes / 8 } else { 0 } {

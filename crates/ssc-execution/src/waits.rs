@@ -93,6 +93,8 @@ impl BlockContext<'_> {
 
     /// Reserves credit for the waiters for `callee` that can get it, and returns whether there was one.
     pub fn grant_credits(&mut self, callee: Callee) -> Result<bool, StateError> {
+        // It may have moved since the call or the wait that names it.
+        let callee = Callee { group: self.state.moves.routes.route_hash(callee.name_hash), ..callee };
         if self.state.counters.unavailable_groups.contains(&callee.group) {
             return Ok(false);
         }
@@ -116,11 +118,12 @@ impl BlockContext<'_> {
 
     pub fn expire_credit_waits(&mut self) -> Result<(), StateError> {
         while let Some(waiter) = self.state.waiters.pop_expired(self.state.clock.timer_time) {
-            let is_unavailable = self.state.counters.unavailable_groups.contains(&waiter.wait.callee.group);
+            let group = self.state.moves.routes.route_hash(waiter.wait.callee.name_hash);
+            let is_unavailable = self.state.counters.unavailable_groups.contains(&group);
             let refusal = if is_unavailable { Refusal::GroupUnavailable } else { Refusal::NoCredit };
             self.output.statistics.refused_call_count += 1;
             let name = self.complete_credit_wait(&waiter, SlotState::Refused(refusal))?;
-            let cause = format!("wait_for_credit in group {} timed out: {refusal}", waiter.wait.callee.group);
+            let cause = format!("wait_for_credit in group {group} timed out: {refusal}");
             self.report_errors(&name, waiter.caller, ErrorKind::Refusal, cause, 1);
         }
         Ok(())

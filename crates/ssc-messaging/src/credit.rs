@@ -4,6 +4,8 @@
 //! are divided equally among the source groups, which gives each source one *window* per callee and one per
 //! destination group. No message grants credit. A source with little disk space also sets [`DiskLimits`].
 //!
+//! The window of a callee belongs to its name, so it also counts the open calls to a group from which the callee has moved.
+//!
 //! Shares within a window follow a dynamic threshold, in calls and in bytes:
 //!
 //! - A callee gets credit while it holds less than the unused part of the group window.
@@ -80,7 +82,8 @@ impl Usage {
 
 #[derive(Clone, Debug)]
 struct Change {
-    callee: Callee,
+    /// Its [`Callee::name_hash`].
+    callee: u64,
     caller: u64,
     bytes: u32,
     is_release: bool,
@@ -101,8 +104,11 @@ pub struct Credits {
     callee_window: Usage,
     group_window: Usage,
     groups: Vec<Usage>,
-    callees: HashMap<Callee, Usage>,
-    callers: HashMap<(Callee, u64), Usage>,
+    /// The sum of `groups`.
+    total: Usage,
+    /// By [`Callee::name_hash`].
+    callees: HashMap<u64, Usage>,
+    callers: HashMap<(u64, u64), Usage>,
     /// The changes that `callees` and `callers` do not reflect yet, oldest first.
     pending_changes: Vec<Change>,
     disk_limits: Option<DiskLimits>,
@@ -130,6 +136,7 @@ impl Credits {
             callee_window: divide_budget(limits.callee_credit_count, limits.callee_credit_bytes),
             group_window: divide_budget(limits.group_credit_count, limits.group_credit_bytes),
             groups: vec![Usage::default(); registry.groups.len()],
+            total: Usage::default(),
             callees: HashMap::default(),
             callers: HashMap::default(),
             pending_changes: Vec::new(),
@@ -151,10 +158,10 @@ impl Credits {
     /// Returns whether [`Self::count_available`] is positive.
     #[inline]
     pub fn has_credit(&mut self, callee: Callee, caller: u64) -> bool {
-        // The usage of the group bounds those of its callees and their callers.
-        let bound = self.groups[callee.group.to_index()];
+        // The total bounds the usages of all callees and their callers.
+        let (group_usage, bound) = (self.groups[callee.group.to_index()], self.total);
         (self.disk_limits.is_none()
-            && self.group_window.has_capacity(bound, bound, 1)
+            && self.group_window.has_capacity(group_usage, bound, 1)
             && self.callee_window.has_capacity(bound, bound, CALLER_FACTOR))
             || self.count_available(callee, caller) > 0
     }
@@ -168,7 +175,7 @@ impl Credits {
             return 0;
         }
         self.apply_pending_changes();
-        let callee_usage = self.callees.get(&callee).copied().unwrap_or_default();
+        let callee_usage = self.callees.get(&callee.name_hash).copied().unwrap_or_default();
         let mut group_credit = self.group_window.count_available(group_usage, callee_usage, 1);
         let caller_usage = if callee_usage.call_count == 0 {
             let has_reserve = 4 * group_usage.call_count < 5 * self.group_window.call_count
@@ -176,7 +183,7 @@ impl Credits {
             group_credit = group_credit.max(has_reserve.into());
             Usage::default()
         } else {
-            self.callers.get(&(callee, caller)).copied().unwrap_or_default()
+            self.callers.get(&(callee.name_hash, caller)).copied().unwrap_or_default()
         };
         group_credit.min(self.callee_window.count_available(callee_usage, caller_usage, CALLER_FACTOR))
     }
@@ -190,14 +197,16 @@ impl Credits {
     #[inline]
     pub fn acquire_credit(&mut self, callee: Callee, caller: u64, bytes: u32) {
         self.groups[callee.group.to_index()].add_call(bytes);
-        self.push_change(Change { callee, caller, bytes, is_release: false });
+        self.total.add_call(bytes);
+        self.push_change(Change { callee: callee.name_hash, caller, bytes, is_release: false });
     }
 
     /// Reverses [`Self::acquire_credit`].
     #[inline]
     pub fn release_credit(&mut self, callee: Callee, caller: u64, bytes: u32) {
         self.groups[callee.group.to_index()].remove_call(bytes);
-        self.push_change(Change { callee, caller, bytes, is_release: true });
+        self.total.remove_call(bytes);
+        self.push_change(Change { callee: callee.name_hash, caller, bytes, is_release: true });
     }
 
     #[inline]
@@ -227,12 +236,12 @@ impl Credits {
 
     /// Returns the size of the open calls.
     pub fn compute_open_bytes(&self) -> u64 {
-        self.groups.iter().map(|usage| usage.bytes).sum()
+        self.total.bytes
     }
 
     /// Returns the number of credits in use.
     pub fn count_open_calls(&self) -> u64 {
-        self.groups.iter().map(|usage| usage.call_count).sum()
+        self.total.call_count
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{Callee, Credits};
 /// One wait for credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CreditWait {
-    /// The service that the waiter will call.
+    /// The service that the waiter will call, with its group at the start of the wait.
     pub callee: Callee,
     /// The size to reserve.
     pub bytes: u32,
@@ -39,7 +39,8 @@ pub struct CreditWaiter {
 /// All waiters of one group.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct CreditWaiters {
-    queues: BTreeMap<Callee, BTreeMap<u64, CreditWaiter>>,
+    /// By [`Callee::name_hash`], so that the waiters follow a callee that moves.
+    queues: BTreeMap<u64, BTreeMap<u64, CreditWaiter>>,
     deadlines: BTreeSet<(Timestamp, u64, Callee)>,
 }
 
@@ -51,12 +52,13 @@ impl CreditWaiters {
 
     /// Returns the number of all waiters, and the number of those that wait for `callee`.
     pub fn count_waiters(&self, callee: Callee) -> (usize, usize) {
-        (self.deadlines.len(), self.queues.get(&callee).map_or(0, BTreeMap::len))
+        (self.deadlines.len(), self.queues.get(&callee.name_hash).map_or(0, BTreeMap::len))
     }
 
-    /// Returns the callees that have waiters, longest-waiting first.
+    /// Returns the callees that have waiters, longest-waiting first, each as its first waiter has it.
     pub fn list_callees(&self) -> Vec<Callee> {
-        let mut callees: Vec<_> = self.queues.iter().map(|(callee, queue)| (queue.keys().next(), *callee)).collect();
+        let first_waiters = self.queues.values().filter_map(BTreeMap::first_key_value);
+        let mut callees: Vec<_> = first_waiters.map(|(sequence, waiter)| (*sequence, waiter.wait.callee)).collect();
         callees.sort_unstable();
         callees.into_iter().map(|(_, callee)| callee).collect()
     }
@@ -70,17 +72,17 @@ impl CreditWaiters {
     pub fn insert_waiter(&mut self, waiter: CreditWaiter) {
         let wait = waiter.wait;
         self.deadlines.insert((wait.deadline, wait.sequence, wait.callee));
-        self.queues.entry(wait.callee).or_default().insert(wait.sequence, waiter);
+        self.queues.entry(wait.callee.name_hash).or_default().insert(wait.sequence, waiter);
     }
 
     /// Removes the waiter for `callee` with `sequence`, if it exists.
     pub fn remove_waiter(&mut self, callee: Callee, sequence: u64) -> Option<CreditWaiter> {
-        let queue = self.queues.get_mut(&callee)?;
+        let queue = self.queues.get_mut(&callee.name_hash)?;
         let waiter = queue.remove(&sequence)?;
         if queue.is_empty() {
-            self.queues.remove(&callee);
+            self.queues.remove(&callee.name_hash);
         }
-        self.deadlines.remove(&(waiter.wait.deadline, sequence, callee));
+        self.deadlines.remove(&(waiter.wait.deadline, sequence, waiter.wait.callee));
         Some(waiter)
     }
 
@@ -95,7 +97,7 @@ impl CreditWaiters {
     pub fn grant_credits(&mut self, callee: Callee, credits: &mut Credits) -> (Vec<CreditWaiter>, u64) {
         let (mut granted, mut examined_count) = (Vec::new(), 0);
         let mut exhausted_caller = None;
-        for waiter in self.queues.get(&callee).into_iter().flat_map(BTreeMap::values) {
+        for waiter in self.queues.get(&callee.name_hash).into_iter().flat_map(BTreeMap::values) {
             examined_count += 1;
             if exhausted_caller == Some(waiter.caller) {
                 continue;

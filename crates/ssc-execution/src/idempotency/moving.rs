@@ -13,9 +13,13 @@ const COUNTERS: [(Section, u64); 2] = [(Section::KeyBytes, 1), (Section::KnownAc
 #[derive(Debug, Serialize, Deserialize)]
 pub struct MovedKeyTotals {
     provenance: Option<Provenance>,
-    /// In the order of [`COUNTERS`].
+    /// In the order of [`COUNTERS`]. Only protocol version 2 sets them, which has no [`MovedKeyUsage`].
     totals: [u64; 2],
 }
+
+/// For each of [`COUNTERS`], the remaining lifetimes in milliseconds with their amounts.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct MovedKeyUsage([Vec<(u64, u64)>; 2]);
 
 /// The key of a suspended update.
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,14 +38,26 @@ impl RunningKey {
 
 impl KeyStore<'_> {
     pub fn read_key_totals(&self, service_id: u64) -> Result<MovedKeyTotals, StateError> {
-        let mut totals = [0; 2];
-        for (total, (section, _)) in totals.iter_mut().zip(COUNTERS) {
-            *total = self.read_total(section, service_id)?;
-        }
-        Ok(MovedKeyTotals { provenance: self.find_provenance(service_id)?, totals })
+        Ok(MovedKeyTotals { provenance: self.find_provenance(service_id)?, totals: [0; 2] })
     }
 
-    /// The keys keep their expiries, but count for a whole retention period, because served times differ between groups.
+    /// Returns what the keys and the known accounts of a service count, unless that is nothing.
+    pub fn read_key_usage(&self, service_id: u64) -> Result<Option<MovedKeyUsage>, StateError> {
+        let mut usage = MovedKeyUsage::default();
+        for (amounts, (section, _)) in usage.0.iter_mut().zip(COUNTERS) {
+            *amounts = self.list_amounts(section, service_id)?;
+        }
+        Ok(usage.0.iter().any(|amounts| !amounts.is_empty()).then_some(usage))
+    }
+
+    pub fn install_key_usage(&mut self, service_id: u64, usage: MovedKeyUsage) -> Result<(), StateError> {
+        for (amounts, (section, period_count)) in usage.0.iter().zip(COUNTERS) {
+            self.add_moved_amounts(section, service_id, amounts, period_count * self.limits.idempotency_retention_ms)?;
+        }
+        Ok(())
+    }
+
+    /// The totals have no lifetimes, so they count for a whole retention period.
     pub fn install_key_totals(&mut self, service_id: u64, moved: MovedKeyTotals) -> Result<(), StateError> {
         if let Some(provenance) = &moved.provenance {
             self.write_provenance(service_id, provenance);

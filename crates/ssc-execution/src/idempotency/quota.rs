@@ -133,6 +133,26 @@ impl KeyStore<'_> {
         Ok(self.read_counter(section.build_key(service_id, &[]))?.get_total())
     }
 
+    /// Returns the remaining lifetimes and the amounts of the counter `section` of a service.
+    pub(super) fn list_amounts(&self, section: Section, service_id: u64) -> Result<Vec<(u64, u64)>, StateError> {
+        Ok(self.read_counter(section.build_key(service_id, &[]))?.usage.list_amounts(self.time))
+    }
+
+    /// Adds the result of [`Self::list_amounts`] in another group to the counter `section` of a service and to that of the group.
+    pub(super) fn add_moved_amounts(
+        &mut self,
+        section: Section,
+        service_id: u64,
+        amounts: &[(u64, u64)],
+        retention_ms: u64,
+    ) -> Result<(), StateError> {
+        for mut counter in self.read_counters(section, service_id)? {
+            counter.usage.add_moved_amounts(amounts, self.time, retention_ms);
+            self.write_counter(&counter);
+        }
+        Ok(())
+    }
+
     /// Adds `amount` to the counter `section` of a service and to that of the group.
     pub(super) fn increase_totals(
         &mut self,

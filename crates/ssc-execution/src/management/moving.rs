@@ -64,11 +64,26 @@ pub fn store_moved_module(context: &mut BlockContext, module: MovedModule) -> Re
     let id = read_record(context.tree, &id_key)?.expect("the upload has succeeded");
     change_module(context, id, |record| record.pins.extend(pins))?;
     acquire_module(context, id)?;
-    let schema_key = Table::ModuleSchema.build_key(&[id]);
-    if let (Some(schema), None) = (schema, context.tree.get(&schema_key)?) {
-        context.tree.put_new(&schema_key, schema);
-    }
+    schema.map_or(Ok(()), |schema| store_moved_schema(context, id, schema))?;
     Ok(Ok(id))
+}
+
+/// Returns the records in [`Table::ModuleSchema`] of those `module_ids` that have one.
+pub fn read_moved_schemas(context: &BlockContext, module_ids: BTreeSet<u64>) -> Result<Vec<(u64, Bytes)>, StateError> {
+    let mut schemas = Vec::new();
+    for id in module_ids {
+        schemas.extend(context.tree.get(&Table::ModuleSchema.build_key(&[id]))?.map(|schema| (id, schema)));
+    }
+    Ok(schemas)
+}
+
+/// Stores `schema` for the module `id`, unless it has one.
+pub fn store_moved_schema(context: &mut BlockContext, id: u64, schema: Bytes) -> Result<(), StateError> {
+    let key = Table::ModuleSchema.build_key(&[id]);
+    if context.tree.get(&key)?.is_none() {
+        context.tree.put_new(&key, schema);
+    }
+    Ok(())
 }
 
 pub fn read_moved_records(

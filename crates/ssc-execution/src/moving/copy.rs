@@ -25,7 +25,8 @@ use crate::keys::{
 use crate::management::read_moved_module;
 use crate::storage::compute_entry_bytes;
 
-/// No page is sent while this much of all moves to its destination has no receipt. Calls share that stream.
+/// While this much of all moves to a destination has no receipt, a page waits for the receipts of all earlier pages. Calls
+/// share that stream. Mirrored writes can fill the window for ever.
 const WINDOW_BYTES: u64 = 512 << 10;
 const MAX_PAGE_BYTES: u64 = 224 << 10;
 /// What an entry counts against the page and the rate, beside its size.
@@ -88,9 +89,11 @@ pub(super) fn copy_page(context: &mut BlockContext, outgoing: &mut OutgoingMove)
     let (time, rate) = (context.state.clock.timer_time, outgoing.max_bytes_per_second);
     let moves = context.state.moves.outgoing.values().chain([&*outgoing]);
     let sharing_moves = moves.filter(|other| other.status.destination == outgoing.status.destination);
-    let unconfirmed_bytes: u64 = sharing_moves.map(|other| other.batch.get_unconfirmed_bytes()).sum();
+    let unconfirmed_bytes: u64 = sharing_moves.clone().map(|other| other.batch.get_unconfirmed_bytes()).sum();
+    let has_unconfirmed_page =
+        sharing_moves.map(|other| &other.batch).any(|batch| batch.required_bytes > Some(batch.confirmed_bytes));
     let is_complete = is_copy_complete(context, outgoing)?;
-    if is_complete || unconfirmed_bytes >= WINDOW_BYTES {
+    if is_complete || (unconfirmed_bytes >= WINDOW_BYTES && has_unconfirmed_page) {
         return Ok(is_complete);
     }
     let interval_ms = PAGE_INTERVAL_MS.min((MAX_PAGE_BYTES * 1000).div_ceil(rate));
@@ -179,6 +182,7 @@ fn send_page(context: &mut BlockContext, outgoing: &mut OutgoingMove, max_bytes:
         batch.copied_count += 1;
     }
     send_to_destination(context, outgoing, SourceMessage::Entries(entries));
+    outgoing.batch.required_bytes = None;
     Ok(used_bytes)
 }
 
@@ -252,7 +256,7 @@ pub fn mirror_writes(context: &mut BlockContext) -> Result<(), StateError> {
         }
         match mirror_entries(context, &mut outgoing, keys)? {
             Ok(()) => store_move(context, outgoing),
-            Err(cause) => abort_move(context, outgoing, cause),
+            Err(cause) => abort_move(context, outgoing, cause)?,
         }
     }
     Ok(())

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{GroupId, HashRange, HashRanges, StateError, StateRead, StateWrite, Timestamp};
 
 use super::arriving_calls::{clear_arriving_calls, set_arriving_count};
+use super::conditions::{Conditions, accept_conditions};
 use super::copy::{CopiedEntry, CopiedTable};
 use super::former_states::install_former_states;
 use super::holds::{find_unfinished_hold, refresh_routes};
@@ -17,15 +18,16 @@ use super::key_expiry::STAGING_TIME;
 use super::messages::{DestinationMessage, MoveMessage, SourceMessage, send_move_message};
 use super::orders::{has_permit, write_permit};
 use super::read_records;
+use super::relays::end_moved_calls;
+use super::retransmission::record_installation;
 use super::source::MAX_BYTES_BEFORE_HANDOFF;
 use super::trust::exchange_successors;
-use crate::clock::MAX_TIMER_ADVANCE_MS;
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
 use crate::disk_space::DiskLevel;
 use crate::idempotency::{GROUP_ID, KeyStore, open_key_store};
 use crate::keys::{Key, Table, join_key, read_record};
-use crate::management::{allocate_service, release_module, store_moved_module};
+use crate::management::{allocate_service, release_module, store_moved_module, store_moved_schema};
 use crate::reclaim::start_reclaiming;
 use crate::services::Service;
 use crate::storage::compute_entry_bytes;
@@ -61,11 +63,22 @@ pub struct IncomingBatch {
     /// That of the last receipt that was sent. It is 0 until the offer is accepted.
     confirmed_bytes: u64,
     is_refused: bool,
+    /// They have their own record.
+    #[serde(skip)]
+    pub conditions: Conditions,
 }
 
 impl IncomingBatch {
     fn build_key(&self) -> Key {
         Table::IncomingBatch.build_key(&[self.source.0.into(), self.id])
+    }
+
+    pub fn build_conditions_key(&self) -> Key {
+        Table::IncomingConditions.build_key(&[self.source.0.into(), self.id])
+    }
+
+    pub fn is_accepted(&self) -> bool {
+        self.confirmed_bytes > 0
     }
 
     /// Returns whether no handoff can follow: a refused batch gets no further receipt, and a handoff needs one.
@@ -88,7 +101,8 @@ pub(super) fn handle_source_message(
     let Some(mut batch) = context.state.moves.incoming.remove(&(source, id)) else {
         let SourceMessage::Offer(offer) = message else { return Ok(()) };
         let (module_ids, receipt) = (BTreeMap::new(), Receipt { bytes: message_bytes, has_new_module: false });
-        let batch = IncomingBatch { source, id, offer, module_ids, receipt, confirmed_bytes: 0, is_refused: false };
+        let (confirmed_bytes, is_refused, conditions) = Default::default();
+        let batch = IncomingBatch { source, id, offer, module_ids, receipt, confirmed_bytes, is_refused, conditions };
         return handle_offer(context, batch);
     };
     batch.receipt.bytes += message_bytes;
@@ -132,6 +146,26 @@ pub(super) fn handle_source_message(
                 Err(cause) => refuse_batch(context, &mut batch, cause),
             }
         }
+        SourceMessage::Conditions(conditions) => {
+            if let Err(cause) = accept_conditions(context, &mut batch, conditions)? {
+                refuse_batch(context, &mut batch, cause);
+            }
+        }
+        SourceMessage::KeyUsages(usages) => {
+            for (source_id, usage) in usages {
+                let staged_key = batch.build_staged_key(source_id);
+                let staged = read_staged_service(context, &staged_key)?;
+                context.tree.put_record(&staged_key, &staged, false);
+                open_key_store(context).install_key_usage(staged.id, usage)?;
+            }
+        }
+        SourceMessage::Schemas(schemas) => {
+            for (source_id, schema) in schemas {
+                if let Some(module_id) = batch.module_ids.get(&source_id) {
+                    store_moved_schema(context, *module_id, schema)?;
+                }
+            }
+        }
         SourceMessage::FormerStates(states) => install_former_states(context, &batch, states)?,
         SourceMessage::QueueLengths(lengths) => {
             for (name, call_count) in
@@ -147,10 +181,13 @@ pub(super) fn handle_source_message(
             let own_sequence = counters.allocate_sequence();
             counters.allocate_sequences(last_sequence.saturating_sub(own_sequence));
             // The time of the services must not decrease, and their timers keep the remaining delay.
-            let timer_offset_ms = context.state.clock.convert_to_timer_time(block_time).get_ms_since(timer_time);
-            context.state.clock.advance_timer_time(timer_time);
+            let clock = &mut context.state.clock;
+            let timer_offset_ms =
+                clock.convert_to_timer_time(block_time).min(clock.timer_time).get_ms_since(timer_time);
+            clock.advance_timer_time(timer_time);
             install_batch(context, &batch, services, timer_offset_ms)?;
             write_permit(context, batch.offer.range);
+            record_installation(context, source, id);
             send_to_source(context, &batch, DestinationMessage::Installed);
             return close_batch(context, batch);
         }
@@ -159,8 +196,35 @@ pub(super) fn handle_source_message(
     Ok(())
 }
 
+/// Handles `message` if it is the next one of the batch `key`. After a rollback of this group, it may follow a gap.
+pub(super) fn handle_retransmission(
+    context: &mut BlockContext,
+    key @ (source, id): (GroupId, u64),
+    offset: u64,
+    message: SourceMessage,
+    message_bytes: u64,
+) -> Result<(), StateError> {
+    if context.state.moves.incoming.get(&key).is_none_or(|batch| batch.receipt.bytes != offset) {
+        return Ok(());
+    }
+    let is_handoff = matches!(message, SourceMessage::Handoff { .. });
+    handle_source_message(context, source, id, message, message_bytes)?;
+    if is_handoff { end_moved_calls(context, source) } else { Ok(()) }
+}
+
+impl Offer {
+    pub fn build_conditions(&self) -> Conditions {
+        Conditions { timer_time: self.timer_time, idempotency_bytes: self.idempotency_bytes, ..Conditions::default() }
+    }
+}
+
 fn handle_offer(context: &mut BlockContext, mut batch: IncomingBatch) -> Result<(), StateError> {
-    if let Err(cause) = check_offer(context, &batch)? {
+    let conditions = batch.offer.build_conditions();
+    let result = match check_offer(context, &batch)? {
+        Ok(()) => accept_conditions(context, &mut batch, conditions)?,
+        refusal => refusal,
+    };
+    if let Err(cause) = result {
         refuse_batch(context, &mut batch, cause);
     } else {
         write_permit(context, batch.offer.range);
@@ -180,12 +244,6 @@ fn check_offer(
     if !moves.routes.select_hashes(names, context.group).is_empty() {
         return Ok(Err("it already hosts some of these names".into()));
     }
-    let lag_ms = offer.timer_time.get_ms_since(context.state.clock.timer_time);
-    if lag_ms > MAX_TIMER_ADVANCE_MS {
-        return Ok(Err(format!(
-            "its timer time is {lag_ms} ms behind, and the time of a service must not decrease; see docs/time.md"
-        )));
-    }
     // The other batches will still bring the rest of their offers.
     let reserved_bytes =
         moves.incoming.values().map(|other| other.offer.storage_bytes.saturating_sub(other.receipt.bytes));
@@ -195,11 +253,10 @@ fn check_offer(
     // Keys are written again when their retention resumes.
     let key_bytes = offers().map(|offer| offer.idempotency_bytes.saturating_mul(2));
     let file_bytes = key_bytes.fold(disk_bytes, u64::saturating_add).min(1 << 60);
-    let result = context
+    Ok(context
         .check_capacity(growth_bytes as i64, false)
         .and(context.check_disk_growth(disk_bytes as i64))
-        .and(context.check_disk_space(DiskLevel::Growth, file_bytes));
-    Ok(result.and(open_key_store(context).check_imported_keys(offer.idempotency_bytes.min(1 << 60))?))
+        .and(context.check_disk_space(DiskLevel::Growth, file_bytes)))
 }
 
 fn refuse_batch(context: &mut BlockContext, batch: &mut IncomingBatch, cause: String) {
@@ -307,6 +364,7 @@ fn stage_entries(context: &mut BlockContext, batch: &IncomingBatch, entries: &[C
 /// Removes a batch, and erases what is still staged for it like the state of deleted services.
 fn close_batch(context: &mut BlockContext, batch: IncomingBatch) -> Result<(), StateError> {
     context.tree.delete(&batch.build_key());
+    context.tree.delete(&batch.build_conditions_key());
     for (key, staged) in read_records(context.tree, Table::StagedService, &[batch.source.0.into(), batch.id])? {
         context.tree.delete(&key);
         start_reclaiming(context, &staged);
@@ -314,8 +372,11 @@ fn close_batch(context: &mut BlockContext, batch: IncomingBatch) -> Result<(), S
     batch.module_ids.into_values().try_for_each(|id| release_module(context, id))
 }
 
-pub(super) fn discard_batches_from(context: &mut BlockContext, peer: GroupId) -> Result<(), StateError> {
-    let batches = Vec::from_iter(context.state.moves.incoming.extract_if(.., |(source, _), _| *source == peer));
+pub(super) fn discard_batches(
+    context: &mut BlockContext,
+    is_selected: impl Fn(&IncomingBatch) -> bool,
+) -> Result<(), StateError> {
+    let batches = Vec::from_iter(context.state.moves.incoming.extract_if(.., |_, batch| is_selected(batch)));
     batches.iter().try_for_each(|(_, batch)| clear_arriving_calls(context, &batch.offer.names))?;
     batches.into_iter().try_for_each(|(_, batch)| close_batch(context, batch))
 }

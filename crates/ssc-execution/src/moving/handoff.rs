@@ -1,6 +1,6 @@
 //! The step at which the source gives up a batch. All that the copy lacks travels in one message.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use ssc_runtime::Handle;
@@ -8,11 +8,13 @@ use ssc_types::{
     Bytes, GroupId, MovePhase, RejectionReason, RequestId, ServiceName, StateError, StateRead, StateWrite,
 };
 
+use super::conditions::request_conditions;
 use super::former_states::{hand_off_former_states, prepare_former_states};
 use super::messages::SourceMessage;
 use super::relays::{RelayTarget, build_moved_caller_key, create_relay, take_foreign_request, write_relay};
 use super::routes::{RoutedCall, route_call, set_routes};
-use super::source::{OutgoingMove, Stage, StepResult, list_live_members, send_to_destination};
+use super::single_names::remove_single_names;
+use super::source::{Batch, OutgoingMove, Stage, StepResult, list_live_members, restart_batch, send_to_destination};
 use super::space::reserve_handoff_space;
 use crate::clock::GroupClock;
 use crate::context::BlockContext;
@@ -22,7 +24,7 @@ use crate::idempotency::{MovedKeyTotals, RunningKey, open_key_store};
 use crate::invocation::{Invocation, SlotState};
 use crate::invocation_table::{build_blob_key, read_invocation};
 use crate::keys::{Table, read_key_number, scan_records};
-use crate::management::{MovedRecords, read_moved_records, remove_service};
+use crate::management::{MovedRecords, read_moved_records, read_moved_schemas, remove_service};
 use crate::requests::build_rejection;
 use crate::services::Service;
 use crate::task::{CallOrigin, InvocationKey, Origin, RequestOrigin, Task};
@@ -63,6 +65,25 @@ impl MovedService {
     }
 }
 
+/// Returns the highest hash up to which the services of `batch` fill half of a handoff, unless all do or they cannot be divided.
+pub(super) fn find_last_handoff_hash(context: &mut BlockContext, batch: &Batch) -> Result<Option<u64>, StateError> {
+    let mut services = list_live_members(context, batch)?;
+    services.sort_by_cached_key(|(name, _)| name.compute_hash());
+    let (first_hash, mut bytes) = (services.first().map(|(name, _)| name.compute_hash()), 0);
+    if services.len() < 2 {
+        return Ok(None);
+    }
+    for (name, service) in services {
+        let hash = name.compute_hash();
+        bytes += context.state.scheduler.get_call_bytes(&name);
+        read_moved_service(context, name, service, &mut bytes)?;
+        if bytes > MAX_HANDOFF_BYTES / 2 && Some(hash) > first_hash {
+            return Ok(Some(hash - 1));
+        }
+    }
+    Ok(None)
+}
+
 /// Hands the batch off, unless the destination still needs a module or the keys of a former state.
 pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepResult {
     if !prepare_former_states(context, outgoing)? {
@@ -73,19 +94,22 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
     let scheduler = &context.state.scheduler;
     let queues = scheduler.iter_services().filter(|name| names.contains_hash(name.compute_hash()));
     let queues = BTreeSet::from_iter(queues.cloned());
-    let mut bytes = queues.iter().map(|name| scheduler.get_call_bytes(name)).sum();
-    let mut services = Vec::new();
+    let call_bytes = queues.iter().map(|name| scheduler.get_call_bytes(name)).sum();
+    let (mut services, mut bytes) = (Vec::new(), call_bytes);
     for (name, service) in list_live_members(context, &outgoing.batch)? {
         services.push(read_moved_service(context, name, service, &mut bytes)?);
     }
     if bytes > MAX_HANDOFF_BYTES {
+        if find_last_handoff_hash(context, &outgoing.batch)?.is_some() {
+            return restart_batch(context, outgoing).map(Ok);
+        }
         return Ok(Err(format!(
             "timers, suspended invocations and queued calls exceed {MAX_HANDOFF_BYTES} bytes; let some finish"
         )));
     }
-    // The stream gets a copy of all of it, and the originals take space until their merge.
+    // The stream gets a copy of all of it, all but the calls are also retained, and the originals take space until their merge.
     if bytes > SMALL_STEP_BYTES
-        && let Err(cause) = context.check_disk_space(DiskLevel::Files, bytes)
+        && let Err(cause) = context.check_disk_space(DiskLevel::Files, 2 * bytes - call_bytes)
     {
         return Ok(Err(format!(
             "group {} cannot store its timers, invocations and calls for the handoff: {cause}",
@@ -94,32 +118,69 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
     }
     let module_ids = BTreeSet::from_iter(services.iter().flat_map(MovedService::iter_module_ids));
     outgoing.batch.unsent_modules = &module_ids - &outgoing.batch.sent_modules;
-    if !outgoing.batch.unsent_modules.is_empty() || !reserve_handoff_space(context, outgoing, bytes)? {
+    // Both requests travel together.
+    if !outgoing.batch.unsent_modules.is_empty()
+        || !(reserve_handoff_space(context, outgoing, bytes)? & request_conditions(context, outgoing, &services)?)
+    {
         outgoing.next_work_time = context.state.clock.timer_time;
         return Ok(Ok(()));
     }
 
+    (outgoing.batch.stage, outgoing.status.phase) = (Stage::HandedOff, MovePhase::Installing);
+    let schemas = read_moved_schemas(context, module_ids)?;
+    send_to_destination(context, outgoing, SourceMessage::Schemas(schemas));
+    send_key_usages(context, outgoing, &services)?;
     services.iter_mut().try_for_each(|moved| detach_service(context, moved, destination))?;
     hand_off_former_states(context, outgoing)?;
+    remove_single_names(context, &names)?;
     outgoing.names.take_intersection(&names);
     outgoing.status.service_count += services.len() as u64;
-    (outgoing.batch.stage, outgoing.status.phase) = (Stage::HandedOff, MovePhase::Installing);
+    let lengths = queues.iter().map(|name| (name.clone(), context.state.scheduler.get_call_count(name)));
+    let lengths = Vec::from_iter(lengths.filter(|(_, call_count)| *call_count > 0));
+    let mut queued_tasks = Vec::new();
+    for name in queues {
+        context.state.disk.add_written_bytes(context.state.scheduler.get_call_bytes(&name));
+        queued_tasks.push((context.state.scheduler.take_tasks(&name, context.tree)?, name));
+    }
+    sort_invocations(&mut services, queued_tasks.iter().flat_map(|(tasks, _)| tasks));
     let counters = &mut context.state.counters;
     let (last_service_id, last_sequence) = (counters.last_service_id, counters.allocate_sequence());
     let GroupClock { block_time, timer_time, .. } = context.state.clock;
     let handoff = SourceMessage::Handoff { services, last_service_id, last_sequence, block_time, timer_time };
-    let lengths = queues.iter().map(|name| (name.clone(), context.state.scheduler.get_call_count(name)));
-    let lengths = Vec::from_iter(lengths.filter(|(_, call_count)| *call_count > 0));
     if !lengths.is_empty() {
         send_to_destination(context, outgoing, SourceMessage::QueueLengths(lengths));
     }
     send_to_destination(context, outgoing, handoff);
     set_routes(context, &names, destination);
-    queues.into_iter().try_for_each(|name| forward_queue(context, name))?;
+    queued_tasks.into_iter().try_for_each(|(tasks, name)| forward_queue(context, name, tasks))?;
     for (peer, _) in context.registry.iter_groups() {
         context.state.moves.redirects.entry(peer).or_default().extend(names.get_ranges());
     }
     Ok(Ok(()))
+}
+
+/// Sends what the idempotency keys of `services` and of the former states count.
+fn send_key_usages(
+    context: &mut BlockContext,
+    outgoing: &mut OutgoingMove,
+    services: &[MovedService],
+) -> Result<(), StateError> {
+    let former_states = open_key_store(context).list_former_states(outgoing.batch.names.get_ranges(), usize::MAX)?;
+    let mut usages = Vec::new();
+    for id in services.iter().map(|moved| moved.service.id).chain(former_states.into_iter().map(|(_, id)| id)) {
+        usages.extend(open_key_store(context).read_key_usage(id)?.map(|usage| (id, usage)));
+    }
+    if !usages.is_empty() {
+        send_to_destination(context, outgoing, SourceMessage::KeyUsages(usages));
+    }
+    Ok(())
+}
+
+/// Orders the runnable invocations like their resumptions in `tasks`. The destination queues them in that order.
+fn sort_invocations<'a>(services: &mut [MovedService], tasks: impl Iterator<Item = &'a Task>) {
+    let ids = tasks.filter_map(|task| if let Task::Resume(key) = task { Some(key.invocation_id) } else { None });
+    let indices = BTreeMap::from_iter(ids.zip(0_usize..));
+    services.iter_mut().for_each(|moved| moved.invocations.sort_by_key(|invocation| indices.get(&invocation.id)));
 }
 
 /// Adds the size of what it reads to `bytes`. The result is incomplete if that exceeds [`MAX_HANDOFF_BYTES`].
@@ -231,11 +292,10 @@ fn detach_origin(
     Ok(())
 }
 
-/// Empties the queue of a name that has been handed off.
-fn forward_queue(context: &mut BlockContext, name: ServiceName) -> Result<(), StateError> {
+/// Passes on the queued `tasks` of a name that has been handed off.
+fn forward_queue(context: &mut BlockContext, name: ServiceName, tasks: Vec<Task>) -> Result<(), StateError> {
     let route = context.state.moves.routes.find_route(name.compute_hash());
-    context.state.disk.add_written_bytes(context.state.scheduler.get_call_bytes(&name));
-    for task in context.state.scheduler.take_tasks(&name, context.tree)? {
+    for task in tasks {
         match task {
             Task::Call(call) => {
                 let routed = RoutedCall { callee: name.clone(), call, expected_group: None };

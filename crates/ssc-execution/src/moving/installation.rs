@@ -9,6 +9,7 @@ use super::holds::{HoldKind, start_hold};
 use super::key_expiry::schedule_key_expiries;
 use super::relays::{RelayTarget, build_moved_caller_key, insert_foreign_request, write_relay};
 use super::routes::set_routes;
+use super::single_names::record_single_names;
 use crate::context::BlockContext;
 use crate::cost::{DEPLOYMENT_FUEL, STATE_ENTRY_FUEL, SUSPENSION_FUEL};
 use crate::idempotency::open_key_store;
@@ -19,24 +20,25 @@ use crate::management::install_moved_records;
 use crate::services::Service;
 use crate::task::{InvocationKey, Origin, Task};
 use crate::timers::{MethodTimer, TimerEffects};
-use crate::waits::TimerKey;
 
 /// `timer_offset_ms` is added to the timer times of the source.
 pub(super) fn install_batch(
     context: &mut BlockContext,
     batch: &IncomingBatch,
-    services: Vec<MovedService>,
+    mut services: Vec<MovedService>,
     timer_offset_ms: u64,
 ) -> Result<(), StateError> {
     let (names, mut open_callees) = (&batch.offer.names, Vec::new());
+    translate_timer_keys(context, &mut services, timer_offset_ms);
     for moved in services {
         // A correct source sends no other service.
         if names.contains_hash(moved.name.compute_hash())
             && moved.iter_module_ids().all(|id| batch.module_ids.contains_key(&id))
         {
-            install_service(context, batch, moved, timer_offset_ms, &mut open_callees)?;
+            install_service(context, batch, moved, &mut open_callees)?;
         }
     }
+    record_single_names(context, names);
     set_routes(context, names, context.group);
     start_hold(context, HoldKind::Arrival, batch.source, names.clone());
     start_hold(context, HoldKind::Callers(names.clone()), batch.source, open_callees.into());
@@ -47,7 +49,6 @@ fn install_service(
     context: &mut BlockContext,
     batch: &IncomingBatch,
     moved: MovedService,
-    timer_offset_ms: u64,
     open_callees: &mut Vec<HashRange>,
 ) -> Result<(), StateError> {
     let MovedService { name, service: previous, records, key_totals, timers, invocations } = moved;
@@ -57,10 +58,7 @@ fn install_service(
     context.tree.delete(&staged_key);
     let mut effects = TimerEffects::default();
     for (key, value) in timers {
-        effects.add_timer(
-            allocate_timer_key(context, key.due_time.add_ms(timer_offset_ms)),
-            MethodTimer::decode(&staged_key, &value)?,
-        );
+        effects.add_timer(key, MethodTimer::decode(&staged_key, &value)?);
     }
     let service = Service {
         id: staged.id,
@@ -78,14 +76,26 @@ fn install_service(
     install_moved_records(context, &name, &service, records, &batch.module_ids)?;
     open_key_store(context).install_key_totals(service.id, key_totals)?;
     schedule_key_expiries(context, service.id);
-    invocations
-        .into_iter()
-        .for_each(|moved| install_invocation(context, batch, service.id, moved, timer_offset_ms, open_callees));
+    invocations.into_iter().for_each(|moved| install_invocation(context, batch, service.id, moved, open_callees));
     Ok(())
 }
 
-fn allocate_timer_key(context: &mut BlockContext, due_time: Timestamp) -> TimerKey {
-    TimerKey { due_time, sequence: context.state.counters.allocate_sequence() }
+/// Gives all timers, sleeps and credit waits of `services` the times and sequence numbers of this group. They keep their order.
+fn translate_timer_keys(context: &mut BlockContext, services: &mut [MovedService], timer_offset_ms: u64) {
+    let mut keys = Vec::<(&mut u64, &mut Timestamp)>::new();
+    for MovedService { timers, invocations, .. } in services {
+        keys.extend(timers.iter_mut().map(|(key, _)| (&mut key.sequence, &mut key.due_time)));
+        let slots = invocations.iter_mut().flat_map(|moved| &mut moved.invocation.slots.entries);
+        keys.extend(slots.filter_map(|slot| match &mut slot.state {
+            SlotState::Sleep(key) => Some((&mut key.sequence, &mut key.due_time)),
+            SlotState::CreditWait(wait) => Some((&mut wait.sequence, &mut wait.deadline)),
+            _ => None,
+        }));
+    }
+    keys.sort_by_key(|(sequence, _)| **sequence);
+    for (sequence, time) in keys {
+        (*sequence, *time) = (context.state.counters.allocate_sequence(), time.add_ms(timer_offset_ms));
+    }
 }
 
 fn install_invocation(
@@ -93,7 +103,6 @@ fn install_invocation(
     batch: &IncomingBatch,
     service_id: u64,
     moved: MovedInvocation,
-    timer_offset_ms: u64,
     open_callees: &mut Vec<HashRange>,
 ) {
     let MovedInvocation { id: previous_id, mut invocation, blobs, idempotency_key, requests } = moved;
@@ -107,12 +116,7 @@ fn install_invocation(
                 reroute(callee);
                 context.state.credits.acquire_credit(*callee, service_id, *bytes);
             }
-            SlotState::Sleep(timer) => *timer = allocate_timer_key(context, timer.due_time.add_ms(timer_offset_ms)),
-            SlotState::CreditWait(wait) => {
-                reroute(&mut wait.callee);
-                TimerKey { due_time: wait.deadline, sequence: wait.sequence } =
-                    allocate_timer_key(context, wait.deadline.add_ms(timer_offset_ms));
-            }
+            SlotState::CreditWait(wait) => reroute(&mut wait.callee),
             _ => {}
         }
         if let SlotState::Call { callee, .. } = slot.state {

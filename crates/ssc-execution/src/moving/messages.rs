@@ -1,19 +1,24 @@
 //! The stream messages of moves. Each follows all calls and responses that its group has sent before.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, GroupId, HashRanges, MAX_PAYLOAD_BYTES, ServiceName, StateError, StateWrite, Timestamp, codec};
 
+use super::conditions::Conditions;
 use super::copy::CopiedEntry;
-use super::destination::{Offer, Receipt, handle_source_message};
+use super::destination::{Offer, Receipt, handle_retransmission, handle_source_message};
 use super::former_states::MovedFormerState;
 use super::handoff::MovedService;
 use super::holds::{Fence, handle_fence, handle_fence_answer, refresh_routes};
+use super::retransmission::finish_repair;
 use super::source::handle_destination_message;
 use super::space::MAX_UNRESERVED_HANDOFF_BYTES;
 use super::trust::{Announcement, handle_announcement};
 use super::{build_prefix_end, read_records};
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
+use crate::idempotency::MovedKeyUsage;
 use crate::keys::{Table, decode_record, scan_records};
 use crate::management::MovedModule;
 
@@ -24,8 +29,9 @@ pub const MOVE_MESSAGE_TAG: u8 = 0x7f;
 const HAS_EARLIER_FRAGMENT: u8 = 1;
 const HAS_LATER_FRAGMENT: u8 = 2;
 
-/// The first bytes of [`MoveMessage::Source`] and [`SourceMessage::Handoff`].
+/// The first bytes of [`MoveMessage::Source`], [`MoveMessage::Retransmission`] and [`SourceMessage::Handoff`].
 const SOURCE_TAG: u8 = 4;
+const RETRANSMISSION_TAG: u8 = 6;
 const HANDOFF_TAG: u8 = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,6 +46,15 @@ pub enum MoveMessage {
     Source(u64, SourceMessage),
     /// From the destination of the batch with this ID.
     Destination(u64, DestinationMessage),
+    /// Repeats the [`MoveMessage::Source`] of size `bytes` that followed `offset` bytes of its batch in an earlier stream.
+    Retransmission {
+        batch_id: u64,
+        offset: u64,
+        bytes: u64,
+        message: SourceMessage,
+    },
+    /// Follows the retransmissions of a repaired stream, with the batches whose handoffs are unconfirmed. All others have ended.
+    Repair(BTreeSet<u64>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,6 +78,12 @@ pub enum SourceMessage {
     FormerStates(Vec<MovedFormerState>),
     /// Raises [`Offer::pending_bytes`]. A large handoff waits for the receipt of this message.
     Reservation(u64),
+    /// Replaces the conditions of the offer. The handoff waits for the receipt of this message.
+    Conditions(Conditions),
+    /// Precedes the handoff, with what the idempotency keys of each service ID in the source count.
+    KeyUsages(Vec<(u64, MovedKeyUsage)>),
+    /// Precedes the handoff, with the schema of each module ID in the source. A module has none before its first deployment.
+    Schemas(Vec<(u64, Bytes)>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,11 +93,17 @@ pub enum DestinationMessage {
     /// Asks for an abort, with the cause.
     Refusal(String),
     Installed,
+    /// Answers a [`MoveMessage::Repair`]: the destination has no record of an installation, and cannot install the batch.
+    UnknownBatch,
 }
 
 /// Sends `message` to `peer`, another group, and returns its size.
 pub(super) fn send_move_message(context: &mut BlockContext, peer: GroupId, message: &MoveMessage) -> u64 {
-    let encoding = codec::encode(message);
+    send_encoding(context, peer, &codec::encode(message))
+}
+
+/// As [`send_move_message`], for an encoded message.
+pub(super) fn send_encoding(context: &mut BlockContext, peer: GroupId, encoding: &[u8]) -> u64 {
     context.state.disk.add_written_bytes(encoding.len() as u64);
     context.state.outbox.close_messages(&mut context.state.streams, peer);
     let last_index = (encoding.len() - 1) / MAX_PAYLOAD_BYTES;
@@ -109,6 +136,10 @@ pub fn has_move_message_space(context: &BlockContext, peer: GroupId, message: &[
 /// Returns whether `first_fragment` starts the encoding of a [`SourceMessage::Handoff`].
 fn is_handoff(first_fragment: &[u8]) -> bool {
     matches!(postcard::take_from_bytes::<(u8, u64, u8)>(first_fragment), Ok(((SOURCE_TAG, _, HANDOFF_TAG), _)))
+        || matches!(
+            postcard::take_from_bytes::<(u8, [u64; 3], u8)>(first_fragment),
+            Ok(((RETRANSMISSION_TAG, _, HANDOFF_TAG), _))
+        )
 }
 
 /// Handles a stream message that starts with [`MOVE_MESSAGE_TAG`]. A malformed one changes nothing.
@@ -133,7 +164,11 @@ pub fn induct_move_message(context: &mut BlockContext, peer: GroupId, message: &
         Ok(MoveMessage::Source(id, message)) => {
             handle_source_message(context, peer, id, message, encoding.len() as u64)?
         }
-        Ok(MoveMessage::Destination(id, message)) => handle_destination_message(context, peer, id, message),
+        Ok(MoveMessage::Destination(id, message)) => handle_destination_message(context, peer, id, message)?,
+        Ok(MoveMessage::Retransmission { batch_id, offset, bytes, message }) => {
+            handle_retransmission(context, (peer, batch_id), offset, message, bytes.min(encoding.len() as u64))?
+        }
+        Ok(MoveMessage::Repair(batch_ids)) => finish_repair(context, peer, batch_ids)?,
         Err(_) => {}
     }
     Ok(())
@@ -155,9 +190,13 @@ mod tests {
 
     #[test]
     fn handoff_is_recognized_by_its_first_bytes() {
-        let (services, block_time, timer_time) = Default::default();
-        let handoff = SourceMessage::Handoff { services, last_service_id: 1, last_sequence: 2, block_time, timer_time };
-        assert!(is_handoff(&codec::encode(&MoveMessage::Source(300, handoff))));
+        let build_handoff = || {
+            let (services, block_time, timer_time) = Default::default();
+            SourceMessage::Handoff { services, last_service_id: 1, last_sequence: 2, block_time, timer_time }
+        };
+        assert!(is_handoff(&codec::encode(&MoveMessage::Source(300, build_handoff()))));
+        let message = MoveMessage::Retransmission { batch_id: 300, offset: 400, bytes: 5, message: build_handoff() };
+        assert!(is_handoff(&codec::encode(&message)));
         assert!(!is_handoff(&codec::encode(&MoveMessage::Source(3, SourceMessage::Entries(Vec::new())))));
     }
 }

@@ -3,10 +3,12 @@
 //! # Invariants
 //!
 //! - A name has at most one *host*, the group whose own route for it names itself. It has none while a handoff travels.
+//! - A stream repair discards no handoff: the source retains it until the destination confirms its installation.
 //! - Any other route names a group that has hosted the name later, so following routes ends at the host.
 //! - A path between a caller and a callee is used only after a fence has passed the previous path.
 
 mod arriving_calls;
+mod conditions;
 mod copy;
 mod destination;
 mod former_states;
@@ -17,7 +19,9 @@ mod key_expiry;
 mod messages;
 mod orders;
 mod relays;
+mod retransmission;
 mod routes;
+mod single_names;
 mod source;
 mod space;
 mod trust;
@@ -31,7 +35,7 @@ use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, StateError,
 
 pub use self::arriving_calls::{count_arriving_calls, count_queued_calls};
 pub use self::copy::mirror_writes;
-use self::destination::{IncomingBatch, answer_sources, discard_batches_from};
+use self::destination::{IncomingBatch, answer_sources, discard_batches};
 use self::holds::Hold;
 pub use self::holds::{Fence, dispatch_fence};
 use self::messages::take_fragments;
@@ -39,6 +43,7 @@ pub use self::messages::{MOVE_MESSAGE_TAG, has_move_message_space, induct_move_m
 pub use self::orders::{find_move_status, list_moves, list_routes, run_move_action};
 use self::relays::end_relays;
 pub use self::relays::{relay_response, take_foreign_request};
+use self::retransmission::retransmit_messages;
 use self::routes::send_redirects;
 pub use self::routes::{dispatch_call, find_foreign_route};
 use self::source::{OutgoingMove, fail_moves_to};
@@ -107,7 +112,10 @@ impl Moves {
             record.batch.members = members.unwrap_or_default();
             outgoing.insert(record.status.id, record);
         }
-        let incoming = read_records::<IncomingBatch>(tree, Table::IncomingBatch, &[])?;
+        let mut incoming = read_records::<IncomingBatch>(tree, Table::IncomingBatch, &[])?;
+        for (_, batch) in &mut incoming {
+            batch.conditions = read_record(tree, &batch.build_conditions_key())?.unwrap_or_default();
+        }
         let holds = read_records(tree, Table::Hold, &[])?;
         let foreign_requests = read_records(tree, Table::ForeignRequest, &[])?;
         let (mut has_staged_keys, cursors) = (false, Table::StagedKeyCursor);
@@ -155,11 +163,12 @@ pub fn answer_move_peers(context: &mut BlockContext) {
     answer_sources(context);
 }
 
-/// Ends all that relied on the streams with `peer`, which a repair has just discarded.
+/// Ends all that relied on the streams with `peer`, which a repair has just discarded, and repeats the handoffs.
 pub fn repair_moves(context: &mut BlockContext, peer: GroupId) -> Result<(), StateError> {
     take_fragments(context, peer)?;
     reset_trust(context, peer);
-    fail_moves_to(context, peer);
-    discard_batches_from(context, peer)?;
-    end_relays(context, peer)
+    fail_moves_to(context, peer)?;
+    retransmit_messages(context, peer)?;
+    discard_batches(context, |batch| batch.source == peer && !batch.is_accepted())?;
+    end_relays(context, &[peer.0.into()])
 }

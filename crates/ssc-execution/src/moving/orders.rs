@@ -8,6 +8,7 @@ use ssc_types::{
     Rejection, RejectionReason, Route, StateError, StateRead, StateWrite,
 };
 
+use super::single_names::list_single_names;
 use super::source::{OutgoingMove, abort_move, start_batch, store_move, take_moves};
 use crate::context::BlockContext;
 use crate::cost::DEPLOYMENT_FUEL;
@@ -33,17 +34,24 @@ fn require(condition: bool, reason: RejectionReason, build_message: impl FnOnce(
 }
 
 /// Returns the outcome of [`Action::PermitMove`] or [`Action::StartMove`].
-pub fn run_move_action(context: &mut BlockContext, sender: &PublicKey, action: &Action) -> CallOutcome {
+pub fn run_move_action(
+    context: &mut BlockContext,
+    sender: &PublicKey,
+    action: &Action,
+) -> Result<CallOutcome, StateError> {
     context.charge_fuel(DEPLOYMENT_FUEL);
     let result = match action {
         Action::PermitMove(scope) => authorize_move(context, sender, scope).map(|range| {
             write_permit(context, range);
             SUCCESS
         }),
-        Action::StartMove(order) => start_move(context, sender, order).map(|status| build_reply(&status)),
+        Action::StartMove(order) => match check_order(context, sender, order) {
+            Ok(range) => start_move(context, sender, order, range)?.map(|status| build_reply(&status)),
+            Err(rejection) => Err(rejection),
+        },
         _ => unreachable!("{action:?} is no action of a move"),
     };
-    result.unwrap_or_else(CallOutcome::Rejected)
+    Ok(result.unwrap_or_else(CallOutcome::Rejected))
 }
 
 fn authorize_move(context: &BlockContext, sender: &PublicKey, scope: &MoveScope) -> Result<HashRange, Rejection> {
@@ -75,7 +83,8 @@ pub(super) fn has_permit(context: &BlockContext, range: HashRange) -> Result<boo
     Ok(context.tree.get(&build_permit_key(range))?.is_some())
 }
 
-fn start_move(context: &mut BlockContext, sender: &PublicKey, order: &MoveOrder) -> Result<MoveStatus, Rejection> {
+/// Returns the range of a valid `order`.
+fn check_order(context: &BlockContext, sender: &PublicKey, order: &MoveOrder) -> Result<HashRange, Rejection> {
     let range = authorize_move(context, sender, &order.scope)?;
     let MoveOrder { destination, max_bytes_per_second, .. } = *order;
     require(context.registry.get_group(destination).is_some(), RejectionReason::InvalidRequest, || {
@@ -85,36 +94,66 @@ fn start_move(context: &mut BlockContext, sender: &PublicKey, order: &MoveOrder)
     require(rates.contains(&max_bytes_per_second), RejectionReason::InvalidRequest, || {
         format!("max_bytes_per_second is {max_bytes_per_second}; expected {} to {}", rates.start(), rates.end())
     })?;
+    Ok(range)
+}
+
+fn start_move(
+    context: &mut BlockContext,
+    sender: &PublicKey,
+    order: &MoveOrder,
+    range: HashRange,
+) -> Result<Result<MoveStatus, Rejection>, StateError> {
+    let MoveOrder { destination, max_bytes_per_second, .. } = *order;
     let is_same = |other: &OutgoingMove| (other.range, other.status.destination) == (range, destination);
     let mut outgoing = match take_moves(context, is_same).pop() {
         Some(outgoing) => outgoing,
         None if destination == context.group => {
-            let is_within = |other: &OutgoingMove| range.first <= other.range.first && other.range.last <= range.last;
-            for outgoing in take_moves(context, is_within) {
-                abort_move(context, outgoing, format!("key {sender} cancelled it"));
+            // A move is cancelled only as a whole.
+            let mut other_moves = context.state.moves.outgoing.values().filter(|other| !is_within(other, range));
+            if let Some(other) = other_moves.find(|other| other.names.has_overlap(&range.into())) {
+                return Ok(Err(reject_conflict(other, range)));
+            }
+            for outgoing in take_moves(context, |other| is_within(other, range)) {
+                abort_move(context, outgoing, format!("key {sender} cancelled it"))?;
             }
             create_move(context, range, HashRanges::default(), destination)
         }
         None => {
-            let names = context.state.moves.routes.select_hashes(&range.into(), context.group);
-            check_new_move(context, &names)?;
+            let mut names = context.state.moves.routes.select_hashes(&range.into(), context.group);
+            if let MoveScope::Slots { .. } = order.scope {
+                names.take_intersection(&list_single_names(context, range)?);
+            }
+            if let Err(rejection) = check_new_move(context, &names, range) {
+                return Ok(Err(rejection));
+            }
             create_move(context, range, names, destination)
         }
     };
     outgoing.max_bytes_per_second = max_bytes_per_second;
     let status = outgoing.status.clone();
     store_move(context, outgoing);
-    Ok(status)
+    Ok(Ok(status))
 }
 
-fn check_new_move(context: &BlockContext, names: &HashRanges) -> Result<(), Rejection> {
+fn is_within(outgoing: &OutgoingMove, range: HashRange) -> bool {
+    range.first <= outgoing.range.first && outgoing.range.last <= range.last
+}
+
+/// Returns the rejection of an order for `range` that overlaps the move `other`.
+fn reject_conflict(other: &OutgoingMove, range: HashRange) -> Rejection {
+    let (MoveStatus { id, source, destination, .. }, slots) = (&other.status, other.range.get_slots());
+    let remedy = match is_within(other, range) {
+        true => format!("wait for it, or cancel it by a move to group {source}"),
+        false => format!("it moves the slots {} to {} as a whole, so wait for it", slots.start(), slots.end()),
+    };
+    let message = format!("move {id} to group {destination} is unfinished; {remedy}");
+    Rejection { reason: RejectionReason::Conflict, message }
+}
+
+fn check_new_move(context: &BlockContext, names: &HashRanges, range: HashRange) -> Result<(), Rejection> {
     let moves = &context.state.moves;
     if let Some(other) = moves.outgoing.values().find(|other| other.names.has_overlap(names)) {
-        let MoveStatus { id, source, destination, .. } = other.status;
-        let message = format!(
-            "move {id} to group {destination} is unfinished; wait for it, or cancel it by a move to group {source}"
-        );
-        return Err(Rejection { reason: RejectionReason::Conflict, message });
+        return Err(reject_conflict(other, range));
     }
     require(moves.outgoing.len() < MAX_MOVE_COUNT, RejectionReason::Conflict, || {
         format!("group {} has {MAX_MOVE_COUNT} unfinished moves; wait for one", context.group)

@@ -99,8 +99,16 @@ fn complete_relay(context: &mut BlockContext, relay_key: &[u8], outcome: CallOut
     Ok(())
 }
 
-pub(super) fn end_relays(context: &mut BlockContext, peer: GroupId) -> Result<(), StateError> {
-    for (key, _) in read_records::<RelayTarget>(context.tree, Table::Relay, &[peer.0.into()])? {
+/// Ends the open calls that a retransmitted handoff has brought from `source`. It has addressed their responses to the
+/// discarded stream. No other handoff precedes that one in the repaired stream.
+pub(super) fn end_moved_calls(context: &mut BlockContext, source: GroupId) -> Result<(), StateError> {
+    end_relays(context, &[source.0.into(), MOVED_CALLER_ID])
+}
+
+/// Ends the relays whose keys start with `numbers`, of which the first is the peer.
+pub(super) fn end_relays(context: &mut BlockContext, numbers: &[u64]) -> Result<(), StateError> {
+    let peer = numbers[0];
+    for (key, _) in read_records::<RelayTarget>(context.tree, Table::Relay, numbers)? {
         let message = format!("the stream to group {peer} was repaired after a move; it may or may not have run");
         complete_relay(context, &key, build_failure(FailureReason::OutcomeUnknown, true, message))?;
     }

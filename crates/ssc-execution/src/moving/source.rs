@@ -8,14 +8,16 @@ use ssc_types::{
 };
 
 use super::destination::{Offer, Receipt};
-use super::messages::{DestinationMessage, MoveMessage, SourceMessage, send_move_message};
+use super::messages::{DestinationMessage, MoveMessage, SourceMessage, send_encoding};
 use super::orders::RETENTION_MS;
 
+use super::conditions::{build_conditions_key, measure_batch_keys, write_sent_conditions};
 use super::copy::copy_page;
 use super::former_states::add_former_members;
-use super::handoff::hand_off_batch;
+use super::handoff::{find_last_handoff_hash, hand_off_batch};
 use super::holds::{find_unfinished_hold, repeat_fences};
 use super::key_expiry::convert_key_expiries;
+use super::retransmission::{release_messages, retain_message};
 use super::space::build_reservation_key;
 use super::trust::{add_successor, exchange_successors};
 use crate::clock::MAX_BLOCK_INTERVAL_MS;
@@ -32,6 +34,10 @@ pub(super) const MAX_MEMBER_COUNT: usize = 8 * MAX_BATCH_SERVICE_COUNT;
 const MAX_SCANNED_SERVICE_COUNT: usize = 8192;
 /// A move fails once the writes of its services have left this much without a receipt.
 const MAX_UNCONFIRMED_BYTES: u64 = 64 << 20;
+/// It also fails once this much of their writes has followed the copy, without a block in which the handoff could travel.
+const MAX_CATCH_UP_BYTES: u64 = 2 * MAX_UNCONFIRMED_BYTES;
+/// It also fails once its pages exceed the offers by this factor and [`MAX_UNCONFIRMED_BYTES`].
+const MAX_GROWTH_FACTOR: u64 = 4;
 /// A handoff travels behind at most this much. A destination that has refused the batch relies on that.
 pub(super) const MAX_BYTES_BEFORE_HANDOFF: u64 = 2 << 20;
 /// The time that the destination gets to compile a new module in the background.
@@ -87,7 +93,7 @@ pub struct Batch {
     pub unsent_modules: BTreeSet<u64>,
     pub sent_bytes: u64,
     pub confirmed_bytes: u64,
-    /// `sent_bytes` when the copy was first complete, or after the last module.
+    /// `sent_bytes` after the last page, module or request to the destination. The handoff awaits its receipt.
     pub required_bytes: Option<u64>,
     pub min_handoff_time: Timestamp,
     /// [`crate::clock::GroupClock::compute_unserved_ms`] at the previous step of the copy.
@@ -97,6 +103,12 @@ pub struct Batch {
 impl Batch {
     pub fn get_unconfirmed_bytes(&self) -> u64 {
         self.sent_bytes.saturating_sub(self.confirmed_bytes)
+    }
+
+    /// Leaves the hashes above `last` to later batches.
+    fn truncate_names(&mut self, last: u64) {
+        self.members.retain(|member| member.name.compute_hash() <= last);
+        self.names = self.names.compute_intersection(&HashRange { first: 0, last }.into());
     }
 }
 
@@ -127,7 +139,7 @@ pub fn advance_moves(context: &mut BlockContext) -> Result<(), StateError> {
         };
         match result {
             Ok(()) => store_move(context, outgoing),
-            Err(cause) => abort_move(context, outgoing, cause),
+            Err(cause) => abort_move(context, outgoing, cause)?,
         }
     }
     convert_key_expiries(context)
@@ -145,6 +157,7 @@ pub(super) fn store_move(context: &mut BlockContext, outgoing: OutgoingMove) {
         context.tree.delete(&Table::OutgoingMove.build_key(&[id]));
         context.tree.delete(&Table::MoveMembers.build_key(&[id]));
         context.tree.delete(&build_reservation_key(id));
+        context.tree.delete(&build_conditions_key(id));
         let expiry = context.state.clock.served_time.add_ms(RETENTION_MS);
         let status = ssc_types::codec::encode(&outgoing.status);
         return context.tree.put_expiring(&Table::EndedMove.build_key(&[id]), status, expiry);
@@ -191,9 +204,7 @@ fn scan_services(
     }
     if batch.members.len() > MAX_BATCH_SERVICE_COUNT {
         batch.members.sort_by_cached_key(|member| member.name.compute_hash());
-        let last = batch.members[MAX_BATCH_SERVICE_COUNT - 1].name.compute_hash();
-        batch.members.truncate(batch.members.partition_point(|member| member.name.compute_hash() <= last));
-        batch.names = batch.names.compute_intersection(&HashRange { first: 0, last }.into());
+        batch.truncate_names(batch.members[MAX_BATCH_SERVICE_COUNT - 1].name.compute_hash());
     }
     if batch.cursor.is_empty() {
         batch.members.sort_unstable_by_key(|member| member.id);
@@ -223,19 +234,23 @@ fn offer_batch(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepR
         outgoing.status.phase = MovePhase::Waiting(peer);
         return Ok(Ok(()));
     }
+    if let Some(last) = find_last_handoff_hash(context, &outgoing.batch)? {
+        outgoing.batch.truncate_names(last);
+        write_members(context, outgoing);
+    }
     let (range, names) = (outgoing.range, outgoing.batch.names.clone());
     let timer_time = context.state.clock.timer_time;
     let mut offer = Offer { range, names, storage_bytes: 0, idempotency_bytes: 0, pending_bytes: 0, timer_time };
     outgoing.batch.unserved_ms = context.state.clock.compute_unserved_ms();
     for (name, service) in list_live_members(context, &outgoing.batch)? {
         offer.storage_bytes += service.storage_bytes + service.events.usage.get_bytes();
+        outgoing.status.total_bytes += context.measure_log(service.id)?;
         offer.pending_bytes +=
             context.state.scheduler.get_call_bytes(&name) + context.state.invocations.get_suspended_bytes(service.id);
         outgoing.batch.unsent_modules.extend(read_moved_records(context, &name, &service)?.iter_module_ids(&service));
     }
-    for member in &outgoing.batch.members {
-        offer.idempotency_bytes += open_key_store(context).measure_service_keys(member.id)?;
-    }
+    offer.idempotency_bytes = measure_batch_keys(context, outgoing)?;
+    write_sent_conditions(context, outgoing, offer.build_conditions());
     // A service may create a service in these slots from a pinned module, which a new group lacks.
     if range.first < range.last && outgoing.status.service_count == 0 {
         outgoing.batch.unsent_modules.extend(list_pinned_modules(context)?);
@@ -247,8 +262,31 @@ fn offer_batch(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepR
 }
 
 pub(super) fn send_to_destination(context: &mut BlockContext, outgoing: &mut OutgoingMove, message: SourceMessage) {
-    let message = MoveMessage::Source(outgoing.batch.id, message);
-    outgoing.batch.sent_bytes += send_move_message(context, outgoing.status.destination, &message);
+    let (destination, batch) = (outgoing.status.destination, &mut outgoing.batch);
+    // Before the last page, each message is confirmed together with that page.
+    let is_retained = batch.stage == Stage::HandedOff
+        || (batch.copied_count == batch.members.len() && matches!(message, SourceMessage::Entries(_)));
+    let encoding = ssc_types::codec::encode(&MoveMessage::Source(batch.id, message));
+    if is_retained {
+        retain_message(context, destination, batch.id, batch.sent_bytes, &encoding);
+    }
+    batch.sent_bytes += send_encoding(context, destination, &encoding);
+}
+
+/// Ends a batch before its handoff.
+fn abort_batch(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Result<(), StateError> {
+    send_to_destination(context, outgoing, SourceMessage::Abort);
+    release_messages(context, outgoing.status.destination, outgoing.batch.id, u64::MAX)
+}
+
+/// Discards the copy of the batch, and starts with all remaining names again.
+pub(super) fn restart_batch(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Result<(), StateError> {
+    abort_batch(context, outgoing)?;
+    outgoing.status.total_bytes = outgoing.status.copied_bytes;
+    let cursor = Some(KeyStore::build_unassigned_key_range().start);
+    open_key_store(context).write_unassigned_key_cursor(outgoing.status.id, cursor)?;
+    start_batch(context, outgoing);
+    Ok(())
 }
 
 fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepResult {
@@ -256,13 +294,16 @@ fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Step
     let unserved_ms = context.state.clock.compute_unserved_ms();
     // During an outage of this group, its events do not age, but their copies do.
     if unserved_ms > std::mem::replace(&mut outgoing.batch.unserved_ms, unserved_ms) + MAX_BLOCK_INTERVAL_MS {
-        send_to_destination(context, outgoing, SourceMessage::Abort);
-        outgoing.status.total_bytes = outgoing.status.copied_bytes;
-        let cursor = Some(KeyStore::build_unassigned_key_range().start);
-        open_key_store(context).write_unassigned_key_cursor(outgoing.status.id, cursor)?;
-        start_batch(context, outgoing);
-        return Ok(Ok(()));
+        return restart_batch(context, outgoing).map(Ok);
     }
+    // A handoff needs the receipt of all that precedes this offset.
+    let Batch { id, sent_bytes, confirmed_bytes, .. } = outgoing.batch;
+    release_messages(
+        context,
+        destination,
+        id,
+        confirmed_bytes.max(sent_bytes.saturating_sub(MAX_BYTES_BEFORE_HANDOFF)),
+    )?;
     if outgoing.batch.get_unconfirmed_bytes() > MAX_UNCONFIRMED_BYTES {
         return Ok(Err(format!("group {destination} is over {MAX_UNCONFIRMED_BYTES} bytes behind the writes")));
     }
@@ -271,14 +312,25 @@ fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Step
         return Ok(Ok(()));
     }
     outgoing.status.phase = MovePhase::Copying;
-    if !copy_page(context, outgoing)? {
-        return Ok(Ok(()));
+    let is_complete = copy_page(context, outgoing)?;
+    let (batch, MoveStatus { copied_bytes, total_bytes, .. }) = (&mut outgoing.batch, &outgoing.status);
+    let required_bytes = batch.required_bytes.get_or_insert(batch.sent_bytes);
+    if !is_complete && *copied_bytes > MAX_GROWTH_FACTOR * total_bytes + MAX_UNCONFIRMED_BYTES {
+        return Ok(Err(format!(
+            "{copied_bytes} bytes were copied for a state of {total_bytes}, which grows faster than the copy; raise its rate"
+        )));
     }
-    let batch = &mut outgoing.batch;
-    if batch.confirmed_bytes < *batch.required_bytes.get_or_insert(batch.sent_bytes)
-        || batch.get_unconfirmed_bytes() > MAX_BYTES_BEFORE_HANDOFF
-        || time < batch.min_handoff_time
-    {
+    let Some(catch_up_bytes) = batch.confirmed_bytes.checked_sub(*required_bytes).filter(|_| is_complete) else {
+        return Ok(Ok(()));
+    };
+    if batch.sent_bytes.saturating_sub(batch.confirmed_bytes) > MAX_BYTES_BEFORE_HANDOFF {
+        return Ok(match catch_up_bytes > MAX_CATCH_UP_BYTES {
+            true => Err(format!("group {destination} stays over {MAX_BYTES_BEFORE_HANDOFF} bytes behind the writes")),
+            false => Ok(()),
+        });
+    }
+    *required_bytes = batch.confirmed_bytes;
+    if time < batch.min_handoff_time {
         return Ok(Ok(()));
     }
     if let Some(peer) = find_unfinished_hold(context, &batch.names) {
@@ -293,9 +345,13 @@ pub(super) fn handle_destination_message(
     peer: GroupId,
     batch_id: u64,
     message: DestinationMessage,
-) {
+) -> Result<(), StateError> {
+    // The move may have ended since the handoff.
+    if matches!(message, DestinationMessage::Installed | DestinationMessage::UnknownBatch) {
+        release_messages(context, peer, batch_id, u64::MAX)?;
+    }
     let is_match = |other: &OutgoingMove| (other.status.destination, other.batch.id) == (peer, batch_id);
-    let Some(mut outgoing) = take_moves(context, is_match).pop() else { return };
+    let Some(mut outgoing) = take_moves(context, is_match).pop() else { return Ok(()) };
     let (batch, time) = (&mut outgoing.batch, context.state.clock.timer_time);
     match (message, batch.stage) {
         (DestinationMessage::Receipt(Receipt { bytes, has_new_module }), Stage::Offered | Stage::Copying) => {
@@ -308,28 +364,39 @@ pub(super) fn handle_destination_message(
             return abort_move(context, outgoing, format!("group {peer} refused it: {cause}"));
         }
         (DestinationMessage::Installed, Stage::HandedOff) => start_batch(context, &mut outgoing),
+        (DestinationMessage::UnknownBatch, Stage::HandedOff) => {
+            outgoing.status.phase = MovePhase::Failed(format!(
+                "group {peer} has no record of the last handoff; if it lacks those services, restore a backup"
+            ));
+        }
         _ => {}
     }
     outgoing.next_work_time = time;
     store_move(context, outgoing);
+    Ok(())
 }
 
 /// Ends a taken move. A batch that was handed off still arrives, and may complete the move.
-pub(super) fn abort_move(context: &mut BlockContext, mut outgoing: OutgoingMove, cause: String) {
+pub(super) fn abort_move(
+    context: &mut BlockContext,
+    mut outgoing: OutgoingMove,
+    cause: String,
+) -> Result<(), StateError> {
     if matches!(outgoing.batch.stage, Stage::Offered | Stage::Copying) {
-        send_to_destination(context, &mut outgoing, SourceMessage::Abort);
+        abort_batch(context, &mut outgoing)?;
     }
     if !outgoing.names.is_empty() {
         outgoing.status.phase = MovePhase::Failed(cause);
     }
     store_move(context, outgoing);
+    Ok(())
 }
 
-pub(super) fn fail_moves_to(context: &mut BlockContext, peer: GroupId) {
-    for mut outgoing in take_moves(context, |outgoing| outgoing.status.destination == peer) {
-        let loss = if outgoing.batch.stage == Stage::HandedOff { "; its last batch may be lost" } else { "" };
-        let cause = format!("the stream to group {peer} was repaired after a rollback{loss}");
-        outgoing.status.phase = MovePhase::Failed(cause);
-        store_move(context, outgoing);
+/// Ends the moves to `peer` that have no handoff in the repaired stream.
+pub(super) fn fail_moves_to(context: &mut BlockContext, peer: GroupId) -> Result<(), StateError> {
+    let is_selected = |other: &OutgoingMove| other.status.destination == peer && other.batch.stage != Stage::HandedOff;
+    for outgoing in take_moves(context, is_selected) {
+        abort_move(context, outgoing, format!("the stream to group {peer} was repaired; repeat the move"))?;
     }
+    Ok(())
 }

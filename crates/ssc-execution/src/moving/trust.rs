@@ -3,11 +3,14 @@
 //!
 //! The *successors* of a group are those to which it moves names. A group may speak for a name if a chain of successors
 //! leads to it from the group of the slot. A group uses a successor only after all groups have acknowledged it.
+//!
+//! The exception is an added group of which it has not heard, as a sender or as a successor. That group hosts no name, because
+//! a destination exchanges successors in the same way before it accepts an offer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{GroupId, HashRange, ServiceName, StateWrite};
+use ssc_types::{GroupId, HashRange, ServiceName, Slot, StateWrite};
 
 use super::messages::{MoveMessage, send_move_message};
 use crate::context::BlockContext;
@@ -29,6 +32,11 @@ pub struct Announcement {
 }
 
 impl Trust {
+    /// Returns whether `group` has sent an announcement, or is a successor in one.
+    fn knows_group(&self, group: GroupId) -> bool {
+        self.successors.iter().any(|(parent, successors)| *parent == group || successors.contains(&group))
+    }
+
     /// Returns `group` and the groups from which a chain of successors leads to it.
     fn collect_ancestors(&self, group: GroupId) -> BTreeSet<GroupId> {
         let (mut ancestors, mut unvisited) = (BTreeSet::from([group]), vec![group]);
@@ -63,10 +71,11 @@ pub(super) fn add_successor(context: &mut BlockContext, successor: GroupId) {
     }
 }
 
-/// Exchanges the successors with each group that lacks one, and returns a group that has not answered yet.
+/// Exchanges the successors with each group that lacks one, and returns a possible host that has not answered yet.
 pub(super) fn exchange_successors(context: &mut BlockContext) -> Option<GroupId> {
     let count = context.state.moves.trust.successors.get(&context.group).map_or(0, BTreeSet::len);
     let (own_group, mut awaited_peer, mut has_sent) = (context.group, None, false);
+    let last_genesis_group = context.registry.route_slot(Slot::MAX);
     for (peer, _) in context.registry.iter_groups().filter(|(peer, _)| *peer != own_group) {
         let request = context.state.moves.trust.requests.get(&peer).filter(|(sent_count, _)| *sent_count == count);
         let is_answered = request.map(|(_, is_answered)| *is_answered);
@@ -75,7 +84,8 @@ pub(super) fn exchange_successors(context: &mut BlockContext) -> Option<GroupId>
             send_announcement(context, peer, None);
             has_sent = true;
         }
-        awaited_peer = awaited_peer.or((is_answered != Some(true)).then_some(peer));
+        let may_host_names = || peer <= last_genesis_group || context.state.moves.trust.knows_group(peer);
+        awaited_peer = awaited_peer.or_else(|| (is_answered != Some(true) && may_host_names()).then_some(peer));
     }
     if has_sent {
         write_trust(context);

@@ -106,3 +106,43 @@ fn retention_of_idempotency_keys_stops_while_their_handoff_cannot_be_pulled() {
     assert_eq!(count_lines_after(&mut cluster, retention_ms * 2 / 10), 2 * key_count);
     cluster.finish_move_test(&services);
 }
+
+#[test]
+fn time_of_a_service_does_not_decrease_if_the_clocks_of_the_destination_step_back_in_any_round() {
+    let mut finished_count = 0;
+    for (step_round, step_ms) in (0..60).step_by(4).zip([35_000, 60_000, 12_000].into_iter().cycle()) {
+        let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1]);
+        cluster.time = cluster.time.add_ms(step_ms);
+        // The copy takes 40 rounds.
+        let max_bytes_per_second = TEST_SERVICE.len() as u64 / 40;
+        let order = MoveOrder { max_bytes_per_second, ..build_order(build_scope(&services[0]), 1) };
+        let status = cluster.start_move(GroupId(0), order);
+        let mut ids = Vec::new();
+        for round in 0..70 {
+            cluster.time = cluster.time.add_ms(1_000);
+            ids.extend(cluster.find_host(&services[0]).map(|_| cluster.submit_query(&services[0], "get_context", ())));
+            cluster.start_round();
+            let time = cluster.time;
+            for (group, lag_ms) in [(0, 0), (1, if round < step_round { 0 } else { step_ms })] {
+                cluster.time = Timestamp(time.0 - lag_ms);
+                let payload = std::mem::take(&mut cluster.groups[group].payload);
+                cluster.run_block(group, Some(payload));
+            }
+            cluster.time = time;
+        }
+        #[derive(serde::Deserialize)]
+        struct Context {
+            time_ms: u64,
+        }
+        let outcomes = ids.iter().map(|id| &cluster.outcomes[id][0]);
+        let replies = outcomes.filter(|outcome| !matches!(outcome, RequestOutcome::Moved(_)));
+        let times = Vec::from_iter(replies.map(|outcome| decode_reply::<Context>(outcome).time_ms));
+        assert!(times.len() > 60 && times.is_sorted(), "step of {step_ms} ms in round {step_round}: {times:?}");
+        match cluster.describe_move(&status).phase {
+            MovePhase::Finished => finished_count += 1,
+            MovePhase::Failed(cause) => assert!(cause.contains("must not decrease") && step_ms > 15_000, "{cause}"),
+            phase => panic!("the move is in the phase {phase:?}"),
+        }
+    }
+    assert!((5..15).contains(&finished_count), "{finished_count} of 15 moves have finished");
+}

@@ -2,9 +2,11 @@
 
 mod clocks;
 mod fence_model;
+mod limits;
 mod queues;
 mod random;
 mod refusals;
+mod repairs;
 mod state;
 
 use std::ops::ControlFlow;
@@ -23,6 +25,12 @@ pub fn build_order(scope: MoveScope, destination: u16) -> MoveOrder {
 
 pub fn build_scope(service: &str) -> MoveScope {
     MoveScope::Service(service.parse().unwrap())
+}
+
+#[track_caller]
+fn expect_failed_move(cluster: &mut Cluster, status: &MoveStatus, expected_text: &str) {
+    let phase = cluster.wait_for_move(status, MoveStatus::has_ended).phase;
+    assert!(matches!(&phase, MovePhase::Failed(cause) if cause.contains(expected_text)), "{phase:?}");
 }
 
 impl Cluster {

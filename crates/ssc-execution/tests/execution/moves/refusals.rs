@@ -6,12 +6,6 @@ use ssc_types::*;
 use super::*;
 use crate::registry::{build_payload, sign_change};
 
-#[track_caller]
-fn expect_failed_move(cluster: &mut Cluster, status: &MoveStatus, expected_text: &str) {
-    let phase = cluster.wait_for_move(status, MoveStatus::has_ended).phase;
-    assert!(matches!(&phase, MovePhase::Failed(cause) if cause.contains(expected_text)), "{phase:?}");
-}
-
 #[test]
 fn invalid_and_unauthorized_orders_are_rejected() {
     let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1]);
@@ -144,4 +138,32 @@ fn queued_calls_count_in_the_offer_and_survive_disks_that_fill_after_it() {
         assert_eq!(result.map(|reply| reply.unwrap_err().len()), Ok(text.len()));
     }
     cluster.finish_move_test(&services);
+}
+
+#[test]
+fn cancellation_of_a_part_of_a_move_is_rejected() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1]);
+    let slots = MoveScope::Slots { first: 0, last: Slot::MAX };
+    let order = MoveOrder { max_bytes_per_second: 100_000, ..build_order(slots.clone(), 1) };
+    let status = cluster.start_move(GroupId(0), order);
+    for destination in [0, 1] {
+        let order = build_order(build_scope(&services[0]), destination);
+        let outcome = cluster.run_as_operator(GroupId(0), Action::StartMove(order));
+        assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict);
+        assert!(!format!("{outcome:?}").contains("cancel it by a move"), "{outcome:?}");
+    }
+    cluster.start_move(GroupId(0), build_order(slots, 0));
+    expect_failed_move(&mut cluster, &status, "cancelled");
+    cluster.finish_move_test(&services);
+}
+
+#[test]
+fn added_group_that_never_starts_delays_no_move() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1]);
+    let (other, _) = ssc_crypto::deal_cluster(&[1], |id| format!("added-{id}"), [4; 32]);
+    let Group { key, members, .. } = other.groups[0].clone();
+    let record = sign_change(&cluster.registry, RegistryChange::AddGroup { group: GroupId(2), key, members });
+    (0..2).for_each(|group| cluster.run_block(group, Some(build_payload(&[&record]))));
+    assert_eq!(cluster.groups[0].replica.executor.get_registry().groups.len(), 3);
+    [1, 0].into_iter().for_each(|destination| cluster.move_service(&services[0], destination));
 }

@@ -164,3 +164,20 @@ fn slots_move_in_batches_without_a_route_per_service() {
     names.iter().for_each(|name| _ = cluster.submit_delete(name));
     cluster.finish_move_test(&[]);
 }
+
+#[test]
+fn singly_moved_service_stays_when_its_slots_arrive_and_leave() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 0, 1]);
+    let move_slots = |cluster: &mut Cluster, source: u16| {
+        let order = build_order(MoveScope::Slots { first: 0, last: Slot::MAX / 2 }, 1 - source);
+        let status = cluster.start_move(GroupId(source), order);
+        assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+        [0, 1].map(|index| cluster.route_name(&services[index]).0)
+    };
+    cluster.move_service(&services[0], 1);
+    assert_eq!([0, 1, 0, 1].map(|source| move_slots(&mut cluster, source)), [[1, 1], [1, 0], [1, 1], [1, 0]]);
+    // A move to the group of its slot ends that.
+    cluster.move_service(&services[0], 0);
+    assert_eq!([0, 1].map(|source| move_slots(&mut cluster, source)), [[1, 1], [0, 0]]);
+    cluster.finish_move_test(&services);
+}

@@ -1,0 +1,98 @@
+//! The messages of a batch that outlive a stream repair.
+//!
+//! A source *retains* each message that can be unconfirmed at the handoff, until the destination confirms the installation. The
+//! first messages of a repaired stream are the retained ones, followed by [`MoveMessage::Repair`]. Until that arrives, the
+//! destination keeps its accepted batches. It applies a message only at its offset in the batch, and so at most once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ssc_types::{Bytes, GroupId, MAX_PAYLOAD_BYTES, StateError, StateRead, StateWrite, codec};
+
+use super::destination::discard_batches;
+use super::messages::{DestinationMessage, MoveMessage, send_move_message};
+use super::orders::RETENTION_MS;
+use super::read_records;
+use super::source::Stage;
+use crate::context::BlockContext;
+use crate::keys::{Key, Table, decode_record, read_key_number, scan_records};
+
+/// Stores `encoding`, the message that starts at `offset` in the batch `batch_id`.
+pub(super) fn retain_message(
+    context: &mut BlockContext,
+    destination: GroupId,
+    batch_id: u64,
+    offset: u64,
+    encoding: &[u8],
+) {
+    context.state.disk.add_written_bytes(encoding.len() as u64);
+    for (index, fragment) in (0..).zip(encoding.chunks(MAX_PAYLOAD_BYTES)) {
+        let key = Table::RetainedMessage.build_key(&[destination.0.into(), batch_id, offset, index]);
+        context.tree.put_new(&key, codec::encode(&Bytes::copy_from_slice(fragment)));
+    }
+}
+
+/// Deletes the retained messages of the batch `batch_id` that start before `end_offset`.
+pub(super) fn release_messages(
+    context: &mut BlockContext,
+    destination: GroupId,
+    batch_id: u64,
+    end_offset: u64,
+) -> Result<(), StateError> {
+    let [start, end] =
+        [0, end_offset].map(|offset| Table::RetainedMessage.build_key(&[destination.0.into(), batch_id, offset]));
+    let mut keys = Vec::new();
+    scan_records(context.tree, &start, &end, |key, _| {
+        keys.push(Key::from_slice(key));
+        Ok(true)
+    })?;
+    keys.iter().for_each(|key| context.tree.delete(key));
+    Ok(())
+}
+
+/// Starts the repaired stream to `peer`. All moves to `peer` before their handoffs must have ended.
+pub(super) fn retransmit_messages(context: &mut BlockContext, peer: GroupId) -> Result<(), StateError> {
+    let mut encodings = BTreeMap::<_, Vec<u8>>::new();
+    for (key, fragment) in read_records::<Bytes>(context.tree, Table::RetainedMessage, &[peer.0.into()])? {
+        let (batch_id, offset) = (read_key_number(&key, 1), read_key_number(&key, 2));
+        encodings.entry((batch_id, offset)).or_default().extend_from_slice(&fragment);
+    }
+    // A handoff of protocol version 2 has no retained message.
+    let moves = context.state.moves.outgoing.values();
+    let handed_off = moves.filter(|other| (other.status.destination, other.batch.stage) == (peer, Stage::HandedOff));
+    let mut batch_ids = BTreeSet::from_iter(handed_off.map(|outgoing| outgoing.batch.id));
+    for ((batch_id, offset), encoding) in encodings {
+        batch_ids.insert(batch_id);
+        let key = Table::RetainedMessage.build_key(&[peer.0.into(), batch_id, offset]);
+        if let MoveMessage::Source(_, message) = decode_record(&key, &encoding)? {
+            let message = MoveMessage::Retransmission { batch_id, offset, bytes: encoding.len() as u64, message };
+            send_move_message(context, peer, &message);
+        }
+    }
+    send_move_message(context, peer, &MoveMessage::Repair(batch_ids));
+    Ok(())
+}
+
+fn build_installation_key(source: GroupId, batch_id: u64) -> Key {
+    Table::InstalledBatch.build_key(&[source.0.into(), batch_id])
+}
+
+/// Records an installation, whose confirmation a repair may discard.
+pub(super) fn record_installation(context: &mut BlockContext, source: GroupId, batch_id: u64) {
+    let expiry = context.state.clock.served_time.add_ms(RETENTION_MS);
+    context.tree.put_expiring(&build_installation_key(source, batch_id), Bytes::new(), expiry);
+}
+
+/// Discards the batches from `source` that its retransmissions have not completed, and reports the result for `batch_ids`.
+pub(super) fn finish_repair(
+    context: &mut BlockContext,
+    source: GroupId,
+    batch_ids: BTreeSet<u64>,
+) -> Result<(), StateError> {
+    discard_batches(context, |batch| batch.source == source)?;
+    for batch_id in batch_ids {
+        let is_installed = context.tree.get(&build_installation_key(source, batch_id))?.is_some();
+        let message = if is_installed { DestinationMessage::Installed } else { DestinationMessage::UnknownBatch };
+        send_move_message(context, source, &MoveMessage::Destination(batch_id, message));
+    }
+    Ok(())
+}

@@ -1,0 +1,197 @@
+//! The credits, quotas and size limits of services that move.
+
+use serde::de::IgnoredAny;
+use ssc_sdk::Refusal;
+use ssc_types::*;
+
+use super::*;
+
+/// Each of three groups may have one open call to a callee.
+fn build_credit_limits() -> Limits {
+    Limits { callee_credit_count: 3, ..build_limits() }
+}
+
+#[test]
+fn credit_waiters_of_a_moved_caller_keep_their_order() {
+    let (mut cluster, services) = Cluster::with_services(build_credit_limits(), [0, 1, 2]);
+    let [caller, callee, _] = &services;
+    // The older invocation gets one credit, and then waits behind the newer one.
+    cluster.submit_update(caller, "send_with_credit", (callee, 3));
+    cluster.submit_update(caller, "send_reserved", (callee, 64, 1));
+    cluster.run_rounds(2);
+    cluster.run_command(callee, Command::Pause);
+    cluster.move_service(caller, 2);
+    cluster.run_command(callee, Command::Resume);
+    cluster.drain_work();
+    assert_eq!(cluster.list_lines(callee), ["0", "1", "x", "2"]);
+    cluster.finish_move_test(&services);
+}
+
+#[test]
+fn moved_callee_keeps_its_window_and_its_credit_waiters() {
+    for destination in [0, 2] {
+        let (mut cluster, services) = Cluster::with_services(build_credit_limits(), [0, 1, 2]);
+        let [caller, callee, _] = &services;
+        cluster.run_command(callee, Command::Pause);
+        let id = cluster.submit_update(caller, "send_with_credit", (callee, 2));
+        cluster.move_service(callee, destination);
+        cluster.run_rounds(20);
+        let result: Result<(), Refusal> = cluster.call_update(caller, "send_one_way", (callee, "record_caller"));
+        assert_eq!(result, Err(Refusal::NoCredit));
+        cluster.submit_update(caller, "send_reserved", (callee, 64, 1));
+        cluster.run_command(callee, Command::Resume);
+        assert_eq!(cluster.wait_for_reply::<Result<u32, Refusal>>(id), Ok(1));
+        cluster.drain_work();
+        assert_eq!(cluster.list_lines(callee), ["0", "1", "x"]);
+        cluster.finish_move_test(&services);
+    }
+}
+
+#[test]
+fn destination_reserves_its_share_of_max_suspended_bytes_or_refuses() {
+    let limits = Limits { max_suspended_bytes: 2_000_000, ..build_limits() };
+    let (mut cluster, services) = Cluster::with_services(limits, [0, 1]);
+    let text = "x".repeat(20_000);
+    // Returns the number of invocations that the share of the service has admitted.
+    let fill_share = |cluster: &mut Cluster, group: usize, duration_ms: u64| {
+        let arguments = (&text, duration_ms);
+        let ids = [(); 60].map(|()| cluster.submit_update(&services[group], "append_after_sleep", arguments));
+        let payload = std::mem::take(&mut cluster.groups[group].payload);
+        cluster.run_block(group, Some(payload));
+        ids.iter().filter(|id| !cluster.outcomes.contains_key(id)).count()
+    };
+    let share_count = fill_share(&mut cluster, 0, 20_000);
+    assert!((10..60).contains(&share_count), "{share_count} invocations");
+    assert_eq!(fill_share(&mut cluster, 1, 5_000), share_count);
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(&services[0]), 1));
+    expect_failed_move(&mut cluster, &status, "max_suspended_bytes");
+
+    cluster.run_rounds(5_000 / BLOCK_INTERVAL_MS);
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(&services[0]), 1));
+    cluster.wait_for_handoff(&services[0]);
+    assert!(fill_share(&mut cluster, 1, 5_000) <= share_count / 2 + 1);
+    assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+    cluster.drain_work();
+    assert_eq!(cluster.call_query::<usize>(&services[0], "get_line_count", ()), share_count + 1);
+    cluster.finish_move_test(&services);
+}
+
+#[test]
+fn idempotency_keys_stop_counting_after_their_retention_however_often_they_move() {
+    let limits = Limits { idempotency_retention_ms: 24_000, max_idempotency_bytes: 40_000, ..build_limits() };
+    let (mut cluster, services) = Cluster::with_services(limits, [0, 1]);
+    let call = build_call(&services[0], "append", ("keyed",));
+    let count_accepted_keys = |cluster: &mut Cluster, prefix: &str| {
+        let ids = Vec::from_iter((0..100).map(|index| cluster.submit_with_key(&call, &format!("{prefix}{index}"))));
+        let outcomes = ids.into_iter().map(|id| cluster.wait_for_outcome(id));
+        outcomes.filter(|outcome| matches!(outcome, RequestOutcome::Completed(CallOutcome::Replied(_)))).count()
+    };
+    let move_until = |cluster: &mut Cluster, end_time: Timestamp| {
+        while cluster.time < end_time {
+            cluster.move_service(&services[0], 1 - cluster.route_name(&services[0]).0);
+            cluster.run_rounds(10);
+        }
+    };
+    assert_eq!(count_accepted_keys(&mut cluster, "first"), 100);
+    let start_time = cluster.time;
+    move_until(&mut cluster, start_time.add_ms(10_000));
+    assert!(count_accepted_keys(&mut cluster, "second") < 100);
+    move_until(&mut cluster, start_time.add_ms(45_000));
+    assert_eq!(count_accepted_keys(&mut cluster, "third"), 100);
+}
+
+/// Moves a service that overwrites `row_count` rows of 400 kB in each block, and returns the last phase.
+fn move_writing_service(row_count: usize) -> MovePhase {
+    let mut cluster = Cluster::new(2, Limits::default());
+    cluster.is_recording = false;
+    let mut names = Vec::from_iter((0..=row_count).map(|index| cluster.find_name(0, &format!("dev/s{index}"))));
+    cluster.deploy_services(&names, TEST_SERVICE, ());
+    // The service with the highest ID is copied last.
+    let last_name = names.pop().unwrap();
+    (0..10).for_each(|_| _ = cluster.call_update::<u64>(&last_name, "append", ("x".repeat(200_000),)));
+    let status = cluster.start_move(GroupId(0), build_order(MoveScope::Slots { first: 0, last: Slot::MAX }, 1));
+    for round in 0..200 {
+        for name in &names {
+            cluster.submit_update(name, "replace_blob", (Bytes::from(vec![round; 400_000]),));
+        }
+        let status = cluster.describe_move(&status);
+        cluster.outcomes.clear();
+        if status.has_ended() {
+            return status.phase;
+        }
+    }
+    cluster.describe_move(&status).phase
+}
+
+#[test]
+fn move_of_services_that_write_fast_finishes_or_fails() {
+    assert_eq!(move_writing_service(1), MovePhase::Finished);
+    let phase = move_writing_service(5);
+    assert!(matches!(&phase, MovePhase::Failed(cause) if cause.contains("behind the writes")), "{phase:?}");
+}
+
+#[test]
+fn move_of_a_service_that_grows_faster_than_its_copy_fails() {
+    let (mut cluster, services) = Cluster::with_services(Limits::default(), [0, 1]);
+    cluster.is_recording = false;
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(&services[0]), 1));
+    let has_ended = (0..400).any(|_| {
+        (0..3).for_each(|_| _ = cluster.submit_update(&services[0], "append", ("x".repeat(200_000),)));
+        cluster.describe_move(&status).has_ended()
+    });
+    assert!(has_ended, "{:?}", cluster.describe_move(&status));
+    expect_failed_move(&mut cluster, &status, "grows faster than the copy");
+}
+
+#[test]
+fn slots_whose_pending_work_exceeds_one_handoff_move_in_several() {
+    // The calls are queued before the offer, or during the copy.
+    for is_queued_early in [true, false] {
+        let mut cluster = Cluster::new(2, Limits::default());
+        cluster.is_recording = false;
+        let names = Vec::from_iter((0..4).map(|index| cluster.find_name(0, &format!("dev/s{index}"))));
+        cluster.deploy_services(&names, TEST_SERVICE, ());
+        let (caller, callees) = names.split_first().unwrap();
+        let order = build_order(MoveScope::Slots { first: 0, last: Slot::MAX }, 1);
+        if !is_queued_early {
+            let status = cluster.start_move(GroupId(0), MoveOrder { max_bytes_per_second: 1024, ..order.clone() });
+            cluster.wait_for_move(&status, |status| status.phase == MovePhase::Copying);
+        }
+        for callee in callees {
+            cluster.run_command(callee, Command::Pause);
+            for _ in 0..23 {
+                cluster
+                    .call_update::<Result<(), Refusal>>(caller, "send_reserved", (callee, 1_000_100, 1_000_000))
+                    .unwrap();
+            }
+        }
+        let status = cluster.start_move(GroupId(0), order);
+        if !is_queued_early {
+            // The module has used the low rate for this long.
+            cluster.time = cluster.time.add_ms(TEST_SERVICE.len() as u64);
+        }
+        let status = cluster.wait_for_move(&status, MoveStatus::has_ended);
+        assert_eq!((status.phase, status.service_count), (MovePhase::Finished, 4));
+        callees.iter().for_each(|callee| assert_eq!(cluster.describe_moved_service(callee).queued_call_count, 23));
+    }
+}
+
+#[test]
+fn service_that_is_created_from_a_pinned_module_during_the_copy_keeps_its_type() {
+    let mut cluster = Cluster::new(2, build_limits());
+    let (service, module) = (cluster.find_name(0, "dev/s"), Digest::hash_parts(Domain::Module, &[TEST_SERVICE]));
+    let pin = Action::PinModule { module, namespace: "dev".into(), is_pinned: true };
+    for action in [Action::UploadModule(TEST_SERVICE.into()), pin] {
+        let id = cluster.submit_action(GroupId(0), Some(OWNER), action);
+        cluster.wait_for_reply::<IgnoredAny>(id);
+    }
+    let status = cluster.start_move(GroupId(0), build_order(MoveScope::Slots { first: 0, last: Slot::MAX }, 1));
+    cluster.wait_for_move(&status, |status| status.phase == MovePhase::Copying);
+    cluster.run_rounds(5);
+    let id = cluster.submit_deploy(&service, module, ());
+    cluster.wait_for_reply::<IgnoredAny>(id);
+    let description = cluster.describe_moved_service(&service);
+    assert_eq!((description.group, description.service_type.is_empty()), (GroupId(0), false));
+    assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+    assert_eq!(cluster.describe_moved_service(&service), ServiceDescription { group: GroupId(1), ..description });
+}

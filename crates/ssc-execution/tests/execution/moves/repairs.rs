@@ -1,0 +1,115 @@
+//! Stream repairs at each step of a move.
+
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use ssc_sdk::CallError;
+use ssc_types::*;
+
+use super::*;
+use crate::registry::{build_payload, sign_change};
+
+/// The rounds from the order of a move until its installation is confirmed.
+const MOVE_ROUND_COUNT: u64 = 32;
+
+impl Cluster {
+    /// Returns a repair of the streams between groups 0 and 1, which follows the records that group 2 has executed.
+    fn sign_next_repair(&mut self) -> RegistryRecord {
+        let change = RegistryChange::RepairStreams { group: GroupId(0), peers: vec![GroupId(1)] };
+        let repair = sign_change(self.groups[2].replica.executor.get_registry(), change);
+        self.run_block(2, Some(build_payload(&[&repair])));
+        repair
+    }
+}
+
+/// Returns whether a repair has discarded the handoff.
+fn run_repaired_move(first_repair_round: u64, random: &mut ChaCha8Rng) -> bool {
+    let limits = Limits { acknowledgement_timeout_ms: 100_000, ..build_limits() };
+    let (mut cluster, services) = Cluster::with_services(limits, [0, 1, 2]);
+    let [service, _, peer] = &services;
+    // The handoff has two fragments, and an open call.
+    cluster.call_update::<u64>(peer, "append", ("x".repeat(400_000),));
+    let mut open_ids =
+        Vec::from([(); 3].map(|()| cluster.submit_update(service, "sleep_with_result", (peer, "list_lines", 4_000))));
+    open_ids.push(cluster.submit_update(service, "append_after_sleep", ("slept", 4_000)));
+    open_ids.push(cluster.submit_update(service, "collect_unordered", (peer, [4_000])));
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(service), 1));
+    cluster.max_slice_bytes = 200_000;
+    let repair_rounds = [first_repair_round, first_repair_round + random.random_range(1..12)];
+    let (mut repairs, mut known_counts, mut has_discarded_handoff) = (Vec::new(), [0; 2], false);
+    let (mut updates, mut calls) = (Vec::new(), Vec::new());
+    for round in 0..first_repair_round + 30 {
+        if repair_rounds.contains(&round) {
+            repairs.push(Arc::new(cluster.sign_next_repair()));
+        }
+        if cluster.find_host(service).is_some() {
+            updates.push((cluster.submit_update(service, "append", (format!("u{round}"),)), format!("u{round}")));
+        }
+        let call_text = format!("c{round:03}");
+        let id = cluster.submit_update(peer, "forward", (service, "append_and_fail", (&call_text, true, false)));
+        calls.push((id, call_text));
+        cluster.start_round();
+        for (group, known_count) in known_counts.iter_mut().enumerate() {
+            let mut payload = std::mem::take(&mut cluster.groups[group].payload);
+            if *known_count < repairs.len() && (round >= repair_rounds[1] + 4 || random.random_bool(0.5)) {
+                payload.records = repairs[std::mem::replace(known_count, repairs.len())..].to_vec();
+                has_discarded_handoff |= cluster.find_host(service).is_none();
+            }
+            cluster.run_block(group, Some(payload));
+        }
+        let payload = std::mem::take(&mut cluster.groups[2].payload);
+        cluster.run_block(2, Some(payload));
+    }
+    cluster.drain_work();
+
+    let phase = cluster.describe_move(&status).phase;
+    let expected_host = GroupId((phase == MovePhase::Finished).into());
+    assert_eq!(cluster.find_host(service), Some(expected_host), "round {first_repair_round}: {phase:?}");
+    open_ids.into_iter().for_each(|id| _ = cluster.wait_for_outcome(id));
+    let mut lines = cluster.list_lines(service);
+    assert_eq!(lines.extract_if(.., |line| line == "slept").count(), 1);
+    updates.retain(|(id, _)| !matches!(cluster.outcomes[id][0], RequestOutcome::Moved(_)));
+    let update_lines = Vec::from_iter(lines.extract_if(.., |line| line.starts_with('u')));
+    assert_eq!(update_lines, Vec::from_iter(updates.into_iter().map(|(_, text)| text)));
+    for (id, text) in calls {
+        let result: Result<Result<(), String>, CallError> = cluster.wait_for_reply(id);
+        let line_count = lines.iter().filter(|line| **line == text).count();
+        assert!(line_count == 2 || (line_count == 0 && result.is_err()), "{text}: {line_count} lines, {result:?}");
+    }
+    let mut started_calls = std::collections::BTreeSet::new();
+    lines.retain(|line| started_calls.insert(line.clone()));
+    assert!(lines.is_sorted(), "{lines:?}");
+    (0..2)
+        .for_each(|group| assert_eq!(cluster.count_keys(group, 0x47..0x4a) + cluster.count_keys(group, 0x4b..0x50), 0));
+    // The replay takes most of the time.
+    if has_discarded_handoff && random.random_bool(0.3) {
+        cluster.finish_move_test(&services);
+    }
+    has_discarded_handoff
+}
+
+#[test]
+fn repairs_of_healthy_streams_at_any_step_keep_the_service_in_one_group() {
+    for seed in read_seeds(1) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let discarded_count = (0..MOVE_ROUND_COUNT).filter(|round| run_repaired_move(*round, &mut random)).count();
+        assert!(discarded_count >= 2, "seed {seed} has only {discarded_count} repairs during a handoff");
+    }
+}
+
+#[test]
+fn destination_that_was_rolled_back_installs_no_incomplete_copy() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1, 2]);
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(&services[0]), 1));
+    cluster.wait_for_move(&status, |status| status.phase == MovePhase::Copying);
+    let height = cluster.groups[1].replica.executor.get_header().height;
+    cluster.wait_for_handoff(&services[0]);
+    cluster.restore_group(1, height);
+    let repair = cluster.sign_next_repair();
+    (0..2).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
+    let phase = cluster.wait_for_move(&status, MoveStatus::has_ended).phase;
+    assert!(matches!(&phase, MovePhase::Failed(cause) if cause.contains("restore a backup")), "{phase:?}");
+    assert_eq!(cluster.find_host(&services[0]), None);
+    (0..2).for_each(|group| assert_eq!(cluster.count_keys(group, 0x4b..0x50), 0));
+}
