@@ -3,7 +3,7 @@ use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ssc_types::{Bytes, Caller, MemoryState};
+use ssc_types::{Bytes, Caller, GroupId, MemoryState};
 
 use super::*;
 use crate::cost::MIN_DEBT_DIVISOR;
