@@ -1,6 +1,6 @@
 //! Derives, from the reports of a group, the last block of the old version and the migration block that follows it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -37,7 +37,7 @@ impl Plan {
         let handover = history.iter_handovers(group).next_back().and_then(|last| last.header.handover.as_ref());
         let start_block = find_start_block(reports, entry.get_quorum_size());
         let mut last_block = handover.map(BlockId::from).into_iter().chain(start_block).max_by_key(|block| block.rank);
-        let mut view = 0;
+        let (mut view, mut certified_locks, mut highest_member) = (0, Vec::new(), None);
         for (&member, report) in reports {
             let describe_fault =
                 || format!("the report of replica {0} is invalid; add --without {0}", ReplicaId { group, member });
@@ -53,10 +53,26 @@ impl Plan {
                 let is_own_start = get_start_block(report).is_some_and(|block| lock == Lock::Handover(block));
                 if !is_own_start && lock.get_rank() > last_block.unwrap_or_default().rank {
                     verify_signed_lock(scope, entry, &lock).with_context(describe_fault)?;
-                    last_block = lock.get_block();
+                    (last_block, highest_member) = (lock.get_block(), Some(member));
                 }
+                certified_locks.extend(matches!(lock, Lock::Certified(_)).then_some((member, lock)));
             }
         }
+        // After a rollback, the blocks that were lost can have the highest rank.
+        certified_locks.retain(|(_, lock)| {
+            is_conflicting(lock, last_block, reports) && verify_signed_lock(scope, entry, lock).is_ok()
+        });
+        let format_replicas = |members: BTreeSet<MemberIndex>| {
+            Vec::from_iter(members.into_iter().map(|member| ReplicaId { group, member }.to_string())).join(", ")
+        };
+        ensure!(
+            certified_locks.is_empty(),
+            "the certified blocks of {} conflict with the highest block ({}), so a rollback or `ssc cluster recover` has lost one of \
+             the two histories; run `ssc migrate --cancel` on all hosts, and repeat the migration with --without for each member \
+             that has not served since",
+            format_replicas(certified_locks.iter().map(|(member, _)| *member).collect()),
+            format_replicas(highest_member.into_iter().collect())
+        );
 
         let (chain, last_rank) = (collect_chain(last_block, reports), last_block.unwrap_or_default().rank);
         let reachable_heights = last_rank.height - chain.len() as Height..=last_rank.height.saturating_sub(1);
@@ -86,6 +102,16 @@ impl Plan {
         };
         Ok(Self { last_block, chain, migration_block, converting_members })
     }
+}
+
+/// Returns whether the reports show that the block of `lock` is neither `tip` nor one of its ancestors.
+fn is_conflicting(lock: &Lock, tip: Option<BlockId>, reports: &BTreeMap<MemberIndex, &Report>) -> bool {
+    let find_parent = |id: &BlockId| {
+        let is_match = |block: &&Arc<Block>| block.get_id() == *id && block.height > 0;
+        Some(reports.values().find_map(|report| report.blocks.get(&id.digest).filter(is_match))?.get_parent_id())
+    };
+    let ancestor = std::iter::successors(tip, find_parent).find(|id| id.rank.height <= lock.get_rank().height);
+    ancestor.zip(lock.get_block()).is_some_and(|(ancestor, block)| ancestor.digest != block.digest)
 }
 
 fn get_start_block(report: &Report) -> Option<BlockId> {

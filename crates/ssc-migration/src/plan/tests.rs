@@ -75,3 +75,25 @@ fn a_quorum_needs_its_safety_records_and_a_chain_from_its_checkpoints() {
     fixture.get_safety_mut(2).is_recovering = true;
     assert!(fixture.compute_plan().err().unwrap().contains("only the members [1, 3] have both"));
 }
+
+#[test]
+fn certificate_that_conflicts_with_the_highest_lock_is_refused() {
+    let (registry, keys) = ssc_crypto::deal_cluster(&[4], |_| String::new(), [1; 32]);
+    // The highest lock has view 0 and height 3, and the reports have all its ancestors.
+    for (height, is_ancestor) in [(1, true), (2, true), (1, false), (2, false), (3, false)] {
+        let mut fixture = Fixture::new();
+        fixture.get_safety_mut(0).lock = fixture.locks[2].clone();
+        let ancestor = fixture.locks[height as usize - 1].get_block().unwrap();
+        let block_digest = if is_ancestor { ancestor.digest } else { Digest([7; 32]) };
+        let header = ssc_types::Header { height, block_digest, ..Default::default() };
+        let statement =
+            registry.get_scope(GroupId(0)).build_statement(ssc_types::Purpose::Header, &header.compute_digest());
+        let mut certificate = ssc_types::Certificate { header, signature: Default::default() };
+        fixture.reports[3].certificates.insert(block_digest, certificate.clone());
+        assert!(fixture.compute_plan().is_ok(), "a forged certificate blocks the migration");
+        certificate.signature = ssc_crypto::sign_with_shares(keys[0].iter().map(|keys| &keys.group_share), &statement);
+        fixture.reports[3].certificates.insert(block_digest, certificate);
+        let error = fixture.compute_plan().err().unwrap_or_default();
+        assert_eq!(error.contains("of 0.3 conflict with the highest block (0.0)"), !is_ancestor, "{height}: {error}");
+    }
+}
