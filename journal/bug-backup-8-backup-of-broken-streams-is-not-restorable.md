@@ -1,12 +1,13 @@
-# backup-8: With a broken stream, `backup create` reports a backup that cannot be restored
+# backup-8: a backup with broken streams does not restore
 
-**Status.** Open. No fix has been tried. [backup_of_broken_streams_is_not_restorable.py](../known-bugs/backup/backup_of_broken_streams_is_not_restorable.py) is expected to fail.
+**Found by** a model, as the tester "backup".
 
-**Found by** a model, as the tester "backup". This is its report; the cause comes from reading the code of that time.
+**Symptom.** After `cluster recover --accept-broken-streams`, `create` exited with 0 and `verify` refused the cut.
 
-- **Kind:** wrong answer. **Promise:** O1 ("A backup is a consistent, certified cut"). The trigger needs more than f lost disks and the documented recovery.
-- **Steps:** `ssc cluster recover --accept-loss-after-height H --accept-broken-streams`, then `backup create` before `ssc stream repair` (a natural moment for one), then `verify`.
-- **Expected:** a restorable backup, or a refusal that names the broken stream.
-- **Got:** `create` exits with 0 and no warning; `verify` says "the cut is not consistent", and `restore` applies the same check. `prune` does not make that check.
-- **Runs:** 3 of 3. Control (repair first): passes.
-- **Cause:** `crates/ssc-backup/src/cut.rs:40` takes every slice whose header is not in the window for an older one, also one of a lost block, and `create.rs` never looks at stream faults.
+**Cause.** `create` never looked at the streams.
+
+**Fix.** Before and after the cut, f + 1 members of each group must report intact streams. If f + 1 report a broken one, `create` fails and names the repair.
+
+**Test.** `backup_is_refused_if_f_plus_one_members_report_a_broken_stream`.
+
+**Cost.** No backup until `ssc stream repair`. A break that no group has noticed by the end of the cut is found only by `verify`.

@@ -7,7 +7,7 @@ use std::num::NonZeroU64;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use ssc_crypto::SigningKey;
-use ssc_types::{AdminError, BackupCommand, Bytes, Certificate, CheckpointId, Digest, Epoch, GroupId, Height, codec};
+use ssc_types::{AdminError, BackupCommand, Bytes, Certificate, CheckpointId, Digest, GroupId, HeaderSummary, codec};
 use tokio::sync::Semaphore;
 
 use crate::cut::select_cut;
@@ -152,7 +152,7 @@ fn collect_results<T>(results: Vec<Result<T>>) -> Result<Vec<T>, Failures> {
     if errors.is_empty() { Ok(values) } else { Err(Failures(errors)) }
 }
 
-async fn certify_new_blocks<C: ClusterAccess>(sources: &[GroupSource<'_, C>]) -> Result<Vec<(Epoch, Height)>> {
+async fn certify_new_blocks<C: ClusterAccess>(sources: &[GroupSource<'_, C>]) -> Result<Vec<HeaderSummary>> {
     let certify_block = async |&GroupSource { cluster, group, .. }: &GroupSource<'_, C>| {
         let block = cluster.certify_new_block(group).await;
         block.with_context(|| format!("group {group} certifies no block, so it may have no quorum"))
@@ -180,7 +180,11 @@ async fn copy_groups(
     let mut logs = Vec::from_iter(
         sources.iter().zip(pins).map(|(source, pin)| LogCopy::new(source, destination, pin.rotation, pin.checkpoint)),
     );
+    let check_streams = async || collect_results(join_all(sources.iter().map(GroupSource::check_streams)).await);
+    // A repair during the cut hides a break from the second check, and a rollback hides it from the first.
+    check_streams().await?;
     let cut = copy_logs(sources, &mut logs).await?;
+    check_streams().await?;
     let mut history = sources[0].cluster.get_history();
     // A block may contain stale or forged records, which execution ignores too.
     logs.iter().flat_map(|log| &log.records).for_each(|record| drop(history.add_record(record.clone())));
@@ -215,10 +219,8 @@ async fn copy_logs<C: ClusterAccess>(
     for _ in 0..MAX_WINDOW_COUNT {
         let first_blocks = certify_new_blocks(sources).await?;
         let last_blocks = certify_new_blocks(sources).await?;
-        let windows = logs.iter_mut().zip(first_blocks).zip(last_blocks);
-        collect_results(
-            join_all(windows.map(|((log, (_, first_height)), last)| log.copy_window(first_height, last))).await,
-        )?;
+        let windows = logs.iter_mut().zip(first_blocks).zip(&last_blocks);
+        collect_results(join_all(windows.map(|((log, first), last)| log.copy_window(first.height, last))).await)?;
         if let Some(cut) = select_cut(&Vec::from_iter(logs.iter().map(|log| &log.window))) {
             return Ok(cut);
         }

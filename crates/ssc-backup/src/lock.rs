@@ -41,8 +41,10 @@ impl BackupStore {
             let start_time = SystemTime::now();
             if self.try_lock(&prefix, &name).await? {
                 let result = self.hold_lock(&name, start_time, command).await;
-                // A lock that stays expires.
-                let _ = self.delete_object(&name).await;
+                // A lock that stays expires. Until then no backup relies on a file whose deletion is on its way.
+                if !self.has_open_deletions() {
+                    let _ = self.delete_object(&name).await;
+                }
                 return result;
             }
             self.delete_object(&name).await?;

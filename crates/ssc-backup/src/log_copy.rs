@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use ssc_replica::{CompleteBlock, LoggedBlock};
-use ssc_types::{BACKUP_PART_BYTES, BackupCommand, CheckpointId, Digest, Epoch, Height, RegistryRecord, codec};
+use ssc_types::{BACKUP_PART_BYTES, BackupCommand, CheckpointId, Digest, HeaderSummary, Height, RegistryRecord, codec};
 
 use crate::ClusterAccess;
 use crate::create::Destination;
 use crate::cut::{Candidate, Window};
 use crate::index::GroupKeys;
-use crate::source::GroupSource;
+use crate::source::{GroupSource, SourceFailure};
 
 /// The size at which a part of the log is stored.
 const PART_BYTES: usize = 4 << 20;
@@ -65,18 +65,24 @@ impl<'a, C: ClusterAccess> LogCopy<'a, C> {
 
     /// Copies the log at least up to the block `end`. The blocks from `first_height`, which is above those of earlier calls,
     /// up to `end` become the window.
-    pub async fn copy_window(&mut self, first_height: Height, end: (Epoch, Height)) -> Result<()> {
+    pub async fn copy_window(&mut self, first_height: Height, end: &HeaderSummary) -> Result<()> {
+        if first_height <= self.last_block.0 {
+            let cause =
+                anyhow!("a member has sent block {}, but the new block {first_height} is no later", self.last_block.0);
+            return Err(cause.context(SourceFailure(self.source.group)));
+        }
         let Window { earlier_dependencies, candidates } = &mut self.window;
         // The member may have withheld a certificate.
         self.rotation += usize::from(candidates.iter().any(|candidate| candidate.certificate.is_none()));
         earlier_dependencies.extend(candidates.drain(..).flat_map(|candidate| candidate.dependencies));
-        while self.last_block.0 < end.1 {
+        while self.last_block.0 < end.height {
             let (mut rotation, start_time) = (self.rotation, self.source.charge_bytes(0));
             let fetch_blocks = async |rotation| self.fetch_certified_blocks(rotation, first_height, end).await;
             let (blocks, size) = self.source.try_members(&mut rotation, fetch_blocks).await?;
             let duration = self.source.cluster.get_time().saturating_sub(start_time);
             let is_slow = duration > SLOW_ANSWER_DURATION.mul_f64(2.0 * size as f64 / BACKUP_PART_BYTES as f64);
-            self.rotation = rotation + usize::from(is_slow && self.last_block.0 + (blocks.len() as Height) < end.1);
+            self.rotation =
+                rotation + usize::from(is_slow && self.last_block.0 + (blocks.len() as Height) < end.height);
             for (logged, complete) in blocks {
                 self.add_block(logged, &complete, first_height);
                 if self.unstored_bytes >= PART_BYTES {
@@ -136,7 +142,7 @@ impl<'a, C: ClusterAccess> LogCopy<'a, C> {
         &self,
         rotation: usize,
         first_height: Height,
-        end: (Epoch, Height),
+        end: &HeaderSummary,
     ) -> Result<(Vec<(LoggedBlock, CompleteBlock)>, usize)> {
         let (mut blocks, mut partial_block, mut size) =
             (Vec::<(LoggedBlock, CompleteBlock)>::new(), None::<LoggedBlock>, 0);
@@ -155,7 +161,7 @@ impl<'a, C: ClusterAccess> LogCopy<'a, C> {
                     partial_block = Some(logged);
                     break;
                 };
-                let is_last = logged.block.height >= end.1 && logged.certificate.is_some();
+                let is_last = logged.block.height >= end.height && logged.certificate.is_some();
                 blocks.push((logged, complete));
                 if is_last {
                     break;
@@ -175,7 +181,7 @@ impl<'a, C: ClusterAccess> LogCopy<'a, C> {
         &self,
         blocks: &[(LoggedBlock, CompleteBlock)],
         first_height: Height,
-        end: (Epoch, Height),
+        end: &HeaderSummary,
     ) -> Result<()> {
         let (mut height, mut digest) = self.last_block;
         for (LoggedBlock { block, batches, .. }, complete) in blocks {
@@ -183,7 +189,10 @@ impl<'a, C: ClusterAccess> LogCopy<'a, C> {
             let is_child = block.height == height
                 && digest.replace(block.get_digest()).is_none_or(|parent| parent == block.parent_digest);
             // The key of an earlier epoch may have leaked, so the chain must end in the epoch of the fresh block.
-            ensure!(is_child && (height < end.1 || block.epoch >= end.0), "block {height} does not continue the chain");
+            ensure!(
+                is_child && (height < end.height || block.epoch >= end.epoch),
+                "block {height} does not continue the chain"
+            );
             ensure!(
                 batches.len() <= complete.iter_payloads().count(),
                 "block {height} has batches that it does not list"
@@ -199,6 +208,12 @@ impl<'a, C: ClusterAccess> LogCopy<'a, C> {
             ensure!(
                 is_final && header.block_digest == block.get_digest(),
                 "block {} has a wrong certificate",
+                block.height
+            );
+            // The blocks that a rollback has lost are certified too. Without this certificate, the window has no cut.
+            ensure!(
+                (header.epoch, header.height) != (end.epoch, end.height) || header.summarize() == *end,
+                "block {} is not the one that the group has just certified",
                 block.height
             );
             // A child proves a header faster than its signature, which only a candidate for the cut needs.

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ssc_store::StateFile;
 
@@ -22,7 +22,7 @@ pub struct PruneReport {
 
 /// Deletes all but the newest `kept_count` backups. The caller holds [`crate::LockKind::Prune`].
 ///
-/// It deletes nothing if an index is invalid, if a backup that would stay lacks a file, or if it would delete a backup
+/// It deletes nothing if there is no index or an invalid one, if a backup that would stay lacks a file, or if it would delete a backup
 /// while the newest has a damaged file. Indices are deleted before files, so an interruption leaves no incomplete backup.
 pub async fn prune_backups(store: &BackupStore, kept_count: NonZeroUsize, progress: &Progress) -> Result<PruneReport> {
     let describe_refusal =
@@ -32,6 +32,12 @@ pub async fn prune_backups(store: &BackupStore, kept_count: NonZeroUsize, progre
     let backups = backups.collect::<Result<Vec<_>>>()?;
     let (old_backups, kept_backups) = backups.split_at(backups.len().saturating_sub(kept_count.get()));
     let files = store.list_files().await?;
+    ensure!(
+        !backups.is_empty() || files.is_empty(),
+        "nothing is pruned: {}/backups lists no index, so the use of {} files is unknown",
+        store.location,
+        files.len()
+    );
     let mut unused_files = files.clone();
     for (id, group) in kept_backups.iter().flat_map(|backup| backup.groups.iter().map(|group| (backup.get_id(), group)))
     {
@@ -60,9 +66,8 @@ pub async fn prune_backups(store: &BackupStore, kept_count: NonZeroUsize, progre
     }
     let deleted_bytes = unused_files.values().sum();
     progress.add_total_bytes(deleted_bytes);
-    let delete_file = async |(digest, length)| {
-        store.delete_object(&build_file_name(digest)).await.map(|()| progress.finish_file(length, false))
-    };
+    let delete_file =
+        async |(digest, length)| store.delete_file(digest).await.map(|()| progress.finish_file(length, false));
     stream::iter(unused_files).map(delete_file).buffer_unordered(DELETION_CONCURRENCY).try_collect::<()>().await?;
     store.delete_partial_files()?;
     Ok(PruneReport { deleted_backups, deleted_bytes })

@@ -4,9 +4,11 @@ use std::cell::Cell;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use ssc_crypto::RegistryHistory;
-use ssc_types::{BackupCommand, Bytes, Epoch, GroupId, Height, MemberIndex, MonotonicTime, ReplicaId};
+use ssc_types::{BackupCommand, BrokenStream, Bytes, GroupId, HeaderSummary, MemberIndex, MonotonicTime, ReplicaId};
 
 /// A connection to a cluster with a backup key, and a clock.
 #[expect(async_fn_in_trait, reason = "a backup runs on one thread")]
@@ -20,8 +22,11 @@ pub trait ClusterAccess {
     /// Returns the verified records that the connected replicas know, from the genesis on.
     fn get_history(&self) -> RegistryHistory;
 
-    /// Returns the epoch and the height of a certified block that `group` has proposed after this call began.
-    async fn certify_new_block(&self, group: GroupId) -> Result<(Epoch, Height)>;
+    /// Returns the header of a certified block that `group` has proposed after this call began.
+    async fn certify_new_block(&self, group: GroupId) -> Result<HeaderSummary>;
+
+    /// Returns the unverified broken streams in the status of `replica`, or an error after a timeout.
+    async fn list_broken_streams(&self, replica: ReplicaId) -> Result<Vec<BrokenStream>>;
 
     /// Returns the unverified answer of `replica`, or an error after a timeout.
     async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes>;
@@ -62,6 +67,31 @@ impl<'a, C: ClusterAccess> GroupSource<'a, C> {
     pub async fn run_command(&self, rotation: usize, command: BackupCommand, expected_bytes: u64) -> Result<Bytes> {
         self.cluster.sleep_until(self.charge_bytes(expected_bytes)).await;
         self.cluster.run_command(self.get_replica(rotation), command).await
+    }
+
+    /// Fails if f + 1 members report a broken stream before f + 1 report none. Its two ends agree in no cut.
+    pub async fn check_streams(&self) -> Result<()> {
+        let requests = (0..self.member_count).map(|index| self.cluster.list_broken_streams(self.get_replica(index)));
+        let (mut answers, witness_count) = (FuturesUnordered::from_iter(requests), self.member_count.div_ceil(3));
+        let (group, mut intact_count, mut broken_count) = (self.group, 0, 0);
+        while let Some(answer) = answers.next().await {
+            match answer.as_deref() {
+                Ok([]) => intact_count += 1,
+                Ok([BrokenStream { peer, .. }, ..]) => {
+                    broken_count += 1;
+                    ensure!(
+                        broken_count < witness_count,
+                        "the streams between groups {group} and {peer} are broken, so a backup would not restore; run `ssc stream repair` first"
+                    );
+                }
+                Err(_) => {}
+            }
+            if intact_count == witness_count {
+                return Ok(());
+            }
+        }
+        Err(anyhow!("fewer than {witness_count} members report the same state of its streams")
+            .context(SourceFailure(group)))
     }
 
     /// Runs `attempt` for one member after the other, from `rotation` on, which it leaves at the one that succeeds.

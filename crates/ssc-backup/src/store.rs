@@ -13,6 +13,7 @@ use std::io::Read;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{FutureExt, TryStreamExt};
@@ -39,6 +40,8 @@ pub struct BackupStore {
     directory: Option<PathBuf>,
     /// Runs the requests of blocking callers. A store in memory needs none.
     runtime: Option<Handle>,
+    /// The deletions of files that have started and not succeeded. The store may still execute them.
+    open_deletion_count: Arc<AtomicUsize>,
 }
 
 pub(crate) fn build_file_name(digest: Digest) -> String {
@@ -75,12 +78,26 @@ impl BackupStore {
                 )
             }
         };
-        Ok(Self { objects, genesis, location, directory, runtime: Some(Handle::current()) })
+        Ok(Self {
+            objects,
+            genesis,
+            location,
+            directory,
+            runtime: Some(Handle::current()),
+            open_deletion_count: Arc::default(),
+        })
     }
 
     /// Returns an empty store in memory.
     pub fn create_in_memory(genesis: Arc<Registry>) -> Self {
-        Self { objects: Arc::new(InMemory::new()), genesis, location: "memory".into(), directory: None, runtime: None }
+        Self {
+            objects: Arc::new(InMemory::new()),
+            genesis,
+            location: "memory".into(),
+            directory: None,
+            runtime: None,
+            open_deletion_count: Arc::default(),
+        }
     }
 
     /// An error of `object_store` contains the text of its causes, so those are dropped.
@@ -138,6 +155,17 @@ impl BackupStore {
         }
     }
 
+    pub(crate) async fn delete_file(&self, digest: Digest) -> Result<()> {
+        self.open_deletion_count.fetch_add(1, Ordering::Relaxed);
+        self.delete_object(&build_file_name(digest)).await?;
+        self.open_deletion_count.fetch_sub(1, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub(crate) fn has_open_deletions(&self) -> bool {
+        self.open_deletion_count.load(Ordering::Relaxed) > 0
+    }
+
     /// Returns the objects directly below `prefix`, which is one segment.
     pub(crate) async fn list_objects(&self, prefix: &str) -> Result<Vec<ObjectMeta>> {
         let is_child = |object: &ObjectMeta| std::future::ready(object.location.parts().count() == 2);
@@ -177,4 +205,27 @@ fn create_private_directory(path: &str) -> std::io::Result<()> {
     let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
     path.ancestors().skip(1).take(missing_count).try_for_each(|parent| fs::File::open(parent)?.sync_all())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+    use crate::LockKind;
+
+    #[tokio::test]
+    async fn lock_outlives_a_command_whose_deletion_may_still_run() {
+        let genesis = ssc_crypto::deal_cluster(&[1], |_| String::new(), [1; 32]).0;
+        let config = ThrottleConfig { wait_delete_per_call: Duration::from_millis(1), ..ThrottleConfig::default() };
+        let objects = Arc::new(ThrottledStore::new(InMemory::new(), config));
+        let store = BackupStore { objects, ..BackupStore::create_in_memory(genesis.into()) };
+        store.run_locked(LockKind::Prune, || (), store.delete_file(Digest::default())).await.unwrap();
+        assert_eq!(store.list_objects("locks").await.unwrap().len(), 0);
+        let interrupt_deletion = async { store.delete_file(Digest::default()).now_or_never().context("interrupted") };
+        store.run_locked(LockKind::Prune, || (), interrupt_deletion).await.unwrap_err();
+        assert_eq!(store.list_objects("locks").await.unwrap().len(), 1);
+    }
 }

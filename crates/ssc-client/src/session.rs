@@ -262,7 +262,7 @@ impl Session {
     pub(crate) fn advance(&mut self, now: Instant, endpoint: &mut Endpoint, is_busy: bool) -> Option<Instant> {
         let write_deadline = self.start_submissions(now, endpoint, is_busy);
         for index in 0..self.members.len() {
-            if self.members[index].status_waiters.front().is_some_and(|(_, time)| now >= *time + STATUS_TIMEOUT) {
+            if self.members[index].is_status_overdue(now, endpoint) {
                 self.disconnect_member(now, endpoint, index, &format!("no status arrived within {STATUS_TIMEOUT:?}"));
             }
             self.enforce_attempt_limit(now, endpoint, index);

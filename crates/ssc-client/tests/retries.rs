@@ -406,3 +406,28 @@ async fn unknown_upload_gives_the_reference_of_its_deployment() {
     };
     assert_eq!(reference.nonce, fixture.take_attempts()[0].1.nonce);
 }
+
+#[tokio::test]
+async fn backup_command_has_no_timeout_while_its_answer_arrives() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let (mut registry, _groups) = start_cluster(&[1], Duration::from_millis(1));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address =
+        std::mem::replace(&mut registry.groups[0].members[0].address, listener.local_addr().unwrap().to_string());
+    // The answer takes at least 6.4 s.
+    tokio::spawn(async move {
+        let (mut client_reader, mut client_writer) = listener.accept().await.unwrap().0.into_split();
+        let (mut reader, mut writer) = tokio::net::TcpStream::connect(address).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut writer).await });
+        let mut buffer = [0; 8 << 10];
+        while let Ok(length @ 1..) = reader.read(&mut buffer).await {
+            client_writer.write_all(&buffer[..length]).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    let client = Client::new(registry.into(), ClientSettings::default()).unwrap();
+    let command = BackupCommand::ReadFile { digest: Digest::default(), offset: 0 };
+    let answer = client.run_backup_command(ReplicaId { group: GroupId(0), member: 0 }, command).await.unwrap();
+    assert_eq!(answer.len(), BACKUP_PART_BYTES);
+}

@@ -1,6 +1,6 @@
 //! The files of a checkpoint as whole values, which a backup reads and a restore writes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -36,11 +36,14 @@ impl StateFile {
         &self.bytes
     }
 
-    /// Returns the digest of each table of checkpoint `id`, whose manifest this is, and a length that the file exceeds.
+    /// Returns the digest of each distinct table of checkpoint `id`, whose manifest this is, and a length that the file exceeds.
     /// The newest tables, which merges delete soonest, come first.
     pub fn list_tables(&self, id: CheckpointId) -> Result<Vec<(Digest, u64)>, StoreError> {
         let Checkpoint { manifest, .. } = Checkpoint::decode(id, &self.bytes[..self.content_length])?;
-        Ok(manifest.iter_tables().rev().map(|table| (table.digest, table.get_length())).collect())
+        // Two runs can have a table with the same content.
+        let mut digests = BTreeSet::new();
+        let tables = manifest.iter_tables().rev().filter(|table| digests.insert(table.digest));
+        Ok(tables.map(|table| (table.digest, table.get_length())).collect())
     }
 
     /// Adds the file to a data directory that no state tree has open. It is durable after [`select_checkpoint`].
@@ -70,13 +73,15 @@ impl OpenStateFile {
         Directory(file_system).open_file(&format_blob_name(digest))?.map(Self).ok_or(StoreError::CorruptFile(digest))
     }
 
-    /// Opens all files of checkpoint `id`.
+    /// Opens up to `max_count` files of checkpoint `id`: its manifest, and the newest tables, which merges delete soonest.
     pub fn open_checkpoint(
         file_system: Arc<dyn FileSystem>,
         id: CheckpointId,
+        max_count: usize,
     ) -> Result<BTreeMap<Digest, Self>, StoreError> {
         let checkpoint = Checkpoint::read(&Directory(file_system.clone()), id)?;
-        let digests = checkpoint.iter_blobs().filter(|_| id.height > 0);
+        let tables = checkpoint.manifest.iter_tables().rev().map(|table| table.digest);
+        let digests = [id.root].into_iter().chain(tables).filter(|_| id.height > 0).take(max_count);
         digests.map(|digest| Ok((digest, Self::open(file_system.clone(), digest)?))).collect()
     }
 

@@ -101,6 +101,8 @@ pub(crate) struct Connection {
     pub(crate) idle_ticks: u32,
     /// Ticks since the last read, or since the start during the handshake.
     pub(crate) silent_ticks: u32,
+    /// The size of all that was read from the socket.
+    pub(crate) received_bytes: u64,
     /// The share of this connection in the endpoint's total of buffered bytes.
     pub(crate) accounted_bytes: usize,
 }
@@ -141,6 +143,7 @@ impl Connection {
             is_write_blocked: false,
             idle_ticks: 0,
             silent_ticks: 0,
+            received_bytes: 0,
             accounted_bytes: 0,
         })
     }
@@ -169,6 +172,7 @@ impl Connection {
                 Err(error) => return Err(error.into()),
             }
         };
+        self.received_bytes += length as u64;
         let mut ciphertext = &buffer[..length];
         while !ciphertext.is_empty() {
             self.feed_session(&mut ciphertext, context)?;

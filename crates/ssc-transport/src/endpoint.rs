@@ -244,6 +244,11 @@ impl Endpoint {
         self.connections.get(&id).map_or(0, |connection| connection.queue.get_queued_bytes())
     }
 
+    /// Returns the size of all that a connection has read from its socket.
+    pub fn get_received_bytes(&self, id: ConnectionId) -> u64 {
+        self.connections.get(&id).map_or(0, |connection| connection.received_bytes)
+    }
+
     /// Returns the numbers of connections, and the sizes of their queued and partly received messages.
     pub fn list_queues(&self) -> [QueueStatus; 3] {
         let replicas = self.connections.values().filter(|entry| matches!(entry.remote, Some(Remote::Replica(_))));

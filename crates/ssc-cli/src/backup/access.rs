@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use ssc_backup::ClusterAccess;
 use ssc_client::{Client, ClientSettings, PreparedRequest, RegistryHistory, SigningKey};
 use ssc_types::{
-    Action, BackupCommand, Bytes, Digest, Epoch, GroupId, Height, MonotonicTime, Nonce, ReplicaId, RequestReference,
-    Timestamp,
+    Action, BackupCommand, BrokenStream, Bytes, Digest, GroupId, HeaderSummary, MonotonicTime, Nonce, ReplicaId,
+    RequestReference, Timestamp,
 };
 use tokio::time::Instant;
 
@@ -51,7 +51,7 @@ impl ClusterAccess for ClientAccess {
         self.backup_client.get_history()
     }
 
-    async fn certify_new_block(&self, group: GroupId) -> Result<(Epoch, Height)> {
+    async fn certify_new_block(&self, group: GroupId) -> Result<HeaderSummary> {
         // An expired lookup needs neither a service nor room for a record, and its certified refusal covers its nonce.
         let (nonce, expiry, key) = (Nonce(rand::random()), Timestamp(0), SigningKey::generate());
         let action = Action::Lookup(RequestReference { nonce, expiry, action_digest: Digest::default() });
@@ -59,7 +59,11 @@ impl ClusterAccess for ClientAccess {
         let request = PreparedRequest::new(cluster, group, Some(&key), action, nonce, expiry);
         let replies = tokio::time::timeout(BLOCK_TIMEOUT, self.public_client.relay(request)).await;
         let replies = replies.ok().with_context(|| format!("no reply arrived within {BLOCK_TIMEOUT:?}"))??;
-        Ok((replies.header.epoch, replies.header.height))
+        Ok(replies.header)
+    }
+
+    async fn list_broken_streams(&self, replica: ReplicaId) -> Result<Vec<BrokenStream>> {
+        Ok(self.public_client.get_status(replica).await?.broken_streams)
     }
 
     async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes> {

@@ -120,7 +120,7 @@ async fn run_locked<T>(
         }
     };
     let report_wait =
-        || print_diagnostic("waiting for another command on this store, for 2 minutes if that was killed");
+        || print_diagnostic("waiting for another command on this store, for 2 minutes if that was interrupted");
     store.run_locked(kind, report_wait, interruptible_work).await
 }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use ssc_transport::{ConnectionId, Endpoint, Priority, compute_backoff};
-use ssc_types::{Nonce, ReplicaId, RequestId, RequestTag, ServiceName, codec};
+use ssc_types::{ClientMessage, Nonce, ReplicaId, RequestId, RequestTag, ServiceName, codec};
 
 use super::sequence_map::SequenceMap;
 use super::{OperationId, StatusRequest};
@@ -23,6 +23,10 @@ const STANDBY_DURATION: Duration = Duration::from_secs(2);
 const MAX_SLOW_MESSAGE_COUNT: u32 = 3;
 /// A connection with more unsent bytes gets no further requests, which keeps its queue below the transport's limits.
 const MAX_BACKLOG_BYTES: usize = 1 << 20;
+/// It exceeds the keep-alive frames of a timeout.
+const MIN_PROGRESS_BYTES: u64 = 16 << 10;
+/// A faulty member that keeps sending delays a backup command by no more than this.
+const MAX_BACKUP_COMMAND_DURATION: Duration = Duration::from_secs(300);
 
 /// A request that was sent on the current connection and is not answered yet. It outlives its operation, because its
 /// leaf is needed to verify the other replies under the same proof.
@@ -42,6 +46,8 @@ pub(super) struct Member {
     pub(super) next_tag: RequestTag,
     /// The status requests and admin commands with their start times, in the order of the answers.
     pub(super) status_waiters: VecDeque<(StatusRequest, Instant)>,
+    /// While a backup command is the first of those: the last time at which the connection had made progress, and its received bytes then.
+    backup_progress: Option<(Instant, u64)>,
     /// Whether the last connection failed because of a wrong cluster file, key or version.
     pub(super) has_mismatch: bool,
     pub(super) last_reply_time: Option<Instant>,
@@ -70,6 +76,7 @@ impl Member {
             attempts: SequenceMap::default(),
             next_tag: 0,
             status_waiters: VecDeque::new(),
+            backup_progress: None,
             has_mismatch: false,
             last_reply_time: None,
             redial_time: now,
@@ -145,6 +152,21 @@ impl Member {
         }
         self.status_waiters.push_back((request, now));
         self.send_status_requests(endpoint, 1);
+    }
+
+    /// The answers to backup commands are large and follow each other, so their timeout starts again with each [`MIN_PROGRESS_BYTES`].
+    pub(super) fn is_status_overdue(&mut self, now: Instant, endpoint: &Endpoint) -> bool {
+        let Some((request, start_time)) = self.status_waiters.front() else { return false };
+        let mut start_time = *start_time;
+        if matches!(request.message, ClientMessage::Backup(_)) && now < start_time + MAX_BACKUP_COMMAND_DURATION {
+            let bytes = self.connection.map_or(0, |connection| endpoint.get_received_bytes(connection));
+            let progress = self.backup_progress.get_or_insert((now, bytes));
+            if bytes.abs_diff(progress.1) >= MIN_PROGRESS_BYTES {
+                *progress = (now, bytes);
+            }
+            start_time = start_time.max(progress.0);
+        }
+        now >= start_time + super::STATUS_TIMEOUT
     }
 
     pub(super) fn handle_connected(&mut self, endpoint: &mut Endpoint) {

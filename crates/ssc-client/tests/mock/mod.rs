@@ -147,6 +147,9 @@ impl Server {
                     let status = build_status(ReplicaId { group: self.scope.group, member: member as MemberIndex });
                     let answer = codec::encode(&ServerMessage::Status(status.into()));
                     self.endpoints[member].send(event.connection, answer, Priority::Bulk);
+                } else if matches!(message, ClientMessage::Backup(_)) {
+                    let answer = ServerMessage::Admin(Ok(AdminReply::Data(vec![0; BACKUP_PART_BYTES].into())));
+                    self.endpoints[member].send(event.connection, codec::encode(&answer), Priority::Bulk);
                 } else if let ClientMessage::Submit { tag, request } = message {
                     let behaviour = script.next_behaviours.pop().unwrap_or_else(|| script.behaviours[member].clone());
                     self.handle_request((member, event.connection), tag, &request, behaviour);

@@ -6,13 +6,17 @@ use ssc_types::{
 
 use super::Replica;
 use crate::action::{ClientId, Work};
-use crate::backup_pins::{BackupJob, BackupResult, BackupTask, describe_error};
+use crate::backup_pins::{BackupJob, BackupResult, BackupTask, MAX_PIN_COUNT, describe_error};
 
 /// The maximum number of commands in progress.
 const MAX_JOB_COUNT: usize = 32;
 /// The log is read on the thread of consensus, so an answer ends at this size, or after this many blocks.
 const FULL_LOG_ANSWER_BYTES: usize = ssc_types::BACKUP_PART_BYTES / 2;
 const MAX_LOG_ANSWER_BLOCK_COUNT: usize = 256;
+/// A pin keeps the log of one checkpoint, and this multiple of what the log retains for lagging members.
+const PINNED_LOG_FACTOR: u64 = 4;
+const MIN_PINNED_FILE_COUNT: usize = 32;
+const MIN_LOG_RETENTION_BYTES: u64 = 4 << 20;
 
 impl Replica {
     /// Answers `command` of a client that has proved `key`.
@@ -41,7 +45,13 @@ impl Replica {
         command: BackupCommand,
     ) -> Result<BackupTask, AdminError> {
         Ok(match command {
-            BackupCommand::PinCheckpoint => BackupTask::Pin(client, Box::new(self.read_applied_certificate()?)),
+            BackupCommand::PinCheckpoint => BackupTask::Pin {
+                client,
+                certificate: Box::new(self.read_applied_certificate()?),
+                // The pins together take half as many descriptors as the state tree.
+                max_file_count: (self.config.settings.tree.max_open_files / (2 * MAX_PIN_COUNT))
+                    .max(MIN_PINNED_FILE_COUNT),
+            },
             BackupCommand::ReleaseCheckpoint(checkpoint) => {
                 self.backup_pins.expire_pin(checkpoint);
                 BackupTask::Answer(client, Ok(Bytes::new()))
@@ -68,7 +78,9 @@ impl Replica {
         let (mut blocks, mut size) = (Vec::new(), 0);
         for height in (start_height..=self.get_applied_height().unwrap_or(0)).take(MAX_LOG_ANSWER_BLOCK_COUNT) {
             let Some(mut block) = self.log.read_certified_block(height).map_err(describe_error)? else {
-                return Err(AdminError::Failed(format!("block {height} has been trimmed from the log")));
+                return Err(AdminError::Failed(format!(
+                    "block {height} has been trimmed from the log; a backup must read faster than the group writes"
+                )));
             };
             let batches = std::mem::take(&mut block.batches).into_iter().skip(std::mem::take(&mut skipped_batch_count));
             size += codec::compute_encoded_size(&block);
@@ -102,6 +114,11 @@ impl Replica {
 
     /// A pin keeps the space of deleted files, so it ends before the disk is full.
     pub(super) fn close_ended_pins(&mut self, now: Now) {
+        if !self.backup_pins.is_empty() {
+            let retention_bytes = self.compute_log_retention_bytes(now, 0).max(MIN_LOG_RETENTION_BYTES);
+            let max_bytes = PINNED_LOG_FACTOR * retention_bytes + self.config.registry.limits.flush_log_bytes;
+            self.backup_pins.release_large_logs(now.monotonic, |height| self.log.exceeds_size_above(height, max_bytes));
+        }
         while !self.backup_pins.is_empty()
             && let Some(pin) = self.backup_pins.poll_ended_pin(now.monotonic, self.disk_monitor.is_space_short())
         {

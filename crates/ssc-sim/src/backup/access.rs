@@ -10,7 +10,9 @@ use anyhow::{Result, anyhow};
 use ssc_backup::ClusterAccess;
 use ssc_crypto::RegistryHistory;
 use ssc_replica::{ClientId, LoggedBlock};
-use ssc_types::{AdminReply, BackupCommand, Bytes, Epoch, GroupId, Height, ReplicaId, ServerMessage, codec};
+use ssc_types::{
+    AdminReply, BackupCommand, BrokenStream, Bytes, GroupId, HeaderSummary, ReplicaId, ServerMessage, codec,
+};
 
 use crate::checker::Violation;
 use crate::event::ProcessIndex;
@@ -47,6 +49,7 @@ enum Call {
         group: GroupId,
         operation: usize,
     },
+    ListBrokenStreams(ReplicaId),
     Command(ReplicaId, BackupCommand),
     Running {
         process: ProcessIndex,
@@ -97,8 +100,12 @@ impl ClusterAccess for SimulatedAccess {
         self.history.borrow().clone()
     }
 
-    async fn certify_new_block(&self, group: GroupId) -> Result<(Epoch, Height)> {
+    async fn certify_new_block(&self, group: GroupId) -> Result<HeaderSummary> {
         Ok(codec::decode(&self.run_call(Call::Certify(group), BLOCK_TIMEOUT).await?)?)
+    }
+
+    async fn list_broken_streams(&self, replica: ReplicaId) -> Result<Vec<BrokenStream>> {
+        Ok(codec::decode(&self.run_call(Call::ListBrokenStreams(replica), COMMAND_TIMEOUT).await?)?)
     }
 
     async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes> {
@@ -133,6 +140,12 @@ impl Simulation {
         Ok(None)
     }
 
+    fn draw_process(&mut self, history: &RegistryHistory, replica: ReplicaId) -> ProcessIndex {
+        let key = history.get_registry().get_member(replica).map(|member| member.key);
+        let has_key = |index: &ProcessIndex| Some(self.processes[*index].config.keys.identity.get_public_key()) == key;
+        self.random.draw_item(&Vec::from_iter((0..self.processes.len()).filter(has_key)))
+    }
+
     fn advance_call(&mut self, call: &mut Call, history: &RegistryHistory) {
         let time = self.queue.get_time();
         match *call {
@@ -144,13 +157,16 @@ impl Simulation {
             }
             Call::Certifying { group, operation } if self.clients.records[operation].completion.is_some() => {
                 let header = self.replica_checker.get_certified_header(group).expect("the group has answered");
-                *call = Call::Finished(Ok(codec::encode(&(header.epoch, header.height))), time);
+                *call = Call::Finished(Ok(codec::encode(&header.summarize())), time);
+            }
+            Call::ListBrokenStreams(replica) => {
+                let process = self.draw_process(history, replica);
+                if let Some(status) = self.get_status(process) {
+                    *call = Call::Finished(Ok(codec::encode(&status.broken_streams)), time);
+                }
             }
             Call::Command(replica, command) => {
-                let key = history.get_registry().get_member(replica).map(|member| member.key);
-                let has_key =
-                    |index: &ProcessIndex| Some(self.processes[*index].config.keys.identity.get_public_key()) == key;
-                let process = self.random.draw_item(&Vec::from_iter((0..self.processes.len()).filter(has_key)));
+                let process = self.draw_process(history, replica);
                 self.backup_answers.command_count += 1;
                 let client = ClientId(FIRST_CLIENT_ID + self.backup_answers.command_count);
                 self.push_input(process, Input::BackupCommand(client, command));
@@ -193,5 +209,81 @@ impl Simulation {
         let mut bytes = data.to_vec();
         bytes[self.random.draw_index(data.len())] ^= 1;
         bytes.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ssc_backup::{BackupSettings, BackupStore, Progress, create_backup};
+
+    use super::*;
+
+    /// Changes what the simulated cluster reports.
+    struct AlteredAccess<'a> {
+        access: &'a SimulatedAccess,
+        /// The fresh blocks belong to another history than the logs of the members.
+        is_forked: bool,
+        /// The members below this index report a broken stream.
+        broken_count: u8,
+    }
+
+    impl ClusterAccess for AlteredAccess<'_> {
+        fn get_time(&self) -> Duration {
+            self.access.get_time()
+        }
+
+        async fn sleep_until(&self, time: Duration) {
+            self.access.sleep_until(time).await;
+        }
+
+        fn get_history(&self) -> RegistryHistory {
+            self.access.get_history()
+        }
+
+        async fn certify_new_block(&self, group: GroupId) -> Result<HeaderSummary> {
+            let mut header = self.access.certify_new_block(group).await?;
+            header.details_digest.0[0] ^= u8::from(self.is_forked);
+            Ok(header)
+        }
+
+        async fn list_broken_streams(&self, replica: ReplicaId) -> Result<Vec<BrokenStream>> {
+            let stream = BrokenStream {
+                peer: GroupId(9),
+                fault: ssc_types::StreamFault::PeerRollback,
+                generation: Default::default(),
+            };
+            Ok(Vec::from_iter((replica.member < self.broken_count).then_some(stream)))
+        }
+
+        async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes> {
+            self.access.run_command(replica, command).await
+        }
+    }
+
+    fn run_backup(is_forked: bool, broken_count: u8) -> Result<(), String> {
+        let has_tolerance =
+            |simulation: &Simulation| simulation.scenario.registry.groups.iter().all(|group| group.members.len() == 4);
+        let mut simulation = (0..).map(Simulation::new).find(has_tolerance).unwrap();
+        simulation.repair_all().unwrap();
+        simulation.deploy_services().unwrap();
+        let store = BackupStore::create_in_memory(simulation.scenario.registry.clone());
+        let (key, max_bytes_per_s) = (simulation.scenario.user_key.clone(), std::num::NonZeroU64::MAX);
+        let settings = BackupSettings { key, max_bytes_per_s, is_full: false };
+        let result = simulation.run_backup_client(Duration::MAX, async |access| {
+            let access = AlteredAccess { access, is_forked, broken_count };
+            create_backup(&access, &store, &settings, &Progress::default(), |_| ()).await
+        });
+        result.unwrap().unwrap().map(drop).map_err(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn backup_copies_no_other_history_than_that_of_the_fresh_block() {
+        assert!(run_backup(true, 0).unwrap_err().contains("is not the one that the group has just certified"));
+    }
+
+    #[test]
+    fn backup_is_refused_if_f_plus_one_members_report_a_broken_stream() {
+        assert_eq!(run_backup(false, 1), Ok(()));
+        assert!(run_backup(false, 3).unwrap_err().contains("run `ssc stream repair` first"));
     }
 }

@@ -124,3 +124,19 @@ fn start_deletes_unlisted_files_without_free_space() {
     assert!(file_count > table_count + 1);
     assert_eq!(file_system.list_files().unwrap().len(), table_count + 2, "the tables, the manifest and the pointer");
 }
+
+#[test]
+fn backup_lists_a_table_once_although_two_runs_have_it() {
+    let mut group = Group::new();
+    for _ in 0..100 {
+        let value = Operation::Put(vec![7; FLUSH_BYTES as usize / 2].into());
+        group.apply_block((1..7).map(|key| (vec![key], value.clone())).collect());
+        let checkpoint = group.replica.tree.get_durable_checkpoint();
+        if checkpoint.height > 0 {
+            let manifest =
+                ssc_store::StateFile::read(std::sync::Arc::new(group.replica.file_system.clone()), checkpoint.root);
+            let tables = manifest.unwrap().list_tables(checkpoint).unwrap();
+            assert_eq!(std::collections::BTreeSet::from_iter(&tables).len(), tables.len());
+        }
+    }
+}

@@ -282,3 +282,66 @@ fn subscriber_whose_index_is_after_the_cut_gets_a_gap_and_all_events() {
         service_id = subscription.get_service_id().unwrap();
     }
 }
+
+/// Returns a client with which the test can send backup commands.
+fn create_backup_client(cluster: &Cluster) -> ssc_client::Client {
+    let admin_key = Some(ssc_client::load_signing_key(cluster.get_path(".ssc/operator.key")).unwrap());
+    ssc_client::Client::new(
+        cluster.load_registry().into(),
+        ssc_client::ClientSettings { admin_key, ..Default::default() },
+    )
+    .unwrap()
+}
+
+#[test]
+fn pin_takes_a_bounded_number_of_descriptors() {
+    let (cluster, runtime) = (Cluster::prepare(), create_runtime());
+    ssc_cluster::ClusterDirectory::create(
+        cluster.get_path(".ssc"),
+        &[1],
+        0,
+        Limits { flush_bytes: 16 << 10, ..Limits::default() },
+    )
+    .unwrap();
+    let script =
+        format!("ulimit -n 1024 && exec '{}' node run --cluster .ssc/cluster.toml --replica 0.0", crate::harness::SSC);
+    let replica = Process::spawn(crate::harness::build_command("sh", &cluster.get_path("")).args(["-c", &script]));
+    wait_until("the replica serves", || cluster.fetch_statuses(0)[0]["phase"] == "serving");
+    let (service, client, key) =
+        (cluster.deploy("service", 0, TEST_MODULE), create_backup_client(&cluster), cluster.load_key());
+    let count_entries = |path: &std::path::Path| std::fs::read_dir(path).unwrap().count();
+    let call = build_call(&service.name, "append", &("x".repeat(20_000),)).unwrap();
+    for _ in 0..400 {
+        runtime.block_on(client.update(&key, call.clone())).unwrap();
+    }
+    let count_tables = || {
+        let entries = std::fs::read_dir(format!("/proc/{}/fd", replica.get_id())).unwrap();
+        let paths = entries.filter_map(|entry| std::fs::read_link(entry.ok()?.path()).ok());
+        paths.filter(|path| path.to_string_lossy().contains("/state-")).count()
+    };
+    wait_until("the replica has 350 tables", || count_entries(&cluster.get_path(".ssc/data/0.0")) > 350);
+    let initial_count = count_tables();
+    let replica_id = ReplicaId { group: GroupId(0), member: 0 };
+    runtime.block_on(client.run_backup_command(replica_id, BackupCommand::PinCheckpoint)).unwrap();
+    assert!(count_tables() < initial_count + 250, "{initial_count} descriptors have become {}", count_tables());
+    create_backup(&cluster);
+    cluster.run_line("backup verify --store store").parse_json(0);
+}
+
+#[test]
+fn pin_keeps_a_bounded_log() {
+    let (cluster, runtime) = (start_cluster(&[1]), create_runtime());
+    let (service, client) = (cluster.deploy("counter", 0, COUNTER_MODULE), create_backup_client(&cluster));
+    let run_command =
+        |command| runtime.block_on(client.run_backup_command(ReplicaId { group: GroupId(0), member: 0 }, command));
+    let certificate: Certificate = codec::decode(&run_command(BackupCommand::PinCheckpoint).unwrap()).unwrap();
+    let read_log =
+        BackupCommand::ReadLog { start_height: certificate.header.checkpoint.height + 1, skipped_batch_count: 0 };
+    let call = build_call(&service.name, "get_count", &(serde_bytes::ByteBuf::from(vec![0; 1_000_000]),)).unwrap();
+    let logged_megabytes = (0..400).find(|_| {
+        runtime.block_on(client.query(None, call.clone())).unwrap();
+        run_command(read_log).is_err_and(|error| error.to_string().contains("has been trimmed"))
+    });
+    // Without the pin the log would keep 32 MiB, and less on a small disk.
+    assert!(logged_megabytes.is_some_and(|count| count > 16), "{logged_megabytes:?}");
+}

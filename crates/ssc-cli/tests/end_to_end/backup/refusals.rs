@@ -276,3 +276,13 @@ fn restore_refuses_a_cut_with_a_credit_but_not_its_debit() {
     target.run_line(&restore_line).assert_error(1, "the cut is not consistent");
     target.run_line(&(restore_line + " --already-verified")).parse_json(0);
 }
+
+#[test]
+fn prune_deletes_nothing_without_an_index() {
+    let cluster = start_cluster(&[1]);
+    create_backup(&cluster);
+    let files = list_files(&cluster);
+    fs::rename(get_store_path(&cluster, "backups"), cluster.get_path("indices")).unwrap();
+    cluster.run_line("backup prune --keep 14 --store store").assert_error(1, "lists no index");
+    assert_eq!(list_files(&cluster), files);
+}
