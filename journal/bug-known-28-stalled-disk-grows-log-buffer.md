@@ -1,7 +1,5 @@
 # known-28: The log buffer of a replica with a stalled disk grows past its bound
 
-**Status.** Open.
-
 **Found by** a model, as the tester "known".
 
 - **Symptom:** while `fdatasync` of one member was blocked, its log buffer grew past 16 MiB, by 408 bytes per block of the group.

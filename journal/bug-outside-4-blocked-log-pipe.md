@@ -1,13 +1,10 @@
 # outside-4: A full pipe on standard error hangs a replica, and SIGTERM does not end it
 
-**Status.** Open. No fix has been tried. [blocked_log_pipe.py](../known-bugs/outside/blocked_log_pipe.py) is expected to fail.
+**Found by** a model, as the tester "outside".
 
-**Found by** a model, as the tester "outside". This is its report; the cause comes from reading the code of that time.
-
-- Kind: hang. Promise: O24 (exit within 2 s of SIGTERM), C4.  After etcd-io/etcd#22326.
-- Steps: the reader of the log of 0.1 stalls with a full pipe. Kill 0.3, which makes 0.1 log one line. Send SIGTERM to 0.1.
-- Expected: the group serves with 1 of 4 down; 0.1 exits.
-- Got: 0.1 is unreachable and the group has no quorum. 0.1 still runs 20 s after SIGTERM. 3 of 3.
-- Control: with an empty pipe the update commits and 0.1 exits.
-- Cause: the event loop writes its log synchronously (crates/ssc-node/src/monitoring/logging.rs:31), and the signal thread
-  logs before it wakes the loop (crates/ssc-node/src/node.rs:62), without a deadline.
+- **Symptom:** with a full pipe on standard error, the next log line hung a replica, and SIGTERM did not end it.
+- **Cause:** the event loop, the signal thread and the supervisor wrote their logs synchronously.
+- **Fix:** all lines, including panics and those that the supervisor forwards, pass through a queue of 16,384 lines to one thread. Further
+  lines are dropped and counted. At its end a node waits 1 s for that queue, and exits 3 s later even if its last output blocks.
+- **Test:** `node_serves_and_exits_while_its_standard_error_is_full` in `crates/ssc-cli/tests/end_to_end/resource_limits.rs`.
+- **Cost:** a stalled reader or SIGKILL can lose log lines.

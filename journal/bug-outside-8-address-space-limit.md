@@ -1,14 +1,10 @@
 # outside-8: Under an address space limit of 32 GiB, the fourth module stops every replica
 
-**Status.** Open. No fix has been tried. [address_space_limit.py](../known-bugs/outside/address_space_limit.py) is expected to fail.
+**Found by** a model, as the tester "outside".
 
-**Found by** a model, as the tester "outside". This is its report; the cause comes from reading the code of that time.
-
-- Kind: crash. Promise: C19 ("no valid module makes execution fail").
-  After bytecodealliance/wasmtime#1501.
-- Steps: run the replicas under `ulimit -v` or `LimitAS=` of 32 GiB, and deploy copies of the counter with distinct digests.
-- Expected: they deploy, or the replica refuses the limit at its start. No page in docs/ names the requirement.
-- Got: all 4 replicas exit at the fourth module with "mmap failed to reserve 0x104000000 bytes". 3 of 3.
-- Control: without the limit all 6 deploy.
-- Cause: each instance has two memories with Wasmtime's default reservation of 4 GiB (crates/ssc-runtime/src/runtime.rs:102),
-  and nothing checks `RLIMIT_AS`.
+- **Symptom:** under `ulimit -v` of 32 GiB, all replicas exited at the fourth module with "mmap failed to reserve".
+- **Cause:** each instance reserves 4 GiB for each of its two memories, so that guests need no bounds checks, and nothing checked `RLIMIT_AS`.
+- **Fix:** a replica raises its soft limit, and refuses a hard one at the start. The protocol keeps thousands of small modules loaded, so no
+  practical limit is safe. Smaller reservations would need a bounds check at each memory access.
+- **Test:** `replica_refuses_a_limit_under_which_it_could_crash_later` in `crates/ssc-cli/tests/end_to_end/resource_limits.rs`.
+- **Cost:** a deployment with such a limit and few modules has to remove the limit.

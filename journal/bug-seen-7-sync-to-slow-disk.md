@@ -6,8 +6,9 @@
 
 - **Symptom:** under overwrites of 3 MB/s, a wiped member with a disk of 10 MB/s finished its sync, stayed `catching_up` with a growing lag,
   and the status named no rates.
-- **Cause:** every member writes the same log, flushes and merges, about 6 times the overwritten bytes. Only a state sync reported rates.
+- **Cause:** every member writes the same log, flushes and merges, several times the overwritten bytes. Only a state sync reported rates.
 - **Fixed:** a replica whose lag grows over 20 s reports its own rate and that of the group, and `ssc status` names both. The test is
   `a_member_that_falls_further_behind_reports_both_rates` in `crates/ssc-replica/src/replica/tests/catch_up.rs`.
-- **Not fixable:** the script expects the member to serve. Headers name the hashes of the state files, so a member cannot write less than its
-  peers. It could only serve if the group slowed down to the slowest disk, and then one faulty member could throttle all.
+- **Still open:** the script expects the member to serve. It stores 8.0 MB/s, and each member must write 8.8 MB/s. Headers name the hashes of
+  the state files, so it cannot write less than its peers. Using its disk more fully would only move the threshold. Below that, it could
+  serve only if the group slowed down to the slowest disk, and then one faulty member could throttle all.

@@ -1,12 +1,11 @@
 # storage-8: Idle connections crash replicas under a low descriptor limit
 
-**Status.** Open. No fix has been tried. [descriptor_limit.py](../known-bugs/storage/descriptor_limit.py) is expected to fail.
+**Found by** a model, as the tester "storage".
 
-**Found by** a model, as the tester "storage". This is its report; the cause comes from reading the code of that time.
-
-- **Kind:** crash. **Promise:** C18 (the closest one; no page names a minimum limit).
-- **Steps:** run under `ulimit -n 256`, with writes. Open 300 TCP connections to each replica, and send nothing.
-- **Expected:** the replicas limit the connections, or refuse to start.
-- **Got:** 2 or 3 of 4 exit with "cannot create spare-...: Too many open files".
-- **Runs:** 3 of 3. **Controls:** passes without the connections, and with a limit of 1,024. The generated systemd units set 1,048,576.
-- **Cause:** a low limit reduces only `max_client_count`, and leaves 256 handshakes and 512 tables (ssc-node/src/node.rs:125-127).
+- **Symptom:** under `ulimit -n 256`, 300 idle connections made replicas exit with "Too many open files".
+- **Cause:** a low limit reduced only the number of clients. It left 256 handshakes, 512 tables and at least 64 clients.
+- **Fix:** tables, backup pins, handshakes and clients each get a share of the limit, beside 128 descriptors for the log and for jobs. A limit
+  that leaves fewer than 16 clients, which is one below about 320, is refused at the start.
+- **Test:** `replica_refuses_a_limit_under_which_it_could_crash_later` in `crates/ssc-cli/tests/end_to_end/resource_limits.rs`, and
+  `shares_fit_each_descriptor_limit_that_is_accepted` in `crates/ssc-node/src/resource_limits.rs`.
+- **Cost:** below 2,048 descriptors, fewer tables stay open and fewer handshakes run at once.

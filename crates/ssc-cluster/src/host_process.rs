@@ -1,14 +1,19 @@
 //! `ssc node run`.
 
+use std::time::Duration;
+
 use ssc_node::{
-    NodeArguments, NodeError, ensure_initialized, exit_with_parent, initialize_logging, is_log_format_json,
+    NodeArguments, NodeError, ensure_initialized, exit_with_parent, flush_log, initialize_logging, is_log_format_json,
     run_replica_process,
 };
 
 use crate::supervisor::supervise_replicas;
 
+/// How long the caller has for its last output, which blocks if that stream is full.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// Runs one replica, or a process for each replica of the host, until SIGINT or SIGTERM, and blocks meanwhile. The
-/// process should exit when this returns.
+/// process exits at the latest 3 s after this returns.
 ///
 /// Logs go to standard error, filtered by `SSC_LOG` (such as `info,ssc_transport=debug`), unless the caller has
 /// installed a subscriber. With `SSC_LOG_FORMAT=json`, the returned error is also logged.
@@ -20,6 +25,12 @@ pub fn run_node(arguments: NodeArguments) -> Result<(), NodeError> {
     {
         tracing::error!("{error}");
     }
+    flush_log();
+    let exit_code = i32::from(result.is_err());
+    let _ = std::thread::Builder::new().name("ssc-exit".into()).spawn(move || {
+        std::thread::sleep(EXIT_TIMEOUT);
+        std::process::exit(exit_code)
+    });
     result
 }
 

@@ -1,6 +1,6 @@
 //! Runs all replicas of one host, each in its own process, and restarts those that exit.
 
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStderr, Command, Stdio};
 use std::thread::JoinHandle;
@@ -129,6 +129,6 @@ fn build_command(arguments: &NodeArguments, directory: &HostDirectory, id: Repli
 fn forward_log(id: ReplicaId, log: ChildStderr) {
     let prefix = if ssc_node::is_log_format_json() { String::new() } else { format!("[{id}] ") };
     for line in BufReader::new(log).split(b'\n').map_while(Result::ok) {
-        let _ = io::stderr().write_all(format!("{prefix}{}\n", String::from_utf8_lossy(&line)).as_bytes());
+        ssc_node::queue_log_line(format!("{prefix}{}\n", String::from_utf8_lossy(&line)).into_bytes());
     }
 }

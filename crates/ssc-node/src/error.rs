@@ -20,6 +20,9 @@ pub enum NodeError {
     /// `SSC_LOG` or `SSC_LOG_FORMAT` is malformed.
     #[error("invalid {0}")]
     LogSetting(String),
+    /// A limit of the process is too low for a replica.
+    #[error("{0}")]
+    ResourceLimit(String),
     /// TLS or the poller cannot be set up.
     #[error("cannot set up the network: {0}")]
     Transport(TransportError),

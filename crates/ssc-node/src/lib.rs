@@ -25,6 +25,7 @@ mod ports;
 mod process;
 mod registry;
 mod replay;
+mod resource_limits;
 mod snapshot_detector;
 mod threads;
 
@@ -35,7 +36,7 @@ pub use data_directory::{
 };
 pub use error::NodeError;
 pub use host_layout::{PERMIT_FILE, build_data_path, build_key_path, create_directory, ensure_initialized};
-pub use monitoring::{BearerToken, initialize_logging, is_log_format_json};
+pub use monitoring::{BearerToken, flush_log, initialize_logging, is_log_format_json, queue_log_line};
 pub use node::{choose_listen_address, listen_at, load_replica_keys, retry_while_held, run_replica_process};
 pub use partition::PartitionControl;
 pub use ports::PortReservation;

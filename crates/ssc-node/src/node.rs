@@ -26,6 +26,7 @@ use crate::monitoring::{BearerToken, DetailsRequests, start_monitoring_server};
 use crate::partition::start_partition_listener;
 use crate::process::STACK_BYTES;
 use crate::registry::{RegistryFollower, find_replica_genesis, load_replica_history};
+use crate::resource_limits::{DescriptorBudget, raise_address_space_limit};
 use crate::threads::ThreadBudget;
 use crate::{NodeArguments, NodeError, raise_descriptor_limit};
 
@@ -40,8 +41,9 @@ pub fn run_replica_process(arguments: NodeArguments, id: ReplicaId) -> Result<()
     // A write beyond the file size limit then fails with an error, like one to a full disk.
     signal_hook::flag::register(SIGXFSZ, Arc::default())
         .map_err(|cause| NodeError::from_system("handle signals", cause))?;
-    let (config, history) = load_config(&arguments, id)?;
-    let endpoint = create_endpoint(&config)?;
+    raise_address_space_limit()?;
+    let (mut config, history) = load_config(&arguments, id)?;
+    let endpoint = create_endpoint(&mut config)?;
     if arguments.enable_partitions {
         start_partition_listener(endpoint.get_partition_switch())
             .map_err(|cause| NodeError::from_system("start the partition thread", cause))?;
@@ -108,25 +110,23 @@ fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfi
     let mut settings = ReplicaSettings::default();
     settings.consensus.broadcasts_votes = arguments.broadcast_votes;
     size_caches(&mut settings.tree, arguments, history.get_registry(), id);
-    // Reopening a table costs a further read from the disk.
-    settings.tree.max_open_files =
-        (raise_descriptor_limit() / 4).clamp(settings.tree.max_open_files as u64, 1 << 16) as usize;
     settings.tree.sleep = Some(std::thread::sleep);
     settings.sync.max_bytes_per_s = arguments.sync_bytes_per_s;
     Ok((ReplicaConfig { registry, id, keys, settings }, history))
 }
 
-/// Leaves descriptors for the state files and the peers, so that clients cannot use them all.
-fn create_endpoint(config: &ReplicaConfig) -> Result<Endpoint, NodeError> {
+/// Divides the descriptors between the state files of `config` and the connections of the returned endpoint.
+fn create_endpoint(config: &mut ReplicaConfig) -> Result<Endpoint, NodeError> {
     let mut settings =
         EndpointSettings { execution_fingerprint: crate::get_execution_fingerprint(), ..Default::default() };
-    let descriptor_limit = usize::try_from(raise_descriptor_limit()).unwrap_or(usize::MAX);
-    let peer_count = config.registry.iter_replicas().count();
-    let reserved_count = config.settings.tree.max_open_files + settings.max_handshake_count + peer_count + 128;
-    if descriptor_limit < reserved_count + settings.max_client_count {
-        settings.max_client_count = descriptor_limit.saturating_sub(reserved_count).max(64);
-        tracing::warn!("the limit of {descriptor_limit} descriptors allows only {} clients", settings.max_client_count);
+    let (descriptor_limit, registry) = (raise_descriptor_limit(), &config.registry);
+    let member_count = registry.groups[config.id.group.to_index()].members.len();
+    let budget = DescriptorBudget::divide_limit(descriptor_limit, member_count, registry.iter_replicas().count())?;
+    if budget.client_count < settings.max_client_count {
+        tracing::warn!("the limit of {descriptor_limit} descriptors allows only {} clients", budget.client_count);
     }
+    (settings.max_handshake_count, settings.max_client_count) = (budget.handshake_count, budget.client_count);
+    config.settings.tree.max_open_files = budget.table_count;
     Endpoint::new(config.registry.clone(), Some((config.id, &config.keys.identity)), settings)
         .map_err(NodeError::Transport)
 }

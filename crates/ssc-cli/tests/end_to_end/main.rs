@@ -26,6 +26,7 @@ mod recover;
 mod registry;
 mod replacement;
 mod replay;
+mod resource_limits;
 mod restart;
 mod rollback;
 mod shell_blocks;

@@ -1,6 +1,8 @@
 //! The log on standard error, as text or as one JSON object per line.
 
-use std::{fmt, io};
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::fmt;
+use std::panic::PanicHookInfo;
 
 use ssc_types::ReplicaId;
 use tracing::level_filters::LevelFilter;
@@ -11,6 +13,7 @@ use tracing_subscriber::fmt::{FmtContext, FormatEvent, layer};
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::registry::LookupSpan;
 
+use super::log_queue::{QueueWriter, flush_log, queue_log_line, start_log_thread};
 use crate::NodeError;
 
 const FORMAT_VARIABLE: &str = "SSC_LOG_FORMAT";
@@ -20,7 +23,8 @@ pub fn is_log_format_json() -> bool {
     std::env::var_os(FORMAT_VARIABLE).is_some_and(|format| format == "json")
 }
 
-/// Installs the subscriber of the process of `replica`, or of a supervisor, unless the caller has installed one.
+/// Installs the subscriber of the process of `replica`, or of a supervisor, unless the caller has installed one. Call
+/// [`flush_log`] before the process exits.
 pub fn initialize_logging(replica: Option<ReplicaId>) -> Result<(), NodeError> {
     let filter = match std::env::var("SSC_LOG") {
         Ok(text) if !text.is_empty() => {
@@ -28,18 +32,32 @@ pub fn initialize_logging(replica: Option<ReplicaId>) -> Result<(), NodeError> {
         }
         _ => Targets::new().with_default(LevelFilter::WARN).with_target("ssc", LevelFilter::INFO),
     };
-    let layer = layer().with_ansi(false).with_writer(io::stderr);
+    let layer = layer().with_ansi(false).with_writer(|| QueueWriter);
     let layer = match std::env::var(FORMAT_VARIABLE).unwrap_or_default().as_str() {
         "" | "text" => layer.boxed(),
         "json" => {
-            std::panic::set_hook(Box::new(|panic| tracing::error!("{panic}")));
             let format = Format::default().json().flatten_event(true).with_span_list(false);
             layer.fmt_fields(JsonFields::new()).event_format(ReplicaFormat { replica, format }).boxed()
         }
         other => return Err(NodeError::LogSetting(format!("{FORMAT_VARIABLE} {other:?}: expected text or json"))),
     };
+    start_log_thread().map_err(|cause| NodeError::from_system("start the log thread", cause))?;
+    std::panic::set_hook(Box::new(log_panic));
     let _ = tracing_subscriber::registry().with(layer).with(filter).try_init();
     Ok(())
+}
+
+/// The default hook would block on a full standard error, and the process would not end.
+fn log_panic(panic: &PanicHookInfo) {
+    if is_log_format_json() {
+        tracing::error!("{panic}");
+    } else {
+        let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+        let frames =
+            if backtrace.status() == BacktraceStatus::Captured { backtrace.to_string() } else { String::new() };
+        queue_log_line(format!("thread '{}' {panic}\n{frames}", thread.name().unwrap_or("<unnamed>")).into_bytes());
+    }
+    flush_log();
 }
 
 /// Adds the field `replica` to each object. A span would cover only one thread.
