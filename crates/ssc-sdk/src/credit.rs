@@ -1,5 +1,6 @@
 //! Calls that wait for credit instead of being refused.
 
+use std::cell::Cell;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -27,25 +28,63 @@ fn start_sending(target: &Awaited, method: &str, argument: &[u8], is_one_way: bo
     let Awaited { service, start_deadline_ms } = target.clone();
     let (method, argument, guard) = (method.to_owned(), argument.to_vec(), RefusalGuard::default());
     Box::pin(async move {
+        let deadline_ms = host::get_time_ms().saturating_add(timeout_ms);
         // A one-way call always suspends, so that interleaving does not depend on load. Any other awaits its response.
-        let must_wait = is_one_way || host::get_credit(service.as_str()) == 0;
-        let result =
-            if must_wait { reserve_credit(service.as_str(), argument.len(), timeout_ms).await } else { Ok(()) };
+        // The credit that it sees may be reserved for an earlier wait of this invocation.
+        let mut must_wait = is_one_way || WAIT_COUNT.get() > 0 || host::get_credit(service.as_str()) == 0;
+        let result = loop {
+            if must_wait && let Err(refusal) = reserve_credit(service.as_str(), argument.len(), deadline_ms).await {
+                break Err(refusal);
+            }
+            let status = host::call(service.as_str(), &method, &argument, is_one_way, start_deadline_ms);
+            // A reservation ends with the next transaction, also if that does not poll this future.
+            must_wait = Refusal::check_status(status).is_err_and(|refusal| may_wait(refusal, deadline_ms));
+            if !must_wait {
+                break Ok(status);
+            }
+        };
         guard.disarm();
-        result.map(|()| host::call(service.as_str(), &method, &argument, is_one_way, start_deadline_ms))
+        result
     })
 }
 
-async fn reserve_credit(service: &str, argument_bytes: usize, timeout_ms: u64) -> Result<(), Refusal> {
-    let deadline_ms = host::get_time_ms().saturating_add(timeout_ms);
+fn may_wait(refusal: Refusal, deadline_ms: u64) -> bool {
+    matches!(refusal, Refusal::NoCredit | Refusal::GroupUnavailable) && host::get_time_ms() < deadline_ms
+}
+
+async fn reserve_credit(service: &str, argument_bytes: usize, deadline_ms: u64) -> Result<(), Refusal> {
     let get_remaining_ms = || deadline_ms.saturating_sub(host::get_time_ms());
     loop {
-        match wait_for_credit(service, argument_bytes, get_remaining_ms()).await {
-            Err(refusal @ (Refusal::NoCredit | Refusal::GroupUnavailable)) if get_remaining_ms() > 0 => {
+        let guard = WaitGuard::new();
+        let result = wait_for_credit(service, argument_bytes, get_remaining_ms()).await;
+        drop(guard);
+        match result {
+            Err(refusal) if may_wait(refusal, deadline_ms) => {
                 sleep(RETRY_DELAY_MS.min(get_remaining_ms())).await.map_err(|_| refusal)?;
             }
             result => return result,
         }
+    }
+}
+
+thread_local! {
+    /// The number of calls of this invocation that wait for credit.
+    static WAIT_COUNT: Cell<u32> = const { Cell::new(0) };
+}
+
+/// Counts in [`WAIT_COUNT`] until it is dropped.
+struct WaitGuard;
+
+impl WaitGuard {
+    fn new() -> Self {
+        WAIT_COUNT.set(WAIT_COUNT.get() + 1);
+        Self
+    }
+}
+
+impl Drop for WaitGuard {
+    fn drop(&mut self) {
+        WAIT_COUNT.set(WAIT_COUNT.get() - 1);
     }
 }
 

@@ -28,6 +28,8 @@ struct Executor {
     waiters: RefCell<Vec<Waiter>>,
     /// The handles of all waiters.
     handles: RefCell<Vec<u32>>,
+    /// By handle: the lengths of `waiters` and `handles` when it was last closed. Its entries below them are void.
+    closed_lengths: RefCell<Vec<[usize; 2]>>,
 }
 
 thread_local! {
@@ -38,6 +40,7 @@ thread_local! {
             is_woken: Cell::new(false),
             waiters: RefCell::new(Vec::new()),
             handles: RefCell::new(Vec::new()),
+            closed_lengths: RefCell::new(Vec::new()),
         }
     };
 }
@@ -64,11 +67,16 @@ pub(crate) fn register_waiter(handle: u32, other_handles: &mut dyn Iterator<Item
     });
 }
 
-/// Stops waiting for a handle that is about to be closed.
+/// Stops waiting for a handle that is about to be closed. It takes constant time, because a dropped join closes thousands.
 pub(crate) fn unregister_handle(handle: u32) {
     EXECUTOR.with(|executor| {
-        executor.handles.borrow_mut().retain(|other| *other != handle);
-        executor.waiters.borrow_mut().retain(|waiter| waiter.handle != handle);
+        let lengths = [executor.waiters.borrow().len(), executor.handles.borrow().len()];
+        if lengths != [0, 0] {
+            let mut closed_lengths = executor.closed_lengths.borrow_mut();
+            let length = closed_lengths.len().max(handle as usize + 1);
+            closed_lengths.resize(length, [0, 0]);
+            closed_lengths[handle as usize] = lengths;
+        }
     });
 }
 
@@ -105,8 +113,19 @@ impl Executor {
         }
     }
 
+    fn remove_closed_handles(&self) {
+        let closed_lengths = self.closed_lengths.take();
+        if !closed_lengths.is_empty() {
+            let get_lengths = |handle: u32| closed_lengths.get(handle as usize).copied().unwrap_or_default();
+            let (mut waiter_indices, mut handle_indices) = (0.., 0..);
+            self.waiters.borrow_mut().retain(|waiter| waiter_indices.next() >= Some(get_lengths(waiter.handle)[0]));
+            self.handles.borrow_mut().retain(|handle| handle_indices.next() >= Some(get_lengths(*handle)[1]));
+        }
+    }
+
     fn suspend(&self) {
         crate::argument::clear_parameter_cache();
+        self.remove_closed_handles();
         let handles = self.handles.take();
         match self.waiters.borrow().as_slice() {
             [] => host::abort("the invocation awaits a future that waits for no call, credit or timer"),

@@ -125,3 +125,29 @@ fn events_are_listed_for_an_admitted_caller() {
     assert_eq!(service.list_events::<String>(1999).unwrap(), ["a", "secret"]);
     assert!(matches!(service.with_anonymous_caller().list_events::<String>(0), Err(CallError::Rejected(_))));
 }
+
+#[test]
+fn concurrent_calls_that_wait_for_credit_all_run() {
+    for (callee_credit_count, concurrency, sleep_ms) in
+        [4, 8, 16].into_iter().flat_map(|count| [(count, 12, None), (count, 8, Some(30)), (count, 24, Some(250))])
+    {
+        let cluster =
+            TestCluster::with_settings(2, &["dev"], ssc_test::Limits { callee_credit_count, ..Default::default() });
+        let service = cluster.deploy(&cluster.find_name("dev/service", GroupId(0)), &read_module(), ());
+        let peer_name = cluster.find_name("dev/peer", GroupId(1));
+        let peer = cluster.deploy(&peer_name, &read_module(), ());
+        let errors = service.call::<Vec<CallError>>("call_with_credit", (peer_name, 48, concurrency, sleep_ms));
+        cluster.advance_time_ms(59_000);
+        assert_eq!(errors.get_reply(), [], "{callee_credit_count} credits, {concurrency} calls, {sleep_ms:?} ms");
+        assert_eq!(peer.query::<u64>("get_line_count", ()).get_reply(), 49);
+    }
+}
+
+#[test]
+fn timeout_drops_a_large_join_within_its_fuel() {
+    let (cluster, service, _, peer_name) = deploy_pair(1);
+    cluster.pause_group(GroupId(1));
+    let has_finished = service.call::<bool>("join_with_timeout", (peer_name, 8000, 500));
+    cluster.advance_time_ms(1000);
+    assert!(!has_finished.get_reply());
+}

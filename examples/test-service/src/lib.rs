@@ -348,6 +348,36 @@ impl TestService {
         Ok(wait_count)
     }
 
+    /// Runs `count` calls that wait for credit, `concurrency` at a time, and sleeps after each. Returns their errors.
+    #[update]
+    async fn call_with_credit(
+        &self,
+        peer: ServiceName,
+        count: u32,
+        concurrency: usize,
+        sleep_ms: Option<u64>,
+    ) -> Vec<CallError> {
+        let client = PeerClient::new(&peer).with_credit_timeout_ms(60_000);
+        let calls = futures_util::stream::iter(0..count).map(|index| client.append_after_sleep(index.to_string(), 100));
+        let (mut results, mut errors) = (calls.buffer_unordered(concurrency), Vec::new());
+        while let Some(result) = results.next().await {
+            errors.extend(result.err());
+            if let Some(duration_ms) = sleep_ms {
+                sleep(duration_ms).await.unwrap();
+            }
+        }
+        errors
+    }
+
+    /// Returns whether `count` joined calls finish within `timeout_ms`, after a further await.
+    #[update]
+    async fn join_with_timeout(&self, peer: ServiceName, count: u32, timeout_ms: u64) -> bool {
+        let client = PeerClient::new(peer);
+        let calls = join_all((0..count).map(|_| client.append("joined")));
+        let has_finished = matches!(select(pin!(calls), pin!(sleep(timeout_ms))).await, Either::Left(_));
+        sleep(0).await.is_ok() && has_finished
+    }
+
     /// Reserves credit for `argument_bytes`, then sends `text`.
     #[update]
     async fn send_reserved(&self, peer: ServiceName, argument_bytes: usize, text_bytes: usize) -> Result<(), Refusal> {

@@ -190,7 +190,7 @@ fn lost_quorum_shows_in_metrics_status_and_streams() {
 fn supervisor_passes_on_the_token_file_and_logs_only_json() {
     let cluster = Cluster::prepare();
     ClusterDirectory::create(cluster.get_path(".ssc"), &[1], 0, Limits::default()).unwrap();
-    fs::write(cluster.get_path("my token"), "short").unwrap();
+    ssc_client::create_private_file(&cluster.get_path("my token"), b"short").unwrap();
     let build_node_command = |log_format| {
         let mut command = cluster.build_command();
         command.args([
