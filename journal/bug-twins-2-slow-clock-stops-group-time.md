@@ -1,15 +1,15 @@
-# twins-2: One member with a clock 5.5 s behind stops its group's time as leader, and other groups refuse calls to the healthy group
+# twins-2: one slow clock stops the time of its group
 
-**Status.** Open. No fix has been tried. [slow_clock_stops_group_time.py](../known-bugs/twins/slow_clock_stops_group_time.py) is expected to fail.
+**Found by** a model, as the tester "twins".
 
-**Found by** a model, as the tester "twins". This is its report; the cause comes from reading the code of that time.
+**Symptom.** With a leader 5.5 s behind, a sleep of 20 ms took 5.5 s, and another group refused calls because no acknowledgement became due.
 
-- **Kind:** other promise. **Promises:** C25 and docs/time.md ("a replica votes for it only if its own clock is within 5 s. So up to f wrong clocks have no effect"). PROMISES.md notes the wider window as X19, but not this effect.
-- **Steps:** 2 groups of 4. The process of 1.3 has a clock offset of -5.5 s. Group 0 calls a method of group 1 that sleeps 20 ms, 20 times per second; group 1 also gets plain updates. Drain 1.2, so that 1.3 leads.
-- **Expected:** no effect, or 1.3 is replaced within a view timeout.
-- **Got:** 1.3 stays leader. Block time stands still for 5.5 s, so a sleep of 20 ms takes 5.5 s. No acknowledgement is due either, so group 0 refuses 49 of about 200 calls with `GroupUnavailable`, while all 8 replicas run.
-  It lasts once per takeover. The refusals need a callee group that sends nothing else to the caller's group meanwhile.
-- **Runs:** 4 of 4. **Control** (offset 0): 3 of 3 pass.
-- **Cause:** crates/ssc-consensus/src/consensus/ordering.rs:260-261 accepts a time that is 5 s plus the view timeout old (6 to 20 s), and never compares it with the parent's.
-  crates/ssc-execution/src/clock.rs:71 then holds the time. The acknowledgement delay runs on that time (crates/ssc-messaging/src/streams.rs:153, :283), and the caller's timeout is 3 s.
-- , which sets the clock back once that member leads.
+**Cause.** Voters accept that time, and execution holds its own until the readings reach it. The same followed a leader that was up to 5 s ahead.
+
+**Fix.** A leader continues from the highest prepared time at half of the rate, up to 4 s ahead of its own clock, and schedules its blocks by that time. A clock that is over 6.25 s behind is proposed as it is, and refused. The rule of voters is unchanged.
+
+**Test.** `one_wrong_clock_does_not_stop_the_time_of_blocks` tries 35 offsets for a leader and its successor. `group_commits_after_any_backward_step_of_all_clocks` guards the opposite case.
+
+**Cost.** Time can still stand for about 2 s, and for longer while the view timeout is raised, because voters then accept older times.
+
+**Failed attempt.** Leading the own clock at any lag made voters accept a leader that was 8 s behind, and the time stood for 4 s.

@@ -187,6 +187,15 @@ impl GroupReport {
         details.sort_by_key(|details| details.status.height);
         details.get(details.len() / 2).copied()
     }
+
+    /// Each member measures the lag of the stream to `peer` with its own clock.
+    fn compute_median_lag_ms(&self, peer: GroupId) -> u64 {
+        let details = self.replicas.iter().filter_map(|replica| replica.details.as_deref());
+        let streams = details.filter_map(|details| details.streams.iter().find(|stream| stream.peer == peer));
+        let mut lags_ms = Vec::from_iter(streams.map(|stream| stream.lag_ms));
+        lags_ms.sort_unstable();
+        lags_ms.get(lags_ms.len() / 2).copied().unwrap_or(0)
+    }
 }
 
 /// Returns the streams that have carried a message, in order, as far as their sources report.
@@ -201,14 +210,15 @@ fn list_streams(groups: &[GroupReport], timeout_ms: u64) -> Vec<StreamReport> {
             index.map_or(0, |index| streams[index].inducted_count)
         };
         let is_broken = broken_routes.contains(&(source, stream.peer));
+        let lag_ms = groups.get(source.to_index())?.compute_median_lag_ms(stream.peer);
         (stream.sent_count > 0 || is_broken).then(|| StreamReport {
             source,
             destination: stream.peer,
             sent_count: stream.sent_count,
             inducted_count: reverse_streams.map(find_count),
             backlog: stream.get_backlog(),
-            lag_ms: stream.lag_ms,
-            is_stalled: is_broken || stream.lag_ms >= timeout_ms,
+            lag_ms,
+            is_stalled: is_broken || lag_ms >= timeout_ms,
             is_broken,
             refuses_calls: stream.refuses_calls,
         })

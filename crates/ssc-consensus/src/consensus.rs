@@ -24,6 +24,7 @@ use crate::block_tree::{BlockTree, PayloadState};
 use crate::coordinator::Coordinator;
 use crate::failure_detector::FailureDetector;
 use crate::proof::Verifier;
+use crate::proposal_clock::ProposalClock;
 use crate::rejoin_pool::RejoinPool;
 use crate::signer::Signer;
 use crate::view_timer::ViewTimer;
@@ -150,6 +151,7 @@ pub struct Consensus {
 
     view_state: ViewState,
     view_timer: ViewTimer,
+    proposal_clock: ProposalClock,
     failure_detector: FailureDetector,
     resend_time: Option<MonotonicTime>,
     has_work: bool,
@@ -229,6 +231,7 @@ impl Consensus {
             requested_blocks: Vec::new(),
             view_state: ViewState::default(),
             view_timer: ViewTimer::new(&settings),
+            proposal_clock: ProposalClock::new(&settings),
             failure_detector: FailureDetector::new(settings.min_view_timeout),
             resend_time: None,
             has_work: false,

@@ -26,6 +26,7 @@ mod coordinator;
 mod failure_detector;
 mod message;
 mod proof;
+mod proposal_clock;
 mod rejoin_pool;
 mod safety;
 mod settings;

@@ -58,6 +58,11 @@ impl Consensus {
         })
     }
 
+    /// Returns the time of a block that this replica would propose at `now`.
+    pub fn compute_proposal_time(&self, now: Now) -> Timestamp {
+        self.proposal_clock.compute_time(now)
+    }
+
     /// Proposes a block with `payload` in the slot that [`Self::can_propose`] has just returned.
     pub fn propose(&mut self, now: Now, payload: Bytes) {
         let slot = self.can_propose().expect("propose requires a slot from can_propose");
@@ -71,7 +76,7 @@ impl Consensus {
             height: parent.rank.height + 1,
             parent_view: parent.rank.view,
             parent_digest: parent.digest,
-            time: now.wall,
+            time: self.compute_proposal_time(now),
             executes_nothing: slot.must_execute_nothing,
             rejoins: self.collect_rejoins(parent, &chain),
             payload,
@@ -215,7 +220,8 @@ impl Consensus {
 
     fn accept_proposal(&mut self, block: Arc<Block>, justification: Option<Box<Justification>>) {
         // A longer timeout does not help while clocks disagree, and would delay the recovery after their correction.
-        if block.time.0.abs_diff(self.now.wall.0) >= MIN_CLOCK_STEP_MS {
+        let is_ahead = block.time.get_ms_since(self.now.wall) > self.settings.max_clock_skew.as_millis() as u64;
+        if is_ahead || self.now.wall.get_ms_since(block.time) > MIN_CLOCK_STEP_MS / 2 {
             self.view_timer.shorten_run(self.now.monotonic);
         }
         self.tree.insert(block.clone(), PayloadState::Absent);
@@ -365,6 +371,9 @@ impl Consensus {
         }
         if rank.view > self.safety.view {
             self.enter_view(rank.view, None);
+        }
+        if let Some(entry) = block.and_then(|block| self.tree.get_entry(&block.digest)) {
+            self.proposal_clock.record_prepared_block(self.now, entry.block.time);
         }
         self.safety.raise_lock(lock);
         self.is_safety_dirty = true;

@@ -359,3 +359,68 @@ fn a_leader_that_f_plus_one_followers_suspect_is_replaced() {
         assert_eq!(get_view(&cluster, 0), expected_view);
     }
 }
+
+/// Returns the longest time for which the highest time of the committed blocks has stood still within `duration`.
+fn measure_time_stall(cluster: &mut Cluster, duration: Duration) -> Duration {
+    let get_time = |cluster: &Cluster| cluster.checker.committed_headers.values().map(|header| header.time).max();
+    let (end_time, mut last_change, mut longest_stall) =
+        (cluster.time + duration, (get_time(cluster), cluster.time), Duration::ZERO);
+    while cluster.time < end_time {
+        cluster.run_for(SECOND / 10);
+        commit_blocks(cluster, 1, 10 * SECOND);
+        longest_stall = longest_stall.max(cluster.time - last_change.1);
+        if get_time(cluster) != last_change.0 {
+            last_change = (get_time(cluster), cluster.time);
+        }
+    }
+    longest_stall
+}
+
+#[test]
+fn one_wrong_clock_does_not_stop_the_time_of_blocks() {
+    for (offset_ms, member) in (-11_000..=6000).step_by(500).flat_map(|offset_ms| [(offset_ms, 0), (offset_ms, 1)]) {
+        let mut cluster = start_honest_cluster(4);
+        cluster.nodes[member].clock_offset_ms = offset_ms;
+        // Member 0 leads first, and then member 1.
+        for _ in 0..2 {
+            let stall = measure_time_stall(&mut cluster, 14 * SECOND);
+            assert!(
+                stall < 5 * SECOND / 2,
+                "member {member} has {offset_ms} ms, and the time stands still for {stall:?}"
+            );
+            let now = cluster.get_now(0);
+            cluster.nodes[0].process.as_mut().unwrap().consensus.set_draining(now, true);
+        }
+    }
+}
+
+#[test]
+fn group_commits_after_any_backward_step_of_all_clocks() {
+    for step_ms in [1000, 4500, 10_000, 19_000, 30_000, 41_000, 3_600_000] {
+        let mut cluster = start_honest_cluster(4);
+        (0..).zip(&mut cluster.nodes).for_each(|(index, node)| node.clock_offset_ms = -step_ms - 1500 * index);
+        for _ in 0..50 {
+            cluster.run_for(SECOND);
+            commit_blocks(&mut cluster, 1, 10 * SECOND);
+        }
+    }
+}
+
+#[test]
+fn group_commits_soon_after_half_of_its_clocks_are_corrected() {
+    for (offset_ms, duration_s) in [-30_000, 30_000]
+        .into_iter()
+        .flat_map(|offset_ms| (75..170).step_by(5).map(move |duration_s| (offset_ms, duration_s)))
+    {
+        let mut cluster = start_honest_cluster(4);
+        cluster.nodes[2..].iter_mut().for_each(|node| node.clock_offset_ms = offset_ms);
+        cluster.submit_work(1000);
+        cluster.run_for(duration_s * SECOND);
+        cluster.nodes[2..].iter_mut().for_each(|node| node.clock_offset_ms = 0);
+        let height = cluster.get_committed_height();
+        assert!(
+            cluster.run_until(5 * SECOND, |cluster| cluster.get_committed_height() > height),
+            "{offset_ms} ms for {duration_s} s"
+        );
+    }
+}

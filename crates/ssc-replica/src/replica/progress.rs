@@ -37,7 +37,7 @@ impl Replica {
             return true;
         }
         // The wall clock may jump, so a distant deadline is checked again in between.
-        let delay = Duration::from_millis(time.get_ms_since(now.wall).min(1000));
+        let delay = Duration::from_millis(time.get_ms_since(self.consensus.compute_proposal_time(now)).min(1000));
         self.check_due(now, now.monotonic + delay)
     }
 
