@@ -1,13 +1,13 @@
 # leads-6: A call to a paused service is not rejected at its start deadline
 
-**Status.** Open. No fix has been tried. [deadline_behind_pause.py](../known-bugs/leads/deadline_behind_pause.py) is expected to fail.
+**Found by** a model, as the tester "leads".
 
-**Found by** a model, as the tester "leads". This is its report; the cause comes from reading the code of that time.
+**Symptom.** A call to a paused service had no response 30 s after its start deadline.
 
-- **Kind:** other promise; low (the rejection is late, not wrong, and the SDK's comment allows that reading). **Promises:** S7; docs/sdk.md:143 "Reject the
-  call if it has not started by a time".
-- **Steps:** pause a service, and call it with a start deadline of 1 s.
-- **Expected:** `DeadlinePassed` soon after 1 s, so that the caller can refund.
-- **Got:** no response after 30 s.
-- **Runs:** 2 of 2. **Control** (resume after 2 s): `DeadlinePassed` at the resume; passes, 1 of 1.
-- **Cause:** the deadline is checked only when the call is dequeued (`crates/ssc-execution/src/transaction.rs:109`), and a paused queue dequeues no call.
+**Cause.** The deadline was checked only when the call left its queue.
+
+**Fix.** Each stored segment of a lane has a record of its earliest deadline, at which a block removes and rejects its expired calls. See `scheduler/removal.rs`. Expiring only the head of a lane would not help behind a call without a deadline.
+
+**Test.** `calls_expire_on_time_at_any_position_of_a_paused_or_stalled_queue` in `ssc-execution`.
+
+**Cost.** One table, and one record per stored segment with a deadline. A call in transit, which includes one that waits in its source for disk space, is still rejected only after its arrival. So is one that an earlier version has queued, when it leaves its queue.

@@ -27,7 +27,7 @@ pub fn accept_abort(
     let outcome = if !may_manage(context, &Caller::User(*sender), name)? {
         reject_unauthorized(&Caller::User(*sender), name)
     } else if context.output.statistics.fuel_used >= context.limits.max_block_fuel {
-        context.answer_overloaded(origin);
+        context.withdraw_request(origin);
         return Ok(());
     } else {
         abort_on_request(context, sender, name, invocation_id)?
@@ -86,6 +86,7 @@ fn end_invocation(
     if suspension.frame.origin == Origin::Timer {
         context.report_errors(name, key.service_id, ErrorKind::FailedTimer, message.clone(), 1);
     }
+    context.remove_timer_sequence(suspension.frame.origin, key)?;
     let failure = build_failure(FailureReason::Aborted, true, message);
     context.state.invocations.put_entry(context.tree, key, entry);
     context.send_outcome(suspension.frame.origin, failure).map(|()| true)

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::BlockContext;
 use crate::disk_space::DiskDemand;
 use crate::services::Service;
+use crate::work_limits::WorkLimits;
 
 /// An upper bound of the size of a ring of records, which needs no read of the record that a write replaces.
 ///
@@ -41,25 +42,31 @@ impl RingUsage {
 impl BlockContext<'_> {
     /// Checks the quota and the capacity. An invocation that has committed may exceed both by an eighth, so that new
     /// work is refused before started work fails.
-    pub fn check_growth(&self, service: &Service, growth_bytes: i64, has_committed: bool) -> Result<(), String> {
+    pub fn check_growth(
+        &self,
+        limits: &WorkLimits,
+        service: &Service,
+        growth_bytes: i64,
+        has_committed: bool,
+    ) -> Result<(), String> {
         // A timer that sets its successor does not grow the storage.
         if growth_bytes <= self.output.started_timer_bytes as i64 {
             return Ok(());
         }
         let used_bytes = service.storage_bytes + service.events.usage.get_bytes();
-        let limit_bytes = self.limits.service_storage_bytes;
+        let limit_bytes = limits.service_storage_bytes;
         check_limit("the storage quota of the service", used_bytes, limit_bytes, growth_bytes, has_committed)?;
-        self.check_group_limit(growth_bytes, has_committed)
+        self.check_group_limit(limits.group_storage_bytes, growth_bytes, has_committed)
     }
 
     /// Checks the capacity, which is an eighth higher with `has_headroom`, and the disks.
     pub fn check_capacity(&self, growth_bytes: i64, has_headroom: bool) -> Result<(), String> {
-        self.check_group_limit(growth_bytes, has_headroom)?;
+        self.check_group_limit(self.limits.group_storage_bytes, growth_bytes, has_headroom)?;
         self.check_disk_demand(DiskDemand { growth_bytes, ..DiskDemand::default() }, has_headroom)
     }
 
-    fn check_group_limit(&self, growth_bytes: i64, has_headroom: bool) -> Result<(), String> {
-        let (used_bytes, limit_bytes) = (self.state.counters.storage_bytes, self.limits.group_storage_bytes);
+    fn check_group_limit(&self, limit_bytes: u64, growth_bytes: i64, has_headroom: bool) -> Result<(), String> {
+        let used_bytes = self.state.counters.storage_bytes;
         check_limit("the storage capacity of the group", used_bytes, limit_bytes, growth_bytes, has_headroom)
     }
 

@@ -34,6 +34,8 @@ pub struct BlockOutput {
     pub load_sample: LoadSample,
     /// The storage that the timer of the running task has freed by its start, or 0.
     pub started_timer_bytes: u64,
+    /// The sequence of the timer that has started last.
+    pub started_timer_sequence: u64,
     pub speculation_counts: crate::SpeculationCounts,
 }
 

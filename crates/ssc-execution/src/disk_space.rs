@@ -8,6 +8,7 @@
 //! | Growth by a new invocation | `Growth` | It fails |
 //! | Calls from other groups | `Growth` | They are declined and wait in their source: see [`calls`] |
 //! | Calls to other groups | `Growth` | They are refused with `NoCredit` |
+//! | Log lines | Between `Growth` and `Reserve` | They are dropped |
 //! | Preimages; the pages of a move | `Growth` | The snapshot is dropped; the move fails |
 //! | Large overwrites, calls, suspension and idempotency key of a new invocation | `Reserve` | It fails |
 //! | A large reply to a client | `Reserve` | The update fails; after an await, only its reply does |
@@ -48,6 +49,8 @@ const SMALL_OVERWRITE_BYTES: u64 = 4 << 10;
 pub const SMALL_STEP_BYTES: u64 = 64 << 10;
 /// That allowance, as a fraction of the capacity.
 const ALLOWANCE_DIVISOR: u64 = 64;
+/// Log lines leave this fraction of the files free before the reserve.
+const LOG_MARGIN_DIVISOR: u64 = 16;
 /// The stream to one group leaves this multiple of its size free, so that an outage of that group does not stop growth.
 const STREAM_SHARE_FACTOR: u64 = 3;
 
@@ -86,6 +89,16 @@ pub struct DiskDemand {
 }
 
 impl DiskDemand {
+    /// Returns the demand beyond `bytes` that the start of the transaction has freed.
+    pub fn subtract_freed_bytes(self, bytes: u64) -> Self {
+        let growth_bytes = self.growth_bytes.saturating_sub_unsigned(bytes);
+        Self {
+            growth_bytes: growth_bytes.max(self.growth_bytes.min(0)),
+            written_bytes: self.written_bytes.saturating_sub(bytes),
+            ..self
+        }
+    }
+
     fn compute_added_bytes(self) -> u64 {
         self.written_bytes.max(self.growth_bytes.max(0) as u64) + self.retained_bytes
     }
@@ -222,6 +235,8 @@ impl BlockContext<'_> {
         disk.size_scale = self.tree.adapt_checkpoints(self.group, disk.capacity_bytes);
         (disk.file_bytes, disk.call_admission) = (self.tree.get_file_bytes(), CallAdmission::default());
         disk.handoff_bytes = 0;
+        // The end of a hold copies its calls, and cannot be refused.
+        disk.add_written_bytes(self.state.moves.get_held_bytes());
         disk.reserve_handoff_bytes(self.state.moves.compute_reserved_bytes());
         if self.update_exhaustion() || has_changed {
             self.tree.put(&Table::Disk.build_key(&[]), codec::encode(&self.state.disk));
@@ -241,10 +256,13 @@ impl BlockContext<'_> {
             };
             // What has been deleted takes space until its merge, so it does not enlarge an allowance.
             let mut lowest = self.state.disk.exhaustion.unwrap_or(current);
-            lowest.storage_bytes = lowest.storage_bytes.min(current.storage_bytes);
             lowest.outcome_bytes = lowest.outcome_bytes.min(current.outcome_bytes);
-            // Large responses can take the whole reserve, after which refunds still need their allowance.
-            if current.pending_bytes < lowest.pending_bytes || self.has_disk_space(DiskLevel::Files, 0) {
+            // Large responses and writes can take the whole reserve, after which refunds still need their allowance.
+            let has_file_space = self.has_disk_space(DiskLevel::Files, 0);
+            if current.storage_bytes < lowest.storage_bytes || has_file_space {
+                lowest.storage_bytes = current.storage_bytes;
+            }
+            if current.pending_bytes < lowest.pending_bytes || has_file_space {
                 lowest.pending_bytes = current.pending_bytes;
             }
             pending_growth_bytes = current.pending_bytes - lowest.pending_bytes;
@@ -299,6 +317,15 @@ impl BlockContext<'_> {
         if demand.retained_bytes > 0 && !self.has_disk_space(DiskLevel::Files, 0) {
             self.state.disk.use_pending_allowance(demand.retained_bytes);
         }
+    }
+
+    /// Counts log lines of `bytes` and returns `true`, if the disks have space for them. Any transaction can log, and no merge
+    /// frees the lines, so they leave the reserve and most of the space before it.
+    pub fn reserve_log_space(&mut self, bytes: u64) -> bool {
+        let has_space =
+            self.has_disk_space(DiskLevel::Reserve, bytes + self.state.disk.file_bytes / LOG_MARGIN_DIVISOR);
+        self.state.disk.add_written_bytes(if has_space { bytes } else { 0 });
+        has_space
     }
 
     /// Counts a large outcome of a request that has committed, or returns why the disks have no space for its `bytes`.

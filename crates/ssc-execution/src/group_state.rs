@@ -27,11 +27,12 @@ use crate::services::ServiceTable;
 use crate::task::LaneId;
 use crate::waits::TimerKey;
 use crate::wire::Outbox;
+use crate::work_limits::EarlierLimits;
 
 /// The one record that every block rewrites.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Counters {
-    last_sequence: u64,
+    pub last_sequence: u64,
     pub last_service_id: u64,
     pub last_module_id: u64,
     /// The size of all storage entries, timers and modules.
@@ -82,6 +83,7 @@ pub struct GroupState {
     pub history: ssc_crypto::RegistryHistory,
     pub key_generations: crate::key_generation::KeyGenerations,
     pub counters: Counters,
+    pub earlier_limits: EarlierLimits,
     pub clock: GroupClock,
     pub disk: DiskState,
     pub requests: crate::requests::RequestLedger,
@@ -121,6 +123,7 @@ impl GroupState {
             key_generations: crate::key_generation::KeyGenerations::load(tree)?,
             clock: GroupClock::load(tree, counters.block_time)?,
             counters,
+            earlier_limits: EarlierLimits::load(tree)?,
             disk: DiskState::load(tree)?,
             requests: crate::requests::RequestLedger::load(tree)?,
             services: ServiceTable::default(),
@@ -197,10 +200,14 @@ impl GroupState {
             self.streams.get_oldest_unacknowledged_time(group).is_some()
                 && !counters.unavailable_groups.contains(&group)
         });
+        // A start deadline beyond the longest timer stands for none.
+        let expiry_time =
+            self.scheduler.get_next_deadline().map(|time| self.clock.convert_to_timer_time(time.add_ms(1)));
         [
             awaits_acknowledgement.then(|| counters.block_time.add_ms(limits.acknowledgement_timeout_ms.div_ceil(3))),
             counters.first_timer.map(|timer| timer.due_time),
             self.waiters.get_next_deadline(),
+            expiry_time.filter(|time| time.get_ms_since(counters.block_time) <= limits.max_timer_delay_ms),
             self.streams.get_next_ack_deadline(),
             self.moves.get_next_work_time(),
         ]

@@ -364,6 +364,10 @@ impl TransactionHost<'_, '_> {
         let Some(ledgers) = &self.ledgers else { return self.abandon_speculation(Err(Refusal::NoCredit)) };
         let effects = &mut self.transaction.effects;
         let (total_count, callee_count) = ledgers.waiters.count_waiters(callee);
+        // The waits for an unavailable group can last for its whole outage, so they count only against each other.
+        let stalled_groups = ledgers.unavailable_groups.iter().filter(|group| **group != callee.group);
+        let total_count =
+            total_count - stalled_groups.map(|group| ledgers.waiters.count_group_waiters(*group)).sum::<usize>();
         let callee_count = callee_count + effects.wait_counts.get(&callee).unwrap_or(&0);
         if (total_count + effects.wait_count + callee_count) as u64 >= limits.max_credit_waiter_count {
             return Err(Refusal::NoCredit);

@@ -61,7 +61,7 @@ impl BlockContext<'_> {
             for (item_index, incoming) in (0..).zip(MessageReader::new(source, &message)) {
                 if !admits_all_calls
                     && let Incoming::Call { callee, call } = &incoming
-                    && !accept_call(self, source, callee, call)?
+                    && !accept_call(self, source, callee, call)
                 {
                     declined_indices.push(item_index);
                     continue;

@@ -37,6 +37,8 @@ pub enum Table {
     Registry = 0x0f,
     /// 0 → the key generation in progress. 1 → the newest completed one.
     KeyGeneration = 0x70,
+    /// Nothing → the limits that were lowered. Invocation ID → the sequence of its timer, if that has earlier limits.
+    EarlierLimits = 0x77,
     /// The times of the group.
     Clock = 0x71,
     /// What limits the writes of accepted work on full disks.
@@ -73,6 +75,8 @@ pub enum Table {
     DeferredResume = 0x3a,
     /// Service ID → the number of its queued tasks whose timers were cancelled, unless it is 0.
     CancelledTimerCount = 0x3b,
+    /// Lane serial, segment index → the earliest start deadline in that segment, and the name of its service.
+    SegmentDeadline = 0x3c,
     /// Name → the balance of fuel between the resumptions and the other lanes of its queue, unless it is 0.
     StartShare = 0x3e,
     /// Service ID, due time, sequence → the method and the argument of a timer that has not started.

@@ -1,12 +1,15 @@
 //! One FIFO of tasks: stored segments, followed by the newest tasks.
+//!
+//! A segment whose calls have all expired is deleted, which leaves a gap in the indices. The last segment always exists.
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{Bytes, StateError, StateRead, StateWrite, codec, prefetch_value};
+use ssc_types::{Bytes, Direction, StateError, StateRead, StateWrite, Timestamp, codec, prefetch_value};
 
-use crate::keys::{Table, build_record_error, read_required};
-use crate::task::{LaneId, Task};
+use crate::keys::{Table, build_record_error, read_key_number, read_required};
+use crate::task::{LaneId, QueuedCall, Task};
 
 /// The size at which a segment is closed.
 const SEGMENT_BYTES: usize = 16 << 10;
@@ -19,6 +22,34 @@ const MAX_SPARE_BUFFER_CAPACITY: usize = 8;
 pub const PREFETCH_DISTANCE: usize = 4;
 /// The number of segments whose tasks may be decoded before they run.
 const MAX_DECODED_SEGMENT_COUNT: u64 = 4;
+
+/// The serial of a lane, and the index of one of its segments.
+pub type SegmentId = [u64; 2];
+
+/// The result of [`Lane::take_expired_calls`].
+#[derive(Default)]
+pub struct SegmentExpiry {
+    pub calls: Vec<QueuedCall>,
+    /// The earliest start deadline that remains in the segment.
+    pub next_deadline: Option<Timestamp>,
+    pub written_bytes: u64,
+}
+
+/// Returns the first stored segment of the lane `serial` among `indices`, in `direction`.
+fn find_segment(
+    state: &impl StateRead,
+    serial: u64,
+    indices: std::ops::Range<u64>,
+    direction: Direction,
+) -> Result<Option<u64>, StateError> {
+    let ([start, end], mut found) =
+        ([indices.start, indices.end].map(|index| Table::Segment.build_key(&[serial, index])), None);
+    state.scan(&start, &end, direction, &mut |key, _| {
+        found = Some(read_key_number(key, 1));
+        ControlFlow::Break(())
+    })?;
+    Ok(found)
+}
 
 /// Decodes each stored task of a lane once.
 #[derive(Debug, Default)]
@@ -33,10 +64,21 @@ struct SegmentReader {
 }
 
 impl SegmentReader {
+    /// Reads the segment at `position`, or the first one after a gap.
+    fn read_segment(&mut self, state: &impl StateRead, serial: u64) -> Result<Bytes, StateError> {
+        let segment_index = self.position.0;
+        if let Some(segment) = state.get(&Table::Segment.build_key(&[serial, segment_index]))? {
+            return Ok(segment);
+        }
+        self.position.0 =
+            find_segment(state, serial, segment_index..u64::MAX, Direction::Forward)?.unwrap_or(segment_index);
+        read_required(state, &Table::Segment.build_key(&[serial, self.position.0]))
+    }
+
     fn decode_task(&mut self, state: &impl StateRead, serial: u64) -> Result<(), StateError> {
+        let segment = self.segment.take().map_or_else(|| self.read_segment(state, serial), Ok)?;
         let (segment_index, offset_bytes) = self.position;
         let key = Table::Segment.build_key(&[serial, segment_index]);
-        let segment = self.segment.take().map_or_else(|| read_required(state, &key), Ok)?;
         let (task, remainder) = postcard::take_from_bytes(segment.get(offset_bytes..).unwrap_or_default())
             .map_err(|error| build_record_error(&key, error))?;
         if remainder.is_empty() {
@@ -131,22 +173,29 @@ impl Lane {
         self.serial == serial && positions.contains(&(segment_index, offset_bytes))
     }
 
+    /// Returns whether `id` lies within the stored segments of this lane.
+    pub fn holds_segment(&self, [serial, segment_index]: SegmentId) -> bool {
+        self.serial == serial && (self.first_segment..self.end_segment).contains(&segment_index)
+    }
+
     /// Returns whether a task was queued before the current wave.
     pub fn has_wave_task(&self) -> bool {
         self.first_segment < self.end_segment || self.tail.len() > self.deferred_count
     }
 
-    /// Decodes stored tasks until about `task_count` of them are in memory.
-    pub fn decode_tasks(&mut self, state: &impl StateRead, task_count: usize) -> Result<(), StateError> {
+    /// Decodes stored tasks until about `task_count` of them are in memory. Returns the size of the new arguments.
+    pub fn decode_tasks(&mut self, state: &impl StateRead, task_count: usize) -> Result<usize, StateError> {
+        let mut decoded_bytes = 0;
         if self.has_segments() {
             let position = (self.first_segment, self.offset_bytes);
             let reader = self.reader.get_or_insert_with(|| Box::new(SegmentReader { position, ..Default::default() }));
             let end_segment = self.end_segment.min(self.first_segment + MAX_DECODED_SEGMENT_COUNT);
             while reader.tasks.len() < task_count && reader.position.0 < end_segment {
                 reader.decode_task(state, self.serial)?;
+                decoded_bytes += reader.tasks.back().map_or(0, |task| task.get_argument().len());
             }
         }
-        Ok(())
+        Ok(decoded_bytes)
     }
 
     pub fn has_segments(&self) -> bool {
@@ -190,27 +239,89 @@ impl Lane {
         self.deferred_count += usize::from(is_deferred);
     }
 
+    /// Returns the task that [`Self::pop_task`] takes next.
+    pub fn peek_task(&mut self, state: &impl StateRead) -> Result<&Task, StateError> {
+        self.decode_tasks(state, 1)?;
+        Ok(self.reader.iter().flat_map(|reader| &reader.tasks).chain(&self.tail).next().expect("a lane is not empty"))
+    }
+
     #[inline]
     pub fn pop_task(&mut self, state: &mut impl StateWrite) -> Result<Task, StateError> {
         if self.first_segment == self.end_segment {
+            self.deferred_count = self.deferred_count.min(self.tail.len() - 1);
             return Ok(self.tail.pop_front().expect("a lane is not empty"));
         }
         self.decode_tasks(state, 1)?;
         let reader = self.reader.as_mut().expect("the lane has segments");
         let (task, position) =
             reader.tasks.pop_front().zip(reader.end_positions.pop_front()).expect("a task is decoded");
-        if position.0 > self.first_segment {
-            state.delete(&Table::Segment.build_key(&[self.serial, self.first_segment]));
+        if let (next_segment, 0) = position {
+            state.delete(&Table::Segment.build_key(&[self.serial, next_segment - 1]));
         }
         (self.first_segment, self.offset_bytes) = position;
         Ok(task)
     }
 
-    /// Moves the tail to segments, unless it is a lone short task, and frees all other memory.
-    pub fn write_segments(&mut self, state: &mut impl StateWrite, next_serial: &mut u64) {
+    /// Removes the calls whose start deadline is before `time` from a stored segment. No task of the lane may be lent.
+    pub fn take_expired_calls(
+        &mut self,
+        state: &mut impl StateWrite,
+        segment_index: u64,
+        time: Timestamp,
+    ) -> Result<SegmentExpiry, StateError> {
+        self.drop_reader();
+        let is_first = segment_index == self.first_segment;
+        let position = (segment_index, if is_first { self.offset_bytes } else { 0 });
+        let mut reader = SegmentReader { position, ..SegmentReader::default() };
+        while reader.position.0 == segment_index {
+            reader.decode_task(state, self.serial)?;
+        }
+        let (mut expiry, mut buffer) = (SegmentExpiry::default(), Vec::new());
+        for task in reader.tasks {
+            match (task.get_start_deadline(), task) {
+                (Some(deadline), Task::Call(call)) if deadline < time => expiry.calls.push(call),
+                (deadline, task) => {
+                    expiry.next_deadline = expiry.next_deadline.into_iter().chain(deadline).min();
+                    codec::encode_into(&task, &mut buffer);
+                }
+            }
+        }
+        if expiry.calls.is_empty() {
+            return Ok(expiry);
+        }
+        if is_first {
+            self.offset_bytes = 0;
+        }
+        let key = Table::Segment.build_key(&[self.serial, segment_index]);
+        expiry.written_bytes = (key.len() + buffer.len()) as u64;
+        if !buffer.is_empty() {
+            state.put(&key, buffer.into());
+            return Ok(expiry);
+        }
+        state.delete(&key);
+        if segment_index + 1 == self.end_segment {
+            match find_segment(state, self.serial, self.first_segment..segment_index, Direction::Reverse)? {
+                Some(last_index) => self.end_segment = last_index + 1,
+                None => self.first_segment = self.end_segment,
+            }
+        } else if is_first {
+            self.first_segment += 1;
+        }
+        Ok(expiry)
+    }
+
+    /// Moves the tail to segments, unless it is a lone short task without a deadline, and frees all other memory. Appends the
+    /// earliest start deadline of each new segment to `deadlines`.
+    pub fn write_segments(
+        &mut self,
+        state: &mut impl StateWrite,
+        next_serial: &mut u64,
+        deadlines: &mut Vec<(SegmentId, Timestamp)>,
+    ) {
         self.drop_reader();
         if self.first_segment == self.end_segment
             && let [task] = self.tail.make_contiguous()
+            && task.get_start_deadline().is_none()
             && codec::compute_encoded_size(task) <= MAX_INLINE_TASK_BYTES
         {
             // The argument may be a slice of a batch, which must not stay in memory.
@@ -221,11 +332,16 @@ impl Lane {
             self.serial = *next_serial;
             *next_serial += 1;
         }
-        let mut tasks = std::mem::take(&mut self.tail).into_iter();
-        let mut buffer = Vec::new();
+        let mut tasks = std::mem::take(&mut self.tail).into_iter().peekable();
+        let (mut buffer, mut deadline) = (Vec::new(), None);
         while let Some(task) = tasks.next() {
             codec::encode_into(&task, &mut buffer);
-            if buffer.len() >= SEGMENT_BYTES || tasks.len() == 0 {
+            deadline = deadline.into_iter().chain(task.get_start_deadline()).min();
+            // An expiry rewrites its segment, which must then not hold a large task.
+            let is_last =
+                tasks.peek().is_none_or(|next| deadline.is_some() && next.get_argument().len() >= SEGMENT_BYTES);
+            if buffer.len() >= SEGMENT_BYTES || is_last {
+                deadlines.extend(deadline.take().map(|deadline| ([self.serial, self.end_segment], deadline)));
                 let key = Table::Segment.build_key(&[self.serial, self.end_segment]);
                 state.put_new(&key, Bytes::copy_from_slice(&buffer));
                 self.end_segment += 1;

@@ -66,6 +66,7 @@ mod phases;
 mod prefetch;
 mod preload;
 mod query_cache;
+mod queued_calls;
 mod read_values;
 mod reads;
 mod reclaim;
@@ -87,6 +88,7 @@ mod turns;
 mod waits;
 mod waves;
 mod wire;
+mod work_limits;
 mod write_log;
 
 pub use block::*;

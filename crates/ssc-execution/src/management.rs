@@ -308,6 +308,7 @@ fn delete_service(context: &mut BlockContext, name: &ServiceName) -> CommandResu
     open_key_store(context).insert_former_state(name, service.id)?;
     remove_service(context, name, &service)?;
     context.state.scheduler.set_paused(name, false);
+    context.reject_queued_calls(name)?;
     Ok(SUCCESS)
 }
 

@@ -44,6 +44,8 @@ pub fn execute_payloads(
     context.grant_all_credits()?;
     context.expire_credit_waits()?;
     context.queue_deferred_resumptions()?;
+    context.expire_queued_calls()?;
+    context.update_stalled_lanes();
     context.fire_timers()?;
     let admission = Admission::admit_requests(context, payloads)?;
     prefetch_state(context, admission.reads.iter().map(|(_, request)| *request).filter(|_| needs_replies));
@@ -58,7 +60,7 @@ pub fn execute_payloads(
     }
     let BlockStatistics { fuel_used, query_fuel_used, .. } = context.output.statistics;
     context.tree.add_replay_fuel(fuel_used + if must_replay_reads { query_fuel_used } else { 0 });
-    request_declined_calls(context)?;
+    request_declined_calls(context);
     answer_move_peers(context);
     context.state.write_changes(context.tree, context.limits);
     mirror_writes(context)?;

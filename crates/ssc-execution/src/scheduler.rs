@@ -24,10 +24,12 @@
 
 mod lending;
 mod moving;
+mod removal;
+mod stalls;
 mod start_share;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
@@ -40,7 +42,7 @@ pub use self::lending::LentTasks;
 use self::start_share::StartShare;
 use crate::cost::{HEAVY_BUDGET_DIVISOR, HEAVY_QUEUE_DIVISOR, LONG_TASK_DIVISOR};
 use crate::keys::{Table, build_record_error, decode_record, read_record, scan_records};
-use crate::lane::{Lane, PREFETCH_DISTANCE, SpareBuffers};
+use crate::lane::{Lane, PREFETCH_DISTANCE, SegmentId, SpareBuffers};
 use crate::task::{LaneId, Task, compute_task_bytes};
 
 /// A queue lags behind the clock by at most its share of this many blocks, which one wave cannot exceed.
@@ -69,6 +71,8 @@ enum Status {
     InWave,
     /// It may use no more fuel in this block, or all its lanes are blocked.
     Blocked,
+    /// All its tasks wait for an unavailable group. It does not count as active.
+    Stalled,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -92,6 +96,8 @@ struct Queue {
     name_hash: u64,
     record: QueueRecord,
     start_share: StartShare,
+    /// The earliest start deadline of each stored segment that has one.
+    deadlines: BTreeMap<SegmentId, Timestamp>,
     status: Status,
     is_stored: bool,
     is_changed: bool,
@@ -165,6 +171,12 @@ pub struct Scheduler {
     /// The queues to examine at the end of the block: the changed, the blocked and the empty ones.
     listed: Vec<QueueIndex>,
     spare_buffers: SpareBuffers,
+    /// The deadlines of all queues.
+    deadlines: BTreeSet<(Timestamp, SegmentId, QueueIndex)>,
+    stalled_lanes: BTreeSet<LaneId>,
+    /// Whether lanes have changed outside a turn, so that a waiting or stalled queue may have another status.
+    has_stale_statuses: bool,
+    stalled_count: u64,
     active_count: u64,
     paused_count: u64,
     request_bytes: u64,
@@ -198,10 +210,11 @@ impl Scheduler {
             Ok(true)
         })?;
         scheduler.heap.extend(scheduler.arrivals.drain(..).map(Reverse));
+        scheduler.load_deadlines(state)?;
         Ok(scheduler)
     }
 
-    /// Returns the number of services with tasks.
+    /// Returns the number of services with tasks that wait neither for a resume nor for an unavailable group.
     pub fn get_active_count(&self) -> u64 {
         self.active_count
     }
@@ -320,9 +333,12 @@ impl Scheduler {
             Status::Empty if !record.has_work() => {}
             Status::Empty => {
                 record.virtual_time = record.virtual_time.max(self.clock.virtual_time);
-                self.active_count += 1;
                 self.assign_sequence(index);
-                self.mark_waiting(index);
+                self.activate_queue(index);
+            }
+            Status::Stalled => {
+                self.stalled_count -= 1;
+                self.activate_queue(index);
             }
             Status::Blocked => self.mark_waiting(index),
             Status::Waiting | Status::InWave => {}
@@ -390,16 +406,16 @@ impl Scheduler {
         self.wave_times.end - self.queues[index].record.virtual_time.max(self.wave_times.start)
     }
 
-    /// Decodes the stored ones among about the first `task_count` tasks of queue `index`.
+    /// Decodes the stored ones among about the first `task_count` tasks of queue `index`. Returns the size of the new arguments.
     pub fn decode_tasks(
         &mut self,
         index: QueueIndex,
         state: &impl StateRead,
         task_count: usize,
-    ) -> Result<(), StateError> {
+    ) -> Result<usize, StateError> {
         let lanes = &mut self.queues[index].record.lanes;
         let lane_task_count = task_count.div_ceil(lanes.len().max(1));
-        lanes.iter_mut().try_for_each(|lane| lane.decode_tasks(state, lane_task_count))
+        lanes.iter_mut().map(|lane| lane.decode_tasks(state, lane_task_count)).sum()
     }
 
     /// Iterates over the tasks in memory that the turn of queue `index` would take if they used no fuel. Each has
@@ -497,7 +513,8 @@ impl Scheduler {
             }
             self.assign_sequence(index);
         }
-        self.mark_waiting(index);
+        self.active_count -= 1;
+        self.activate_queue(index);
     }
 
     /// Stores the queues that have tasks or a debt above `min_debt_fuel`, and removes the others.
@@ -527,7 +544,7 @@ impl Scheduler {
                     entry.expect("a listed queue has an index").remove();
                     self.free_indices.push(index);
                 }
-                Status::Waiting | Status::InWave => {}
+                Status::Waiting | Status::InWave | Status::Stalled => {}
             }
         }
         self.heap.extend(self.arrivals.drain(..).map(Reverse));
@@ -540,6 +557,7 @@ impl Scheduler {
     }
 
     fn write_queue(&mut self, state: &mut impl StateWrite, index: QueueIndex, is_kept: bool) {
+        self.trim_deadlines(state, index);
         let queue = &mut self.queues[index];
         let key = Table::Queue.build_name_key(&queue.service);
         queue.is_stored = is_kept;
@@ -551,15 +569,17 @@ impl Scheduler {
         if !is_kept {
             return state.delete(&key);
         }
+        let mut deadlines = Vec::new();
         for lane in &mut queue.record.lanes {
-            lane.write_segments(state, &mut self.clock.next_sequence);
+            lane.write_segments(state, &mut self.clock.next_sequence, &mut deadlines);
         }
         state.put_record(&key, &queue.record, false);
+        deadlines.into_iter().for_each(|(id, deadline)| self.set_deadline(state, index, id, Some(deadline)));
     }
 
     fn write_clock(&mut self, state: &mut impl StateWrite) {
         let key = Table::SchedulerClock.build_key(&[]);
-        let has_queues = self.active_count + self.paused_count > 0;
+        let has_queues = self.active_count + self.stalled_count + self.paused_count > 0;
         if has_queues {
             state.put_record(&key, &self.clock, false);
         } else {
@@ -594,6 +614,7 @@ impl Scheduler {
             service: service.clone(),
             record: QueueRecord::default(),
             start_share: StartShare::default(),
+            deadlines: BTreeMap::new(),
             status: Status::Empty,
             is_stored: false,
             is_changed: false,

@@ -10,7 +10,7 @@ use ssc_types::{LogEntry, LogPage, MAX_LOG_LINE_COUNT, ServiceName, StateError, 
 use crate::LogLine;
 use crate::capacity::RingUsage;
 use crate::context::{BlockContext, BlockOutput};
-use crate::cost::{DATA_BYTE_FUEL, LOG_LINE_FUEL};
+use crate::cost::{DATA_BYTE_FUEL, LOG_LINE_FUEL, RING_RECORD_OVERHEAD_BYTES};
 use crate::keys::{Key, Table, decode_record, read_record, read_required};
 
 /// The number of lines that a block returns to its driver.
@@ -76,7 +76,7 @@ impl BlockContext<'_> {
 
     /// Appends `buffer` to the log of a service that exists, and returns the fuel of the writes.
     ///
-    /// The lines are dropped if they exceed the headroom of the capacity, so a log never fails a transaction.
+    /// The lines are dropped if they exceed the headroom of the capacity or their part of the disks, so a log never fails a transaction.
     #[cold]
     pub fn append_log(&mut self, service_id: u64, buffer: LogBuffer) -> Result<u64, StateError> {
         let head = self.read_log_head(service_id)?;
@@ -85,7 +85,8 @@ impl BlockContext<'_> {
             usage.add_record(index, MAX_LOG_LINE_COUNT, text.len());
         }
         let growth_bytes = usage.compute_growth_bytes(&head.usage);
-        if self.check_capacity(growth_bytes, true).is_err() {
+        let written_bytes = buffer.iter_lines().map(|text| text.len() as u64 + RING_RECORD_OVERHEAD_BYTES).sum();
+        if self.check_capacity(growth_bytes, true).is_err() || !self.reserve_log_space(written_bytes) {
             return Ok(fuel);
         }
         self.add_group_bytes(growth_bytes);

@@ -146,6 +146,10 @@ impl Task {
         }
     }
 
+    pub fn get_start_deadline(&self) -> Option<Timestamp> {
+        if let Self::Call(call) = self { call.payload.start_deadline } else { None }
+    }
+
     pub fn get_lane_id(&self) -> LaneId {
         match self {
             Self::Resume(_) => LaneId::Resumes,

@@ -156,6 +156,7 @@ impl BlockContext<'_> {
 
     /// Runs a due timer, unless it was cancelled while it was queued.
     pub fn start_timer(&mut self, name: &ServiceName, service_id: u64, key: TimerKey) -> Result<(), ExecutionError> {
+        self.output.started_timer_sequence = key.sequence;
         let key = key.build_method_key(service_id);
         let Some(record) = self.tree.get(&key)? else { return Ok(self.add_cancelled_tasks(service_id, -1)?) };
         let timer = MethodTimer::decode(&key, &record)?;

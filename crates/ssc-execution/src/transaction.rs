@@ -31,9 +31,11 @@ use crate::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots
 use crate::invocation_table::{InvocationEntry, build_blob_key};
 use crate::keys::read_required;
 use crate::management::{Instruction, run_instruction, save_preimages};
+use crate::queued_calls::reject_late_call;
 use crate::requests::build_rejection;
 use crate::services::Service;
 use crate::task::{InvocationKey, Operation, Origin, QueuedCall, QueuedRequest, RequestOrigin, Task};
+use crate::work_limits::WorkLimits;
 
 /// What a transaction runs.
 pub struct Step<'a> {
@@ -117,8 +119,7 @@ impl BlockContext<'_> {
         }
         let origin = Origin::Call(origin);
         if let Some(deadline) = payload.start_deadline.filter(|deadline| self.time > *deadline) {
-            let message = format!("the start deadline {} ms passed; the block time is {} ms", deadline.0, self.time.0);
-            return Ok(self.send_outcome(origin, build_rejection(RejectionReason::DeadlinePassed, message))?);
+            return Ok(self.send_outcome(origin, reject_late_call(deadline, self.time))?);
         }
         if let Some(instruction) = Instruction::parse_call(&caller, &payload.method, &payload.argument) {
             return run_instruction(self, name, origin, Caller::Service(caller), depth, instruction);
@@ -217,7 +218,9 @@ impl BlockContext<'_> {
 
         // The new module may admit other subscribers.
         transaction.effects.events.revokes_subscriptions |= entry == Entry::PostUpgrade;
-        let mut verdict = self.compute_verdict(&mut transaction, entry, frame.await_count, end);
+        let earlier_sequence = self.find_earlier_sequence(frame.origin, *key)?;
+        let limits = self.compute_work_limits(earlier_sequence);
+        let mut verdict = self.compute_verdict(&limits, &mut transaction, entry, frame.await_count, end);
         if frame.module_id != service.module_id
             && !matches!(verdict, Verdict::Discard(_))
             && let Some(failure) = crate::management::check_resumed_transaction(self, frame.module_id, &transaction)?
@@ -279,6 +282,9 @@ impl BlockContext<'_> {
         }
         match verdict {
             Verdict::Commit(outcome) | Verdict::Discard(outcome) => {
+                if frame.await_count > 0 {
+                    self.remove_timer_sequence(frame.origin, *key)?;
+                }
                 if frame.origin == Origin::Timer {
                     self.report_timer_outcome(name, service.id, (frame.module_id, start.method_index), &outcome)?;
                 }
@@ -291,6 +297,9 @@ impl BlockContext<'_> {
             }
             Verdict::Suspend { continuation, missing_count, bytes } => {
                 self.charge_fuel(SUSPENSION_FUEL);
+                if let Some(sequence) = earlier_sequence.filter(|_| frame.await_count == 0) {
+                    self.insert_timer_sequence(*key, sequence);
+                }
                 frame.await_count += 1;
                 invocation.suspension =
                     Some(Suspension { frame, start, continuation: Some(continuation), missing_count, bytes });
@@ -323,7 +332,14 @@ impl BlockContext<'_> {
         reservations
     }
 
-    fn compute_verdict(&self, transaction: &mut TransactionState, entry: Entry, await_count: u32, end: End) -> Verdict {
+    fn compute_verdict(
+        &self,
+        limits: &WorkLimits,
+        transaction: &mut TransactionState,
+        entry: Entry,
+        await_count: u32,
+        end: End,
+    ) -> Verdict {
         let has_committed = await_count > 0;
         let discard = |reason, message| Verdict::Discard(build_failure(reason, has_committed, message));
         let is_deployment = matches!(entry, Entry::Init | Entry::PostUpgrade);
@@ -340,13 +356,13 @@ impl BlockContext<'_> {
             End::Suspended { .. } if is_deployment => {
                 return discard(FailureReason::LimitExceeded, "init and post_upgrade must not await".into());
             }
-            End::Suspended { .. } if u64::from(await_count) >= self.limits.max_await_count => {
+            End::Suspended { .. } if u64::from(await_count) >= limits.max_await_count => {
                 return discard(FailureReason::LimitExceeded, format!("the invocation exceeds {await_count} awaits"));
             }
             End::Suspended { continuation, handles, mode } => match transaction.slots.await_handles(&handles, mode) {
                 Ok(missing_count) => {
                     let bytes = transaction.slots.compute_suspended_bytes(&continuation);
-                    if let Err(message) = self.check_suspension(transaction.service.id, bytes, has_committed) {
+                    if let Err(message) = self.check_suspension(limits, transaction.service.id, bytes, has_committed) {
                         return discard(FailureReason::LimitExceeded, message);
                     }
                     Verdict::Suspend { continuation, missing_count, bytes }
@@ -357,7 +373,7 @@ impl BlockContext<'_> {
         let TransactionState { service, effects, .. } = transaction;
         let event_bytes =
             self.compute_event_usage(service, &effects.events).compute_growth_bytes(&service.events.usage);
-        match self.check_growth(service, effects.get_growth_bytes() + event_bytes, has_committed) {
+        match self.check_growth(limits, service, effects.get_growth_bytes() + event_bytes, has_committed) {
             Ok(()) => verdict,
             Err(message) => discard(FailureReason::StorageFull, message),
         }
@@ -366,11 +382,17 @@ impl BlockContext<'_> {
     /// Checks that, with `bytes` more, the suspended invocations of a service are not larger than the unused part of
     /// `max_suspended_bytes`. For an invocation that has committed, that limit is an eighth higher. For a new one, the
     /// reservations of incoming moves are used too.
-    fn check_suspension(&self, service_id: u64, bytes: u64, has_committed: bool) -> Result<(), String> {
+    fn check_suspension(
+        &self,
+        limits: &WorkLimits,
+        service_id: u64,
+        bytes: u64,
+        has_committed: bool,
+    ) -> Result<(), String> {
         let reserved_bytes = if has_committed { 0 } else { self.state.moves.compute_reserved_suspended_bytes() };
         let total_bytes = self.state.invocations.get_total_suspended_bytes() + reserved_bytes;
         let service_bytes = self.state.invocations.get_suspended_bytes(service_id);
-        let max_bytes = self.limits.max_suspended_bytes;
+        let max_bytes = limits.max_suspended_bytes;
         if total_bytes + service_bytes + 2 * bytes <= max_bytes + if has_committed { max_bytes / 8 } else { 0 } {
             return Ok(());
         }

@@ -19,9 +19,9 @@
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use ssc_types::{GroupId, Registry, RouteTable, ServiceName};
+use ssc_types::{GroupId, HashRanges, Registry, RouteTable, ServiceName};
 
 /// A caller that is alone gets `CALLER_FACTOR / (CALLER_FACTOR + 1)` of a callee window.
 const CALLER_FACTOR: u64 = 4;
@@ -94,8 +94,8 @@ struct Change {
 pub struct DiskLimits {
     /// For each group, the size of the open calls from which it gets no credit.
     pub max_open_bytes: Vec<u64>,
-    /// The callees that get no credit.
-    pub refused_callees: HashSet<Callee>,
+    /// The names that get no credit.
+    pub refused_callees: HashRanges,
 }
 
 /// The credits that the open calls of one group hold. Callers are identified by a number that is never reused.
@@ -170,7 +170,8 @@ impl Credits {
     pub fn count_available(&mut self, callee: Callee, caller: u64) -> u64 {
         let group_usage = self.groups[callee.group.to_index()];
         if let Some(DiskLimits { max_open_bytes, refused_callees }) = &self.disk_limits
-            && (group_usage.bytes >= max_open_bytes[callee.group.to_index()] || refused_callees.contains(&callee))
+            && (group_usage.bytes >= max_open_bytes[callee.group.to_index()]
+                || refused_callees.contains_hash(callee.name_hash))
         {
             return 0;
         }

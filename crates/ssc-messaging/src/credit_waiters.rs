@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use ssc_types::Timestamp;
+use ssc_types::{GroupId, Timestamp};
 
 use crate::{Callee, Credits};
 
@@ -42,6 +42,8 @@ pub struct CreditWaiters {
     /// By [`Callee::name_hash`], so that the waiters follow a callee that moves.
     queues: BTreeMap<u64, BTreeMap<u64, CreditWaiter>>,
     deadlines: BTreeSet<(Timestamp, u64, Callee)>,
+    /// The number of waiters by the group that hosted their callee when they arrived. It has no entry for 0.
+    group_counts: BTreeMap<GroupId, usize>,
 }
 
 impl CreditWaiters {
@@ -53,6 +55,11 @@ impl CreditWaiters {
     /// Returns the number of all waiters, and the number of those that wait for `callee`.
     pub fn count_waiters(&self, callee: Callee) -> (usize, usize) {
         (self.deadlines.len(), self.queues.get(&callee.name_hash).map_or(0, BTreeMap::len))
+    }
+
+    /// Returns the number of waiters whose callee was in `group` when they arrived.
+    pub fn count_group_waiters(&self, group: GroupId) -> usize {
+        self.group_counts.get(&group).copied().unwrap_or(0)
     }
 
     /// Returns the callees that have waiters, longest-waiting first, each as its first waiter has it.
@@ -72,6 +79,7 @@ impl CreditWaiters {
     pub fn insert_waiter(&mut self, waiter: CreditWaiter) {
         let wait = waiter.wait;
         self.deadlines.insert((wait.deadline, wait.sequence, wait.callee));
+        *self.group_counts.entry(wait.callee.group).or_default() += 1;
         self.queues.entry(wait.callee.name_hash).or_default().insert(wait.sequence, waiter);
     }
 
@@ -83,6 +91,11 @@ impl CreditWaiters {
             self.queues.remove(&callee.name_hash);
         }
         self.deadlines.remove(&(waiter.wait.deadline, sequence, waiter.wait.callee));
+        let group_count = self.group_counts.get_mut(&waiter.wait.callee.group).expect("the waiter was counted");
+        *group_count -= 1;
+        if *group_count == 0 {
+            self.group_counts.remove(&waiter.wait.callee.group);
+        }
         Some(waiter)
     }
 

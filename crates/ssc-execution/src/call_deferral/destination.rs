@@ -49,17 +49,12 @@ fn store_record(context: &mut BlockContext, (source, hash): (GroupId, u64), reco
 
 /// Returns whether `call` from `source` is inducted. Otherwise [`decline_calls`] must name it.
 #[cold]
-pub fn accept_call(
-    context: &mut BlockContext,
-    source: GroupId,
-    callee: &ServiceName,
-    call: &QueuedCall,
-) -> Result<bool, StateError> {
+pub fn accept_call(context: &mut BlockContext, source: GroupId, callee: &ServiceName, call: &QueuedCall) -> bool {
     let (key, bytes) = ((source, callee.compute_hash()), u64::from(compute_task_bytes(call.payload.argument.len())));
     let records = &mut context.state.call_deferrals.declined_callees;
     let Some(record) = records.get_mut(&key) else {
-        if context.admit_calls(source, callee, bytes, false)? {
-            return Ok(true);
+        if context.admit_calls(source, callee, bytes, false) {
+            return true;
         }
         context.charge_fuel(STATE_ENTRY_FUEL);
         store_record(
@@ -67,15 +62,15 @@ pub fn accept_call(
             key,
             DeclinedCallee { name: callee.clone(), phase: Phase::Declining, fences: Vec::new() },
         );
-        return Ok(false);
+        return false;
     };
     match &mut record.phase {
         Phase::Requested { max_bytes, received_bytes } if *received_bytes + bytes <= *max_bytes => {
             *received_bytes += bytes;
             context.tree.put_record(&Section::DeclinedCallee.build_key(source, &[key.1]), record, false);
-            Ok(true)
+            true
         }
-        _ => Ok(false),
+        _ => false,
     }
 }
 
@@ -126,10 +121,10 @@ pub(super) fn handle_status(
 
 /// Requests the declined calls for which the disks have space, those that have waited longest first. It follows all changes
 /// of the queues, pauses and holds in its block, so no later block is needed to notice them.
-pub fn request_declined_calls(context: &mut BlockContext) -> Result<(), StateError> {
+pub fn request_declined_calls(context: &mut BlockContext) {
     let deferrals = &context.state.call_deferrals;
     if !deferrals.has_declined_calls() {
-        return Ok(());
+        return;
     }
     let mut requested_sizes = BTreeMap::<GroupId, u64>::new();
     deferrals.iter_requests().for_each(|(source, bytes)| *requested_sizes.entry(source).or_default() += bytes);
@@ -148,7 +143,7 @@ pub fn request_declined_calls(context: &mut BlockContext) -> Result<(), StateErr
         let first_call_bytes = backlog.first_call_bytes.min(compute_task_bytes(ssc_types::MAX_PAYLOAD_BYTES));
         let max_bytes = backlog.total_bytes.min(lane_bytes).max(first_call_bytes.into());
         let name = context.state.call_deferrals.declined_callees[&key].name.clone();
-        if context.admit_calls(source, &name, max_bytes, true)? {
+        if context.admit_calls(source, &name, max_bytes, true) {
             *requested_bytes += max_bytes;
             let record = context.state.call_deferrals.declined_callees.remove(&key).expect("a candidate has a record");
             store_record(
@@ -159,5 +154,4 @@ pub fn request_declined_calls(context: &mut BlockContext) -> Result<(), StateErr
             send_deferral_message(context, source, &DeferralMessage::Request { callee_hash, max_bytes });
         }
     }
-    Ok(())
 }

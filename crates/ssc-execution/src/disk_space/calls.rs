@@ -7,14 +7,14 @@
 use std::collections::BTreeMap;
 
 use ssc_messaging::{Callee, DiskLimits, MAX_MESSAGE_BYTES};
-use ssc_types::{GroupId, ServiceName, StateError};
+use ssc_types::{GroupId, HashRange, ServiceName};
 
 use super::responses::MIN_STREAM_BYTES;
 use super::{DiskLevel, SMALL_STEP_BYTES};
 use crate::context::BlockContext;
 use crate::group_state::is_lane_blocked;
 use crate::host::TransactionState;
-use crate::moving::{may_hold_calls, measure_held_calls};
+use crate::moving::may_hold_calls;
 use crate::task::{LaneId, compute_task_bytes};
 
 /// The *minimum* of a lane, up to which it does not compete with longer queues, is this fraction of an allowance.
@@ -28,7 +28,6 @@ const BURST_MARGIN_DIVISOR: u64 = 8;
 pub(super) struct CallAdmission {
     /// It is measured only if the disks cannot hold all calls that the credits allow.
     backlog: Option<CallBacklog>,
-    held_bytes: Option<u64>,
 }
 
 /// Each size but `blocked_bytes` includes the declined calls that have been requested and have yet to arrive.
@@ -52,6 +51,7 @@ impl BlockContext<'_> {
     #[inline]
     pub fn has_space_for_all_calls(&self) -> bool {
         self.has_credit_space(MAX_MESSAGE_BYTES as u64)
+            && self.state.moves.get_held_bytes() < self.state.disk.compute_allowance_bytes()
     }
 
     /// Must follow the tasks of a block before it admits further calls.
@@ -67,20 +67,15 @@ impl BlockContext<'_> {
     /// Counts `bytes` of calls from `source` to `callee` and returns `true`, if the disks have space for them. `is_request`
     /// marks calls that arrive in a later block.
     #[cold]
-    pub fn admit_calls(
-        &mut self,
-        source: GroupId,
-        callee: &ServiceName,
-        bytes: u64,
-        is_request: bool,
-    ) -> Result<bool, StateError> {
+    pub fn admit_calls(&mut self, source: GroupId, callee: &ServiceName, bytes: u64, is_request: bool) -> bool {
         if self.has_space_for_all_calls() {
-            return Ok(true);
+            return true;
         }
         let mut backlog = self.state.disk.call_admission.backlog.take().unwrap_or_else(|| self.measure_backlog());
         let target = Callee::resolve(&self.state.moves.routes, callee);
         let is_admitted = if may_hold_calls(self, source, callee) {
-            self.admit_held_calls(backlog.requested_bytes, bytes)?
+            // A hold can last as long as a pause, so it keeps few calls.
+            self.state.moves.get_held_bytes() + backlog.requested_bytes < MIN_STREAM_BYTES
         } else if target.group != self.group {
             self.has_forwarding_space(target, backlog.requested_bytes, bytes)
         } else if self.state.scheduler.is_paused(callee) {
@@ -92,18 +87,7 @@ impl BlockContext<'_> {
         };
         backlog.requested_bytes += if is_admitted && is_request { bytes } else { 0 };
         self.state.disk.call_admission.backlog = Some(backlog);
-        Ok(is_admitted)
-    }
-
-    /// A hold can last as long as a pause, so it keeps few calls.
-    fn admit_held_calls(&mut self, requested_bytes: u64, bytes: u64) -> Result<bool, StateError> {
-        let held_bytes = match self.state.disk.call_admission.held_bytes {
-            Some(held_bytes) => held_bytes,
-            None => measure_held_calls(self, MIN_STREAM_BYTES)? + requested_bytes,
-        };
-        let has_space = held_bytes < MIN_STREAM_BYTES;
-        self.state.disk.call_admission.held_bytes = Some(held_bytes + if has_space { bytes } else { 0 });
-        Ok(has_space)
+        is_admitted
     }
 
     /// Returns whether `bytes` of calls fit into the stream to the host of `callee`, or among its deferred calls.
@@ -149,7 +133,7 @@ impl BlockContext<'_> {
     }
 
     /// Limits the calls of the open block to other groups. The calls in each stream, and all deferred calls, leave as much
-    /// space for growth as they take, unless they are within one allowance.
+    /// space for growth as they take, unless they are within one allowance. Held calls have only allowances.
     pub fn limit_outgoing_calls(&mut self) {
         if self.has_space_for_all_calls() {
             return;
@@ -165,19 +149,23 @@ impl BlockContext<'_> {
             let added_bytes = share_bytes - share_bytes / BURST_MARGIN_DIVISOR;
             self.state.credits.get_open_bytes(group) + added_bytes.max(allowance_bytes.saturating_sub(stored_bytes))
         };
-        let mut limits = DiskLimits {
-            max_open_bytes: self.registry.iter_groups().map(compute_max_open_bytes).collect(),
-            ..DiskLimits::default()
-        };
-        if !self.has_temporary_space(self.state.call_deferrals.get_deferred_bytes(), 0) {
-            limits.refused_callees.extend(self.state.call_deferrals.iter_deferred_callees());
+        let deferrals = &self.state.call_deferrals;
+        let mut refused_ranges =
+            Vec::from_iter(self.state.moves.iter_refused_callees(self.state.clock.timer_time, allowance_bytes));
+        if !self.has_temporary_space(deferrals.get_deferred_bytes(), 0) {
+            refused_ranges
+                .extend(deferrals.iter_deferred_callees().map(|callee| HashRange::from_hash(callee.name_hash)));
         }
+        let limits = DiskLimits {
+            max_open_bytes: self.registry.iter_groups().map(compute_max_open_bytes).collect(),
+            refused_callees: refused_ranges.into(),
+        };
         self.state.credits.set_disk_limits(Some(limits));
     }
 
     /// Returns the most bytes that fit at [`DiskLevel::Growth`], or 0.
     fn compute_growth_space_bytes(&self) -> u64 {
-        // The caller has found less space than twice the credits of a group, which are far below this bound.
+        // No credits reach this bound.
         (0..50).rev().fold(0, |bytes, bit| {
             if self.has_disk_space(DiskLevel::Growth, bytes | 1 << bit) { bytes | 1 << bit } else { bytes }
         })

@@ -28,12 +28,19 @@ impl GroupState {
         payloads: &[&Payload],
     ) -> Result<(), ExecutionError> {
         let group_count = self.history.get_registry().groups.len();
+        let previous_limits = (&self.history.get_registry().limits).into();
         for record in payloads.iter().flat_map(|payload| &payload.records) {
             if self.history.check_record(record) == Ok(true) {
                 self.store_registry_record(tree, record.clone());
             }
         }
         let registry = self.history.get_registry();
+        self.earlier_limits.record_change(
+            tree,
+            self.counters.last_sequence,
+            previous_limits,
+            (&registry.limits).into(),
+        );
         if registry.groups.len() > group_count {
             self.streams.add_groups(registry, tree)?;
             self.credits.add_groups(registry);

@@ -189,7 +189,9 @@ pub(super) fn import_page(
     }
     // An exported service may have used the headroom of suspended invocations.
     let event_bytes = import.service.events.usage.compute_growth_bytes(&old_service.events.usage);
-    context.check_growth(&old_service, growth_bytes as i64 + event_bytes, true).map_err(fail_storage_full)?;
+    context
+        .check_growth(&context.limits.into(), &old_service, growth_bytes as i64 + event_bytes, true)
+        .map_err(fail_storage_full)?;
     context.check_disk_growth((growth_bytes + key_bytes) as i64 + event_bytes).map_err(fail_storage_full)?;
     if key_bytes > 0 {
         open_key_store(context).charge_imported_keys(old_service.id, key_bytes)?.map_err(fail_storage_full)?;

@@ -20,6 +20,8 @@ use crate::keys::{Key, Table, decode_record, scan_records};
 /// Only a stream repair loses a fence. It is repeated after this time, and then at doubling intervals.
 const FENCE_INTERVAL_MS: u64 = 5_000;
 const MAX_FENCE_INTERVAL_MS: u64 = 60_000;
+/// A hold that is older probably waits for an outage or a pause.
+const OVERDUE_HOLD_AGE_MS: u64 = 1_000;
 
 /// Why calls are held.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +67,16 @@ impl Fence {
 impl Hold {
     pub fn get_next_fence_time(&self) -> Timestamp {
         self.fence_time.add_ms(self.fence_interval_ms)
+    }
+
+    /// Returns the callees for which the fence is not answered.
+    pub fn get_callees(&self) -> &HashRanges {
+        &self.callees
+    }
+
+    /// Returns whether it has lasted much longer than a round trip at the timer time `time`.
+    pub fn is_overdue(&self, time: Timestamp) -> bool {
+        self.fence_interval_ms > FENCE_INTERVAL_MS || time.get_ms_since(self.fence_time) >= OVERDUE_HOLD_AGE_MS
     }
 
     fn get_callers(&self) -> HashRanges {
@@ -164,6 +176,7 @@ pub(super) fn hold_call(context: &mut BlockContext, callee_hash: u64, routed: Ro
     context.charge_fuel(STATE_ENTRY_FUEL);
     let key = Table::HeldCall.build_key(&[callee_hash, context.state.counters.allocate_sequence()]);
     context.tree.put_record(&key, &routed, true);
+    context.state.moves.held_bytes += routed.measure_size();
     None
 }
 
@@ -237,6 +250,10 @@ fn release_calls(context: &mut BlockContext, callees: &HashRanges) -> Result<(),
             Ok(true)
         })?;
     }
+    // Each block has reserved the space of this copy.
+    let released_bytes = calls.iter().map(|(_, routed)| routed.measure_size()).sum();
+    context.state.moves.held_bytes -= released_bytes;
+    context.add_write_debt(released_bytes, context.compute_write_budget_bytes());
     for (key, RoutedCall { callee, call, expected_group }) in calls {
         context.tree.delete(&key);
         dispatch_call(context, callee, call, expected_group)?;

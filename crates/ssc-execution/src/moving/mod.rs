@@ -48,7 +48,8 @@ use self::routes::send_redirects;
 pub use self::routes::{dispatch_call, find_foreign_route};
 use self::source::{OutgoingMove, fail_moves_to};
 pub use self::source::{advance_moves, parse_service_key};
-pub use self::space::{may_hold_calls, measure_held_calls};
+pub use self::space::may_hold_calls;
+use self::space::measure_held_calls;
 pub use self::trust::may_send_call;
 use self::trust::{Trust, reset_trust};
 use crate::context::BlockContext;
@@ -61,6 +62,8 @@ pub struct Moves {
     pub routes: Arc<RouteTable>,
     has_changed_routes: bool,
     holds: BTreeMap<u64, Hold>,
+    /// The size of the calls that they keep.
+    held_bytes: u64,
     /// The unfinished requests that another group has accepted, each with the relay that awaits its outcome.
     foreign_requests: BTreeMap<RequestId, CallOrigin>,
     trust: Trust,
@@ -128,6 +131,7 @@ impl Moves {
             key_conversion_time: Timestamp(0),
             routes: routes.into(),
             has_changed_routes,
+            held_bytes: measure_held_calls(tree)?,
             holds: holds.into_iter().map(|(key, hold)| (key_by_id(key), hold)).collect(),
             foreign_requests: foreign_requests.into_iter().map(|(_, entry)| entry).collect(),
             trust: read_record(tree, &Table::Trust.build_key(&[]))?.unwrap_or_default(),

@@ -14,7 +14,7 @@ use crate::call_deferral::send_call;
 use crate::context::BlockContext;
 use crate::keys::Table;
 use crate::requests::build_rejection;
-use crate::task::{Origin, QueuedCall, Task};
+use crate::task::{Origin, QueuedCall, Task, compute_task_bytes};
 
 /// Routes form a cycle only after a rollback, which takes more than f faults. This bound ends what travels in it.
 pub const MAX_HOP_COUNT: u32 = 64;
@@ -26,6 +26,13 @@ pub struct RoutedCall {
     pub call: QueuedCall,
     /// For a call of this group, the group from which its slot expects the response.
     pub expected_group: Option<GroupId>,
+}
+
+impl RoutedCall {
+    /// Returns what the call counts against the disks.
+    pub fn measure_size(&self) -> u64 {
+        compute_task_bytes(self.call.payload.argument.len()).into()
+    }
 }
 
 /// Returns the route of the service of `action`, unless this group hosts that name.

@@ -1,18 +1,34 @@
 //! The disk space of handoffs, and of the calls that holds keep.
 
-use ssc_types::{GroupId, ServiceName, StateError, StateWrite};
+use ssc_store::StateTree;
+use ssc_types::{GroupId, HashRange, ServiceName, StateError, StateWrite, Timestamp};
 
 use super::Moves;
+use super::holds::Hold;
 use super::messages::SourceMessage;
+use super::routes::RoutedCall;
 use super::source::{OutgoingMove, send_to_destination};
 use crate::context::BlockContext;
-use crate::keys::{Key, Table, read_record, scan_records};
-use crate::task::compute_task_bytes;
+use crate::keys::{Key, Table, decode_record, read_record, scan_records};
 
 /// The destination inducts a handoff of this size on any disks.
 pub(super) const MAX_UNRESERVED_HANDOFF_BYTES: u64 = 256 << 10;
 
 impl Moves {
+    /// Returns the size of the held calls.
+    #[inline]
+    pub fn get_held_bytes(&self) -> u64 {
+        self.held_bytes
+    }
+
+    /// Iterates over the callees that get no new calls at the timer time `time`. One block copies the calls of a hold, so
+    /// overdue holds stop at `allowance_bytes` in total, and the others at twice that.
+    pub fn iter_refused_callees(&self, time: Timestamp, allowance_bytes: u64) -> impl Iterator<Item = HashRange> {
+        let is_full =
+            move |hold: &&Hold| self.held_bytes >= allowance_bytes * if hold.is_overdue(time) { 1 } else { 2 };
+        self.holds.values().filter(is_full).flat_map(|hold| hold.get_callees().get_ranges()).copied()
+    }
+
     /// Returns the disk space that this group has promised to the handoffs of its incoming batches.
     pub fn compute_reserved_bytes(&self) -> u64 {
         self.incoming.values().map(|batch| batch.offer.pending_bytes).fold(0, u64::saturating_add).min(1 << 50)
@@ -49,12 +65,12 @@ pub fn may_hold_calls(context: &BlockContext, source: GroupId, callee: &ServiceN
     context.state.moves.holds.values().any(|hold| hold.holds_inducted_call(source, callee.compute_hash()))
 }
 
-/// Returns the size of the held calls, but reads no further one after `max_bytes`.
-pub fn measure_held_calls(context: &BlockContext, max_bytes: u64) -> Result<u64, StateError> {
+/// Returns the size of the held calls in `tree`.
+pub(super) fn measure_held_calls(tree: &StateTree) -> Result<u64, StateError> {
     let mut bytes = 0;
-    scan_records(context.tree, &Table::HeldCall.build_key(&[]), &Table::HeldCall.get_end_key(), |_, value| {
-        bytes += u64::from(compute_task_bytes(value.len()));
-        Ok(bytes < max_bytes)
+    scan_records(tree, &Table::HeldCall.build_key(&[]), &Table::HeldCall.get_end_key(), |key, value| {
+        bytes += decode_record::<RoutedCall>(key, value)?.measure_size();
+        Ok(true)
     })?;
     Ok(bytes)
 }

@@ -34,6 +34,7 @@ impl Scheduler {
             }
             lanes.sort_unstable_by_key(|lane| lane.id);
             queue.is_changed = true;
+            self.has_stale_statuses |= !self.stalled_lanes.is_empty();
             self.list_queue(index);
         }
     }
@@ -44,7 +45,10 @@ impl Scheduler {
         self.list_queue(index);
         let queue = &mut self.queues[index];
         let mut record = std::mem::take(&mut queue.record);
-        if std::mem::take(&mut queue.status) != Status::Empty {
+        let status = std::mem::take(&mut queue.status);
+        if status == Status::Stalled {
+            self.stalled_count -= 1;
+        } else if status != Status::Empty {
             self.active_count -= 1;
             self.heap.retain(|Reverse((.., other))| *other != index);
             self.arrivals.retain(|(.., other)| *other != index);

@@ -6,6 +6,7 @@ use ssc_types::ServiceName;
 
 use super::record::{Input, Resumption};
 use crate::context::BlockContext;
+use crate::cost::DATA_BYTE_FUEL;
 use crate::group_state::{GroupState, is_lane_blocked};
 use crate::invocation::{CONTINUATION_HANDLE, SlotState};
 use crate::invocation_table::{InvocationTable, build_blob_key};
@@ -27,16 +28,24 @@ pub(super) fn has_turn_tasks(context: &mut BlockContext, queues: &[QueueIndex], 
         })
 }
 
-/// Appends at most `max_count` transactions of the turn of `queue` to `inputs`, and returns their service.
+/// Appends at most `max_count` transactions of the turn of `queue` to `inputs`, and returns their service. It subtracts
+/// what it reads into memory from `budget_bytes`, and reads nothing once that is 0.
 pub(super) fn predict_turn(
     context: &mut BlockContext,
     queue: QueueIndex,
     max_count: usize,
+    budget_bytes: &mut u64,
     inputs: &mut Vec<(LaneId, Input)>,
 ) -> Option<(ServiceName, Service)> {
+    if *budget_bytes == 0 {
+        return None;
+    }
     let (GroupState { scheduler, services, invocations, streams, disk, .. }, tree) =
         (&mut *context.state, &*context.tree);
-    scheduler.decode_tasks(queue, tree, max_count).ok()?;
+    *budget_bytes = budget_bytes.saturating_sub(scheduler.decode_tasks(queue, tree, max_count).ok()? as u64);
+    // Each byte of an argument or a continuation costs fuel, so the turn ends before it has used more.
+    let max_turn_bytes = scheduler.get_turn_fuel(queue).div_ceil(DATA_BYTE_FUEL).min(*budget_bytes);
+    let mut turn_bytes = 0;
     let name = scheduler.get_service(queue);
     let service = services.find_service(tree, name).ok()??;
     let tasks = scheduler
@@ -50,22 +59,31 @@ pub(super) fn predict_turn(
                 Input::Lent { lane_index, task_index: lent_counts[lane_index] - 1 }
             }
             (LaneId::SealedCalls(_) | LaneId::SealedGroupCalls(..), _) => return None,
+            _ if turn_bytes >= max_turn_bytes => return None,
             (_, task) => match *task {
-                Task::Resume(key) => predict_resumption(invocations, tree, key)?,
+                Task::Resume(key) => {
+                    let resumption = predict_resumption(invocations, tree, key)?;
+                    turn_bytes +=
+                        resumption.continuation.len() as u64 + size_of_val(&resumption.slots.entries[..]) as u64;
+                    Input::Resume(Box::new(resumption))
+                }
                 Task::Timer(service_id, key) => {
                     let key = key.build_method_key(service_id);
-                    Input::Timer(Box::new(MethodTimer::decode(&key, &read_required(tree, &key).ok()?).ok()?))
+                    let timer = MethodTimer::decode(&key, &read_required(tree, &key).ok()?).ok()?;
+                    turn_bytes += timer.argument.len() as u64;
+                    Input::Timer(Box::new(timer))
                 }
                 Task::Request(_) | Task::Call(_) => unreachable!("it is not in lane {lane_id:?}"),
             },
         };
         Some((lane_id, input))
     }));
+    *budget_bytes = budget_bytes.saturating_sub(turn_bytes);
     (!inputs.is_empty()).then(|| (name.clone(), service))
 }
 
 /// Returns `None` for an invocation with reserved credit, which only the ledgers can release.
-fn predict_resumption(invocations: &mut InvocationTable, tree: &StateTree, key: InvocationKey) -> Option<Input> {
+fn predict_resumption(invocations: &mut InvocationTable, tree: &StateTree, key: InvocationKey) -> Option<Resumption> {
     let invocation = invocations.find_invocation(tree, key).ok()??;
     let suspension = invocation.suspension.as_ref()?;
     let mut slots = invocation.slots.clone();
@@ -77,5 +95,5 @@ fn predict_resumption(invocations: &mut InvocationTable, tree: &StateTree, key: 
     }
     let read_blob = || read_required(tree, &build_blob_key(key, CONTINUATION_HANDLE)).ok();
     let continuation = suspension.continuation.clone().or_else(read_blob)?;
-    Some(Input::Resume(Box::new(Resumption { key, frame: suspension.frame.clone(), continuation, slots })))
+    Some(Resumption { key, frame: suspension.frame.clone(), continuation, slots })
 }

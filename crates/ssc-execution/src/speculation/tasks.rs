@@ -24,6 +24,8 @@ use crate::turns::{TaskBudget, has_budget, run_turn, run_turns};
 
 /// A longer wave is speculated in parts, which bounds the memory of the results.
 const MAX_JOB_COUNT: usize = 1024;
+/// The arguments and continuations that the predictions of one part read. The later turns run without a speculation.
+const MAX_PREDICTED_BYTES: u64 = 16 << 20;
 /// A prediction has as many tasks as a turn runs if each uses this much fuel.
 const SHORT_TASK_FUEL: u64 = 6_000;
 /// Workers get the state tree if more than one in this many turns has missed the row cache.
@@ -103,7 +105,7 @@ impl Drop for Preparation<'_> {
 
 /// Moves the tasks and the rows of `queues` to their `jobs`, and reports the progress in `prepared_count`.
 fn prepare_turns(context: &mut BlockContext, queues: &[QueueIndex], jobs: &[TurnJob], prepared_count: &AtomicUsize) {
-    let preparation = Preparation(prepared_count);
+    let (preparation, mut budget_bytes) = (Preparation(prepared_count), MAX_PREDICTED_BYTES);
     for (index, (job, queue)) in jobs.iter().zip(queues).enumerate() {
         if index.is_multiple_of(PREPARED_BATCH_COUNT) {
             preparation.0.store(index, Ordering::Release);
@@ -112,7 +114,7 @@ fn prepare_turns(context: &mut BlockContext, queues: &[QueueIndex], jobs: &[Turn
         let turn = &mut *job.lock_turn();
         turn.max_fuel = context.state.scheduler.get_turn_fuel(*queue);
         let max_count = turn.max_fuel.div_ceil(SHORT_TASK_FUEL);
-        turn.service = predict_turn(context, *queue, max_count as usize, &mut turn.inputs);
+        turn.service = predict_turn(context, *queue, max_count as usize, &mut budget_bytes, &mut turn.inputs);
         turn.state.service_id = turn.service.as_ref().map(|(_, service)| service.id);
         if let Some(id) = turn.state.service_id {
             turn.state.rows = context.state.service_states.rows.take_rows(id);

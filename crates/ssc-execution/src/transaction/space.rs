@@ -37,7 +37,10 @@ impl BlockContext<'_> {
             demand.retained_bytes += outcome_bytes + key_count * RECORD_OVERHEAD_BYTES;
         }
         let is_started = has_committed || matches!(frame.origin, Origin::Timer);
-        if let Err(message) = self.check_disk_demand(demand, is_started) {
+        // A timer that sets its successor only replaces itself.
+        if let Err(message) =
+            self.check_disk_demand(demand.subtract_freed_bytes(self.output.started_timer_bytes), is_started)
+        {
             return Ok(Verdict::Discard(fail(message)));
         }
         if !matches!(verdict, Verdict::Discard(_))

@@ -1,5 +1,6 @@
 //! Tests with real Wasm services on several executors that exchange real slices.
 
+mod accepted_work;
 mod calls;
 mod capacity;
 mod clock;

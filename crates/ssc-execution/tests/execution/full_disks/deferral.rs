@@ -161,18 +161,16 @@ fn blocked_calls_delay_no_call_from_another_group_on_full_disks() {
     cluster.call_command::<()>(&callee, Command::Resume);
     cluster.run_checked_rounds(30);
     cluster.fill_storage(&neighbour);
-    // Each block runs few of these calls.
-    let backlog =
-        Parameters { callee: &callee, call_count: 300, padding_bytes: 1000, value_bytes: 20_000, ..Default::default() };
-    let backlog_id = cluster.submit_guest_update(&caller, "send_calls", Parameters { is_one_way: true, ..backlog });
-    for _ in 0..10 {
-        let id =
-            cluster.submit_guest_update(&caller, "send_calls", Parameters { callee: &neighbour, ..Default::default() });
-        cluster.run_checked_rounds(6);
-        assert!(cluster.outcomes.contains_key(&id));
-        cluster.expect_all_replies(id, 1);
-    }
-    assert_eq!(CallCounts::from_outcome(&cluster.wait_for_checked_outcome(backlog_id)).accepted, 300);
+    let previous_count = cluster.count_runs(&callee);
+    // Each block runs at most one of these calls.
+    let backlog = Parameters { call_count: 100, padding_bytes: 30_000, ..parameters };
+    let backlog_id = cluster.submit_guest_update(&caller, "send_calls", backlog);
+    let id =
+        cluster.submit_guest_update(&caller, "send_calls", Parameters { callee: &neighbour, ..Default::default() });
+    cluster.expect_all_replies(id, 1);
+    let run_count = cluster.count_runs(&callee) - previous_count;
+    assert!(run_count < 10, "the call has waited for {run_count} calls to another service");
+    cluster.expect_all_replies(backlog_id, 100);
     cluster.groups[2].is_down = false;
     cluster.expect_all_replies(blocked_id, 45);
     cluster.count_runs(&callee);

@@ -363,3 +363,39 @@ fn blocked_calls_of_a_group_without_quorum_take_no_share_from_other_groups() {
         cluster.finish_test();
     }
 }
+
+#[test]
+fn log_lines_leave_the_reserve_and_the_allowance() {
+    let (mut cluster, services) = start_cluster([0; 16], &[0]);
+    cluster.fill_storage(&services[0]);
+    let lines = Parameters { call_count: 50, value_bytes: 1000, ..Default::default() };
+    for service in services.iter().cycle().take(10 * services.len()) {
+        assert_eq!(expect_failure(&cluster.run_guest_update(service, "log_and_trap", lines)).0, FailureReason::Trapped);
+    }
+    let id = cluster.submit_guest_update(
+        &services[1],
+        "send_calls",
+        Parameters { callee: &services[2], ..Default::default() },
+    );
+    cluster.expect_all_replies(id, 1);
+    cluster.finish_test();
+}
+
+#[test]
+fn calls_that_a_moved_caller_holds_during_an_outage_leave_space_for_their_release() {
+    let (mut cluster, [caller, neighbour, store, callee]) = start_cluster([0, 0, 1, 2], &[1]);
+    cluster.move_service(&neighbour, 1);
+    let mut expected_count = cluster.count_runs(&callee);
+    cluster.groups[2].is_down = true;
+    let mut parameters = Parameters { callee: &callee, call_count: 1, is_one_way: true, ..Default::default() };
+    expected_count += CallCounts::from_outcome(&cluster.run_guest_update(&caller, "send_calls", parameters)).accepted;
+    cluster.move_service(&caller, 1);
+    (parameters.call_count, parameters.padding_bytes) = (5, VALUE_BYTES);
+    let outcomes = [(); 25].map(|()| cluster.run_guest_update(&caller, "send_calls", parameters));
+    assert!(cluster.fill_storage(&store) > 70);
+    expected_count += outcomes.iter().map(|outcome| CallCounts::from_outcome(outcome).accepted).sum::<u32>();
+    cluster.groups[2].is_down = false;
+    cluster.run_checked_rounds(400);
+    assert_eq!(cluster.count_runs(&callee), expected_count);
+    cluster.finish_test();
+}

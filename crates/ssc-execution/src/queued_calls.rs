@@ -1,0 +1,74 @@
+//! The queued calls that end without a turn, and the lanes that wait for an unavailable group.
+
+use ssc_types::{CallOutcome, RejectionReason, ServiceName, StateError, Timestamp};
+
+use crate::context::BlockContext;
+use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL, TASK_FUEL};
+use crate::requests::build_rejection;
+use crate::task::{LaneId, Origin, QueuedCall};
+use crate::transaction::reject_missing_service;
+
+/// The expiry of calls uses at most this fraction of the fuel of a block.
+const EXPIRY_FUEL_DIVISOR: u64 = 4;
+
+pub fn reject_late_call(deadline: Timestamp, time: Timestamp) -> CallOutcome {
+    let message = format!("the start deadline {} ms passed; the block time is {} ms", deadline.0, time.0);
+    build_rejection(RejectionReason::DeadlinePassed, message)
+}
+
+impl BlockContext<'_> {
+    /// Rejects the stored calls whose start deadline has passed. Rewriting their segments is paced like other overwrites.
+    pub fn expire_queued_calls(&mut self) -> Result<(), StateError> {
+        let is_due =
+            |context: &Self| context.state.scheduler.get_next_deadline().is_some_and(|time| time < context.time);
+        if !is_due(self) {
+            return Ok(());
+        }
+        let (mut total_bytes, budget_bytes) = (0, self.compute_write_budget_bytes());
+        let end_fuel = self.output.statistics.fuel_used + self.limits.max_block_fuel.div_ceil(EXPIRY_FUEL_DIVISOR);
+        while is_due(self) && total_bytes < budget_bytes && self.output.statistics.fuel_used < end_fuel {
+            let (calls, written_bytes) = self.state.scheduler.take_expired_calls(self.tree, self.time)?;
+            total_bytes += written_bytes;
+            self.state.disk.add_written_bytes(written_bytes);
+            self.charge_fuel(STATE_ENTRY_FUEL + written_bytes * DATA_BYTE_FUEL);
+            for call in calls {
+                let deadline = call.payload.start_deadline.expect("an expired call has a deadline");
+                self.reject_queued_call(&call, reject_late_call(deadline, self.time))?;
+            }
+        }
+        self.add_write_debt(total_bytes, budget_bytes);
+        Ok(())
+    }
+
+    /// Rejects the queued calls of `name`, which its running task has deleted, so that none waits for a later service of that
+    /// name. A queued creation and the calls behind it are meant for that service, and stay.
+    pub fn reject_queued_calls(&mut self, name: &ServiceName) -> Result<(), StateError> {
+        let mut lane_ids = Vec::from_iter(self.state.scheduler.iter_call_lanes(name));
+        lane_ids.sort_by_key(|id| !id.is_sealed());
+        for id in lane_ids {
+            let is_stale = |call: &QueuedCall| call.payload.method.as_str() != "__create";
+            while let Some(call) = self.state.scheduler.pop_call_if(self.tree, name, id, is_stale)? {
+                self.reject_queued_call(&call, reject_missing_service(name))?;
+            }
+            // All later lanes are behind a sealed one.
+            if id.is_sealed() && self.state.scheduler.iter_call_lanes(name).any(|other| other == id) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The call has reserved the space of a rejection, so its lane may be blocked.
+    fn reject_queued_call(&mut self, call: &QueuedCall, rejection: CallOutcome) -> Result<(), StateError> {
+        self.charge_fuel(TASK_FUEL + call.payload.argument.len() as u64 * DATA_BYTE_FUEL);
+        self.send_outcome(Origin::Call(call.origin), rejection)
+    }
+
+    /// Tells the scheduler which lanes are blocked until an unavailable group returns.
+    pub fn update_stalled_lanes(&mut self) {
+        let groups = self.state.counters.unavailable_groups.iter();
+        let ids = groups.flat_map(|group| [LaneId::Calls(*group), LaneId::SealedGroupCalls(0, *group)]);
+        let ids = ids.filter(|id| self.is_call_lane_blocked(*id)).collect();
+        self.state.scheduler.set_stalled_lanes(ids);
+    }
+}
