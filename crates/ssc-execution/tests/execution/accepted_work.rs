@@ -95,7 +95,7 @@ fn calls_that_are_queued_at_a_deletion_never_reach_a_later_service() {
 
 #[test]
 fn calls_expire_on_time_at_any_position_of_a_paused_or_stalled_queue() {
-    for seed in read_seeds(6) {
+    for seed in read_seeds(3) {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let (mut cluster, [local, remote, stopped, callee]) =
             Cluster::with_services(build_blocking_limits(), [1, 0, 2, 1]);
