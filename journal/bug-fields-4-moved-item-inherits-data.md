@@ -1,13 +1,18 @@
 # fields-4: records-4 remains: an item that moves into an occupied field gets the unknown data of the previous item
 
-**Status.** Open. No fix has been tried. [moved_item_inherits_data.py](../known-bugs/fields/moved_item_inherits_data.py) is expected to fail.
+**Found by** a model, as the tester "fields".
 
-**Found by** a model, as the tester "fields". This is its report; the cause comes from reading the code of that time.
+**Symptom.** Older code moved order 2 from a queue into a transparent, tagged or flattened wrapper that held order 1. Order 2 got the
+address of order 1. Two swapped tuples exchanged their unknown variants.
 
-- **Promise:** S20; safe writes and upgrades; docs/sdk.md, "Moves an item to another field, key or collection: Fails". **version 2:** has it too.
-- **Steps:** `current` holds order 1. Older code runs `current = Wrapper(queue.remove(0))`. The wrapper is (a) `#[serde(transparent)]`, after `--undo`; (b) a
-  `#[serde(tag)]` variant or (c) a flattened field, in a suspended invocation. (d) It swaps two fields `(1, Wire)` and `(2, Voucher)`, whose variants read as `#[serde(other)]`.
-- **Expected:** The data follows its item, or the write fails. **Got:** exit 0; order 2 has the address of order 1, and (d) gives `(2, Wire)`, `(1, Voucher)`.
-- **Control:** A plain variant, and structs for (d); the writes fail as documented.
-- **Cause:** The target merges in place, so it is not in `added_items`, which `is_removed_item_added` searches. `changed_structs` (`merge.rs:114`, `check_moves`) still compares by
-  the outer Rust type, and has no tuples.
+**Cause.** The check for a move compared only structs, and by their outer Rust type.
+
+**Fix.** Each changed container with unknown data must leave one copy less of its old content in the value, and one more of its new
+content, whatever their types (`merge/moves.rs`). The same holds for each struct whose fields a tagged or flattened wrapper has.
+
+**Test.** `item_that_moves_into_an_occupied_field_is_refused`, `swapped_containers_with_unknown_variants_are_refused`, and two more
+operations in `merge/properties.rs`.
+
+**Cost.** A write that both copies and changes a collection with unknown data fails, as it does for a struct.
+
+**Limit.** Serde does not show where a flattened struct ends. Its fields count as one item only if the value has that struct elsewhere.

@@ -11,6 +11,7 @@
 //! 5. Anything else fails, and so does a result that does not decode to `new`.
 
 mod loss;
+mod moves;
 #[cfg(test)]
 mod ownership_tests;
 mod probe;
@@ -18,7 +19,8 @@ mod probe;
 mod properties;
 mod tree;
 
-use self::loss::{Loss, Parts, find_loss, hash_keys};
+use self::loss::{Loss, Parts, find_loss};
+use self::moves::Changes;
 use self::probe::{Outcome, Prober};
 use self::tree::{Index, Node};
 use super::{Value, try_decode_value};
@@ -68,7 +70,9 @@ fn merge_checked(stored: &[u8], known: &[u8], new: &[u8], reencode: Reencode) ->
         let mut merger = Merger { keeps_read_fields, ..Merger::default() };
         merger.merge_items(Some(&loss), &known_tree, &new_tree)?;
         merger.check_omitted_fields(&mut prober)?;
-        merger.check_moves(&known_tree, &new_tree)?;
+        if merger.changes.may_have_move(&known_tree, &new_tree) {
+            return Err(describe_lost_owner());
+        }
         if reencode(&merger.output, false).is_ok_and(|merged| merged.digest == new.digest) {
             return Ok(Some(merger.output));
         }
@@ -94,27 +98,30 @@ struct Merger<'a> {
     output: Vec<u8>,
     /// Whether to copy the lost fields that have no unknown data.
     keeps_read_fields: bool,
-    /// The known items with unknown data that the write removes, and each such item within them.
-    removed_items: Vec<&'a Node<'a>>,
-    /// The probe context and the stored value of each struct, tuple or variant with unknown data whose field the write omits.
-    omitted_fields: Vec<(u64, &'a Node<'a>)>,
-    /// The new or changed items that got no unknown data.
-    added_items: Vec<&'a Node<'a>>,
-    /// The known and the new form of each changed struct that kept unknown data.
-    changed_structs: Vec<[&'a Node<'a>; 2]>,
+    omitted_fields: Vec<OmittedField<'a>>,
+    changes: Changes<'a>,
+}
+
+/// A container with unknown data in a field that `skip_serializing_if` omits from the new value.
+struct OmittedField<'a> {
+    /// The type of the struct.
+    context: u64,
+    stored_struct: &'a Node<'a>,
+    stored: &'a Node<'a>,
+    known: &'a Node<'a>,
 }
 
 impl<'a> Merger<'a> {
     fn merge_items(&mut self, loss: Option<&Loss<'a>>, known: &'a Node, new: &'a Node) -> Result<(), Error> {
         let is_changed = known.digest != new.digest;
         match loss {
-            Some(Loss { parts: Some(parts), has_unknown_data, .. })
+            Some(Loss { parts: Some(parts), has_unknown_data, stored })
                 if (known.kind, known.type_digest) == (new.kind, new.type_digest) =>
             {
-                if is_changed && *has_unknown_data && known.kind == ItemKind::Struct {
-                    self.changed_structs.push([known, new]);
+                if is_changed && *has_unknown_data {
+                    self.changes.changed_items.push([known, new]);
                 }
-                return self.merge_containers(parts, known, new);
+                return self.merge_containers(parts, stored, known, new);
             }
             Some(loss) if !is_changed => self.append_bytes(loss.stored.bytes),
             Some(loss) if loss.has_unknown_data && (loss.stored.is_container() || new.bytes == NULL) => {
@@ -137,13 +144,15 @@ impl<'a> Merger<'a> {
 
     #[inline(never)]
     fn add_item(&mut self, new: &'a Node) {
-        self.added_items.push(new);
+        self.changes.added_items.push(new);
         self.append_bytes(new.bytes);
     }
 
     fn remove_item(&mut self, loss: &Loss, known: &'a Node) {
-        let Some(parts) = &loss.parts else { return known.visit_nodes(&mut |node| self.removed_items.push(node)) };
-        self.removed_items.push(known);
+        let Some(parts) = &loss.parts else {
+            return known.visit_nodes(&mut |node| self.changes.removed_items.push(node));
+        };
+        self.changes.removed_items.push(known);
         for (loss, child) in parts.children.iter().zip(&known.children) {
             if let Some(loss) = loss.as_ref().filter(|loss| loss.has_unknown_data) {
                 self.remove_item(loss, child);
@@ -151,9 +160,15 @@ impl<'a> Merger<'a> {
         }
     }
 
-    fn merge_containers(&mut self, parts: &Parts<'a>, known: &'a Node, new: &'a Node) -> Result<(), Error> {
+    fn merge_containers(
+        &mut self,
+        parts: &Parts<'a>,
+        stored: &'a Node,
+        known: &'a Node,
+        new: &'a Node,
+    ) -> Result<(), Error> {
         let (stride, head_offset) = (new.get_stride(), self.output.len());
-        let origins = self.find_origins(parts, known, new)?;
+        let origins = self.find_origins(parts, stored, known, new)?;
         self.append_bytes(&[if new.is_map() { MAP_START } else { ARRAY_START }]);
         for (index, child) in new.children.iter().enumerate() {
             match origins[index / stride].map(|origin| origin * stride + index % stride) {
@@ -188,7 +203,13 @@ impl<'a> Merger<'a> {
 
     /// Returns for each element or entry of `new` the index of the known one that it continues, and records the removed ones.
     #[inline(never)]
-    fn find_origins(&mut self, parts: &Parts<'a>, known: &'a Node, new: &Node) -> Result<Vec<Option<usize>>, Error> {
+    fn find_origins(
+        &mut self,
+        parts: &Parts<'a>,
+        stored_struct: &'a Node,
+        known: &'a Node,
+        new: &Node,
+    ) -> Result<Vec<Option<usize>>, Error> {
         let stride = new.get_stride();
         let mut pairs = known.children.iter().zip(&new.children).step_by(stride);
         if known.children.len() == new.children.len()
@@ -214,11 +235,9 @@ impl<'a> Merger<'a> {
                 if has_added_container || (has_added_child && !is_container_field) {
                     return Err(describe_lost_owner());
                 }
-                if is_container_field
-                    && matches!(child.kind, ItemKind::Struct | ItemKind::Tuple | ItemKind::Variant)
-                    && (key.kind == ItemKind::Tag || new.is_skipped_field(key))
-                {
-                    self.omitted_fields.push((hash_integer(known.type_digest, digest), loss.stored));
+                if is_container_field && (key.kind == ItemKind::Tag || new.is_skipped_field(key)) {
+                    let (context, stored) = (known.type_digest, loss.stored);
+                    self.omitted_fields.push(OmittedField { context, stored_struct, stored, known: child });
                 }
                 self.remove_item(loss, child);
             } else if !new.is_map() {
@@ -232,59 +251,24 @@ impl<'a> Merger<'a> {
         Ok(origins)
     }
 
-    /// Fails if an omitted field is no `Option`: it then decodes as its default, so the write has changed it and not removed it.
+    /// An omitted field decodes as its default. Fails unless that is `None` or an empty collection, because any other
+    /// default may be the changed item.
     fn check_omitted_fields(&self, prober: &mut Prober) -> Result<(), Error> {
-        let is_optional =
-            |(context, stored): &(u64, &Node)| prober.replace_item(*context, stored, &[NULL]) != Outcome::Undecodable;
-        if self.omitted_fields.iter().all(is_optional) {
+        let is_removed = |&OmittedField { context, stored_struct, stored, known }: &OmittedField| {
+            let mut entries = stored_struct.get_entries().iter();
+            let Some([key, _]) = entries.find(|[_, value]| std::ptr::eq(value, stored)) else { return false };
+            let context = hash_integer(!context, key.digest);
+            let default = prober.edit_map(context, stored_struct, &[key], &[]);
+            let mut is_default =
+                |item| default != Outcome::Undecodable && prober.replace_item(context, stored, &[item]) == default;
+            let is_collection = matches!(known.kind, ItemKind::List | ItemKind::Set | ItemKind::Map);
+            (known.is_optional && is_default(NULL)) || (is_collection && is_default(known.get_empty_item()))
+        };
+        if self.omitted_fields.iter().all(is_removed) {
             Ok(())
         } else {
             Err(describe_conflict("`skip_serializing_if` omits its new value"))
         }
-    }
-
-    /// Returns whether an added item has the content of a removed one, the type of a removed struct or tuple, or all entries of
-    /// a removed struct, as a flattened struct and a tagged variant do.
-    fn is_removed_item_added(&self) -> bool {
-        let (mut digests, mut struct_types) = (Vec::new(), Vec::<&Node>::new());
-        for item in &self.removed_items {
-            digests.push(item.digest);
-            if matches!(item.kind, ItemKind::Struct | ItemKind::Tuple) {
-                digests.push(item.type_digest);
-            }
-            if item.kind == ItemKind::Struct
-                && struct_types.iter().all(|other| hash_keys(0, other) != hash_keys(0, item))
-            {
-                struct_types.push(item);
-            }
-        }
-        let (removed, mut has_move) = (Index::new(digests), false);
-        let is_removed = |digest: u64| !removed.find_entries(digest).is_empty();
-        for item in &self.added_items {
-            item.visit_nodes(&mut |node| {
-                has_move |= is_removed(node.digest)
-                    || is_removed(node.type_digest)
-                    || (node.is_map() && struct_types.iter().any(|fields| is_removed(hash_projection(node, fields))));
-            });
-        }
-        has_move
-    }
-
-    /// Fails if an item may have moved to another key or container, away from its unknown data or into that of another.
-    #[inline(never)]
-    fn check_moves(&self, known: &Node, new: &Node) -> Result<(), Error> {
-        let mut has_move = !self.removed_items.is_empty() && self.is_removed_item_added();
-        let (known_structs, new_structs) = (index_structs(known), index_structs(new));
-        let compare_counts = |node: &Node| {
-            let digest = hash_struct(node);
-            new_structs.find_entries(digest).len().cmp(&known_structs.find_entries(digest).len())
-        };
-        // A change in place leaves one copy less of the known form, and one more of the new form.
-        has_move |= self
-            .changed_structs
-            .iter()
-            .any(|[known, new]| compare_counts(known).is_ge() || compare_counts(new).is_le());
-        if has_move { Err(describe_lost_owner()) } else { Ok(()) }
     }
 }
 
@@ -297,26 +281,6 @@ fn is_removal(known: &Node, new: &Node) -> bool {
         }
         _ => new.children.is_empty(),
     }
-}
-
-fn hash_struct(node: &Node) -> u64 {
-    hash_integer(node.type_digest, node.digest)
-}
-
-/// Returns the digest of the entries of `map` whose keys are in `fields`.
-fn hash_projection(map: &Node, fields: &Node) -> u64 {
-    map.hash_children(&mut |index| {
-        let digest = map.children[index].digest;
-        (index % 2 == 1 || fields.get_entries().iter().any(|[key, _]| key.digest == digest)).then_some(digest)
-    })
-}
-
-/// Indexes each struct within `item` by [`hash_struct`].
-#[inline(never)]
-fn index_structs(item: &Node) -> Index {
-    let mut digests = Vec::new();
-    item.visit_nodes(&mut |node| digests.extend((node.kind == ItemKind::Struct).then(|| hash_struct(node))));
-    Index::new(digests)
 }
 
 #[cfg(test)]

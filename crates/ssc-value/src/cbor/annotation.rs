@@ -34,6 +34,8 @@ pub struct Annotation {
     pub type_digest: u64,
     /// The fields that `skip_serializing_if` omits. Serde reports none for a struct with a flattened field.
     pub skipped_fields: Vec<&'static str>,
+    /// Whether it is the content of a `Some`.
+    pub is_optional: bool,
 }
 
 /// Returns the kind of a sequence of the type `type_name`. A set and a `Vec` make the same calls of a serializer, so only

@@ -233,9 +233,16 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
         let (annotations, offset) = (self.annotations.as_mut()?, self.output.len());
         if annotations.last().is_none_or(|last| last.offset != offset) {
             let type_digest = hash_bytes(hash_bytes(0, strip_pointers(self.item_type)), name.as_bytes());
-            annotations.push(Annotation { offset, kind, type_digest, skipped_fields: Vec::new() });
+            annotations.push(Annotation { offset, kind, type_digest, skipped_fields: Vec::new(), is_optional: false });
         }
         Some(annotations.len() - 1)
+    }
+
+    /// Marks the item at `offset` as the content of a `Some`.
+    #[inline(never)]
+    fn annotate_option(&mut self, offset: usize) {
+        let annotations = self.annotations.iter_mut().flatten().rev();
+        annotations.take_while(|item| item.offset >= offset).for_each(|item| item.is_optional |= item.offset == offset);
     }
 
     /// Adds the field `name` to the type of the struct with the annotation `index`.
@@ -301,6 +308,9 @@ impl<const RECORDS_TYPES: bool> Writer<RECORDS_TYPES> {
     pub(super) fn write_some<T: Serialize + ?Sized>(&mut self, content: &T) -> Result<(), Error> {
         let start = self.output.len();
         self.write_item(content)?;
+        if RECORDS_TYPES {
+            self.annotate_option(start);
+        }
         let encoded = &self.output[start..];
         match encoded.first() {
             Some(first) if *first == NULL[0] || *first == SOME_HEAD[0] => {

@@ -2,10 +2,11 @@
 
 use super::probe::{Outcome, Prober};
 use super::tree::{Index, Node};
-use super::{BREAK, MAP_START};
+use super::{ARRAY_START, BREAK, MAP_START};
 use crate::cbor::{Head, ItemKind, NULL, Reader, are_bytes_equal, encode, hash_integer};
 
 const FALSE: &[u8] = &[0xf4];
+const TRUE: &[u8] = &[0xf5];
 
 /// What a stored item has and the corresponding known item lacks.
 pub struct Loss<'a> {
@@ -165,18 +166,18 @@ fn is_field_alias(prober: &mut Prober, context: u64, stored: &Node, [key, value]
         && prober.edit_map(hash_integer(context, key.digest), stored, &[], &[name, value]) == Outcome::Undecodable
 }
 
-/// Returns whether `zero` instead of `scalar`, which is within `entry`, changes the value once another field of `stored` is absent.
+/// Returns whether `replacement` instead of `scalar`, which is within `entry`, changes the value once another field of `stored` is absent.
 fn is_fallback_scalar(
     prober: &mut Prober,
     context: u64,
     stored: &Node,
     entry: &[Node; 2],
     scalar: &Node,
-    zero: &[u8],
+    replacement: &[u8],
 ) -> bool {
     let [key, value] = entry;
     let (prefix, remainder) = value.bytes.split_at(scalar.bytes.as_ptr().addr() - value.bytes.as_ptr().addr());
-    let encoded = [&[MAP_START], key.bytes, prefix, zero, &remainder[scalar.bytes.len()..], &[BREAK]].concat();
+    let encoded = [&[MAP_START], key.bytes, prefix, replacement, &remainder[scalar.bytes.len()..], &[BREAK]].concat();
     let Ok(replacement) = Node::parse_item(&encoded, &[]) else { return false };
     stored.get_entries().iter().any(|[other, _]| {
         let outcome = prober.edit_map(context, stored, &[other, key], &replacement.children);
@@ -184,7 +185,8 @@ fn is_fallback_scalar(
     })
 }
 
-/// Returns whether `entry` of `stored`, which the type reads, has a nonzero value that has no effect on the encoding `known`.
+/// Returns whether `entry` of `stored`, which the type reads, has data that has no effect on the encoding `known`: a
+/// nonzero scalar, a `Some`, or an element of a collection.
 #[inline(never)]
 fn is_hidden_field(prober: &mut Prober, stored: &Node, entry: &[Node; 2], known: &Node) -> bool {
     let ([key, value], context) = (entry, known.type_digest);
@@ -202,34 +204,52 @@ fn is_hidden_field(prober: &mut Prober, stored: &Node, entry: &[Node; 2], known:
                     == prober.edit_map(context, stored, &[other, key], &[])
             })
     };
-    // A flattened struct reports no skipped fields, so an undecodable probe may be that of an omitted enum.
-    let is_flattened = known.bytes[0] == MAP_START;
-    let mut removability = None;
-    let mut is_zero_or_visible = |prober: &mut Prober, context: u64, scalar: &Node| {
-        let zero: &[u8] = match Reader::new(scalar.bytes).read_head() {
-            Ok(Head::Float(0.0)) => return true,
-            Ok(Head::Unsigned(_) | Head::Negative(_) | Head::Float(_)) => &[0],
-            Ok(Head::Text(_) | Head::Bytes(_)) => &[scalar.bytes[0] & 0xe0],
-            _ if scalar.bytes == NULL => return true,
-            _ => FALSE,
+    let (mut removability, mut is_hidden, mut item_context) = (None, false, field_context);
+    let mut is_hidden_item = |context: u64, item: &Node| {
+        let [zero, nonzero]: [&[u8]; 2] = match Reader::new(item.bytes).read_head() {
+            Ok(Head::Null) => return false,
+            _ if item.is_container() && item.children.is_empty() => return false,
+            Ok(Head::Float(0.0)) => [item.bytes, &[1]],
+            Ok(Head::Unsigned(_) | Head::Negative(_) | Head::Float(_)) => [&[0], &[1]],
+            Ok(Head::Text(_) | Head::Bytes(_)) => [&[item.bytes[0] & 0xe0], &[item.bytes[0] & 0xe0 | 1, b'a']],
+            _ => [FALSE, TRUE],
         };
-        scalar.bytes == zero
-            || !*removability.get_or_insert_with(|| is_removable(prober))
-            || match prober.replace_item(context, scalar, &[zero]) {
-                Outcome::SameValue => is_fallback_scalar(prober, context, stored, entry, scalar, zero),
-                Outcome::OtherValue(_) => true,
-                Outcome::Undecodable => is_flattened,
+        if !*removability.get_or_insert_with(|| is_removable(prober)) {
+            return false;
+        }
+        let is_zero = item.bytes == zero;
+        // The result for a container or a zero depends on the type of the item, which the position alone does not determine.
+        let context = if is_zero || item.is_container() { hash_integer(context, value.digest) } else { context };
+        if item.is_container() {
+            return is_hidden_collection(prober, context, item);
+        }
+        let replacement = if is_zero { nonzero } else { zero };
+        (!is_zero || prober.replace_item(context, item, &[NULL]) == Outcome::SameValue)
+            && match prober.replace_item(context, item, &[replacement]) {
+                Outcome::SameValue => !is_fallback_scalar(prober, context, stored, entry, item, replacement),
+                Outcome::OtherValue(_) => false,
+                // A flattened struct reports no skipped fields, so an undecodable probe may be that of an omitted enum.
+                Outcome::Undecodable => !known.is_flattened(),
             }
     };
-    let (mut has_hidden_scalar, mut scalar_context) = (false, field_context);
     value.visit_nodes(&mut |node| {
-        let scalars = node.children.iter().skip(node.get_stride() - 1).step_by(node.get_stride());
-        for scalar in scalars.chain(std::ptr::eq(node, value).then_some(node)).filter(|item| !item.is_container()) {
-            scalar_context = hash_integer(scalar_context, 0);
-            has_hidden_scalar = has_hidden_scalar || !is_zero_or_visible(prober, scalar_context, scalar);
+        let items = node.children.iter().skip(node.get_stride() - 1).step_by(node.get_stride());
+        for item in items.chain(std::ptr::eq(node, value).then_some(node)) {
+            item_context = hash_integer(item_context, 0);
+            is_hidden = is_hidden || is_hidden_item(item_context, item);
         }
     });
-    has_hidden_scalar
+    is_hidden
+}
+
+/// Returns whether the elements of `container` have no effect on the encoding, and it is a collection: unlike a struct or a
+/// tuple, that accepts a repeated element.
+fn is_hidden_collection(prober: &mut Prober, context: u64, container: &Node) -> bool {
+    let mut parts = vec![if container.is_map() { &[MAP_START][..] } else { &[ARRAY_START] }];
+    parts.extend(container.children[..container.get_stride()].iter().chain(&container.children).map(|item| item.bytes));
+    parts.push(&[BREAK]);
+    prober.replace_item(context, container, &[container.get_empty_item()]) == Outcome::SameValue
+        && prober.replace_item(context, container, &parts) != Outcome::Undecodable
 }
 
 /// Returns the context of the child `index` of a stored container that has no known counterpart.

@@ -240,3 +240,112 @@ fn hidden_field_is_not_an_alias_of_an_omitted_field() {
     assert_refusal(rewrite(&ORDER, |order: &mut Migrated<u8>| order.address = 0));
     assert_refusal(rewrite(&ORDER, |order: &mut Migrated<String>| order.address = 0));
 }
+
+#[test]
+fn item_that_moves_into_an_occupied_field_is_refused() {
+    derive_traits! {
+        #[serde(tag = "type")]
+        enum Tagged<T> { Open(T), Paid(T) }
+        #[serde(transparent)]
+        struct Transparent<T>(T);
+    }
+    const SECOND: Order = Order { count: 2, address: 8 };
+    fn check_move<S: super::Value + Debug + PartialEq, T: super::Value>(
+        wrap: fn(Order) -> S,
+        wrap_old: fn(OldOrder) -> T,
+    ) {
+        let stored = (wrap(ORDER), vec![SECOND]);
+        assert_refusal(rewrite(&stored, |(current, queue): &mut (T, Vec<OldOrder>)| {
+            *current = wrap_old(queue.remove(0))
+        }));
+        let edited =
+            rewrite(&stored, |(current, _): &mut (T, Vec<OldOrder>)| *current = wrap_old(OldOrder { count: 3 }));
+        assert_eq!(edited, Ok((wrap(Order { count: 3, ..ORDER }), vec![SECOND])));
+    }
+    check_move(Tagged::Paid, Tagged::Paid);
+    check_move(Transparent, Transparent);
+    check_move(|content| Flattened { time_ms: 2, content }, |content| Flattened { time_ms: 2, content });
+    let swapped = (Tagged::Open(OldOrder { count: 2 }), Tagged::Paid(OldOrder { count: 1 }));
+    assert_refusal(rewrite(&(Tagged::Open(ORDER), Tagged::Paid(SECOND)), |pair: &mut (_, _)| *pair = swapped));
+}
+
+#[test]
+fn swapped_containers_with_unknown_variants_are_refused() {
+    fn check_swap<S: super::Value + Debug, T: super::Value>(pair: (S, S)) {
+        assert_refusal(rewrite(&pair, |pair: &mut (T, T)| std::mem::swap(&mut pair.0, &mut pair.1)));
+    }
+    let [first, second] = [(1, "Wire"), (2, "Voucher")].map(|(id, name)| (id, name.to_owned()));
+    let build_list = |name: &String, known: &str| vec![name.clone(), known.to_owned()];
+    let lists = (build_list(&first.1, "Card"), build_list(&second.1, "Cash"));
+    let build_map = |list: &Vec<String>| BTreeMap::from_iter((0u8..).zip(list.clone()));
+    check_swap::<_, BTreeMap<u8, OldMethod>>((build_map(&lists.0), build_map(&lists.1)));
+    check_swap::<_, Vec<OldMethod>>(lists);
+    check_swap::<_, (u8, OldMethod)>((first, second));
+}
+
+#[test]
+fn omitted_container_is_removed_only_if_it_is_none_or_empty() {
+    fn read_null_as_default<'de, D: Deserializer<'de>, T: super::Value + Default>(input: D) -> Result<T, D::Error> {
+        Option::deserialize(input).map(Option::unwrap_or_default)
+    }
+    derive_traits! {
+        struct Cart<T: Default + PartialEq> { #[serde(default, skip_serializing_if = "is_default")] content: T }
+        #[serde(bound = "T: super::Value")]
+        struct Nullable<T: Default + PartialEq> {
+            #[serde(default, deserialize_with = "read_null_as_default", skip_serializing_if = "is_default")] content: T,
+        }
+        struct Channels(BTreeMap<u8, OldOrder>);
+    }
+    impl Default for Channels {
+        fn default() -> Self {
+            Self([(0, OldOrder::default())].into())
+        }
+    }
+    fn reset_content<S: super::Value + Default + PartialEq, T: super::Value + Default + PartialEq>(
+        content: S,
+    ) -> Result<S, Error> {
+        let stored = Cart { content };
+        let result = rewrite(&stored, |cart: &mut Cart<T>| cart.content = T::default());
+        assert_eq!(rewrite(&stored, |cart: &mut Nullable<T>| cart.content = T::default()).is_ok(), result.is_ok());
+        result.map(|cart| cart.content)
+    }
+    let orders = BTreeMap::from([(0u8, Order { count: 0, address: 8 }), (1, ORDER)]);
+    assert_refusal(reset_content::<_, OldOrder>(ORDER));
+    assert_refusal(reset_content::<_, [OldOrder; 2]>([ORDER, ORDER]));
+    assert_refusal(reset_content::<_, Channels>(orders.clone()));
+    assert_eq!(reset_content::<_, BTreeMap<u8, OldOrder>>(orders), Ok([].into()));
+    assert_eq!(reset_content::<_, BTreeSet<OldOrder>>(vec![ORDER]), Ok(vec![]));
+    assert_eq!(reset_content::<_, Option<OldOrder>>(Some(ORDER)), Ok(None));
+    assert_eq!(reset_content::<_, Option<Box<[OldOrder; 1]>>>(Some([ORDER])), Ok(None));
+}
+
+#[test]
+fn hidden_field_holds_data_unless_it_is_zero_or_empty() {
+    derive_traits! {
+        struct Account<T> { balance: u8, bonus: T }
+        struct Migrated<T: Default> { balance: u8, #[serde(default, skip_serializing)] bonus: T }
+        struct Versions { count: Option<u8>, total: Option<u8> }
+        #[serde(from = "Versions")]
+        struct Converted { total: u8 }
+    }
+    impl From<Versions> for Converted {
+        fn from(versions: Versions) -> Self {
+            Self { total: versions.total.or(versions.count).unwrap_or(0) }
+        }
+    }
+    fn redeem_bonus<T: super::Value + Default>(bonus: T) -> Result<(), Error> {
+        let redeem = |account: &mut Migrated<T>| *account = Migrated { balance: 1, bonus: T::default() };
+        rewrite(&Account { balance: 0, bonus }, redeem).map(drop)
+    }
+    assert_refusal(redeem_bonus(BTreeMap::from([("bob".to_owned(), false)])));
+    assert_refusal(redeem_bonus((0u8, BTreeMap::from([(0u8, Vec::<u8>::new())]))));
+    assert_refusal(redeem_bonus(BTreeSet::from([0u8])));
+    assert_refusal(redeem_bonus(vec![None::<u8>]));
+    assert_refusal(redeem_bonus(Some(false)));
+    assert_refusal(redeem_bonus(Some(0u8)));
+    assert_eq!(redeem_bonus((Order::default(), [0u8; 2], Vec::<u8>::new(), None::<u8>, false)), Ok(()));
+    for total in [None, Some(0), Some(1)] {
+        let rewritten = rewrite(&Versions { count: Some(0), total }, |value: &mut Converted| value.total = 2);
+        assert_eq!(rewritten.unwrap().total, Some(2));
+    }
+}

@@ -67,6 +67,7 @@ derive_traits! {
 
     #[serde(tag = "kind")]
     enum Tagged<T> { Only { content: T } }
+    struct Wrapper<R> { attempt_count: u8, #[serde(flatten)] record: R }
 }
 
 type StoredRecord = Plain<Details, Wide, Status>;
@@ -96,13 +97,14 @@ struct Document<K: Ord, R: Ord + Hash> {
     map: BTreeMap<K, R>,
     pair: (R, Option<R>),
     state: State<R>,
+    wrapper: Wrapper<R>,
 }
 
 impl Document<Currency, StoredRecord> {
     fn list_records(&self) -> impl Iterator<Item = &StoredRecord> {
         let (State::Pending(order) | State::Paid(order)) = &self.state;
         let collections = self.list.iter().chain(&self.array).chain(&self.set).chain(&self.hash_set);
-        collections.chain(self.map.values()).chain([&self.pair.0, order]).chain(&self.pair.1)
+        collections.chain(self.map.values()).chain([&self.pair.0, order, &self.wrapper.record]).chain(&self.pair.1)
     }
 }
 
@@ -113,7 +115,7 @@ struct Generator {
 
 /// The operations with a lower index must succeed with every version.
 const UNAMBIGUOUS_OPERATION_COUNT: u32 = 9;
-const OPERATION_COUNT: u32 = 18;
+const OPERATION_COUNT: u32 = 20;
 
 impl Generator {
     fn generate_marker(&mut self) -> u64 {
@@ -144,6 +146,7 @@ impl Generator {
             map: [(Currency::Euro, generate()), (Currency::Usd, generate())].into(),
             pair: (generate(), Some(generate())),
             state: State::Pending(generate()),
+            wrapper: Wrapper { attempt_count: 0, record: generate() },
         }
     }
 
@@ -154,7 +157,7 @@ impl Generator {
     }
 
     fn apply_operation<R: Record>(&mut self, operation: u32, document: &mut Document<RenamedCurrency, R>) {
-        let Document { count, list, array, set, hash_set, map, pair, state } = document;
+        let Document { count, list, array, set, hash_set, map, pair, state, wrapper } = document;
         let (State::Pending(order) | State::Paid(order)) = state;
         match operation {
             0 => *count += 1,
@@ -177,6 +180,8 @@ impl Generator {
             14 => drop(map.pop_first().map(|(_, record)| map.insert(RenamedCurrency::Chf, record))),
             15 => drop((set.pop_first(), hash_set.insert(self.generate_record()))),
             16 => drop(set.insert(self.generate_record())),
+            17 => wrapper.record = list.remove(0),
+            18 => std::mem::swap(&mut wrapper.record, &mut pair.0),
             _ => pair.1.iter_mut().for_each(|second| std::mem::swap(&mut pair.0, second)),
         }
     }

@@ -13,6 +13,8 @@ pub struct Node<'a> {
     pub digest: u64,
     /// See [`Annotation::skipped_fields`].
     pub skipped_fields: &'a [&'static str],
+    /// See [`Annotation::is_optional`].
+    pub is_optional: bool,
     /// In a map, keys and values alternate.
     pub children: Vec<Node<'a>>,
 }
@@ -35,17 +37,17 @@ impl<'a> Node<'a> {
             Head::Tag(_) => reader.read_item().map(|_| (ItemKind::Scalar, Some(0)))?,
             _ => (ItemKind::Scalar, Some(0)),
         };
-        let (mut type_digest, mut skipped_fields) = (0, &[][..]);
+        let (mut type_digest, mut skipped_fields, mut is_optional) = (0, &[][..], false);
         if let Some((first, others)) = annotations.split_first().filter(|(first, _)| first.offset == start) {
             (kind, type_digest, *annotations) = (first.kind, first.type_digest, others);
-            skipped_fields = &first.skipped_fields;
+            (skipped_fields, is_optional) = (&first.skipped_fields, first.is_optional);
         }
         let mut children = Vec::with_capacity(remaining_count.unwrap_or(0));
         while reader.has_next(&mut remaining_count) {
             children.push(reader.read_nested(|reader| Self::read_node(encoded, reader, annotations))?);
         }
         let bytes = &encoded[start..encoded.len() - reader.get_remaining_bytes()];
-        let mut node = Self { bytes, kind, type_digest, digest: 0, skipped_fields, children };
+        let mut node = Self { bytes, kind, type_digest, digest: 0, skipped_fields, is_optional, children };
         node.digest = if node.is_container() {
             node.hash_children(&mut |index| Some(node.children[index].digest))
         } else {
@@ -77,6 +79,16 @@ impl<'a> Node<'a> {
 
     pub fn is_container(&self) -> bool {
         !matches!(self.kind, ItemKind::UnitVariant | ItemKind::Tag | ItemKind::Scalar)
+    }
+
+    /// Returns whether this known or new item is a struct with a flattened field.
+    pub fn is_flattened(&self) -> bool {
+        self.bytes[0] == super::MAP_START
+    }
+
+    /// Returns the encoding of an empty container of its kind.
+    pub fn get_empty_item(&self) -> &'static [u8] {
+        if self.is_map() { &[0xa0] } else { &[0x80] }
     }
 
     pub fn is_text(&self) -> bool {

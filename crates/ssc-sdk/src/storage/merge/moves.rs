@@ -1,0 +1,141 @@
+//! Finds an item that may have moved to another key or container, away from its unknown data or into that of another.
+//!
+//! An item is identified by its content, because a transparent, tagged or flattened wrapper hides its type.
+
+use super::loss::hash_keys;
+use super::tree::{Index, Node};
+use crate::cbor::{ItemKind, hash_integer, sort_hashes};
+
+/// Returns the content by which an item is identified, if it has one.
+type HashContent<'a> = &'a dyn Fn(&Node) -> Option<u64>;
+
+/// What a write does with the items of a value.
+#[derive(Default)]
+pub struct Changes<'a> {
+    /// The known items with unknown data that the write removes, and each such item within them.
+    pub removed_items: Vec<&'a Node<'a>>,
+    /// The new or changed items that got no unknown data.
+    pub added_items: Vec<&'a Node<'a>>,
+    /// The known and the new form of each changed container that kept unknown data.
+    pub changed_items: Vec<[&'a Node<'a>; 2]>,
+}
+
+impl Changes<'_> {
+    #[inline(never)]
+    pub fn may_have_move(&self, known: &Node, new: &Node) -> bool {
+        let (mut structs, mut has_wrapper) = (Vec::new(), false);
+        for root in [known, new] {
+            root.visit_nodes(&mut |node| {
+                structs.extend((node.kind == ItemKind::Struct).then_some(node));
+                has_wrapper |= is_wrapper(node);
+            });
+        }
+        let is_embedded_struct_moved = || {
+            let hash_fields =
+                |node: &&Node| iter_fields(node).fold(0, |digest, [key, _]| hash_integer(digest, key.digest));
+            let mut field_lists = sort_hashes(structs.iter().map(hash_fields).collect());
+            field_lists.dedup_by_key(|entry| entry.0);
+            field_lists.iter().any(|(_, index)| {
+                let hash_content = &|node: &Node| hash_embedded_struct(node, structs[*index]);
+                self.is_changed_item_moved(known, new, hash_content) || self.is_removed_content_added(hash_content)
+            })
+        };
+        self.is_removed_item_added()
+            || self.is_changed_item_moved(known, new, &|node| (!node.children.is_empty()).then_some(node.digest))
+            || (has_wrapper && is_embedded_struct_moved())
+    }
+
+    /// A change in place leaves one copy less of the known content, and one more of the new content.
+    #[inline(never)]
+    fn is_changed_item_moved(&self, known: &Node, new: &Node, hash_content: HashContent) -> bool {
+        let contents = self.changed_items.iter().map(|items| items.map(hash_content));
+        let mut contents = contents.filter(|[known, new]| known != new).peekable();
+        contents.peek().is_some() && {
+            let [known, new] = [known, new].map(|root| index_contents(&[root], hash_content));
+            let compare_counts = |digest| new.find_entries(digest).len().cmp(&known.find_entries(digest).len());
+            contents.any(|[known, new]| {
+                known.is_some_and(|known| compare_counts(known).is_ge())
+                    || new.is_some_and(|new| compare_counts(new).is_le())
+            })
+        }
+    }
+
+    fn is_removed_content_added(&self, hash_content: HashContent) -> bool {
+        let mut contents = self.removed_items.iter().filter_map(|item| hash_content(item)).peekable();
+        contents.peek().is_some() && {
+            let added = index_contents(&self.added_items, hash_content);
+            contents.any(|digest| !added.find_entries(digest).is_empty())
+        }
+    }
+
+    /// Returns whether an added item has the content of a removed one, the type of a removed struct or tuple, or all entries of
+    /// a removed struct.
+    fn is_removed_item_added(&self) -> bool {
+        if self.removed_items.is_empty() {
+            return false;
+        }
+        let (mut digests, mut struct_types) = (Vec::new(), Vec::<&Node>::new());
+        for item in &self.removed_items {
+            digests.push(item.digest);
+            if matches!(item.kind, ItemKind::Struct | ItemKind::Tuple) {
+                digests.push(item.type_digest);
+            }
+            if item.kind == ItemKind::Struct
+                && struct_types.iter().all(|other| hash_keys(0, other) != hash_keys(0, item))
+            {
+                struct_types.push(item);
+            }
+        }
+        let (removed, mut has_move) = (Index::new(digests), false);
+        let is_removed = |digest: u64| !removed.find_entries(digest).is_empty();
+        for item in &self.added_items {
+            item.visit_nodes(&mut |node| {
+                has_move |= is_removed(node.digest)
+                    || is_removed(node.type_digest)
+                    || (node.is_map() && struct_types.iter().any(|fields| is_removed(hash_projection(node, fields))));
+            });
+        }
+        has_move
+    }
+}
+
+/// Returns whether `node` is a tagged variant or a flattened struct, which may hold the fields of another struct.
+fn is_wrapper(node: &Node) -> bool {
+    node.kind == ItemKind::Struct
+        && (node.is_flattened() || node.get_entries().iter().any(|[_, value]| value.kind == ItemKind::Tag))
+}
+
+/// Iterates over the entries of a struct, without its tag and without those of a flattened map.
+fn iter_fields<'a>(node: &'a Node<'a>) -> impl Iterator<Item = &'a [Node<'a>; 2]> {
+    let is_field =
+        |[key, value]: &&[Node; 2]| value.kind != ItemKind::Tag && (key.kind == ItemKind::Tag || !node.is_flattened());
+    node.get_entries().iter().filter(is_field)
+}
+
+/// Returns the digest of a struct with the field names of `fields`, if `node` is or wraps one.
+#[inline(never)]
+fn hash_embedded_struct(node: &Node, fields: &Node) -> Option<u64> {
+    let (mut sum, mut count) = (0u64, 0);
+    for [name, _] in iter_fields(fields) {
+        let [key, value] = iter_fields(node).find(|[key, _]| key.digest == name.digest)?;
+        (sum, count) = (sum.wrapping_add(hash_integer(key.digest, value.digest)), count + 1);
+    }
+    (count > 0 && node.kind == ItemKind::Struct && (2 * count == node.children.len() || is_wrapper(node)))
+        .then_some(sum)
+}
+
+/// Returns the digest of the entries of `map` whose keys are in `fields`.
+fn hash_projection(map: &Node, fields: &Node) -> u64 {
+    map.hash_children(&mut |index| {
+        let digest = map.children[index].digest;
+        (index % 2 == 1 || fields.get_entries().iter().any(|[key, _]| key.digest == digest)).then_some(digest)
+    })
+}
+
+/// Indexes the content of each item within `roots`.
+#[inline(never)]
+fn index_contents(roots: &[&Node], hash_content: HashContent) -> Index {
+    let mut digests = Vec::new();
+    roots.iter().for_each(|root| root.visit_nodes(&mut |node| digests.extend(hash_content(node))));
+    Index::new(digests)
+}
