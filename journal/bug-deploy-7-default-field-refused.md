@@ -2,13 +2,19 @@
 
 **Found by** a model, as the tester "deploy".
 
-**Symptom.** The upgrade is refused if no examined value contains the struct, and the field is too large to scan or an
-invocation is suspended. Version 2 refuses it too. A new `Option` is accepted.
+**Symptom.** The upgrade was refused if no examined value contained the struct, and the field was too large to scan or an
+invocation was suspended.
 
 **Cause.** serde reports only the first missing field, so a later default shows only with a valid value for the validated
-field. Neither the tracer nor the stored data has one.
+field. The tracer tried one.
 
-**Status.** Open. Only the message is corrected. Two designs were worked out and rejected before they were implemented.
-More samples in the tracer change the format of an unchanged type, so the undo to a module of version 2 would need a scan.
-A value that the group synthesizes passes only the validations that it guesses, and a later removal of that default would go
-unnoticed, because [deploy-6](bug-deploy-6-removed-default-accepted.md) needs a stored instance.
+**Fix.** A second trace tries common texts, numbers and a nonempty list for such a field. The defaults that it proves are recorded
+beside the nodes (`default_fields`). The nodes thus stay those of version 2, whose modules are compared without those defaults,
+and the removal of one is a mismatch.
+
+**Test.** `default_beside_a_validated_field_is_added_but_not_removed_without_a_scan`.
+
+**Cost.** The schema query traces such a type twice.
+
+**Limit.** No search finds a valid value for every validation, such as a checksum. Such a type still needs a stored instance or an
+`Option`, as the refusal says.

@@ -1,12 +1,13 @@
 # rollout-11: A field rename with an alias is refused in an untagged enum with a fallback variant
 
-**Status.** Open. No fix has been tried. [untagged_alias_refused.py](../known-bugs/rollout/untagged_alias_refused.py) is expected to fail.
+**Found by** a model, as the tester "rollout".
 
-**Found by** a model, as the tester "rollout". This is its report; the cause comes from reading the code of that time.
+**Symptom.** A rename with an alias in `Priced { item, amount }` was refused if the untagged enum also had `Free { item }`.
 
-- **Kind:** refusal of ordinary use; **regression of a9bee5c** (pre-fix passes; version 2 has it too). **Promise:** safe writes and upgrades.
-- Script `untagged_alias_refused.py`.
-- **Steps:** `#[serde(untagged)] enum Order { Priced { item, amount }, Free { item } }` with one value. Rename `amount` with an alias.
-- **Expected:** Exit 0.
-- **Got:** Exit 4, "ignores or changes a part".
-- **Cause:** `is_alias` in `value_check.rs` needs an error for the value with both keys, but that value decodes as `Free`.
+**Cause.** `is_alias` expected an error for the value with both names, but that value decoded as `Free`.
+
+**Fix.** Two keys are also names of one field if the value with both loses a part of what the stored one decodes to.
+
+**Test.** `alias_is_found_although_both_names_select_a_fallback_variant`.
+
+**Cost.** One more decoding per pair of names.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use ssc_sdk::{CallError, Cell, Log, Map, ModuleDigest, Refusal, ServiceName};
 
-use self::transfers::{Payee, Status, Transfer};
+use self::transfers::{Audience, Payee, Status, Transfer};
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type")]
@@ -60,6 +60,7 @@ pub struct Orders {
     invoice: Cell<Invoice>,
     account: Cell<Account>,
     transfers: Map<u64, Transfer>,
+    audiences: Map<u64, Audience>,
     payees: Map<u64, Payee>,
     statuses: Map<u64, Vec<Status>>,
 }
@@ -104,6 +105,20 @@ impl Orders {
     #[update]
     fn set_payees(&mut self, start_id: u64, end_id: u64, payee: Payee) {
         (start_id..end_id).for_each(|id| self.payees.overwrite(&id, &payee));
+    }
+
+    #[update]
+    fn set_audience(&mut self, id: u64, member_count: u32) {
+        let (owner, title, member_ids) = ("owner".into(), "title".into(), (0..member_count).collect());
+        self.audiences.overwrite(&id, &Audience { owner, member_ids, title, time_ms: 1, is_public: true });
+    }
+
+    /// Sets one timer for `set_transfer` per ID.
+    #[update]
+    fn schedule_transfers(&self, start_id: u64, end_id: u64, transfer: Transfer) {
+        for id in start_id..end_id {
+            OrdersClient::schedule_after_ms(DAY_MS).set_transfer(id, &transfer).expect("the timer is accepted");
+        }
     }
 
     /// A test renames `transfer_index` by patching the module.

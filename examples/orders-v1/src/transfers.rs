@@ -128,7 +128,7 @@ pub struct NewItem {
     comment: Option<String>,
 }
 
-/// It rejects the sample of the tracer, so both versions of [`Payee`] have one format.
+/// It rejects every sample of the tracer, so both versions of [`Payee`] have one format.
 #[derive(Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct PayeeName(String);
@@ -137,7 +137,7 @@ impl TryFrom<String> for PayeeName {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
-        if text.is_empty() { Err("the name is empty") } else { Ok(Self(text)) }
+        if text.starts_with("payee") { Ok(Self(text)) } else { Err("the name lacks its prefix") }
     }
 }
 
@@ -152,4 +152,14 @@ pub struct OldPayee {
 pub struct NewPayee {
     name: PayeeName,
     account_ids: Vec<u64>,
+}
+
+/// All its fields are required.
+#[derive(Serialize, Deserialize)]
+pub struct Audience {
+    pub owner: String,
+    pub member_ids: Vec<u32>,
+    pub title: String,
+    pub time_ms: u64,
+    pub is_public: bool,
 }

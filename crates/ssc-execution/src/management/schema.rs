@@ -19,11 +19,11 @@ use ssc_types::{
     Bytes, CallOutcome, Caller, FieldFormat, MethodCall, RejectionReason, ServiceName, StateError, StateWrite, codec,
 };
 use ssc_value::cbor;
-use ssc_value::schema::{FieldSchema, LOG_KEY_LAYOUT, Node, NodeIndex, SCHEMA_METHOD, Schema};
+use ssc_value::schema::{FieldSchema, LOG_KEY_LAYOUT, Node, NodeIndex, PARAMETERS_METHOD, SCHEMA_METHOD, Schema};
 
 pub(super) use self::compatibility::find_moved_name;
 use self::compatibility::{Mismatch, find_mismatch, may_rename_field, may_skip_field};
-use super::deployment_checks::ModuleChange;
+use super::deployment_checks::{ModuleChange, find_method};
 use super::{CommandResult, build_command_error};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
@@ -109,6 +109,23 @@ fn decode_format(format: &FieldFormat) -> Option<FieldSchema> {
         && schema.key_names.iter().all(|(name, _)| is_name(name))
         && schema.tagged_variants.iter().chain(&schema.variant_aliases).flat_map(|(_, names)| names).all(is_name);
     (is_index(&0) && has_valid_names && schema.nodes.iter().all(is_valid)).then_some(schema)
+}
+
+/// Returns whether the formats of a module have `variant_aliases` and `default_fields`. The SDK that records them also
+/// exports [`PARAMETERS_METHOD`].
+fn has_complete_formats(context: &mut BlockContext, module_id: u64) -> CommandResult<bool> {
+    Ok(find_method(context, module_id, PARAMETERS_METHOD)?.is_some())
+}
+
+/// Makes `fields`, each given by its node and its index, optional in `nodes`.
+fn apply_defaults(nodes: &mut [Node], fields: &[(NodeIndex, usize)]) {
+    for &(node_index, field_index) in fields {
+        if let Some(Node::Struct(fields, _)) = nodes.get_mut(node_index)
+            && let Some(field) = fields.get_mut(field_index)
+        {
+            field.is_required = false;
+        }
+    }
 }
 
 fn get_field_name(prefix: &str) -> &str {
@@ -277,10 +294,16 @@ fn add_format(
     budget.take_steps(history.len());
     let deployed = change.old_schema.formats.iter().find(|format| format.prefix == new.prefix);
     let recorded = history.iter().filter(|format| format.prefix == new.prefix);
-    let (recorded, writers): (Vec<_>, Vec<_>) =
+    let (recorded, mut writers): (Vec<_>, Vec<_>) =
         recorded.filter_map(|format| Some((format, decode_format(format)?))).unzip();
     let deployed_index = recorded.into_iter().position(|format| Some(format) == deployed);
     let mut reader = decode_format(new).filter(|_| !writers.is_empty() && deployed != Some(new));
+    // A format without `default_fields` would seem to remove those defaults.
+    if reader.is_some() && has_complete_formats(context, change.module_id)? {
+        for format in writers.iter_mut().chain(&mut reader) {
+            apply_defaults(&mut format.nodes, &format.default_fields);
+        }
+    }
     while let Some(reader) = &mut reader
         && let Some(mismatch) = find_mismatch(reader, &writers, deployed_index, budget)
     {
@@ -295,11 +318,7 @@ fn add_format(
             Evidence::MissingFields(value, fields)
                 if field_check::is_decodable(context, change, &new.prefix, &value, budget)? =>
             {
-                for (node_index, field_index) in fields {
-                    if let Node::Struct(fields, _) = &mut reader.nodes[node_index] {
-                        fields[field_index].is_required = false;
-                    }
-                }
+                apply_defaults(&mut reader.nodes, &fields);
                 continue;
             }
             Evidence::Incomplete(_) if mismatch.has_only_unused_aliases => break,

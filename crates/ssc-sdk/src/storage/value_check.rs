@@ -26,7 +26,7 @@ thread_local! {
 /// Adds a field to `schema`, or to [`FIELDS`] during a check, which needs no format.
 pub fn visit_field<T: Value>(schema: &mut Schema, prefix: &str, key_layout: String, key_names: Vec<(String, usize)>) {
     if !register_field(prefix, reencode_stored::<T>) {
-        schema.add_field::<T>(prefix, key_layout, key_names);
+        schema.add_stored_field::<T>(prefix, key_layout, key_names);
     }
 }
 
@@ -117,11 +117,13 @@ impl<'a> LossCounter<'a> {
         let (mut index, mut total_count) = (None, 0);
         for (position, element) in stored.iter().enumerate() {
             let count = read.get(position).map_or(1, |other| self.count_lost_parts(element, other, depth));
-            // Only an element that has both moved and gained a field needs the linear search.
-            let has_moved = count > 0
-                && (index.get_or_insert_with(|| ItemIndex::new(read.into())).find_item(element).is_some()
-                    || (total_count == 0
-                        && read.iter().any(|other| self.count_lost_parts(element, other, depth) == 0)));
+            let has_moved = count > 0 && {
+                let index = index.get_or_insert_with(|| ElementIndex::new(stored, read));
+                let mut is_read = |other: &[u8]| self.count_lost_parts(element, other, depth) == 0;
+                // An element that differs in a common key, as by the alias of a variant, needs the linear search.
+                index.iter_candidates(element).any(|position| is_read(read[position]))
+                    || (total_count == 0 && read.iter().any(|other| is_read(other)))
+            };
             total_count += if has_moved { 0 } else { count };
         }
         total_count
@@ -154,7 +156,8 @@ impl<'a> LossCounter<'a> {
     }
 
     /// Returns whether `key` of `map`, which has `entries`, names the same field or variant as the key of `other`. A
-    /// struct or enum then refuses `map` with both keys, and a collection whose keys have changed accepts it.
+    /// struct or variant then refuses `map` with both keys, so an untagged enum may read it as a later variant. A collection
+    /// whose keys have changed accepts it.
     fn is_alias(&mut self, map: &[u8], entries: &[Entry], key: &[u8], other: &Entry, depth: u64) -> bool {
         let hash = hash_bytes(hash_bytes(depth, key), other[0]);
         if let Some((_, is_alias)) = self.aliases.iter().find(|known| known.0 == hash) {
@@ -164,11 +167,16 @@ impl<'a> LossCounter<'a> {
         let mut parts = vec![&self.value[..start], &[INDEFINITE_MAP]];
         parts.extend_from_slice(entries.as_flattened());
         parts.extend_from_slice(&[other[0], other[1], &[BREAK], &self.value[start + map.len()..]]);
-        let is_alias = (self.reencode)(&parts.concat()).is_err_and(|error| {
-            let message = error.into_message();
-            let has_text = |text: &[u8]| message.as_bytes().windows(text.len()).any(|window| window == text);
-            entries.len() == 1 || has_text(b"duplicate field") || has_text(b"untagged enum")
-        });
+        let is_alias = match (self.reencode)(&parts.concat()) {
+            Ok(probed) => (self.reencode)(self.value).is_ok_and(|read| {
+                !cbor::is_contained(&read, &probed) && cbor::compute_digest(&read) != cbor::compute_digest(&probed)
+            }),
+            Err(error) => {
+                let message = error.into_message();
+                let has_text = |text: &[u8]| message.as_bytes().windows(text.len()).any(|window| window == text);
+                entries.len() == 1 || has_text(b"duplicate field") || has_text(b"untagged enum")
+            }
+        };
         self.aliases.push((hash, is_alias));
         is_alias
     }
@@ -186,6 +194,66 @@ fn is_same_number(stored: &[u8], read: &[u8]) -> bool {
         }
         _ => false,
     }
+}
+
+/// Finds the elements that may be the result of reading a stored one, which can have gained, lost or renamed fields.
+struct ElementIndex {
+    /// The hashes of the map keys that occur in both the stored and the read elements.
+    common_keys: Vec<(u64, usize)>,
+    hashes: Vec<(u64, usize)>,
+}
+
+impl ElementIndex {
+    #[inline(never)]
+    fn new(stored: &[&[u8]], read: &[&[u8]]) -> Self {
+        let [stored_keys, mut common_keys] = [stored, read].map(|elements| {
+            let mut keys = Vec::new();
+            for element in elements {
+                hash_content(element, &mut |key| {
+                    if !keys.iter().rev().take(ItemIndex::MAX_UNHASHED_COUNT).any(|known| *known == key) {
+                        keys.push(key);
+                    }
+                    true
+                });
+            }
+            sort_hashes(keys)
+        });
+        common_keys.retain(|(key, _)| iter_matches(&stored_keys, *key).next().is_some());
+        let index = Self { common_keys, hashes: Vec::new() };
+        Self { hashes: sort_hashes(read.iter().map(|element| index.hash_element(element)).collect()), ..index }
+    }
+
+    fn hash_element(&self, element: &[u8]) -> u64 {
+        hash_content(element, &mut |key| iter_matches(&self.common_keys, key).next().is_some())
+    }
+
+    fn iter_candidates(&self, element: &[u8]) -> impl Iterator<Item = usize> {
+        iter_matches(&self.hashes, self.hash_element(element))
+    }
+}
+
+/// Returns a hash of the scalars in `item` that ignores order, and is 0 for a zero or empty item, which may be a default.
+/// It omits the map entries for whose key hash `is_included` returns `false`.
+fn hash_content(item: &[u8], is_included: &mut dyn FnMut(u64) -> bool) -> u64 {
+    match split_item(item) {
+        Ok(Item::Array(elements)) => {
+            elements.iter().fold(0, |sum, element| sum.wrapping_add(hash_content(element, is_included)))
+        }
+        Ok(Item::Map(items)) => items.as_chunks().0.iter().fold(0, |sum, [key, value]| {
+            let key = hash_bytes(0, key);
+            let content = if is_included(key) { hash_content(value, is_included) } else { 0 };
+            sum.wrapping_add(content.wrapping_mul(key | 1))
+        }),
+        // 0, an empty string, `false` and null.
+        _ if matches!(item, [0x00 | 0x40 | 0x60 | 0xf4 | 0xf6]) => 0,
+        _ => hash_bytes(0, item),
+    }
+}
+
+/// Iterates over the indices that the sorted `hashes` have with `hash`.
+fn iter_matches(hashes: &[(u64, usize)], hash: u64) -> impl Iterator<Item = usize> {
+    let candidates = hashes[hashes.partition_point(|entry| entry.0 < hash)..].iter();
+    candidates.take_while(move |entry| entry.0 == hash).map(|entry| entry.1)
 }
 
 /// Finds encoded items in logarithmic time.
@@ -209,9 +277,7 @@ impl<'a> ItemIndex<'a> {
         if self.hashes.is_empty() {
             return self.items.iter().position(|other| *other == item);
         }
-        let hash = hash_bytes(0, item);
-        let candidates = self.hashes[self.hashes.partition_point(|entry| entry.0 < hash)..].iter();
-        candidates.take_while(|entry| entry.0 == hash).map(|entry| entry.1).find(|index| self.items[*index] == item)
+        iter_matches(&self.hashes, hash_bytes(0, item)).find(|index| self.items[*index] == item)
     }
 }
 
@@ -272,6 +338,36 @@ mod tests {
         for (ids, expected) in [([2, 1], 0), ([3, 1], 1)] {
             let read = encode(&ids.map(|id| BTreeMap::from([("id", id), ("rank", 0)])));
             assert_eq!(count_lost_parts(&stored, &read), expected);
+        }
+    }
+
+    #[test]
+    fn moved_elements_are_paired_in_less_than_quadratic_time() {
+        let stored = Vec::from_iter((0..100_000).map(|id| BTreeMap::from([("id", id)])));
+        let read = Vec::from_iter((0..100_000).rev().map(|id| BTreeMap::from([("id", id), ("rank", 1)])));
+        let counter = &mut LossCounter::new(|_| panic!("decoded"), LossMetric::Lost);
+        assert_eq!(counter.count_lost_parts(&encode(&stored), &encode(&read), 0), 0);
+    }
+
+    #[test]
+    fn alias_is_found_although_both_names_select_a_fallback_variant() {
+        #[derive(Serialize, Deserialize)]
+        #[serde(untagged)]
+        enum Order {
+            Priced {
+                item: u8,
+                #[serde(alias = "amount")]
+                cents: u8,
+            },
+            Free {
+                item: u8,
+                #[serde(default)]
+                fee: u8,
+            },
+        }
+        for (name, value, expected) in [("amount", 5, 0), ("total", 5, 1), ("total", 0, 1)] {
+            let value = encode(&BTreeMap::from([("item", 1), (name, value)]));
+            assert_eq!(LossCounter::new(reencode_stored::<Order>, LossMetric::Lost).measure_loss(&value), expected);
         }
     }
 

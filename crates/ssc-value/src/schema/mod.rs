@@ -5,9 +5,12 @@
 
 mod probe;
 mod tracer;
+mod written_names;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::cbor::{self, Fingerprint};
 
 /// The query that returns the [`Schema`] of a module.
 pub const SCHEMA_METHOD: &str = "__schema";
@@ -66,6 +69,12 @@ pub struct FieldSchema {
     /// The names of each variant of a [`Node::Enum`] that has more than one. The SDK of version 2 omits them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub variant_aliases: Vec<(NodeIndex, Vec<String>)>,
+    /// The node and the index of each field with a default that `nodes` calls required, as the SDK of version 2 does.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub default_fields: Vec<(NodeIndex, usize)>,
+    /// Whether a struct field has an alias, and no sample has shown which of its names is written.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_write_alias: bool,
 }
 
 /// The CBOR items that a type accepts.
@@ -123,6 +132,20 @@ impl Schema {
         key_names: Vec<(String, usize)>,
     ) {
         let values = tracer::trace_type(|probe| drop(T::deserialize(probe)));
+        self.fields.push((prefix.into(), FieldSchema { key_layout, key_names, ..values }));
+    }
+
+    /// Like [`Self::add_field`], and also finds the defaults beside a validated field and the names that `T` writes.
+    pub fn add_stored_field<T: Serialize + DeserializeOwned>(
+        &mut self,
+        prefix: &str,
+        key_layout: String,
+        key_names: Vec<(String, usize)>,
+    ) {
+        let values = tracer::trace_stored_type(
+            |probe| drop(T::deserialize(probe)),
+            |sample| Fingerprint::with_annotations(&cbor::decode::<T>(sample)?, true),
+        );
         self.fields.push((prefix.into(), FieldSchema { key_layout, key_names, ..values }));
     }
 }

@@ -5,13 +5,21 @@
 use std::cell::Cell;
 
 use super::probe::{Observation, Probe, Step};
+use super::written_names::order_names;
 use super::{FieldSchema, Node, NodeIndex, StructField};
+use crate::cbor::{Error, Fingerprint};
 
 /// Bounds the stack. A deeper part is [`Node::Any`].
 const MAX_DEPTH: usize = 24;
 /// The lengths with which a byte string is tried. The first stands for any length.
 const BYTE_STRING_LENGTHS: [usize; 5] = [0, 32, 16, 20, 64];
 
+/// The samples for a validated field, separated by spaces. No search can find a valid one for every validation.
+const TEXT_SAMPLES: &str = "a sample SAMPLE USD 1 a/a a@example.org https://example.org/ 2000-01-01T00:00:00Z 2000-01-01 \
+                            00000000-0000-4000-8000-000000000000";
+const INTEGER_SAMPLES: [usize; 4] = [0, 2, 100, 2000];
+
+const UNSIGNED: u8 = 0;
 const BYTES: u8 = 0x40;
 const TEXT: u8 = 0x60;
 const ARRAY: u8 = 0x80;
@@ -29,15 +37,43 @@ struct Tracer {
     variant_aliases: Vec<(NodeIndex, Vec<String>)>,
     /// See [`Probe::variant_digest`].
     variant_digest: Cell<u64>,
+    /// Whether it tries further samples for a field that refuses the first.
+    searches_samples: bool,
+    /// The results of that search.
+    samples: Vec<(NodeIndex, Vec<u8>)>,
+    has_invalid_sample: bool,
 }
 
 /// Returns the format of the type that `deserialize` reads, without keys.
 pub fn trace_type(deserialize: fn(Probe)) -> FieldSchema {
-    let (path, nodes, known_types, tagged_variants, variant_aliases, variant_digest) = Default::default();
-    let mut tracer = Tracer { deserialize, path, nodes, known_types, tagged_variants, variant_aliases, variant_digest };
-    tracer.trace_node();
-    let Tracer { nodes, tagged_variants, variant_aliases, .. } = tracer;
-    FieldSchema { nodes, tagged_variants, variant_aliases, ..FieldSchema::default() }
+    Tracer::trace_root(deserialize, false).into_schema()
+}
+
+/// Like [`trace_type`], with `default_fields` and the written names. `reencode` decodes a value, and annotates its encoding.
+pub fn trace_stored_type(deserialize: fn(Probe), reencode: fn(&[u8]) -> Result<Fingerprint, Error>) -> FieldSchema {
+    let mut tracer = Tracer::trace_root(deserialize, false);
+    // The nodes of an unchanged type must stay those of the SDK of version 2, which tries one sample.
+    let searched = tracer.has_invalid_sample.then(|| Tracer::trace_root(deserialize, true));
+    let searched = searched.filter(|searched| searched.nodes.len() == tracer.nodes.len());
+    let (mut default_fields, mut may_write_alias) = (Vec::new(), false);
+    for index in 0..tracer.nodes.len() {
+        let (sampler, Node::Struct(fields, _)) = (searched.as_ref().unwrap_or(&tracer), &tracer.nodes[index]) else {
+            continue;
+        };
+        if let Node::Struct(searched_fields, _) = &sampler.nodes[index] {
+            for (field_index, (field, searched)) in fields.iter().zip(searched_fields).enumerate() {
+                if field.is_required && !searched.is_required && field.names[0] == searched.names[0] {
+                    default_fields.push((index, field_index));
+                }
+            }
+        }
+        if fields.iter().any(|field| field.names.len() > 1) {
+            let sample = sampler.build_enclosing_sample(0, index, &mut vec![false; tracer.nodes.len()]);
+            let sample = sample.and_then(|sample| reencode(&sample).ok());
+            may_write_alias |= !sample.is_some_and(|sample| order_names(&mut tracer.nodes[index], &sample));
+        }
+    }
+    FieldSchema { default_fields, may_write_alias, ..tracer.into_schema() }
 }
 
 fn start_item(major_type: u8, length: usize) -> Vec<u8> {
@@ -51,6 +87,29 @@ fn encode_text(text: &str) -> Vec<u8> {
 }
 
 impl Tracer {
+    fn trace_root(deserialize: fn(Probe), searches_samples: bool) -> Self {
+        let (path, nodes, known_types, tagged_variants, variant_aliases, variant_digest, samples) = Default::default();
+        let mut tracer = Self {
+            deserialize,
+            path,
+            nodes,
+            known_types,
+            tagged_variants,
+            variant_aliases,
+            variant_digest,
+            searches_samples,
+            samples,
+            has_invalid_sample: false,
+        };
+        tracer.trace_node();
+        tracer
+    }
+
+    fn into_schema(self) -> FieldSchema {
+        let Self { nodes, tagged_variants, variant_aliases, .. } = self;
+        FieldSchema { nodes, tagged_variants, variant_aliases, ..FieldSchema::default() }
+    }
+
     fn run_probe(&self, input: Option<&[u8]>) -> Option<(Observation, &'static str)> {
         let output = Cell::new(None);
         (self.deserialize)(Probe { path: &self.path, input, output: &output, variant_digest: &self.variant_digest });
@@ -165,7 +224,11 @@ impl Tracer {
     fn trace_struct(&mut self, names: &[&str]) -> Node {
         let mut fields = Vec::<StructField>::new();
         for name in names {
+            let first_node = self.nodes.len();
             let node = self.trace_part(vec![encode_text(name)]);
+            if self.searches_samples {
+                self.search_sample(name, node, first_node);
+            }
             let mut input = start_item(MAP, 2);
             (0..2).for_each(|_| self.append_entry(&mut input, name, node, 0));
             let error = self.find_error(&input).unwrap_or_default();
@@ -184,6 +247,7 @@ impl Tracer {
                 Some(field) => field.is_required = true,
                 None => {
                     // A sample is invalid, so no default can be proven.
+                    self.has_invalid_sample = true;
                     for field in &mut fields {
                         field.is_required |= !matches!(self.nodes[field.node], Node::Option(_));
                     }
@@ -193,6 +257,72 @@ impl Tracer {
         }
         let unknown_field_error = self.find_error(&[MAP | 1, TEXT, NULL]).unwrap_or_default();
         Node::Struct(fields, unknown_field_error.starts_with("unknown field"))
+    }
+
+    /// Replaces the sample of one leaf from `first_node` if that makes the field `name`, whose type is `node`, decode.
+    fn search_sample(&mut self, name: &str, node: NodeIndex, first_node: NodeIndex) {
+        let is_valid = |tracer: &Self| {
+            let mut input = start_item(MAP, 1);
+            tracer.append_entry(&mut input, name, node, 0);
+            tracer.find_error(&input).is_none_or(|error| parse_field_name(&error, "missing field `").is_some())
+        };
+        if is_valid(self) {
+            return;
+        }
+        for index in first_node..self.nodes.len() {
+            let candidates = match self.nodes[index] {
+                Node::Text => TEXT_SAMPLES.split(' ').map(encode_text).collect(),
+                Node::Unsigned(_) | Node::Signed(_) | Node::Float(_) => {
+                    INTEGER_SAMPLES.map(|value| start_item(UNSIGNED, value)).into()
+                }
+                Node::List(element) => vec![[start_item(ARRAY, 1), self.build_sample(element, 1)].concat()],
+                _ => Vec::new(),
+            };
+            for candidate in candidates {
+                self.samples.push((index, candidate));
+                if is_valid(self) {
+                    return;
+                }
+                self.samples.pop();
+            }
+        }
+    }
+
+    /// Returns a sample of the type at `index` that contains one of `target`, through types that are not `visited`.
+    fn build_enclosing_sample(&self, index: NodeIndex, target: NodeIndex, visited: &mut [bool]) -> Option<Vec<u8>> {
+        if std::mem::replace(&mut visited[index], true) {
+            return None;
+        }
+        if index == target {
+            return Some(self.build_sample(index, 0));
+        }
+        let mut enclose = |prefix: Vec<u8>, part: NodeIndex, remaining_parts: &[NodeIndex]| {
+            let mut item = [prefix, self.build_enclosing_sample(part, target, visited)?].concat();
+            remaining_parts.iter().for_each(|part| item.append(&mut self.build_sample(*part, 1)));
+            Some(item)
+        };
+        match &self.nodes[index] {
+            Node::Option(content) => enclose(Vec::new(), *content, &[]),
+            Node::List(element) => enclose(vec![ARRAY | 1], *element, &[]),
+            Node::Map(key, value) => enclose(vec![MAP | 1], *key, &[*value])
+                .or_else(|| enclose([vec![MAP | 1], self.build_sample(*key, 1)].concat(), *value, &[])),
+            Node::Tuple(elements) => (0..elements.len()).find_map(|position| {
+                let mut prefix = start_item(ARRAY, elements.len());
+                elements[..position].iter().for_each(|element| prefix.append(&mut self.build_sample(*element, 1)));
+                enclose(prefix, elements[position], &elements[position + 1..])
+            }),
+            Node::Struct(fields, _) => fields.iter().find_map(|field| {
+                let item = enclose(encode_text(&field.names[0]), field.node, &[])?;
+                let others = fields.iter().filter(|other| other.is_required && !std::ptr::eq(*other, field));
+                let mut item = [start_item(MAP, 1 + others.clone().count()), item].concat();
+                others.for_each(|other| self.append_entry(&mut item, &other.names[0], other.node, 0));
+                Some(item)
+            }),
+            Node::Enum(variants) => variants
+                .iter()
+                .find_map(|(name, content)| enclose([vec![MAP | 1], encode_text(name)].concat(), (*content)?, &[])),
+            _ => None,
+        }
     }
 
     fn append_entry(&self, item: &mut Vec<u8>, name: &str, node: NodeIndex, depth: usize) {
@@ -209,6 +339,9 @@ impl Tracer {
 
     /// Returns a small item that the type at `index` accepts, unless it validates more than its structure.
     fn build_sample(&self, index: NodeIndex, depth: usize) -> Vec<u8> {
+        if let Some((_, sample)) = self.samples.iter().rfind(|sample| sample.0 == index) {
+            return sample.clone();
+        }
         match if depth < MAX_DEPTH { &self.nodes[index] } else { &Node::Any } {
             Node::Any | Node::Unit | Node::Option(_) => vec![NULL],
             Node::Bool => vec![FALSE],

@@ -115,13 +115,13 @@ fn list_name_conflicts<'a>(
     budget: &mut Budget,
 ) -> Option<BTreeMap<NameConflict<'a>, String>> {
     let mut conflicts = BTreeMap::new();
+    let alias_indices =
+        BTreeSet::from_iter(writers.iter().filter(|part| part.may_write_alias).map(|part| part.format_index));
     for (StructField { names, .. }, versions) in match_fields(reader, writers, budget)? {
         // The aliases of the oldest format stand for the writers that are no longer recorded.
-        let stored_names = BTreeSet::from_iter(
-            versions
-                .iter()
-                .flat_map(|(index, version)| if *index == 0 { &version.names[..] } else { &version.names[..1] }),
-        );
+        let stored_names = BTreeSet::from_iter(versions.iter().flat_map(|(index, version)| {
+            if *index == 0 || alias_indices.contains(index) { &version.names[..] } else { &version.names[..1] }
+        }));
         // An opaque format that does not show the field may have written it under any name.
         let has_opaque_writer =
             opaque_indices.iter().any(|index| versions.binary_search_by_key(index, |version| version.0).is_err());

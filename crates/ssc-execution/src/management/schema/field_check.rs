@@ -10,17 +10,16 @@ use ssc_runtime::End;
 use ssc_types::{Bytes, Caller, FailureReason, FieldFormat, ServiceName};
 use ssc_value::cbor;
 use ssc_value::schema::{
-    CHECK_VALUES_METHOD, FieldSchema, LOG_KEY_LAYOUT, LossMetric, Node, PARAMETERS_METHOD, ROUND_TRIP_MODE,
-    UNDECODABLE_VALUE,
+    CHECK_VALUES_METHOD, FieldSchema, LOG_KEY_LAYOUT, LossMetric, Node, ROUND_TRIP_MODE, UNDECODABLE_VALUE,
 };
 
 use super::compatibility::{Mismatch, find_concurrent_conflict, find_renamed_field, list_renamed_variants};
 use super::defaults::DefaultSearch;
 use super::named_fields::NamedFieldSearch;
 use super::values::check_value;
-use super::{Budget, CHECK_FUEL, build_field_range, decode_format, find_schema, get_field_name};
+use super::{Budget, CHECK_FUEL, build_field_range, decode_format, find_schema, get_field_name, has_complete_formats};
 use crate::context::BlockContext;
-use crate::cost::SCHEMA_STEP_FUEL;
+use crate::cost::{DATA_BYTE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
 use crate::management::CommandResult;
 use crate::management::deployment_checks::{
     ModuleChange, PAGE_BYTES, find_method, read_value_page, run_without_effects,
@@ -28,6 +27,8 @@ use crate::management::deployment_checks::{
 
 /// The fuel after which an upgrade decodes no further page of opaque values, and the same for the other values.
 const DECODING_FUEL: u64 = 300_000_000;
+/// The fuel with which an upgrade looks for an instance of each struct of one storage field.
+const DEFAULT_SEARCH_FUEL: u64 = 100_000_000;
 const MAX_REPORTED_FIELD_COUNT: usize = 16;
 const VALUE_MISREAD: &str = "a value that the earlier module misreads";
 const VALUE_TOO_LARGE: &str = "a type that the schema check cannot see into, and a value that is too large to check";
@@ -43,8 +44,6 @@ struct FieldCheck<'a> {
     metric: LossMetric,
     named_fields: NamedFieldSearch,
     defaults: DefaultSearch,
-    /// Whether the new module requires a field that is optional for the old one. It must then decode every value.
-    has_removed_default: bool,
 }
 
 /// What a transaction of an earlier module has done with a value.
@@ -143,7 +142,7 @@ fn list_unread_fields<'a>(
     let start_scan = |check: FieldCheck<'a>| (Some(build_field_range(&change.service, check.prefix).0), check);
     let mut scans = VecDeque::from_iter(checks.into_iter().map(start_scan));
     let (mut opaque_fuel, mut other_fuel, mut causes) = (0, 0, Vec::new());
-    let mut probe_budget = Budget(CHECK_FUEL);
+    let mut incomplete_checks = Vec::new();
     while let Some((mut cursor, mut check)) = scans.pop_front() {
         let used_fuel = if check.is_opaque { &mut opaque_fuel } else { &mut other_fuel };
         let ((start, end), start_fuel) =
@@ -152,9 +151,10 @@ fn list_unread_fields<'a>(
         if *used_fuel >= DECODING_FUEL {
             let cause = "has a type that the schema check cannot see into, and too many values to decode each (if that \
                          type is unchanged, use --unchecked-field)";
-            causes.extend(check.is_opaque.then(|| (check.prefix, cause.into())));
-            let cause = "has a struct field that loses its default, and too many values to decode each";
-            causes.extend(check.has_removed_default.then(|| (check.prefix, cause.into())));
+            match check.is_opaque {
+                true => causes.push((check.prefix, cause.into())),
+                false => incomplete_checks.push(check),
+            }
             continue;
         }
         let values = page.into_iter().filter(|(key, _)| !check.is_log || *key != start).map(|(_, value)| value);
@@ -169,9 +169,14 @@ fn list_unread_fields<'a>(
                 "holds a struct field that the module reads as a map entry (add a serde alias)".into(),
             ));
         } else {
-            check.search_removed_default(context, &values, &mut probe_budget)?;
             scans.push_back((cursor, check));
         }
+    }
+    let search_fuel = (DECODING_FUEL / incomplete_checks.len().max(1) as u64).min(DEFAULT_SEARCH_FUEL);
+    let mut probe_budget = Budget(DECODING_FUEL);
+    for mut check in incomplete_checks {
+        let cause = check.find_removed_default(context, change, search_fuel, &mut probe_budget)?;
+        causes.extend(cause.map(|cause| (check.prefix, format!("{cause}, and too many values to decode each"))));
     }
     Ok(causes)
 }
@@ -260,34 +265,65 @@ impl<'a> FieldCheck<'a> {
         let (is_opaque, is_log) = (reader.nodes.contains(&Node::Any), reader.key_layout == LOG_KEY_LAYOUT);
         let (named_fields, defaults) = (NamedFieldSearch::default(), DefaultSearch::new(reader.nodes.clone()));
         let metric = LossMetric::Lost;
-        Self { name, module_ids, prefix, is_opaque, is_log, metric, named_fields, defaults, has_removed_default: false }
+        Self { name, module_ids, prefix, is_opaque, is_log, metric, named_fields, defaults }
     }
 
-    /// Updates `has_removed_default` from the structs in `values`, until `budget` is used up.
-    fn search_removed_default(
+    /// Describes a struct field that may be optional for the old module only. It reads values for up to `search_fuel`, and
+    /// decodes their probes within `probe_budget`.
+    fn find_removed_default(
         &mut self,
         context: &mut BlockContext,
-        values: &[Bytes],
-        budget: &mut Budget,
-    ) -> CommandResult<()> {
-        for value in values.iter().filter(|_| !self.is_opaque) {
-            let start_fuel = budget.0;
-            let mut probes = self.defaults.iter_probes(value, budget);
-            context.charge_fuel(start_fuel - budget.0);
-            while budget.0 > 0
-                && !self.has_removed_default
-                && let Some(probe) = probes.next()
-            {
-                let mut is_decodable = |module_id| {
-                    let (result, fuel) = decode_value(context, self.name, module_id, self.prefix, &probe)?;
-                    budget.take_fuel(fuel);
-                    CommandResult::Ok(result)
-                };
-                let [old_id, new_id] = self.module_ids;
-                self.has_removed_default = is_decodable(old_id)? == Some(true) && is_decodable(new_id)? == Some(false);
+        change: &ModuleChange,
+        search_fuel: u64,
+        probe_budget: &mut Budget,
+    ) -> CommandResult<Option<&'static str>> {
+        let (start, end) = build_field_range(&change.service, self.prefix);
+        let (mut cursor, mut budget) = (Some(start), Budget(search_fuel));
+        while !self.defaults.is_complete()
+            && budget.0 > 0
+            && let Some(page) = read_value_page(context, &mut cursor, &end)?
+        {
+            for (_, value) in page {
+                budget.take_fuel(STATE_ENTRY_FUEL + value.len() as u64 * DATA_BYTE_FUEL);
+                let start_fuel = budget.0;
+                let sample = self.defaults.find_sample(&value, &mut budget);
+                context.charge_fuel(start_fuel - budget.0);
+                if let Some(sample) = sample
+                    && let Some(cause) = self.probe_defaults(context, [&sample, &value], probe_budget)?
+                {
+                    return Ok(Some(cause));
+                }
             }
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Decodes the probes of `sample`, or those of `value` if a validation refuses the fewer elements of `sample`.
+    fn probe_defaults(
+        &mut self,
+        context: &mut BlockContext,
+        [sample, value]: [&Bytes; 2],
+        budget: &mut Budget,
+    ) -> CommandResult<Option<&'static str>> {
+        let (name, prefix, [old_id, new_id]) = (self.name, self.prefix, self.module_ids);
+        let mut is_decodable = |module_id, probe: &Bytes, budget: &mut Budget| {
+            let (result, fuel) = decode_value(context, name, module_id, prefix, probe)?;
+            budget.take_fuel(fuel);
+            CommandResult::Ok(result)
+        };
+        let is_valid = is_decodable(old_id, sample, budget)? != Some(false)
+            && is_decodable(new_id, sample, budget)? != Some(false);
+        for probe in self.defaults.iter_probes(if is_valid { sample } else { value }, budget) {
+            if budget.0 == 0 {
+                break;
+            }
+            if is_decodable(old_id, &probe, budget)? == Some(true)
+                && is_decodable(new_id, &probe, budget)? == Some(false)
+            {
+                return Ok(Some("has a struct field that loses its default"));
+            }
+        }
+        Ok((budget.0 == 0).then_some("has a struct that is too large to check for a removed default"))
     }
 
     /// Returns whether one of `values` names a variant that the `old` format has under another name.
@@ -297,8 +333,7 @@ impl<'a> FieldCheck<'a> {
         [old, new]: [&FieldSchema; 2],
         values: &[Bytes],
     ) -> CommandResult<bool> {
-        // The SDK that exports this query also records the aliases of variants.
-        let has_aliases = find_method(context, self.module_ids[1], PARAMETERS_METHOD)?.is_some();
+        let has_aliases = has_complete_formats(context, self.module_ids[1])?;
         let budget = &mut Budget(CHECK_FUEL);
         let names = list_renamed_variants(new, old, has_aliases, budget);
         let is_misread = |value: &Bytes| {

@@ -21,6 +21,8 @@ pub struct Part<'a> {
     pub index: NodeIndex,
     pub node: &'a Node,
     pub is_optional: bool,
+    /// See [`FieldSchema::may_write_alias`].
+    pub may_write_alias: bool,
 }
 
 /// A struct field of a writer, after its [`Part::format_index`].
@@ -37,10 +39,11 @@ pub struct Position<'a> {
 
 impl<'a> Part<'a> {
     fn new(schema: &'a FieldSchema, format_index: usize, index: NodeIndex) -> Self {
-        let mut part = Self { format_index, index, node: &schema.nodes[index], is_optional: false };
+        let (node, may_write_alias) = (&schema.nodes[index], schema.may_write_alias);
+        let mut part = Self { format_index, index, node, is_optional: false, may_write_alias };
         for _ in 0..MAX_OPTION_DEPTH {
             let &Node::Option(index) = part.node else { break };
-            part = Self { format_index, index, node: &schema.nodes[index], is_optional: true };
+            part = Self { index, node: &schema.nodes[index], is_optional: true, ..part };
         }
         part
     }

@@ -23,6 +23,8 @@ pub struct Findings {
     pub missing_fields: Vec<(NodeIndex, usize)>,
     /// The first instance of each struct node.
     pub structs: BTreeMap<NodeIndex, StructLayout>,
+    /// Each list or map with more than one element, after those within it.
+    pub collections: Vec<CollectionLayout>,
 }
 
 /// The byte ranges of a struct within a value.
@@ -30,6 +32,13 @@ pub struct StructLayout {
     pub range: Range<usize>,
     /// Each entry, and whether the format calls its field required.
     pub entries: Vec<(Range<usize>, bool)>,
+}
+
+/// The byte ranges of a list or map within a value.
+pub struct CollectionLayout {
+    pub range: Range<usize>,
+    /// The first element or entry, and each one with the first instance of a struct.
+    pub elements: Vec<Range<usize>>,
 }
 
 struct Checker<'a> {
@@ -74,8 +83,8 @@ impl Checker<'_> {
                 self.check_item(*content, depth)
             }
             Node::List(element) => {
-                let count = decoder.array().ok()?;
-                self.check_each(count, |this| this.check_item(*element, depth))
+                let (start, count) = (decoder.position(), decoder.array().ok()?);
+                self.check_collection(start, count, |this| this.check_item(*element, depth))
             }
             Node::Tuple(elements) => {
                 let (count, mut elements) = (decoder.array().ok()?, elements.iter());
@@ -83,8 +92,8 @@ impl Checker<'_> {
                 check_condition(elements.next().is_none())
             }
             Node::Map(key, value) => {
-                let count = decoder.map().ok()?;
-                self.check_each(count, |this| {
+                let (start, count) = (decoder.position(), decoder.map().ok()?);
+                self.check_collection(start, count, |this| {
                     this.check_item(*key, depth).and_then(|()| this.check_item(*value, depth))
                 })
             }
@@ -165,6 +174,31 @@ impl Checker<'_> {
         let missing_indices = (0..fields.len()).filter(|index| fields[*index].is_required && !is_present[*index]);
         self.findings.missing_fields.extend(missing_indices.map(|index| (node_index, index)));
         check_condition(!has_unknown_field || !is_present.contains(&false))
+    }
+
+    /// Like [`Self::check_each`], for the list or map whose head is at `start`.
+    fn check_collection(
+        &mut self,
+        start: usize,
+        count: Option<u64>,
+        mut check: impl FnMut(&mut Self) -> Option<()>,
+    ) -> Option<()> {
+        let (mut elements, mut element_count) = (Vec::new(), 0);
+        self.check_each(count, |this| {
+            let (element_start, findings) = (this.decoder.position(), &this.findings);
+            let (struct_count, collection_count) = (findings.structs.len(), findings.collections.len());
+            check(this)?;
+            if element_count == 0 || this.findings.structs.len() > struct_count {
+                elements.push(element_start..this.decoder.position());
+            } else {
+                this.findings.collections.truncate(collection_count);
+            }
+            element_count += 1;
+            Some(())
+        })?;
+        let layout = CollectionLayout { range: start..self.decoder.position(), elements };
+        self.findings.collections.extend((element_count > 1).then_some(layout));
+        Some(())
     }
 
     /// Calls `check` per element or entry of a container. A `count` of `None` means that a break ends it.

@@ -84,8 +84,11 @@ fn arguments_beyond_the_fuel_are_accepted_only_if_their_types_prove_it() {
     let (mut cluster, _) = start_orders();
     cluster.is_recording = false;
     (0..1000).for_each(|_| cluster.call_update(SERVICE, "schedule_refunds", (2, 50_000)));
-    let without_types = cluster.upload_module(remove_parameter_types(ORDERS_V1).leak());
-    assert_conflict(cluster.run_deploy(SERVICE, without_types), "too large to decode each");
+    let (mut wasm, name) = (ORDERS_V1.to_vec(), br#""name":"refund""#);
+    let offset = wasm.windows(name.len()).position(|window| window == name).unwrap();
+    wasm[offset..][..name.len()].copy_from_slice(br#""name":"credit""#);
+    let renamed = cluster.upload_module(wasm.leak());
+    assert_conflict(cluster.run_deploy(SERVICE, renamed), "too large to decode each");
     let unchanged = upload_copy(&mut cluster, ORDERS_V1);
     decode_reply::<()>(&cluster.run_deploy(SERVICE, unchanged));
 }

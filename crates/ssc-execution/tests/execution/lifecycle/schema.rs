@@ -29,6 +29,7 @@ pub fn upload_schema(cluster: &mut Cluster, schema: &Schema) -> Digest {
              (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
              (memory (export "memory") 1) (data (i32.const 0) "data\00\f6{escaped}")
              (func (export "ssc_query___schema") (call $reply (i32.const 6) (i32.const {length}) (i32.const 0)))
+             (func (export "ssc_query___parameters") unreachable)
              (func (export "ssc_update_sleep")
                (i32.store (i32.const 8192) (call $sleep (i64.const 10000)))
                (call $suspend (i32.const 8192) (i32.const 1) (i32.const 0)))
@@ -268,4 +269,88 @@ fn old_code_keeps_newer_fields_or_fails() {
     decode_reply::<()>(&cluster.run_deploy(service, new));
     assert_eq!(cluster.call_query::<Note>(service, "get_note", (2,)), build_note("rolled back", "Open"));
     cluster.finish_test();
+}
+
+/// It accepts only a text that contains `REQUIRED`.
+#[derive(Serialize, Deserialize)]
+#[serde(try_from = "String")]
+struct Validated<const REQUIRED: char>(String);
+
+impl<const REQUIRED: char> TryFrom<String> for Validated<REQUIRED> {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        if text.contains(REQUIRED) { Ok(Self(text)) } else { Err("the text lacks a character") }
+    }
+}
+
+/// Deploys each of `modules` while an invocation is suspended, so that no stored value can decide. Returns the last result.
+fn deploy_during_suspension(modules: &[fn(&mut Cluster, &str) -> Result<(), String>]) -> Result<(), String> {
+    let (cluster, (last, others)) = (&mut Cluster::new(1, build_limits()), modules.split_last().unwrap());
+    others.iter().for_each(|deploy| deploy(cluster, "dev/a").unwrap());
+    cluster.submit_update("dev/a", "sleep", ());
+    last(cluster, "dev/a")
+}
+
+#[test]
+fn alias_is_removed_without_a_scan_only_if_the_serializer_does_not_write_it() {
+    #[derive(Serialize, Deserialize)]
+    struct Order<T> {
+        owner: T,
+        amount: Option<u64>,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Reading<T> {
+        owner: T,
+        #[serde(alias = "cents")]
+        amount: Option<u64>,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Writing<T> {
+        owner: T,
+        #[serde(rename(serialize = "cents"), alias = "cents", skip_serializing_if = "Option::is_none")]
+        amount: Option<u64>,
+    }
+    type Nested<T> = Cell<(u8, BTreeMap<u8, Vec<Result<u8, Option<T>>>>)>;
+    fn undo_upgrade<Old: Value, New: Value>() -> Result<(), String> {
+        deploy_during_suspension(&[
+            deploy_field::<Nested<Old>>,
+            deploy_field::<Nested<New>>,
+            deploy_field::<Nested<Old>>,
+        ])
+    }
+    undo_upgrade::<Order<u8>, Reading<u8>>().unwrap();
+    undo_upgrade::<Order<Validated<'@'>>, Reading<Validated<'@'>>>().unwrap();
+    assert_refused(undo_upgrade::<Order<u8>, Writing<u8>>(), "was stored as `cents`");
+    assert_refused(undo_upgrade::<Order<Validated<'@'>>, Writing<Validated<'@'>>>(), "was stored as `cents`");
+    assert_refused(undo_upgrade::<Order<Validated<'%'>>, Writing<Validated<'%'>>>(), "was stored as `cents`");
+}
+
+#[test]
+fn default_beside_a_validated_field_is_added_but_not_removed_without_a_scan() {
+    #[derive(Serialize, Deserialize)]
+    struct Post<T> {
+        source: T,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Defaulted<T> {
+        source: T,
+        #[serde(default)]
+        count: u32,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Required<T> {
+        source: T,
+        count: u32,
+    }
+    fn check_type<T: Value>() {
+        let [post, defaulted, required] =
+            [deploy_field::<Cell<Post<T>>>, deploy_field::<Cell<Defaulted<T>>>, deploy_field::<Cell<Required<T>>>];
+        deploy_during_suspension(&[post, defaulted]).unwrap();
+        assert_refused(deploy_during_suspension(&[post, required]), "has the new field `count`");
+        assert_refused(deploy_during_suspension(&[defaulted, required]), "requires the field `count`");
+    }
+    check_type::<Validated<'a'>>();
+    check_type::<Post<Validated<'@'>>>();
+    check_type::<(u8, Validated<'/'>)>();
 }

@@ -461,15 +461,16 @@ fn optional_field_is_added_to_thousands_of_structs_in_one_opaque_value() {
 
 #[test]
 fn removed_default_beside_a_validated_field_needs_every_value_to_decode() {
-    for page_count in [1, 100] {
+    for (page_count, audience_count) in [(1, 0), (100, 0), (100, 1), (100, 40)] {
         let mut cluster = start_transfers();
         cluster.is_recording = false;
-        let payee = json!({"name": "a", "account_ids": vec![1; 1000]});
+        (0..audience_count).for_each(|id| cluster.call_update(SERVICE, "set_audience", (id, 100_000)));
+        let payee = json!({"name": "payee", "account_ids": vec![1; 1000]});
         for page in 0..page_count {
             cluster.call_update::<()>(SERVICE, "set_payees", (page * 50, (page + 1) * 50, &payee));
         }
         if page_count > 1 {
-            cluster.call_update::<()>(SERVICE, "set_payees", (9000, 9001, json!({"name": "a"})));
+            cluster.call_update::<()>(SERVICE, "set_payees", (9000, 9001, json!({"name": "payee"})));
         }
         let [unchanged, changed] = [NAME_PATCH, TYPE_PATCH].map(|patch| upload_patched_module(&mut cluster, patch));
         decode_reply::<()>(&cluster.run_deploy(SERVICE, unchanged));
@@ -477,5 +478,29 @@ fn removed_default_beside_a_validated_field_needs_every_value_to_decode() {
             outcome if page_count > 1 => assert_conflict(outcome, "loses its default"),
             outcome => decode_reply(&outcome),
         }
+    }
+}
+
+#[test]
+fn many_opaque_timers_take_bounded_fuel_and_each_structure_is_decoded() {
+    for seed in 0..6 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut cluster = start_transfers();
+        cluster.is_recording = false;
+        for page in 0..200 {
+            let batch = build_batch(page * 20..(page + 1) * 20);
+            cluster.call_update::<()>(SERVICE, "schedule_transfers", (page * 30, (page + 1) * 30, batch));
+        }
+        let mut transfers = std::iter::repeat_with(|| generate_transfer(random, 100));
+        let [transfer, read] = transfers.find(|transfer| transfer[1].is_some() == (seed % 3 == 0)).unwrap();
+        cluster.call_update::<()>(SERVICE, "schedule_transfers", (5, 6, transfer));
+        let module = upload_patched_module(&mut cluster, TYPE_PATCH);
+        let start_fuel = cluster.groups[0].statistics.fuel_used;
+        match cluster.run_deploy(SERVICE, module) {
+            outcome if read.is_some() => decode_reply(&outcome),
+            outcome => assert_conflict(outcome, "would read its argument as another value"),
+        }
+        let fuel = cluster.groups[0].statistics.fuel_used - start_fuel;
+        assert!((1..1_000_000_000).contains(&fuel), "seed {seed}: {fuel}");
     }
 }
