@@ -386,6 +386,28 @@ export class TestServiceCalls {
     };
   }
 
+  /** Runs `count` calls that wait for credit, `concurrency` at a time, and sleeps after each. Returns their errors. */
+  callWithCredit(peer: string, count: number, concurrency: number, sleepMs: bigint | null): ssc.Call<"update", Array<CallError>> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "call_with_credit",
+      argument: [ssc.codec.text.encode(peer), ssc.codec.u32.encode(count), ssc.codec.u32.encode(concurrency), ssc.codec.defineOption(ssc.codec.u64).encode(sleepMs)],
+      reply: ssc.codec.defineArray(CallErrorCodec),
+    };
+  }
+
+  /** Returns whether `count` joined calls finish within `timeout_ms`, after a further await. */
+  joinWithTimeout(peer: string, count: number, timeoutMs: bigint): ssc.Call<"update", boolean> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "join_with_timeout",
+      argument: [ssc.codec.text.encode(peer), ssc.codec.u32.encode(count), ssc.codec.u64.encode(timeoutMs)],
+      reply: ssc.codec.bool,
+    };
+  }
+
   /** Reserves credit for `argument_bytes`, then sends `text`. */
   sendReserved(peer: string, argumentBytes: number, textBytes: number): ssc.Call<"update", ssc.Result<null, Refusal>> {
     return {
