@@ -1,12 +1,13 @@
-# operations-3: A registry command exits with 0 at its timeout although a reachable group lacks the update
+# operations-3: a registry command exited with 0 at its timeout
 
-**Status.** Open. No fix has been tried. [registry_timeout_exit_code.py](../known-bugs/operations/registry_timeout_exit_code.py) is expected to fail.
+**Found by** a model, as the tester "operations".
 
-**Found by** a model, as the tester "operations". This is its report; the cause comes from reading the code of that time.
+**Symptom.** All members of a group answered, and it committed nothing. A registry command ran into its timeout and exited with 0.
 
-- Kind: other promise (minor). Promise: O31.
-- Steps: 2 groups; all members of group 1 answer, but it does not commit (two wiped disks). `ssc registry set-namespace dev --timeout-s 10`, which revokes the developer key.
-- Expected: exit 6 (or an immediate return that names the group as down).
-- Got: it blocks for the whole timeout (600 s by default) and exits with 0. The text does name the group.
-- Runs: 3 of 3. Control: 2 of 2 pass.
-- Cause: crates/ssc-cli/src/registry/session.rs:194, `wait_reason.is_none() && (is_late || ...)`.
+**Cause.** At the timeout, such a group counted as one that is down.
+
+**Fix.** It is a reason to wait like any other, so the command exits with 6.
+
+**Test.** `a_timeout_with_a_reachable_group_that_lacks_the_update_exits_with_6` in `ssc-cli` failed before.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
-# operations-8: A replaced member in the phase `diverged` keeps running and keeps its share
+# operations-8: a replaced member in the phase `diverged` kept running and kept its share
 
-**Status.** Open. No fix has been tried. [replaced_diverged_member.py](../known-bugs/operations/replaced_diverged_member.py) is expected to fail.
+**Found by** a model, as the tester "operations".
 
-**Found by** a model, as the tester "operations". This is its report; the cause comes from reading the code of that time.
+**Symptom.** A member in the phase `diverged` was replaced. Its process kept running, and its key file kept the share.
 
-- Kind: other promise (minor). Promise: O20.
-- Steps: 0.3 halts (the script creates the file `diverged`); replace it, as the runbook advises.
-- Expected: its process stops with an error, and its key file has no share. Got: neither after 40 s.
-- Runs: 2 of 2. Control: 2 of 2 pass.
-- Cause: `HaltedNode::serve_until` (crates/ssc-node/src/halt.rs:23) neither probes the registry nor checks the membership.
+**Cause.** A halted process did not follow the registry.
+
+**Fix.** It probes the registry, and erases its share and exits once its key is no longer listed.
+
+**Test.** `a_diverged_member_erases_its_share_and_stops_after_its_replacement` in `ssc-cli` failed before.
+
+**Cost.** None. A member with a full disk does so only once it opens again.

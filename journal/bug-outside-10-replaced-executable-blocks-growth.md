@@ -1,13 +1,13 @@
-# outside-10: After its executable is installed again, `ssc node run` cannot start the replicas of a new group
+# outside-10: after its executable was installed again, `ssc node run` could not start new replicas
 
-**Status.** Open. No fix has been tried. [replaced_executable_blocks_growth.py](../known-bugs/outside/replaced_executable_blocks_growth.py) is expected to fail.
+**Found by** a model, as the tester "outside".
 
-**Found by** a model, as the tester "outside". This is its report; the cause comes from reading the code of that time.
+**Symptom.** After `ssc` was installed again, the supervisor could not start the replicas of a new group.
 
-- Kind: hang. Promise: O16, O38.  After paritytech/polkadot#6956.
-- Steps: replace `ssc` by a rename, here with identical bytes, while the supervisor runs. Then grow the cluster.
-- Expected: the supervisor starts the new replica.
-- Got: "replica 1.0 cannot start: No such file or directory" at every attempt. The group is in the registry, and
-  `cluster grow` fails at its timeout. 3 of 3.
-- Control: with the executable unchanged the growth succeeds.
-- Cause: crates/ssc-cluster/src/supervisor.rs:106 calls `current_exe()` for each new replica, and Linux then returns "PATH (deleted)".
+**Cause.** It asked for its own path for each new replica, and Linux then appends " (deleted)".
+
+**Fix.** It asks once, at its start.
+
+**Test.** `dealt_groups_are_added` in `ssc-cli` now replaces the executable of one supervisor, and failed before.
+
+**Cost.** None.

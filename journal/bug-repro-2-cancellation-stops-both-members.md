@@ -1,16 +1,16 @@
-# repro-2: A cancellation just before the handover stops the old and the new member, and the error advises deleting the new key
+# repro-2: a cancellation just before the handover stopped the old and the new member
 
-**Status.** Open. No fix has been tried. [cancellation_stops_both_members.py](../known-bugs/repro/cancellation_stops_both_members.py) is expected to fail.
+**Found by** a model, as the tester "repro".
 
-**Found by** a model, as the tester "repro". This is its report; the cause comes from reading the code of that time.
+**Symptom.** A cancellation reached the joining member just before the group handed over. The old and the new member both exited, and the
+error advised deleting the new key.
 
-- **Kind:** crash. **Promise:** docs/registry.md (a handover is valid even if a later update has withdrawn its members); O31.
--  It depends on timing.
-- **Steps:** Run `ssc node join` and `ssc node replace`, and `ssc registry cancel-replacement` about 0.1 s later.
-- **Expected:** One of the two members keeps running.
-- **Got:** The cancellation exits with 0, the group hands over, and both processes exit. The new member prints "it was replaced, so delete
-  this file; or it is new, so start it with `ssc node join`". `ssc node run` fails in the same way, so a supervisor does not help. The group has lost a member
-  without any fault. A second `ssc node join` with the same directory repairs it.
-- **Runs:** 3 of 3. **Version 2:** has it too. **Control** (the joiner is paused until the cancellation returns): passes.
-- **Cause:** `check_membership` in `ssc-node/src/registry.rs`. The joiner learns the cancellation from the transport before a block orders it.
-  The function waits only for the epoch, and not for the group to apply the version that unlists the key. `is_unlisted` is never cleared.
+**Cause.** The joining member stopped as soon as it knew the update, although a handover stays valid until a block has ordered that update.
+
+**Fix.** A member whose replacement is withdrawn asks its group as a client, and stops only after f + 1 members have applied the update
+without a handover. It also listens when it starts in that state.
+
+**Test.** `a_cancellation_after_the_handover_fails_and_the_new_member_runs` and
+`a_joining_member_stops_once_its_group_has_applied_the_cancellation` in `ssc-cli` failed before.
+
+**Cost.** Such a process keeps running while its group has no quorum.

@@ -1,13 +1,14 @@
-# seen-5: `cancel-replacement` and `node replace` both exit with 0, and the joiner becomes a member
+# seen-5: a cancellation that came after the handover exited with 0
 
-**Status.** Open. No fix has been tried. [cancelled_joiner_becomes_member.py](../known-bugs/repro/cancelled_joiner_becomes_member.py) is expected to fail.
+**Found by** a model, as the tester "repro".
 
-**Found by** a model, as the tester "repro". This is its report; the cause comes from reading the code of that time.
+**Symptom.** `ssc registry cancel-replacement` and `ssc node replace` both exited with 0, and the joining member became a member.
 
-- **Kind:** wrong answer. **Promise:** O31; the help of `cancel-replacement`.
--  It depends on timing.
-- **Steps:** As in 2.
-- **Expected:** The cancellation fails or says that it came too late.
-- **Got:** It prints "cancel the handover that ends epoch 1" and "1 of 1 groups have applied version 4", and the joiner is a member.
-  After the handover it also exits with 0, without saying that it cancelled nothing; the script does not count that.
-- **Cause:** `submit_update` and `wait_for_effect` (`ssc-cli/src/registry`) wait for the version, and do not check that the group is still in that epoch.
+**Cause.** The command waited for the version, and did not check the epoch.
+
+**Fix.** A cancellation, also a submitted proposal, waits until its own group has applied it, and exits with 1 if that group has left the
+epoch. Without a pending replacement the command says so.
+
+**Test.** `a_cancellation_after_the_handover_fails_and_the_new_member_runs` in `ssc-cli` failed before.
+
+**Cost.** A cancellation for a group that is down waits until its timeout, and exits with 6.

@@ -1,15 +1,16 @@
-# tools-5: A restored group that loses f + 1 disks before its first certificate cannot be recovered
+# tools-5: a restored group that lost f + 1 disks before its first certificate could not be recovered
 
-**Status.** Open. No fix has been tried. [recover_fails_on_restored_group.py](../known-bugs/tools/recover_fails_on_restored_group.py) is expected to fail.
+**Found by** a model, as the tester "tools".
 
-**Found by** a model, as the tester "tools". This is its report; the cause comes from reading the code of that time.
+**Symptom.** Two members of a restored group lost their disks before its first certificate. All four stayed in `starting`, and `ssc cluster
+recover` failed.
 
-- **Kind:** hang. **Promise:** O25. It reproduces an earlier lead.
-- **Steps:** Restore a backup on four hosts. Start two members with their restored data and two with empty directories (lost disks, or another `--data-dir`).
-  Run `ssc cluster recover --confirm`.
-- **Expected:** With f + 1 survivors the group restarts and loses nothing.
-- **Got:** All four stay in `starting`, and `recover` fails with "still catch up with height 10; repeat the command". The empty members close each connection
-  with "a handover lock has an invalid signature", and `ssc status` says "Check the network". The backup itself is intact.
-- **Runs:** 3 of 3. **Control** (the group serves once before the loss): passes.
-- **Cause:** Not traced beyond the log line. The restored members announce a lock on the uncertified block of the restore (`ssc-consensus/src/proof.rs:40,117`),
-  which a member without state cannot verify. J55 calls this transient, but only a certificate ends it, and that needs the empty members.
+**Cause.** No certificate names the block or the checkpoint of a restore. A member without that state could neither verify the lock of its
+peers nor fetch their state, and the first certificate needed its vote.
+
+**Fix.** Until that certificate, a member names its checkpoint on each connection. A recovering member fetches the one that f + 1 members
+name, and then accepts its block as a lock. The same holds after a migration.
+
+**Test.** `a_restored_group_that_loses_two_disks_before_its_first_certificate_restarts` in `ssc-cli` failed before.
+
+**Cost.** A new message. With at most f survivors, nobody can vouch for the state; the backup is then restored again, which loses nothing.

@@ -1,7 +1,8 @@
 //! `ssc node drain`: prepares the replicas of a host to stop, unless a group would lose its quorum.
 //!
 //! A draining member does not count for the quorum of another drain. The check is repeated after the replicas drain,
-//! so of two concurrent commands at least one sees the other.
+//! so of two concurrent commands at least one sees the other. A replica drains while any command holds it, so a command
+//! that withdraws cannot end the drain of another one.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -13,9 +14,9 @@ use serde_json::json;
 use ssc_client::Client;
 use ssc_cluster::HostDirectory;
 use ssc_node::parse_replica_id;
-use ssc_types::{AdminCommand, AdminReply, GroupId, ReplicaId, ReplicaPhase};
+use ssc_types::{AdminCommand, AdminReply, DrainStep, GroupId, ReplicaId, ReplicaPhase};
 
-use crate::group_status::fetch_group_statuses;
+use crate::group_status::{fetch_group_statuses, list_clock_outliers};
 use crate::output::{ExitStatus, Printer, print_diagnostic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -42,11 +43,13 @@ pub struct DrainArguments {
 /// The replicas to drain, each with a client that proves its identity key.
 struct Targets {
     clients: BTreeMap<ReplicaId, Client>,
+    /// Identifies this command to the replicas.
+    holder: u64,
 }
 
 pub async fn run_drain(arguments: DrainArguments, printer: Printer) -> Result<ExitStatus> {
     let directory = HostDirectory::open(&arguments.cluster, None)?;
-    let (mut targets, mut results) = (Targets { clients: BTreeMap::new() }, BTreeMap::new());
+    let (mut targets, mut results) = (Targets { clients: BTreeMap::new(), holder: rand::random() }, BTreeMap::new());
     for &id in arguments.replica.as_ref().map_or(directory.get_replicas(), std::slice::from_ref) {
         match directory.create_admin_client(id)? {
             Some(client) => drop(targets.clients.insert(id, client)),
@@ -64,11 +67,11 @@ pub async fn run_drain(arguments: DrainArguments, printer: Printer) -> Result<Ex
         }
     }
     if arguments.cancel {
-        targets.set_draining(&running_replicas, false).await?;
+        targets.send_command(&running_replicas, AdminCommand::SetDraining(false)).await?;
     } else {
         targets.start_drain(&running_replicas, Duration::from_secs(arguments.timeout_s.into())).await?;
         let deadline = Instant::now() + HANDOVER_TIMEOUT;
-        while !targets.set_draining(&running_replicas, true).await? {
+        while !targets.send_step(&running_replicas, DrainStep::Poll).await? {
             ensure!(
                 Instant::now() < deadline,
                 "a replica still leads after {HANDOVER_TIMEOUT:?}; repeat the command, or pass --cancel"
@@ -89,10 +92,10 @@ impl Targets {
         loop {
             let mut cause = self.find_quorum_loss().await;
             if cause.is_none() {
-                self.set_draining(replicas, true).await?;
+                self.send_step(replicas, DrainStep::Hold).await?;
                 cause = self.find_quorum_loss().await;
                 if cause.is_some() {
-                    self.set_draining(replicas, false).await?;
+                    self.send_step(replicas, DrainStep::Release).await?;
                 }
             }
             match cause {
@@ -108,11 +111,15 @@ impl Targets {
         }
     }
 
+    async fn send_step(&self, replicas: &[ReplicaId], step: DrainStep) -> Result<bool> {
+        self.send_command(replicas, AdminCommand::Drain { holder: self.holder, step }).await
+    }
+
     /// Returns whether all `replicas` are ready to stop.
-    async fn set_draining(&self, replicas: &[ReplicaId], is_draining: bool) -> Result<bool> {
+    async fn send_command(&self, replicas: &[ReplicaId], command: AdminCommand) -> Result<bool> {
         let mut are_ready = true;
         for id in replicas {
-            let reply = self.clients[id].run_admin_command(*id, AdminCommand::SetDraining(is_draining)).await;
+            let reply = self.clients[id].run_admin_command(*id, command.clone()).await;
             are_ready &= reply.with_context(|| format!("cannot change the drain state of replica {id}"))?
                 == AdminReply::Progress { is_finished: true };
         }
@@ -133,13 +140,17 @@ impl Targets {
         let quorum_size = client.get_current_registry().groups[group.to_index()].get_quorum_size();
         let mut statuses = fetch_group_statuses(client, group).await;
         statuses.retain(|id, _| !self.clients.contains_key(id));
-        let is_serving = |member| {
-            let status = statuses.get(&ReplicaId { group, member }).and_then(Option::as_ref);
-            status.is_some_and(|status| status.phase == ReplicaPhase::Serving)
-        };
+        let serving = statuses.iter().filter_map(|(id, status)| Some((id.member, status.as_ref()?)));
+        let serving = serving.filter(|(_, status)| status.phase == ReplicaPhase::Serving);
+        let clocks_ms = Vec::from_iter(serving.map(|(member, status)| (member, status.time.0 as i64)));
+        let outliers = list_clock_outliers(&clocks_ms);
+        let is_serving = |member| clocks_ms.iter().any(|entry| entry.0 == member) && !outliers.contains(&member);
         let serving_count = statuses.keys().filter(|id| is_serving(id.member)).count();
         let defects = Vec::from_iter(statuses.iter().filter_map(|(id, status)| match status {
             None => Some(format!("; {id} is unreachable")),
+            Some(_) if outliers.contains(&id.member) => {
+                Some(format!("; {id} has a clock that differs too much from the others for it to vote"))
+            }
             Some(status) if !is_serving(id.member) => Some(format!("; {id} has phase {}", status.phase)),
             Some(status) => {
                 let peer_count = status.connected_peers.iter().filter(|member| is_serving(**member)).count();

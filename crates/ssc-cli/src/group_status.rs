@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ssc_client::Client;
-use ssc_types::{GroupId, ReplicaId, ReplicaStatus};
+use ssc_types::{GroupId, MAX_CLOCK_SKEW_MS, ReplicaId, ReplicaStatus};
 use tokio::task::JoinSet;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -31,4 +31,14 @@ pub async fn fetch_group_statuses(client: &Client, group: GroupId) -> BTreeMap<R
             return statuses.into_iter().collect();
         }
     }
+}
+
+/// Returns the members that cannot vote with the others, because their clocks lie outside the window of
+/// [`MAX_CLOCK_SKEW_MS`] with the most clocks. `clocks_ms` has the clock of each member at one time.
+pub fn list_clock_outliers<Id: Copy>(clocks_ms: &[(Id, i64)]) -> Vec<Id> {
+    let list_outliers = |&(_, start_ms): &(Id, i64)| {
+        let range = start_ms..=start_ms.saturating_add(MAX_CLOCK_SKEW_MS as i64);
+        Vec::from_iter(clocks_ms.iter().filter(|(_, clock_ms)| !range.contains(clock_ms)).map(|(id, _)| *id))
+    };
+    clocks_ms.iter().map(list_outliers).min_by_key(Vec::len).unwrap_or_default()
 }

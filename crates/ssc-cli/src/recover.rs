@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde::Serialize;
 use ssc_client::{Client, ClientSettings, load_signing_key};
-use ssc_types::{AdminCommand, AdminReply, GroupId, Height, Registry, ReplicaId, ReplicaPhase};
+use ssc_types::{AdminCommand, AdminReply, GroupId, Height, ReplicaId, ReplicaPhase};
 
 use crate::cluster::ClusterArguments;
 use crate::group_status::fetch_group_statuses;
@@ -74,25 +74,22 @@ fn format_replicas(replicas: &[ReplicaId]) -> String {
     }
 }
 
-struct Recovery<'a> {
+struct Recovery {
     client: Client,
-    registry: &'a Registry,
     group: GroupId,
     quorum_size: usize,
     timeout: Duration,
 }
 
 pub async fn run_recover(arguments: RecoverArguments, printer: Printer) -> Result<ExitStatus> {
-    let (mut registry, group) = (arguments.cluster.load_registry()?, GroupId(arguments.group));
-    if registry.get_group(group).is_none() {
-        registry = arguments.cluster.fetch_history().await?.get_registry().clone();
-    }
-    let quorum_size =
-        registry.get_group(group).with_context(|| format!("the cluster has no group {group}"))?.get_quorum_size();
     let settings = ClientSettings { admin_key: Some(load_signing_key(&arguments.key)?), ..Default::default() };
     let (client, timeout) =
         (arguments.cluster.create_client(settings)?, Duration::from_secs(arguments.timeout_s.into()));
-    let recovery = Recovery { client, registry: &registry, group, quorum_size, timeout };
+    // The stored registry may lack groups, members and addresses.
+    let (registry, group) = (client.fetch_registry().await, GroupId(arguments.group));
+    let quorum_size =
+        registry.get_group(group).with_context(|| format!("the cluster has no group {group}"))?.get_quorum_size();
+    let recovery = Recovery { client, group, quorum_size, timeout };
 
     let mut assessment = recovery.assess_group().await?;
     if assessment.survivors.len() >= quorum_size {
@@ -189,7 +186,7 @@ fn describe_verified_streams(assessment: &Assessment) -> Vec<String> {
     lines
 }
 
-impl Recovery<'_> {
+impl Recovery {
     /// Waits until each member that runs holds all that its peers have.
     async fn assess_group(&self) -> Result<Assessment> {
         let (deadline, group) = (Instant::now() + self.timeout, self.group);

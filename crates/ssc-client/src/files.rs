@@ -1,5 +1,6 @@
 //! Cluster files and key files, both TOML.
 
+use std::ffi::OsString;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -136,10 +137,25 @@ fn redact_hex_strings(text: &str) -> String {
 }
 
 /// Durably and atomically creates a TOML file with mode 0600. It never overwrites a file.
+///
+/// It first deletes the temporary files in which interrupted calls for `path` have left their secrets. A concurrent call
+/// for `path` may therefore fail.
 pub fn save_secret_file<T: Serialize>(path: &Path, value: &T) -> Result<(), FileError> {
     let text = toml::to_string(value).map_err(|error| FileError::new(path, error))?;
-    create_private_file(path, text.as_bytes())
-        .map_err(|error| FileError::new(path, format_args!("cannot create the file: {error}")))
+    let (directory, mut prefix) = (get_parent_directory(path), OsString::from("."));
+    prefix.extend([path.file_name().unwrap_or_default(), ".tmp-".as_ref()]);
+    let create_file = || {
+        for entry in fs::read_dir(directory)? {
+            let entry = entry?;
+            if entry.file_name().as_encoded_bytes().starts_with(prefix.as_encoded_bytes()) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        let mut file = NamedTempFile::with_prefix_in(&prefix, directory)?;
+        file.write_all(text.as_bytes())?;
+        persist_new_file(file, path)
+    };
+    create_file().map_err(|error| FileError::new(path, format_args!("cannot create the file: {error}")))
 }
 
 /// Durably and atomically creates a file with mode 0600. It fails with `AlreadyExists` instead of overwriting one.

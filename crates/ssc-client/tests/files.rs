@@ -63,3 +63,14 @@ fn key_file_is_private_never_overwritten_and_never_quoted() {
     let error = load_signing_key(&path).unwrap_err();
     assert!(error.line == Some(2) && !error.to_string().contains("abab"), "{error}");
 }
+
+#[test]
+fn a_secret_file_deletes_only_the_temporary_files_of_its_interrupted_creations() {
+    let directory = tempfile::tempdir().unwrap();
+    for name in [".0.1.key.tmp-a1b2c3", ".0.2.key.tmp-a1b2c3"] {
+        std::fs::write(directory.path().join(name), "secret").unwrap();
+    }
+    ssc_client::save_signing_key(directory.path().join("0.1.key"), &ssc_client::SigningKey::generate()).unwrap();
+    let names = std::fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(std::collections::BTreeSet::from_iter(names), [".0.2.key.tmp-a1b2c3", "0.1.key"].map(Into::into).into());
+}

@@ -13,6 +13,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +27,7 @@ use ssc_node::{
     PERMIT_FILE, build_key_path, create_directory, find_replica_genesis, load_replica_history, load_replica_keys,
     open_data_directory, parse_replica_id,
 };
-use ssc_replica::{Replica, ReplicaConfig};
+use ssc_replica::{Replica, ReplicaConfig, ReplicaError};
 use ssc_store::OsFileSystem;
 use ssc_types::{GroupId, Height, Registry, ReplicaId};
 use tokio::task::JoinSet;
@@ -90,7 +91,7 @@ pub(crate) fn create_permit(host_path: &Path) -> Result<(), FileError> {
 pub enum Initialization {
     /// It has a new safety record, and votes at once.
     Initialized,
-    /// Its data directory was not empty, and is unchanged.
+    /// Its data directory holds a log or a state, and is unchanged.
     Kept,
     /// Its data directory stays empty, so it recovers from its peers before it votes.
     Recovers,
@@ -169,15 +170,8 @@ impl HostDirectory {
         create_directory(&self.data_path, 0o700)?;
         let mut results = BTreeMap::new();
         for &id in &self.replicas {
-            let result = if has_entries(&self.get_data_path(id)) {
-                Initialization::Kept
-            } else if is_replacement || heights.get(&id.group) > Some(&0) {
-                Initialization::Recovers
-            } else {
-                self.initialize_replica(id)?;
-                Initialization::Initialized
-            };
-            results.insert(id, result);
+            let may_have_voted = is_replacement || heights.get(&id.group) > Some(&0);
+            results.insert(id, initialize_replica(&self.get_data_path(id), &self.load_config(id)?, may_have_voted)?);
         }
         self.delete_permit()?;
         Ok(results)
@@ -231,18 +225,39 @@ impl HostDirectory {
         Ok(fetch_heights(&client, &self.replicas).await)
     }
 
-    fn initialize_replica(&self, id: ReplicaId) -> Result<(), FileError> {
-        let path = self.get_data_path(id);
-        let file_system = open_data_directory(&path).map_err(|error| FileError::new(&path, error))?;
-        Replica::initialize(Arc::new(file_system), &self.load_config(id)?).map_err(|error| FileError::new(&path, error))
-    }
-
     fn load_config(&self, id: ReplicaId) -> Result<ReplicaConfig, FileError> {
         let key_path = build_key_path(&self.path, id);
         let (_, history) = load_replica_history(&self.cluster_path, &key_path)?;
         let registry = find_replica_genesis(&history, &self.cluster_path, id)?;
         let keys = load_replica_keys(&registry, &self.cluster_path, id, &key_path)?;
         Ok(ReplicaConfig { registry, id, keys, settings: Default::default() })
+    }
+}
+
+/// Creates the safety record in the data directory at `path`, unless the replica `may_have_voted` or has left a log record or
+/// a state there. Other files, such as `lost+found` and those of an interrupted call, do not count.
+pub(crate) fn initialize_replica(
+    path: &Path,
+    config: &ReplicaConfig,
+    may_have_voted: bool,
+) -> Result<Initialization, FileError> {
+    let may_have_voted = may_have_voted || !config.keys.handovers.is_empty();
+    let names = match fs::read_dir(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries.and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect()),
+    };
+    let names = names.map_err(|error| FileError::new(path, error))?;
+    let has_prefix = |prefix: &str| names.iter().any(|name| name.as_encoded_bytes().starts_with(prefix.as_bytes()));
+    if ["checkpoint", "state-", "abandoned-"].into_iter().any(has_prefix) || (may_have_voted && has_prefix("log-")) {
+        return Ok(Initialization::Kept);
+    } else if may_have_voted {
+        return Ok(Initialization::Recovers);
+    }
+    let file_system = open_data_directory(path).map_err(|error| FileError::new(path, error))?;
+    match Replica::initialize(Arc::new(file_system), config) {
+        Ok(()) => Ok(Initialization::Initialized),
+        Err(ReplicaError::AlreadyInitialized) => Ok(Initialization::Kept),
+        Err(error) => Err(FileError::new(path, error)),
     }
 }
 

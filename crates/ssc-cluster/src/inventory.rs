@@ -141,6 +141,11 @@ pub struct Placement {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages document the variants")]
 pub enum InventoryError {
+    #[error(
+        "host {host:?} has the address {address:?}, which a resolver may read as an IPv4 address; write it as four decimal \
+         numbers without leading zeros"
+    )]
+    AmbiguousAddress { host: String, address: String },
     #[error("groups is {0}; expected 1 to {MAX_GROUP_COUNT}")]
     GroupCount(usize),
     #[error("replicas_per_group is {0}; expected one of {GROUP_SIZES:?}")]
@@ -241,6 +246,9 @@ impl Inventory {
         for host in &self.hosts {
             let name = host.get_address().trim_end_matches('.').to_ascii_lowercase();
             let ip = name.parse::<std::net::IpAddr>().ok().map(|ip| ip.to_canonical());
+            if ip.is_none() && is_numeric_name(&name) {
+                return Err(InventoryError::AmbiguousAddress { host: host.name.clone(), address: name });
+            }
             let is_loopback = name == "localhost" || ip.is_some_and(|ip| ip.is_loopback());
             let address = ip.map_or(name, |ip| ip.to_string());
             let first_host = *first_hosts.entry(address.clone()).or_insert(host);
@@ -360,6 +368,14 @@ impl Inventory {
         }
         Ok(addresses)
     }
+}
+
+/// Returns whether the lowercase `name` has only decimal, octal or hexadecimal labels, which `inet_aton` reads as an address.
+fn is_numeric_name(name: &str) -> bool {
+    name.split('.').all(|label| match label.strip_prefix("0x") {
+        Some(digits) => digits.bytes().all(|digit| digit.is_ascii_hexdigit()),
+        None => !label.is_empty() && label.bytes().all(|digit| digit.is_ascii_digit()),
+    })
 }
 
 #[cfg(test)]

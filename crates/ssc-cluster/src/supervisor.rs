@@ -2,6 +2,7 @@
 
 use std::io::{self, BufRead, BufReader};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, ChildStderr, Command, Stdio};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -39,16 +40,17 @@ pub(crate) fn supervise_replicas(arguments: &NodeArguments) -> Result<(), NodeEr
     let mut signals =
         Signals::new([SIGINT, SIGTERM]).map_err(|cause| NodeError::from_system("handle signals", cause))?;
     let mut directory = HostDirectory::open(&arguments.cluster, arguments.host.data_dir.as_deref())?;
-    let create_replica = |directory: &HostDirectory, id| -> Result<_, NodeError> {
-        let command = build_command(arguments, directory, id);
-        let command = command.map_err(|cause| NodeError::from_system("find the own executable", cause))?;
-        Ok(SupervisedReplica { id, command, process: None, start_time: Instant::now(), failure_count: 0 })
+    // Once the file is replaced, Linux appends " (deleted)" to this path.
+    let executable =
+        std::env::current_exe().map_err(|cause| NodeError::from_system("find the own executable", cause))?;
+    let create_replica = |directory: &HostDirectory, id| {
+        let command = build_command(&executable, arguments, directory, id);
+        SupervisedReplica { id, command, process: None, start_time: Instant::now(), failure_count: 0 }
     };
-    let replicas = directory.get_replicas().iter().map(|id| create_replica(&directory, *id));
-    let mut replicas = replicas.collect::<Result<Vec<_>, _>>()?;
+    let mut replicas = Vec::from_iter(directory.get_replicas().iter().map(|id| create_replica(&directory, *id)));
     while signals.pending().next().is_none() {
         for id in directory.add_new_replicas() {
-            replicas.push(create_replica(&directory, id)?);
+            replicas.push(create_replica(&directory, id));
         }
         replicas.iter_mut().for_each(SupervisedReplica::restart_if_due);
         std::thread::sleep(POLL_INTERVAL);
@@ -102,8 +104,8 @@ impl SupervisedReplica {
     }
 }
 
-fn build_command(arguments: &NodeArguments, directory: &HostDirectory, id: ReplicaId) -> io::Result<Command> {
-    let mut command = Command::new(std::env::current_exe()?);
+fn build_command(executable: &Path, arguments: &NodeArguments, directory: &HostDirectory, id: ReplicaId) -> Command {
+    let mut command = Command::new(executable);
     command.args(["node", "run", "--replica", &id.to_string(), "--parent-pid", &std::process::id().to_string()]);
     command.arg("--cluster").arg(&arguments.cluster).arg("--data-dir").arg(directory.get_data_path(id));
     command.args(arguments.host.listen_ip.map(|ip| format!("--listen-ip={ip}")));
@@ -122,7 +124,7 @@ fn build_command(arguments: &NodeArguments, directory: &HostDirectory, id: Repli
     command.args(arguments.sync_bytes_per_s.map(|rate| format!("--sync-bytes-per-s={rate}")));
     // In its own process group, a replica does not get a terminal's SIGINT in addition to the supervisor's SIGTERM.
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).process_group(0);
-    Ok(command)
+    command
 }
 
 /// Copies each line of `log` to standard error, after the ID of its replica. A JSON line has that ID already.

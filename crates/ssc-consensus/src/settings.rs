@@ -42,7 +42,7 @@ impl Default for ConsensusSettings {
             min_share_timeout: Duration::from_millis(20),
             heartbeat_interval: Duration::from_secs(10),
             rejoin_interval: Duration::from_secs(5),
-            max_clock_skew: Duration::from_secs(5),
+            max_clock_skew: Duration::from_millis(ssc_types::MAX_CLOCK_SKEW_MS),
             broadcasts_votes: false,
             max_unapplied_block_count: 4096,
         }

@@ -148,14 +148,14 @@ impl EventLoop {
             }
             Err(NodeError::Replica(error @ ReplicaError::AbandonedHistory(height))) => {
                 tracing::error!("{error}");
-                let (data_path, node) = (self.data_path.clone(), self.halt_replica(ReplicaPhase::Starting));
+                let (data_path, node) = (self.data_path.clone(), self.halt_replica(ReplicaPhase::Starting).0);
                 crate::data_directory::archive_abandoned_history(&data_path, height)
                     .map_err(|cause| NodeError::from_system("archive the abandoned history", cause))?;
                 Ok(Some(node))
             }
             Err(error @ NodeError::DiskFull(_)) => {
                 tracing::error!("{error}");
-                Ok(Some(self.halt_replica(ReplicaPhase::DiskFull)))
+                Ok(Some(self.halt_replica(ReplicaPhase::DiskFull).0))
             }
             Err(error) => Err(error),
             Ok(()) => {
@@ -174,12 +174,12 @@ impl EventLoop {
     }
 
     /// Ends the replica and its connections, and releases its data directory.
-    fn halt_replica(mut self, phase: ReplicaPhase) -> HaltedNode {
+    fn halt_replica(mut self, phase: ReplicaPhase) -> (HaltedNode, RegistryFollower) {
         let status = ReplicaStatus { phase, ..self.replica.get_status(self.clock.read_time()) };
         self.endpoint.close_all_connections();
         drop(self.replica);
         self.lanes.stop(|lane| lane != JobLane::Compile);
-        HaltedNode { endpoint: self.endpoint, details_requests: self.details_requests, status }
+        (HaltedNode { endpoint: self.endpoint, details_requests: self.details_requests, status }, self.follower)
     }
 
     fn run_round(&mut self) -> Result<(), NodeError> {

@@ -23,11 +23,11 @@ impl HaltedNode {
     pub(crate) fn serve_until(
         &mut self,
         data_path: &Path,
-        mut is_finished: impl FnMut() -> bool,
+        mut is_finished: impl FnMut(&mut Endpoint) -> Result<bool, NodeError>,
     ) -> Result<(), NodeError> {
         let Self { endpoint, details_requests, status } = self;
         (status.connected_peers, status.sync) = (Vec::new(), None);
-        while !is_finished() {
+        while !is_finished(endpoint)? {
             endpoint.wait(None).map_err(|cause| NodeError::from_system("poll the sockets", cause))?;
             status.time = SystemTime::now().into();
             while let Some(Event { connection, remote, kind }) = endpoint.poll_event() {

@@ -159,7 +159,7 @@ fn run_replica(
             Err(error) => return Err(error),
         };
         endpoint.merge_history(&history);
-        let follower = RegistryFollower::new(id, key, &key_path, history.get_registry().clone());
+        let follower = RegistryFollower::new(id, key, &key_path, &history);
         // Until now a dial is refused at once, instead of waiting in the backlog while the log is read.
         if !std::mem::replace(&mut is_listening, true) {
             details_requests = start_listeners(arguments, config, &follower, &mut endpoint)?;

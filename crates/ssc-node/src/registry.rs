@@ -1,7 +1,10 @@
 //! Keeps the registry records of the endpoint, of the replica and of the history file equal.
 
+mod withdrawal;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use ssc_client::{
@@ -10,9 +13,11 @@ use ssc_client::{
 use ssc_crypto::{Genesis, RegistryHistory, SigningKey};
 use ssc_replica::{MemberKeys, Replica};
 use ssc_transport::{Endpoint, compute_backoff};
-use ssc_types::{Now, PublicKey, Registry, ReplicaId};
+use ssc_types::{Member, Now, PublicKey, Registry, ReplicaId};
 
+use crate::NodeError;
 use crate::host_layout::create_directory;
+use crate::key_file::replace_key_file;
 use crate::peers::Peers;
 
 /// The longest interval between two probes, by which a replica without connections finds the records that it lacks.
@@ -58,16 +63,37 @@ pub(crate) struct RegistryFollower {
     /// The registry of the replica when the three were last made equal.
     registry: Arc<Registry>,
     next_probe_time: Instant,
-    /// Whether the registry has lacked the key at any time since the start.
-    is_unlisted: bool,
+    /// The address of the replica at the start, or the one of its withdrawn replacement.
+    own_address: Option<String>,
+    listing: Listing,
+}
+
+/// What the registry says about the key of the replica.
+enum Listing {
+    Listed,
+    /// An update has withdrawn it from the next members, but a handover may precede that update.
+    Withdrawing(Option<Receiver<RegistryHistory>>),
+    /// The group has applied that update without a handover.
+    Withdrawn,
+    Unlisted,
 }
 
 impl RegistryFollower {
-    /// `registry` is the one that the replica has after its history file was read.
-    pub(crate) fn new(id: ReplicaId, key: PublicKey, key_path: &Path, registry: Arc<Registry>) -> Self {
-        let mut follower =
-            Self { id, key, key_path: key_path.into(), registry, next_probe_time: Instant::now(), is_unlisted: false };
-        follower.update_membership();
+    /// `history` is the one that the replica has after its history file was read.
+    pub(crate) fn new(id: ReplicaId, key: PublicKey, key_path: &Path, history: &RegistryHistory) -> Self {
+        let registry = history.get_registry().clone();
+        let own_entry = find_own_entry(&registry, id, key).or_else(|| withdrawal::find_candidate(history, id, key));
+        let (own_address, next_probe_time) = (own_entry.map(|member| member.address.clone()), Instant::now());
+        let mut follower = Self {
+            id,
+            key,
+            key_path: key_path.into(),
+            registry,
+            next_probe_time,
+            own_address,
+            listing: Listing::Listed,
+        };
+        follower.update_membership(history);
         follower
     }
 
@@ -91,7 +117,21 @@ impl RegistryFollower {
         if endpoint.take_history_change() {
             replica.merge_history(now, endpoint.get_history());
         }
-        let history = replica.get_history();
+        if let Listing::Withdrawing(Some(receiver)) = &self.listing
+            && let Ok(history) = receiver.try_recv()
+        {
+            replica.merge_history(now, &history);
+            self.listing = Listing::Withdrawn;
+        }
+        let is_changed = self.adopt_history(replica.get_history(), endpoint);
+        if is_changed {
+            peers.reset_backoffs(Instant::now());
+        }
+        is_changed
+    }
+
+    /// Stores `history` and passes it to the endpoint, unless it is the known one. Returns whether it was new.
+    fn adopt_history(&mut self, history: &RegistryHistory, endpoint: &mut Endpoint) -> bool {
         if Arc::ptr_eq(&self.registry, history.get_registry()) {
             return false;
         }
@@ -101,12 +141,10 @@ impl RegistryFollower {
         if let Err(error) = save_history(&build_history_path(&self.key_path), history) {
             tracing::error!("{error}");
         }
-        let instant = Instant::now();
-        peers.reset_backoffs(instant);
         // Each replica that learns a record passes it to two more, beside those to which it is connected.
         endpoint.probe_registry(self.id);
-        self.next_probe_time = instant;
-        self.update_membership();
+        self.next_probe_time = Instant::now();
+        self.update_membership(history);
         true
     }
 
@@ -118,16 +156,25 @@ impl RegistryFollower {
         }
     }
 
-    /// Returns the address of the replica, if the registry lists its key.
+    /// Returns the address of the replica, if the registry lists its key or a handover may still do so.
     pub(crate) fn find_own_address(&self) -> Option<&str> {
-        let id = self.registry.find_peer(&self.key).filter(|id| id.strip_offset() == self.id)?;
-        self.registry.get_peer(id).map(|member| member.address.as_str())
+        self.own_address.as_deref()
     }
 
-    fn update_membership(&mut self) {
-        if !self.is_unlisted && self.find_own_address().is_none() {
+    fn update_membership(&mut self, history: &RegistryHistory) {
+        // A replica that has started without an address does not listen.
+        let has_address = self.own_address.is_some();
+        let was_listed = matches!(self.listing, Listing::Listed);
+        if has_address && find_own_entry(&self.registry, self.id, self.key).is_some() {
+            self.listing = Listing::Listed;
+            return;
+        } else if !has_address || withdrawal::find_candidate(history, self.id, self.key).is_none() {
+            self.listing = Listing::Unlisted;
+        } else if was_listed {
+            self.listing = Listing::Withdrawing(None);
+        }
+        if was_listed {
             tracing::warn!("the registry does not list this key; the replica stops once its group knows that too");
-            self.is_unlisted = true;
         }
     }
 
@@ -135,19 +182,53 @@ impl RegistryFollower {
     ///
     /// A faulty leader may have given the handover to this member alone, which then erased its share. So it keeps
     /// dialing until f + 1 members, of which one is honest, have the handover.
-    pub(crate) fn check_membership(&self, endpoint: &Endpoint, replica: &Replica) -> Result<(), FileError> {
+    pub(crate) fn check_membership(&mut self, endpoint: &Endpoint, replica: &Replica) -> Result<(), NodeError> {
         let group = &self.registry.groups[self.id.group.to_index()];
-        // The replica erases its share when it enters the next epoch.
-        if !self.is_unlisted
-            || replica.get_epoch() < group.epoch
-            || (group.epoch > 0 && endpoint.count_informed_members(group) <= group.get_fault_tolerance())
-        {
+        let is_stop_due = match &mut self.listing {
+            Listing::Withdrawing(receiver @ None) => {
+                *receiver = Some(withdrawal::watch_withdrawal(replica.get_history(), self.id)?);
+                false
+            }
+            Listing::Listed | Listing::Withdrawing(Some(_)) => false,
+            Listing::Withdrawn => true,
+            // The replica erases its share when it enters the next epoch.
+            Listing::Unlisted => {
+                replica.get_epoch() >= group.epoch
+                    && (group.epoch == 0 || endpoint.count_informed_members(group) > group.get_fault_tolerance())
+            }
+        };
+        if is_stop_due { Err(self.build_unlisted_error()) } else { Ok(()) }
+    }
+
+    /// Follows the records of `endpoint` for a replica that has halted for good. Once the registry does not list its key,
+    /// erases its share and fails.
+    pub(crate) fn follow_without_replica(&mut self, endpoint: &mut Endpoint) -> Result<(), NodeError> {
+        if endpoint.take_history_change() {
+            self.adopt_history(&endpoint.get_history().clone(), endpoint);
+        }
+        self.start_due_probe(Instant::now(), endpoint);
+        if !matches!(self.listing, Listing::Unlisted) {
             return Ok(());
         }
-        let remedy = "it was replaced, so delete this file; or it is new, so start it with `ssc node join`";
-        Err(FileError::new(
-            &self.key_path,
-            format_args!("the registry has no replica {} with this key: {remedy}", self.id),
-        ))
+        let handovers = Vec::from_iter(endpoint.get_history().iter_handovers(self.id.group).cloned());
+        let keys: MemberKeys = load_secret_file(&self.key_path)?;
+        if handovers.len() > keys.handovers.len() {
+            replace_key_file(&self.key_path, &MemberKeys { handovers, ..MemberKeys::from_identity(keys.identity) })?;
+        }
+        Err(self.build_unlisted_error())
     }
+
+    fn build_unlisted_error(&self) -> NodeError {
+        let remedy = match self.listing {
+            Listing::Withdrawn => "its replacement was cancelled or overridden; `ssc node join` waits for another one",
+            _ => "it was replaced, so delete this file; or it is new, so start it with `ssc node join`",
+        };
+        let cause = format_args!("the registry has no replica {} with this key: {remedy}", self.id);
+        FileError::new(&self.key_path, cause).into()
+    }
+}
+
+/// Returns the entry of `key` as the member or the next member `id`.
+fn find_own_entry(registry: &Registry, id: ReplicaId, key: PublicKey) -> Option<&Member> {
+    registry.get_peer(registry.find_peer(&key).filter(|peer| peer.strip_offset() == id)?)
 }

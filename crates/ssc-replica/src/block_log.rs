@@ -49,7 +49,8 @@ enum Record {
     Block(Arc<Block>),
     Batches(BlockKey, Vec<Bytes>),
     Certificate(Box<Certificate>),
-    /// Precedes each trim, with what the replica still needs of the trimmed records.
+    /// Precedes a trim, with what the replica still needs of the trimmed records. A log without a lock or a certified block
+    /// has none, so that `ssc migrate --cancel` can tell.
     Summary(ViewStarts, PeerVotes),
 }
 
@@ -329,7 +330,9 @@ impl BlockLog {
         }
         let first_needed = self.index.values().map(|location| location.block).fold(self.log.get_end(), Ord::min);
         // The trim takes effect only once these copies are durable.
-        self.append_record(&Record::Summary(self.view_starts.clone(), self.peer_votes.clone()));
+        if self.view_starts.get_newest_start().is_some() || !self.peer_votes.is_empty() {
+            self.append_record(&Record::Summary(self.view_starts.clone(), self.peer_votes.clone()));
+        }
         self.append_safety(safety);
         self.log.trim_before(first_needed);
         last_height.is_some()

@@ -7,7 +7,7 @@ use ssc_consensus::Block;
 use ssc_crypto::{KeyGenerationMessage, ShareContribution, ShareRequest};
 use ssc_messaging::StreamMessage;
 use ssc_store::{SyncRequest, SyncResponse};
-use ssc_types::{Bytes, Certificate, Digest, Epoch, Height};
+use ssc_types::{Bytes, Certificate, CheckpointId, Digest, Epoch, Height};
 
 use crate::action::Priority;
 use crate::load_balancer::LoadReport;
@@ -83,6 +83,8 @@ pub enum PeerMessage {
     Forked,
     /// The sender has adopted this tip without the proposals that lead to it.
     TipUpdate(HistoryTip),
+    /// The sender starts from this checkpoint of a restore or a migration, which no certificate names yet.
+    StartCheckpoint(CheckpointId),
 }
 
 impl PeerMessage {

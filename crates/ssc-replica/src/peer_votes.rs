@@ -26,6 +26,10 @@ impl PeerVotes {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.votes.is_empty()
+    }
+
     pub fn find_vote(&self, epoch: Epoch, member: MemberIndex) -> Option<Vote> {
         self.votes.get(&member).copied().filter(|_| self.epoch == epoch)
     }

@@ -20,6 +20,7 @@ mod progress;
 mod queues;
 mod registry;
 mod share_recovery;
+mod start_checkpoint;
 mod syncing;
 #[cfg(test)]
 mod tests;

@@ -26,7 +26,7 @@ fn message_layouts_are_unchanged() {
     // Tracing finds all structures by itself, and names any enumeration that is missing here.
     trace_types! {
         ClientMessage, Action, Command, Inspection, MoveScope,
-        DiagnosticQuery, InvocationOrigin, Caller, AdminCommand, BackupCommand,
+        DiagnosticQuery, InvocationOrigin, Caller, AdminCommand, DrainStep, BackupCommand,
         ServerMessage, DeclineReason, RequestOutcome, CallOutcome, RejectionReason, FailureReason, UnknownReason,
         ReplicaPhase, AdminReply, AdminError, AdminRole, Result<AdminReply, AdminError>,
         RegistryRecord, RegistryChange, RegistryPosition, StreamFault,

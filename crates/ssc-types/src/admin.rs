@@ -34,6 +34,25 @@ pub enum AdminCommand {
         /// The members whose locks the replica adopts first. With at most f, certified blocks can be lost.
         survivors: Vec<MemberIndex>,
     },
+    /// A step of one of several concurrent drains. It needs the key of the replica itself. [`AdminReply::Progress`] says
+    /// whether the replica is ready to stop.
+    Drain {
+        /// A random number that identifies the drain.
+        holder: u64,
+        /// The step.
+        step: DrainStep,
+    },
+}
+
+/// What an [`AdminCommand::Drain`] does. A replica drains while it has a holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DrainStep {
+    /// Adds the holder.
+    Hold,
+    /// Fails if a cancellation or a restart has removed the holder.
+    Poll,
+    /// Removes the holder.
+    Release,
 }
 
 impl AdminCommand {
@@ -41,7 +60,7 @@ impl AdminCommand {
     pub fn get_required_role(&self) -> AdminRole {
         match self {
             Self::GetDetails => AdminRole::Developer,
-            Self::SetDraining(_) | Self::ForceRejoin { .. } => AdminRole::Operator,
+            Self::SetDraining(_) | Self::ForceRejoin { .. } | Self::Drain { .. } => AdminRole::Operator,
         }
     }
 }

@@ -4,6 +4,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
+/// By default, a replica votes for no block whose time is further ahead of its clock.
+pub const MAX_CLOCK_SKEW_MS: u64 = 5000;
 /// The smallest change of a wall clock that counts as a step.
 pub const MIN_CLOCK_STEP_MS: u64 = 40_000;
 /// How long a group serves after a forward step or an outage before its block time can no longer return.

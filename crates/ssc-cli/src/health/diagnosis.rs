@@ -131,6 +131,11 @@ fn describe_clock_step(status: &ReplicaStatus) -> Option<String> {
 
 fn diagnose_group(report: &GroupReport, limits: &Limits) -> Vec<(Severity, String)> {
     let GroupReport { group, serving_count, quorum_size, replicas, .. } = report;
+    let serving = replicas
+        .iter()
+        .filter(|replica| replica.status.as_ref().is_some_and(|status| status.phase.counts_for_quorum()));
+    let clocks_ms = Vec::from_iter(serving.map(|replica| ((), replica.clock_offset_ms)));
+    let voting_count = serving_count - crate::group_status::list_clock_outliers(&clocks_ms).len();
     let mut findings = Vec::new();
     if !report.has_quorum {
         let cause = explain_lost_quorum(report);
@@ -139,10 +144,10 @@ fn diagnose_group(report: &GroupReport, limits: &Limits) -> Vec<(Severity, Strin
         let age_s = age_ms / 1000;
         let message = format!("group {group} has certified no block for {age_s} s. Check its disks and clocks");
         findings.push((Severity::Critical, message));
-    } else if serving_count == quorum_size && replicas.len() > 1 {
+    } else if voting_count <= *quorum_size && replicas.len() > 1 {
         let size = replicas.len();
         let message =
-            format!("group {group} loses its quorum at the next failure: {serving_count} of {size} replicas serve");
+            format!("group {group} loses its quorum at the next failure: {voting_count} of {size} replicas serve");
         findings.push((Severity::Warning, message));
     }
     if let Some(status) = iter_statuses(report).max_by_key(|status| status.height)

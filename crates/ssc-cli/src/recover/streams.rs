@@ -70,7 +70,7 @@ pub fn collect_stopped_peers(report: &ClusterReport, group: GroupId) -> BTreeMap
     report.broken_streams.iter().filter_map(|pair| Some((pair.find_other_end(group)?, pair.to_string()))).collect()
 }
 
-impl Recovery<'_> {
+impl Recovery {
     pub async fn collect_report(&self) -> Result<ClusterReport> {
         Ok(Inspector::new(self.client.clone(), true).collect_report(STATUS_TIMEOUT).await?.0)
     }
@@ -120,7 +120,8 @@ impl Recovery<'_> {
     /// After the restart, waits until the streams with each group that has a quorum have continued or stopped.
     pub async fn verify_streams(&self, assessment: &mut Assessment) -> Result<()> {
         let (deadline, group) = (Instant::now() + self.timeout, self.group);
-        let peers = self.registry.iter_groups().map(|(peer, _)| peer).filter(|peer| *peer != group);
+        let registry = self.client.get_current_registry();
+        let peers = registry.iter_groups().map(|(peer, _)| peer).filter(|peer| *peer != group);
         // The first counts of this group and of the peer.
         let mut pending = BTreeMap::<GroupId, Option<[MessageCounts; 2]>>::from_iter(peers.map(|peer| (peer, None)));
         loop {

@@ -188,12 +188,7 @@ pub async fn run_registry_command(command: RegistryCommand, printer: Printer) ->
         }
         RegistryCommand::RotateKey { group, options } => membership::rotate_key(GroupId(group), options, printer).await,
         RegistryCommand::CancelReplacement { group, options } => {
-            let build_changes = |registry: &Registry| {
-                let (group, entry) = (GroupId(group), membership::find_group(registry, GroupId(group))?);
-                let change = RegistryChange::CancelReplacement { group, epoch: entry.epoch };
-                Ok(Vec::from_iter(entry.next_members.is_some().then_some(change)))
-            };
-            options.run_update(printer, build_changes).await
+            options.run_cancellation(GroupId(group), printer).await
         }
         RegistryCommand::Activate { version, options } => {
             let build_changes = |registry: &Registry| {

@@ -29,6 +29,8 @@ pub struct Session {
     saved_record_count: usize,
     statuses: BTreeMap<ReplicaId, ReplicaStatus>,
     poll_interval: Duration,
+    /// By group, the epoch whose replacement the command cancels.
+    cancellations: BTreeMap<GroupId, Epoch>,
 }
 
 impl Session {
@@ -43,6 +45,7 @@ impl Session {
             saved_record_count,
             statuses: BTreeMap::new(),
             poll_interval: MIN_POLL_INTERVAL,
+            cancellations: BTreeMap::new(),
         };
         loop {
             let registry = session.get_registry();
@@ -158,6 +161,25 @@ impl Session {
         Ok((!has_quorum).then(|| format!("group {id} has handed over, but no quorum is serving yet")))
     }
 
+    /// Makes [`Self::wait_for_effect`] wait until `group` has applied the version, and fail if it has left `epoch` before.
+    pub fn expect_cancellation(&mut self, group: GroupId, epoch: Epoch) {
+        self.cancellations.insert(group, epoch);
+    }
+
+    /// Returns why a cancellation of `version` is not final, or an error if a handover has preceded it.
+    ///
+    /// A member that has applied the version sends any earlier handover before its status.
+    fn find_cancellation_wait_reason(&self, version: u64) -> Result<Option<String>> {
+        for (&group, &epoch) in &self.cancellations {
+            ensure!(
+                self.get_registry().get_scope(group).epoch <= epoch,
+                "the cancellation is too late: group {group} has handed over, and epoch {epoch} has ended; see `ssc registry show`"
+            );
+        }
+        let pending = self.cancellations.keys().find(|group| self.find_applied_version(**group) < Some(version));
+        Ok(pending.map(|group| format!("group {group} has not applied version {version}, and may still hand over")))
+    }
+
     /// Waits until each group that has a quorum has applied `version`, and until all `goals` are reached.
     pub async fn wait_for_effect(
         mut self,
@@ -178,20 +200,23 @@ impl Session {
                 for goal in goals {
                     wait_reason = wait_reason.or(self.find_handover_wait_reason(goal)?);
                 }
+                wait_reason = wait_reason.or(self.find_cancellation_wait_reason(version)?);
                 if wait_reason != last_wait_reason {
                     wait_reason.iter().for_each(|wait_reason| print_diagnostic(format_args!("waiting: {wait_reason}")));
                     last_wait_reason.clone_from(&wait_reason);
                 }
             }
-            let is_late = Instant::now() >= deadline;
-            if let Some(wait_reason) = wait_reason.as_ref().filter(|_| is_late) {
+            let reachable_group = pending.iter().find(|group| self.has_answering_quorum(**group));
+            let wait_reason =
+                wait_reason.or(reachable_group.map(|group| format!("group {group} has not applied version {version}")));
+            if let Some(wait_reason) = wait_reason.as_ref().filter(|_| Instant::now() >= deadline) {
                 let message =
                     format!("{wait_reason} after {timeout:?}; the update stays valid, so repeat the command to wait");
                 print_diagnostic(format_args!("unknown: {message}"));
                 printer.print_json(&json!({ "error": message, "version": version }));
                 return Ok(ExitStatus::Unknown);
             }
-            if wait_reason.is_none() && (is_late || !pending.iter().any(|group| self.has_answering_quorum(*group))) {
+            if wait_reason.is_none() {
                 let group_count = registry.groups.len();
                 let applied_count = group_count - pending.len();
                 printer

@@ -9,8 +9,11 @@ use clap::Args;
 use serde_json::json;
 use ssc_client::load_signing_key;
 use ssc_crypto::{RecordError, verify_partial_update};
-use ssc_types::{MAX_RECORD_BYTES, Registry, RegistryChange, RegistryRecord, RegistryUpdate, SignedUpdate, codec};
+use ssc_types::{
+    Group, GroupId, MAX_RECORD_BYTES, Registry, RegistryChange, RegistryRecord, RegistryUpdate, SignedUpdate, codec,
+};
 
+use super::membership::find_group;
 use super::proposal::{describe_update, load_proposal, save_proposal, sign_update};
 use super::session::{HandoverGoal, Session};
 use crate::cluster::ClusterArguments;
@@ -32,7 +35,7 @@ impl SubmitOptions {
 
     async fn submit_update(
         &self,
-        session: Session,
+        mut session: Session,
         signed: Option<SignedUpdate>,
         mut goals: Vec<HandoverGoal>,
         printer: Printer,
@@ -49,6 +52,11 @@ impl SubmitOptions {
                 history.find_update(version).is_some_and(|known| known.update == update),
                 "the registry has reached version {version} by another update; propose the change again"
             );
+            for change in &update.changes {
+                if let RegistryChange::CancelReplacement { group, epoch } = *change {
+                    session.expect_cancellation(group, epoch);
+                }
+            }
             goals.extend(update.changes.into_iter().filter_map(|change| {
                 let RegistryChange::ReplaceMembers { group, epoch, replacements } = change else { return None };
                 let members = replacements.into_iter().map(|entry| (entry.index, entry.member)).collect();
@@ -86,22 +94,46 @@ impl UpdateOptions {
         self.run_handover(printer, |registry| Ok((build_changes(registry)?, Vec::new()))).await
     }
 
+    /// Cancels the replacement in `group`. Without one, it waits until an earlier cancellation is final.
+    pub async fn run_cancellation(self, group: GroupId, printer: Printer) -> Result<ExitStatus> {
+        let mut session = Session::connect(&self.submit.cluster).await?;
+        let registry = session.get_registry();
+        let Group { epoch, ref next_members, .. } = *find_group(&registry, group)?;
+        if next_members.is_none() {
+            printer.print_text(format_args!("group {group} is in epoch {epoch}, and has no pending replacement"));
+        }
+        session.expect_cancellation(group, epoch);
+        let change = next_members.as_ref().map(|_| RegistryChange::CancelReplacement { group, epoch });
+        self.run_plan(session, &registry, Vec::from_iter(change), Vec::new(), printer).await
+    }
+
     /// Like [`Self::run_update`]. `build_plan` also returns the goals of the replacements that are already submitted.
     pub async fn run_handover(
-        mut self,
+        self,
         printer: Printer,
         build_plan: impl FnOnce(&Registry) -> Result<(Vec<RegistryChange>, Vec<HandoverGoal>)>,
     ) -> Result<ExitStatus> {
         let session = Session::connect(&self.submit.cluster).await?;
         let registry = session.get_registry();
         let (changes, goals) = build_plan(&registry)?;
+        self.run_plan(session, &registry, changes, goals, printer).await
+    }
+
+    async fn run_plan(
+        mut self,
+        session: Session,
+        registry: &Registry,
+        changes: Vec<RegistryChange>,
+        goals: Vec<HandoverGoal>,
+        printer: Printer,
+    ) -> Result<ExitStatus> {
         if changes.is_empty() {
             ensure!(self.propose.is_none(), "the registry has this change already");
             return self.submit.submit_update(session, None, goals, printer).await;
         }
-        let mut signed = SignedUpdate { update: RegistryUpdate::new(&registry, changes), signatures: BTreeMap::new() };
-        signed.update.check_changes(&registry)?;
-        verify_partial_update(&registry, &signed)?;
+        let mut signed = SignedUpdate { update: RegistryUpdate::new(registry, changes), signatures: BTreeMap::new() };
+        signed.update.check_changes(registry)?;
+        verify_partial_update(registry, &signed)?;
         // The record also holds the signatures.
         let max_bytes = MAX_RECORD_BYTES - 2 - 96 * registry.operators.keys.len();
         let size = codec::compute_encoded_size(&signed.update);
@@ -110,7 +142,7 @@ impl UpdateOptions {
         if self.operator_key.is_empty() && self.propose.is_none() {
             self.operator_key.push(self.submit.cluster.get_path().with_file_name(ssc_cluster::OPERATOR_KEY_FILE));
         }
-        self.check_keys(&registry)?;
+        self.check_keys(registry)?;
         if let Some(path) = self.propose.as_ref().filter(|path| path.exists()) {
             let existing = load_proposal(path).ok().filter(|existing| existing.update == signed.update);
             signed = existing.with_context(|| format!("{} exists and is not this proposal", path.display()))?;

@@ -1,5 +1,6 @@
 //! `ssc node drain` and SIGTERM.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use rustix::process::Signal;
@@ -101,4 +102,40 @@ fn a_drain_hands_over_leadership_and_never_costs_the_quorum() {
     let statuses = cluster.fetch_statuses(0);
     assert!(drained_count <= 1, "{outputs:?}");
     assert_eq!(statuses.iter().filter(|status| status["phase"] == "draining").count(), drained_count);
+}
+
+#[test]
+fn a_refused_drain_does_not_end_the_drain_of_another_command() {
+    let hosts = &Hosts::create();
+    let _processes = hosts.start_all_hosts();
+    for round in 0..20 {
+        let drained_hosts = std::thread::scope(|scope| {
+            let run_drain = |host| hosts.run_on_host(host, &["node", "drain", "--timeout-s=0"]).exit_code;
+            let threads = [0, 1, 2, 3, 0, 1, 2, 3].map(|host| (host, scope.spawn(move || run_drain(host))));
+            let results = threads.into_iter().map(|(host, thread)| (host, thread.join().unwrap()));
+            BTreeSet::from_iter(results.filter(|(_, exit_code)| *exit_code == Some(0)).map(|(host, _)| host))
+        });
+        assert!(drained_hosts.len() <= 1, "round {round}: {drained_hosts:?}");
+        for host in drained_hosts {
+            assert_ne!(hosts.cluster.fetch_statuses(0)[host]["phase"], "serving", "round {round}");
+            hosts.run_on_host(host, &["node", "drain", "--cancel"]).parse_json(0);
+        }
+    }
+}
+
+#[test]
+fn a_member_whose_clock_prevents_its_votes_does_not_count_for_a_drain() {
+    let mut hosts = Hosts::create();
+    crate::clock::install_clock_offset(&mut hosts.cluster, -20);
+    let mut processes = hosts.start_all_hosts();
+    processes[3].take().unwrap().stop(Signal::TERM);
+    let mut command = hosts.cluster.build_command();
+    command.args(["node", "run", "--cluster", ".ssc/hosts/h3/cluster.toml"]).stderr(std::process::Stdio::null());
+    let _process = Process::spawn(command.envs(hosts.cluster.dev_environment.clone()));
+    wait_until("the drain is refused because of the clock", || {
+        let output = hosts.run_on_host(1, &["node", "drain", "--timeout-s=0"]);
+        assert_eq!(output.exit_code, Some(1), "{output:?}");
+        output.stderr.contains("0.3 has a clock")
+    });
+    hosts.run_on_host(3, &["node", "drain"]).parse_json(0);
 }

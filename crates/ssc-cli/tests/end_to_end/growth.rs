@@ -11,7 +11,7 @@ use ssc_node::PortReservation;
 use ssc_types::{Bytes, GroupId};
 
 use crate::gateway::Gateway;
-use crate::harness::{COUNTER_MODULE, Cluster, Process, TEST_MODULE, wait_until};
+use crate::harness::{COUNTER_MODULE, Cluster, Process, SSC, TEST_MODULE, wait_until};
 use crate::hosts::Hosts;
 use crate::key_generation::{start_command, wait_for_log};
 
@@ -185,6 +185,18 @@ async fn old_and_new_hosts_generate_the_keys_of_a_group_that_the_operators_add()
 fn dealt_groups_are_added() {
     let (hosts, mut processes, _reservation) = prepare_growth();
     let cluster = &hosts.cluster;
+    // The executable of one supervisor is installed again while it runs.
+    let link_directory = tempfile::tempdir_in(std::path::Path::new(SSC).parent().unwrap()).unwrap();
+    let link_path = link_directory.path().join("ssc");
+    fs::hard_link(SSC, &link_path).unwrap();
+    processes.remove(1).stop(Signal::TERM);
+    let mut command = crate::harness::build_command(link_path.to_str().unwrap(), &cluster.get_path(""));
+    command.args(["node", "run", "--cluster", ".ssc/hosts/h1/cluster.toml"]).stderr(std::process::Stdio::null());
+    processes.push(Process::spawn(&mut command));
+    hosts.wait_until_serving(&[0, 1, 2, 3]);
+    fs::remove_file(&link_path).unwrap();
+    fs::hard_link(SSC, &link_path).unwrap();
+
     cluster.run_line("cluster grow grown.toml --deal added").parse_json(0);
     cluster.run_line("cluster grow grown.toml --deal added").assert_error(1, "not empty");
     let mut command = crate::harness::build_command("cp", &cluster.get_path(""));
@@ -196,6 +208,23 @@ fn dealt_groups_are_added() {
     processes.push(hosts.start_host(4));
     assert_eq!(coordinator.wait_for_exit().parse_json(0)["group_count"], 3);
     assert_eq!(cluster.run_line(&format!("service create dev/a {COUNTER_MODULE} --group 2")).parse_json(0)["group"], 2);
+    wait_until("all members of group 2 serve", || {
+        cluster.fetch_statuses(2).iter().all(|status| status["phase"] == "serving")
+    });
+
+    // `recover` knows the added group without a history file, also while that group is down.
+    processes.into_iter().for_each(|process| drop(process.stop(Signal::TERM)));
+    let _processes = [0, 1, 2, 3].map(|host| {
+        if host >= 2 {
+            fs::remove_dir_all(cluster.get_path(&format!(".ssc/hosts/h{host}/data/0.{host}"))).unwrap();
+        }
+        let arguments = format!("node run --cluster .ssc/hosts/h{host}/cluster.toml --replica 0.{host}");
+        start_command(&hosts, &format!("0.{host}.log"), &Vec::from_iter(arguments.split(' ')))
+    });
+    wait_until("group 0 answers", || cluster.fetch_statuses(0).iter().all(|status| !status.is_null()));
+    let _ = fs::remove_file(cluster.get_path(".ssc/cluster.toml.history"));
+    let report = cluster.run_line("cluster recover --group 0 --key .ssc/operator.key --confirm").parse_json(0);
+    assert_eq!(report["unverified_groups"], json!([1, 2]));
 }
 
 #[test]

@@ -162,3 +162,28 @@ fn wrong_steps_are_refused_with_their_remedy() {
     }
     assert!(!cluster.get_path("cluster").exists());
 }
+
+#[test]
+fn only_a_log_record_or_a_state_prevents_the_initialization() {
+    let hosts = Hosts::create();
+    let create_data_directory = |host: usize, group: usize| {
+        let path = hosts.cluster.get_path(&format!(".ssc/hosts/h{host}/data/{group}.{host}"));
+        fs::create_dir_all(path.join("lost+found")).unwrap();
+        path
+    };
+    for group in 0..2 {
+        create_data_directory(0, group);
+        // An interrupted initialization leaves the version marker, and then a log without a record.
+        ssc_node::open_data_directory(&create_data_directory(1, group)).unwrap();
+        let file_system = ssc_node::open_data_directory(&create_data_directory(2, group)).unwrap();
+        ssc_store::Log::open(std::sync::Arc::new(file_system), Default::default(), |_, _| {}).unwrap();
+        // A replica that has lost only its log may have voted.
+        let path = create_data_directory(3, group);
+        ssc_node::open_data_directory(&path).unwrap();
+        fs::write(path.join("checkpoint"), "").unwrap();
+    }
+    let _processes = [0, 1, 2].map(|host| hosts.initialize_and_start_host(host, &[], "initialized"));
+    hosts.wait_until_serving(&[0, 1, 2]);
+    let report = hosts.run_on_host(3, &["node", "init"]).parse_json(0);
+    assert_eq!(report["replicas"], json!({ "0.3": "kept", "1.3": "kept" }));
+}

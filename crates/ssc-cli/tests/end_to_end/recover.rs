@@ -7,7 +7,7 @@ use std::process::Stdio;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{COUNTER_MODULE, Output, Process, wait_until};
+use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, wait_until};
 use crate::hosts::Hosts;
 use crate::rollback::{copy_directory, stop_all_hosts};
 
@@ -56,6 +56,11 @@ fn a_group_that_keeps_f_plus_one_disks_restarts_without_a_loss() {
     processes[0].take().unwrap().stop(Signal::KILL);
     assert_eq!(local.call("move_to", json!([remote.name, 10])), json!({ "Ok": 10 }));
     assert_eq!(local.call("add", json!([1])), 91);
+    // An unacknowledged message to a halted group would make group 1 refuse further calls into it.
+    wait_until("the streams are idle", || {
+        let report: Value = serde_json::from_str(&hosts.cluster.run(&["stream", "list", "--json"]).stdout).unwrap();
+        report["streams"].as_array().unwrap().iter().filter(|stream| stream["backlog"] == 0).count() == 2
+    });
     lose_disks(&hosts, &mut processes, &[2, 3], &[0, 1, 2, 3], || ());
 
     let report = run_recover(&hosts, &["--json"]).parse_json(0);
@@ -179,4 +184,37 @@ fn drain_recover_and_replay_work_after_a_change_of_members() {
     let report = run_recover(&hosts, &["--confirm", "--json"]).parse_json(0);
     assert_eq!(get_fields(&report, ["survivors", "can_lose_updates"]), json!([["0.2", "0.3"], false]));
     assert_eq!(counter.call("add", json!([1])), 2);
+}
+
+#[test]
+fn recover_finds_moved_members_through_another_group() {
+    let cluster = Cluster::start_with_limits(&[1, 1], Default::default());
+    let (_reservation, addresses) = cluster.reserve_addresses();
+    cluster.run_line(&format!("registry set-address 0.0 {}", addresses[0])).parse_json(0);
+    cluster.kill_replicas(0..1);
+    let _process = cluster.restart_replica("0.0");
+    wait_until("the member serves at its new address", || cluster.fetch_statuses(0)[0]["phase"] == "serving");
+    let _ = fs::remove_file(cluster.get_path(".ssc/cluster.toml.history"));
+    let report = cluster.run_line("cluster recover --group 0 --key .ssc/operator.key").parse_json(0);
+    assert_eq!(report["survivors"], json!(["0.0"]));
+}
+
+#[test]
+fn a_restored_group_that_loses_two_disks_before_its_first_certificate_restarts() {
+    let (old, new) = (Cluster::start(1, 1), Cluster::prepare());
+    old.deploy("counter", 0, COUNTER_MODULE).call("add", json!([7]));
+    let id = old.run_line("backup create --store store").parse_json(0)["backup"].take();
+    let [store, source] = ["store", ".ssc/cluster.toml"].map(|path| old.get_path(path).display().to_string());
+    let options = format!("--store {store} --source {source} --local .ssc --replicas 4");
+    new.run_line(&format!("backup restore {} {options}", id.as_str().unwrap())).parse_json(0);
+    let _reservation = ssc_cluster::ClusterDirectory::open(new.get_path(".ssc")).unwrap();
+    fs::create_dir_all(new.get_path(".ssc/logs")).unwrap();
+    for replica in ["0.2", "0.3"] {
+        fs::remove_dir_all(new.get_path(&format!(".ssc/data/{replica}"))).unwrap();
+    }
+    let _processes = ["0.0", "0.1", "0.2", "0.3"].map(|replica| new.restart_replica(replica));
+    wait_until("the members answer", || !new.fetch_statuses(0).iter().any(Value::is_null));
+    let report = new.run_line("cluster recover --group 0 --key .ssc/operator.key --confirm").parse_json(0);
+    assert_eq!(get_fields(&report, ["is_restarted", "can_lose_updates"]), json!([true, false]));
+    assert_eq!(new.open_service("counter", 0).call("add", json!([1])), 8);
 }

@@ -207,3 +207,20 @@ fn limits_change_on_a_running_cluster_and_survive_a_restart() {
         cluster.run(&arguments).assert_error(exit_code, expected);
     }
 }
+
+#[test]
+fn a_timeout_with_a_reachable_group_that_lacks_the_update_exits_with_6() {
+    let cluster = Cluster::start_with_limits(&[1, 4], Limits::default());
+    cluster.kill_replicas(1..3);
+    wait_until("two members are down", || cluster.fetch_statuses(1)[..2].iter().all(Value::is_null));
+    let _processes = ["1.0", "1.1"].map(|replica| {
+        let data_option = format!("--data-dir empty-{replica}");
+        cluster.spawn_node(replica, &format!("run --cluster .ssc/cluster.toml --replica {replica} {data_option}"))
+    });
+    wait_until("all members answer", || !cluster.fetch_statuses(1).iter().any(Value::is_null));
+    wait_until("only group 1 lacks the update", || {
+        let output = cluster.run_line("registry set-namespace dev --timeout-s 1");
+        output.assert_error(6, "repeat the command");
+        output.stderr.contains("group 1 has not applied version 2")
+    });
+}

@@ -234,3 +234,81 @@ fn f_members_are_replaced_at_once_after_a_cancelled_replacement() {
     cluster.kill_replicas(2..4);
     load.check_counts(&counters);
 }
+
+/// Returns the machine of a replacement of member 3 that waits for it, after it has stopped without its data.
+fn start_blocked_replacement(cluster: &Cluster, address: &str) -> String {
+    let machine = start_machine(cluster, "new", "0.3", address);
+    machine.process.stop(Signal::KILL);
+    cluster.run_line(&format!("node replace {} --timeout-s 1", machine.member)).assert_error(6, "repeat the command");
+    machine.member
+}
+
+#[test]
+fn a_cancellation_after_the_handover_fails_and_the_new_member_runs() {
+    let cluster = Cluster::start(1, 4);
+    let (_reservation, addresses) = cluster.reserve_addresses();
+    let member = start_blocked_replacement(&cluster, &addresses[0]);
+    cluster
+        .run_line("registry cancel-replacement 0 --propose cancel.toml --operator-key .ssc/operator.key")
+        .parse_json(0);
+    let (key_path, client) = (cluster.get_path("new/keys/0.3.key"), cluster.create_client());
+    let initial_keys = std::fs::read(&key_path).unwrap();
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(client.fetch_registry());
+    let mut history = client.get_history();
+
+    let machine = start_machine(&cluster, "new", "0.3", &addresses[0]);
+    cluster.run_line(&format!("node replace {member}")).parse_json(0);
+    machine.process.stop(Signal::KILL);
+    cluster.run_line("registry submit cancel.toml").assert_error(1, "the cancellation is too late");
+
+    // The new member has learned of the cancellation, and not of the handover.
+    tokio::runtime::Builder::new_current_thread()
+        .build()
+        .unwrap()
+        .block_on(async { while client.fetch_registry().await.version < 3 {} });
+    let cancellation = client.get_history().find_update(3).unwrap().clone();
+    history.add_record(ssc_types::RegistryRecord::Update(cancellation)).unwrap();
+    let history_path = ssc_client::build_history_path(&key_path);
+    std::fs::remove_file(&history_path).unwrap();
+    ssc_client::save_history(&history_path, &history).unwrap();
+    std::fs::write(&key_path, initial_keys).unwrap();
+    std::fs::remove_dir_all(cluster.get_path("new/data")).unwrap();
+    let _process = cluster.spawn_node("restarted", "run --cluster new/cluster.toml --replica 0.3");
+    wait_until("the new member serves", || {
+        let log = std::fs::read_to_string(cluster.get_path(".ssc/logs/restarted.log")).unwrap();
+        assert!(!log.contains("error: "), "{log}");
+        cluster.fetch_statuses(0)[3]["phase"] == "serving"
+    });
+}
+
+#[test]
+fn a_joining_member_stops_once_its_group_has_applied_the_cancellation() {
+    let cluster = Cluster::start(1, 4);
+    let (_reservation, addresses) = cluster.reserve_addresses();
+    start_blocked_replacement(&cluster, &addresses[0]);
+    cluster.kill_replicas(2..3);
+    let machine = start_machine(&cluster, "new", "0.3", &addresses[0]);
+    wait_until("the key generation awaits only member 2", || {
+        cluster.fetch_statuses(0)[0]["awaited_members"] == json!([2])
+    });
+    cluster.run_line("registry cancel-replacement 0").parse_json(0);
+    assert_eq!(machine.process.wait_for_exit().exit_code, Some(1));
+    let log = std::fs::read_to_string(cluster.get_path(".ssc/logs/new.log")).unwrap();
+    assert!(log.contains("its replacement was cancelled"), "{log}");
+}
+
+#[test]
+fn a_diverged_member_erases_its_share_and_stops_after_its_replacement() {
+    let cluster = Cluster::start(1, 4);
+    let (_reservation, addresses) = cluster.reserve_addresses();
+    cluster.kill_replicas(3..4);
+    std::fs::write(cluster.get_path(".ssc/data/0.3/diverged"), "").unwrap();
+    let process = cluster.restart_replica("0.3");
+    wait_until("member 3 has halted", || cluster.fetch_statuses(0)[3]["phase"] == "diverged");
+    let machine = start_machine(&cluster, "new", "0.3", &addresses[0]);
+    cluster.run_line(&format!("node replace {}", machine.member)).parse_json(0);
+    let log_path = cluster.get_path(".ssc/logs/0.3-restarted.log");
+    wait_until("the replaced member stops", || std::fs::read_to_string(&log_path).unwrap().contains("it was replaced"));
+    assert_eq!(process.wait_for_exit().exit_code, Some(1));
+    assert!(!std::fs::read_to_string(cluster.get_path(".ssc/keys/0.3.key")).unwrap().contains("group_share"));
+}

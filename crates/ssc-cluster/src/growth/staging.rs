@@ -11,17 +11,16 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_client::{Client, FileError, build_history_path, load_secret_file, save_history, save_secret_file};
-use ssc_node::{build_key_path, create_directory, open_data_directory};
-use ssc_replica::{MemberKeys, Replica, ReplicaConfig, ReplicaError};
+use ssc_node::{build_key_path, create_directory};
+use ssc_replica::{MemberKeys, ReplicaConfig};
 use ssc_store::LockedFile;
 use ssc_types::{PublicKey, ReplicaId};
 
 use crate::cluster_directory::CLUSTER_FILE;
-use crate::host_directory::{fetch_heights, list_key_files};
+use crate::host_directory::{fetch_heights, initialize_replica, list_key_files};
 use crate::initialization::{build_host_key_path, take_part_with_key};
 use crate::{ClusterError, ClusterPlan, Initialization, create_host_key};
 
@@ -111,10 +110,8 @@ impl StagedKeys {
                 let config = ReplicaConfig { registry, id, keys, settings: Default::default() };
                 [data_path, &self.host_path.join("keys")].iter().try_for_each(|path| create_directory(path, 0o700))?;
                 // A copy of the staged key may have voted on another machine.
-                let result = match fetch_heights(client, &[id]).await.get(&id.group) > Some(&0) {
-                    true => Initialization::Recovers,
-                    false => initialize_replica(&data_path.join(id.to_string()), &config)?,
-                };
+                let may_have_voted = fetch_heights(client, &[id]).await.get(&id.group) > Some(&0);
+                let result = initialize_replica(&data_path.join(id.to_string()), &config, may_have_voted)?;
                 save_history(&build_history_path(&key_path), &history)?;
                 save_secret_file(&key_path, &config.keys)?;
                 results.insert(id, result);
@@ -123,14 +120,5 @@ impl StagedKeys {
         fs::remove_dir_all(&path)
             .map_err(|error| FileError::new(&path, format_args!("cannot delete the directory: {error}")))?;
         Ok(results)
-    }
-}
-
-fn initialize_replica(path: &Path, config: &ReplicaConfig) -> Result<Initialization, FileError> {
-    let file_system = open_data_directory(path).map_err(|error| FileError::new(path, error))?;
-    match Replica::initialize(Arc::new(file_system), config) {
-        Ok(()) => Ok(Initialization::Initialized),
-        Err(ReplicaError::AlreadyInitialized) => Ok(Initialization::Kept),
-        Err(error) => Err(FileError::new(path, error)),
     }
 }

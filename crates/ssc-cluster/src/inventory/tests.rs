@@ -122,3 +122,15 @@ fn added_groups_fill_new_hosts_first_within_the_limit_of_each_domain() {
     inventory.hosts.remove(0);
     assert!(matches!(inventory.place_added_replicas(&registry), Err(InventoryError::UnlistedHost(..))));
 }
+
+#[test]
+fn a_numeric_address_must_have_four_decimal_numbers() {
+    let refused = ["192.0.2.001", "192.0.513", "0xC0.0.2.1", "0300.0.2.1", "3221225985"].map(|address| (address, true));
+    let accepted = ["192.0.2.1", "2001:db8::1", "1.rack", "node.1", "cafe"].map(|address| (address, false));
+    for (address, is_refused) in refused.into_iter().chain(accepted) {
+        let mut inventory = build_inventory(1, 1, &[(0, 1)]);
+        inventory.hosts[0].address = Some(address.into());
+        let result = inventory.place_replicas();
+        assert_eq!(matches!(result, Err(InventoryError::AmbiguousAddress { .. })), is_refused, "{address}");
+    }
+}

@@ -77,6 +77,9 @@ impl Consensus {
 
     /// As [`Self::reset_root`], for a replica that has yet to replay its log from `applied_height` to `root`.
     pub fn restore_root(&mut self, now: Now, root: &Header, applied_height: Height) {
+        if root.is_migration() {
+            self.verifier.migration_block = Some(root.into());
+        }
         self.tree.set_root(root.into());
         self.tree.cancel_requests();
         self.applied_height = applied_height;

@@ -51,6 +51,7 @@ pub(crate) struct BackgroundStatus {
     pub is_preloading: bool,
     /// The height of the durable checkpoint.
     pub checkpoint_height: Height,
+    pub checkpoint: ssc_types::CheckpointId,
     pub table_bytes: u64,
     /// See [`ssc_store::TreeStatistics::total_written_bytes`].
     pub total_written_bytes: u64,
@@ -62,6 +63,7 @@ impl BackgroundStatus {
         Self {
             is_preloading: executor.is_preloading(),
             checkpoint_height: executor.get_tree().get_durable_checkpoint().height,
+            checkpoint: executor.get_tree().get_durable_checkpoint(),
             table_bytes: statistics.table_bytes,
             total_written_bytes: statistics.total_written_bytes,
         }

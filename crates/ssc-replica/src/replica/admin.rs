@@ -42,6 +42,13 @@ impl Replica {
                 self.set_draining(now, true);
                 Ok(AdminReply::Progress { is_finished: self.is_ready_to_stop() })
             }
+            AdminCommand::Drain { .. } if !is_own_key => {
+                Err(AdminError::Failed("the command needs the key of the replica itself".into()))
+            }
+            AdminCommand::Drain { holder, step } => {
+                self.run_drain_step(now, holder, step)?;
+                Ok(AdminReply::Progress { is_finished: self.is_ready_to_stop() })
+            }
             AdminCommand::ForceRejoin { ref survivors } => {
                 let member_count = self.config.get_group().members.len();
                 if survivors.len() > member_count {

@@ -1,5 +1,7 @@
 //! The phase of a replica, which decides whether it accepts requests and carries streams.
 
+use std::collections::BTreeSet;
+
 use ssc_consensus::Phase;
 use ssc_types::{Height, MonotonicTime, Now, ReplicaPhase};
 
@@ -15,13 +17,21 @@ pub(super) struct Availability {
     change_height: Height,
     /// Set during a drain: when the admitted requests are given back to their clients.
     pub drain_deadline: Option<MonotonicTime>,
+    /// The commands that hold the drain. `None` stands for a signal or the operators, and only a cancellation removes it.
+    pub drain_holders: BTreeSet<Option<u64>>,
     /// When a block was last applied, or there was last no work.
     pub last_progress_time: MonotonicTime,
 }
 
 impl Availability {
     pub fn new(now: MonotonicTime) -> Self {
-        Self { is_serving: false, change_height: 0, drain_deadline: None, last_progress_time: now }
+        Self {
+            is_serving: false,
+            change_height: 0,
+            drain_deadline: None,
+            drain_holders: BTreeSet::new(),
+            last_progress_time: now,
+        }
     }
 
     /// Returns whether the block at `height` is part of a replay or a catch-up, which ends only after serving starts.

@@ -2,16 +2,43 @@
 
 use std::time::Duration;
 
-use ssc_types::{DeclineReason, Now};
+use ssc_types::{AdminError, DeclineReason, DrainStep, Now};
 
 use super::Replica;
 
 /// How long admitted requests may take before their clients are told to ask another member.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_HOLDER_COUNT: usize = 1024;
 
 impl Replica {
-    /// Starts or cancels a drain. A repeated call changes nothing.
+    /// Starts a drain that no holder can release, or cancels all drains. A repeated call changes nothing.
     pub fn set_draining(&mut self, now: Now, is_draining: bool) {
+        if is_draining {
+            self.availability.drain_holders.insert(None);
+        } else {
+            self.availability.drain_holders.clear();
+        }
+        self.update_drain_state(now);
+    }
+
+    pub(super) fn run_drain_step(&mut self, now: Now, holder: u64, step: DrainStep) -> Result<(), AdminError> {
+        let (holders, holder) = (&mut self.availability.drain_holders, Some(holder));
+        match step {
+            DrainStep::Hold if holders.len() >= MAX_HOLDER_COUNT => {
+                return Err(AdminError::Failed(format!("it has {MAX_HOLDER_COUNT} drains; cancel them first")));
+            }
+            DrainStep::Poll if !holders.contains(&holder) => {
+                return Err(AdminError::Failed("a cancellation or a restart has ended the drain".into()));
+            }
+            DrainStep::Hold | DrainStep::Poll => holders.insert(holder),
+            DrainStep::Release => holders.remove(&holder),
+        };
+        self.update_drain_state(now);
+        Ok(())
+    }
+
+    fn update_drain_state(&mut self, now: Now) {
+        let is_draining = !self.availability.drain_holders.is_empty();
         if self.availability.is_draining() != is_draining {
             tracing::info!(is_draining, "the drain state changed");
             self.availability.drain_deadline = is_draining.then_some(now.monotonic + REQUEST_TIMEOUT);

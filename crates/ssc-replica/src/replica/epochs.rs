@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use ssc_consensus::{ConsensusConfig, PastEpoch, Phase};
 use ssc_crypto::{RandomSource, RegistryHistory};
 use ssc_store::LogPosition;
-use ssc_types::{Certificate, Epoch, Group, JOINING_MEMBER_OFFSET, Member, MemberIndex, Now, ReplicaPhase};
+use ssc_types::{
+    Certificate, CheckpointId, Epoch, Group, JOINING_MEMBER_OFFSET, Member, MemberIndex, Now, ReplicaPhase,
+};
 
 use super::Replica;
 use super::forks::ForkGuard;
@@ -27,6 +29,8 @@ pub(super) struct Membership {
     pub participation: Participation,
     pub lost_share: LostShare,
     pub fork_guard: ForkGuard,
+    /// The checkpoint of a restore or a migration that each connected member has named.
+    pub start_checkpoints: BTreeMap<MemberIndex, CheckpointId>,
     /// The end of the log after the first safety record of the current epoch.
     epoch_record_end: Option<LogPosition>,
 }
@@ -38,6 +42,7 @@ impl Membership {
             participation: Participation::new(secret_source),
             lost_share: LostShare::default(),
             fork_guard: ForkGuard::default(),
+            start_checkpoints: BTreeMap::new(),
             epoch_record_end: None,
         }
     }

@@ -25,6 +25,7 @@ impl Replica {
     pub(super) fn add_member_connection(&mut self, now: Now, peer: ReplicaId) {
         self.exchange.handle_peer_connected(now, peer);
         self.outbox.set_connected(peer.member, true);
+        self.send_start_checkpoint(peer.member);
         if let Some(vote) = self.log.peer_votes.find_vote(self.get_epoch(), peer.member) {
             self.consensus.record_peer_vote(peer.member, vote);
         }
@@ -44,6 +45,7 @@ impl Replica {
     pub fn handle_peer_disconnected(&mut self, now: Now, peer: ReplicaId) {
         if peer.group == self.config.id.group {
             self.membership.peer_epochs.remove(&peer.member);
+            self.membership.start_checkpoints.remove(&peer.member);
             self.membership.fork_guard.remove_member(peer.member);
         }
         if peer == self.config.id || peer.member >= JOINING_MEMBER_OFFSET {
@@ -103,6 +105,13 @@ impl Replica {
             PeerMessage::Attestation(_) if !self.is_in_own_epoch(member) => {}
             PeerMessage::Attestation(digests) => self.unverified_batches.attestations.handle_message(member, &digests),
             PeerMessage::Consensus(_) if !self.is_in_own_epoch(member) => {}
+            PeerMessage::StartCheckpoint(checkpoint) => {
+                self.membership.start_checkpoints.insert(member, checkpoint);
+            }
+            PeerMessage::Consensus(message) if self.lacks_start_block(member) => {
+                // The sender repeats its lock in the answer to the next probe.
+                let _ = self.consensus.handle_message(now, member, message);
+            }
             PeerMessage::Consensus(message) => self.consensus.handle_message(now, member, message)?,
             PeerMessage::Batch(encoded) => self.handle_batch(now, member, encoded)?,
             PeerMessage::OfferBatch { digest, certified_height } => self.handle_offer(member, digest, certified_height),

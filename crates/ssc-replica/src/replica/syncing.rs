@@ -169,7 +169,13 @@ impl Replica {
     pub(super) fn run_state_jobs(&mut self, now: Now) -> Result<(), ReplicaError> {
         self.run_executor_commands(now)?;
         self.retry_local_checkpoint(now)?;
-        if let Some(certificate) = self.consensus.get_highest_certificate() {
+        if let Some(start) = self.find_lost_start_checkpoint() {
+            match &mut self.state {
+                State::Syncing(sync) => sync.set_target(start),
+                State::Executing(pipeline) if !pipeline.executor.is_executing() => self.start_sync(now, start),
+                State::Executing(_) | State::Repairing { .. } => {}
+            }
+        } else if let Some(certificate) = self.consensus.get_highest_certificate() {
             self.follow_checkpoint(now, certificate.header.checkpoint);
         }
         let Some(pipeline) = self.state.get_pipeline_mut() else { return self.run_sync(now) };

@@ -414,3 +414,29 @@ fn remote_drain_needs_a_threshold_of_operators_and_a_remaining_quorum() {
     let own_key = group.replicas[3].config.get_group().members[3].key;
     assert_eq!(send_drain(&mut group, 3, own_key), Ok(true));
 }
+
+#[test]
+fn a_replica_drains_until_its_last_holder_releases_it() {
+    use ssc_types::{AdminCommand, DrainStep};
+
+    let mut group = Group::start();
+    let (now, replica) = (group.get_now(), &mut group.replicas[2]);
+    let own_key = replica.config.keys.identity.get_public_key();
+    let build_step = |holder, step| AdminCommand::Drain { holder, step };
+    assert!(replica.handle_admin_command(now, Some(OPERATOR_KEYS[0]), build_step(1, DrainStep::Hold)).is_err());
+    for (command, expected) in [
+        (build_step(1, DrainStep::Hold), (true, true)),
+        (build_step(2, DrainStep::Hold), (true, true)),
+        (build_step(2, DrainStep::Release), (true, true)),
+        (build_step(1, DrainStep::Poll), (true, true)),
+        (build_step(1, DrainStep::Release), (true, false)),
+        (build_step(3, DrainStep::Hold), (true, true)),
+        (AdminCommand::SetDraining(false), (true, false)),
+        (build_step(3, DrainStep::Poll), (false, false)),
+        (AdminCommand::SetDraining(true), (true, true)),
+        (build_step(3, DrainStep::Release), (true, true)),
+    ] {
+        let is_ok = replica.handle_admin_command(now, Some(own_key), command.clone()).is_ok();
+        assert_eq!((is_ok, replica.availability.is_draining()), expected, "{command:?}");
+    }
+}

@@ -85,6 +85,9 @@ fn each_cause_of_a_lost_quorum_is_named() {
 
 #[test]
 fn faults_of_a_serving_group_are_named() {
+    assert_first_problem("loses its quorum at the next failure: 3 of 4", |member, details| {
+        details.status.time = Timestamp(if member == 3 { 21_000 } else { 1000 })
+    });
     assert_first_problem("group 0 has certified no block for 40 s", |_, details| {
         details.status.time = Timestamp(41_000)
     });
