@@ -11,4 +11,4 @@
 | `ssc bench` and `ssc check` accepted unanswered calls | They exit with 1. `one_unanswered_operation_fails_a_run_without_any_option` failed before |
 | The audit dropped withheld outcomes | It checks them |
 | The audit accepts a failed `backup create`, and takes `RetryExpired` for `Expired` | Open |
-| The simulator exempts moved services from `Isolation`, steps no clock during a move, and sends only forced deletions | Open |
+| The simulator exempted moved services from `Isolation`, stepped no clock during a move, and sent only forced deletions | A service is exempt only once the stopped group has hosted it since the last moves ended. Moves overlap clock steps, pauses, unforced deletions and each other. 400 seeds found no violation |

@@ -36,6 +36,8 @@ pub enum Property {
     Backpressure,
     /// A replica that lost its disk catches up before it votes, and no replica contradicts its own votes.
     Recovery,
+    /// The time of a service never decreases, in whichever group it is read.
+    ServiceTime,
     /// The balances of all services add up to zero.
     Conservation,
     /// The updates with one idempotency key run at most once, and get one outcome.

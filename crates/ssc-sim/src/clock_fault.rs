@@ -29,6 +29,9 @@ impl Simulation {
         self.wait_for_convergence()?;
 
         let (step_ms, is_outage) = (self.random.draw_scaled(MIN_STEP_MS, MAX_STEP_MS), self.random.draw_bool(0.2));
+        let move_duration = self.random.draw_duration_ms(1000, 20_000);
+        self.schedule_moves_across_clock_step(move_duration);
+        self.run_for(move_duration / 4)?;
         if is_outage {
             self.count_occurrence("LongOutage");
             self.queue.skip_wall_time(step_ms);

@@ -115,6 +115,10 @@
     (call $load_head)
     (call $reply (i32.const 64) (i32.const 20) (i32.const 0)))
 
+  (func (export "ssc_query_time")
+    (i64.store (i32.const 112) (call $get_time_ms))
+    (call $reply (i32.const 112) (i32.const 8) (i32.const 0)))
+
   (func (export "ssc_query_list")
     (local $offset i32)
     (block $done (loop $next

@@ -108,6 +108,7 @@ impl Simulation {
         self.recovery_duration = self.queue.get_time() - repair_time;
         self.check_stream_delay()?;
         self.check_handover_pause()?;
+        self.run_paused_move_phase()?;
         self.run_clock_phase()?;
         check_history(&self.collect_history()?)
     }
@@ -207,6 +208,7 @@ impl Simulation {
     /// Takes the quorum of `group` away under load, until all operations that avoid it have finished.
     fn run_outage(&mut self, group: GroupId) -> Result<(), Violation> {
         self.count_occurrence("QuorumLoss");
+        self.move_services_before_outage(group)?;
         self.schedule_workload();
         let delay = self.random.draw_up_to(self.scenario.fault_phase_duration / 2);
         self.run_for(delay)?;

@@ -83,7 +83,7 @@ impl Operation {
             | Self::StartExport { service, .. }
             | Self::Delete(service)
             | Self::Read(service)
-            | Self::ListJournal(service) => scenario.get_service_group(service),
+            | Self::ListJournal(service) => scenario.get_known_host(service),
         }
     }
 
@@ -106,10 +106,10 @@ impl Operation {
         matches!(self, Self::Update { must_run: false, .. })
     }
 
-    /// Returns whether the operation may run or call a service whose route has led to `group` at some time.
+    /// Returns whether the operation may run or call a service that `group` has hosted since [`crate::moves::MovePlan::hosts`].
     pub fn involves_group(&self, scenario: &Scenario, group: GroupId) -> bool {
         fn involves_group(invocation: &Invocation, scenario: &Scenario, group: GroupId) -> bool {
-            scenario.get_service_group(invocation.service) == group
+            scenario.get_known_host(invocation.service) == group
                 || scenario.moves.destinations.contains(&(scenario.services[invocation.service].clone(), group))
                 || invocation.calls.iter().any(|call| involves_group(call, scenario, group))
         }
