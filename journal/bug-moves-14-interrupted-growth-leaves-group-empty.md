@@ -1,12 +1,13 @@
 # moves-14: A growth after an interrupted one leaves the earlier group without slots, and the earlier command cannot be repeated
 
-**Status.** Open. No fix has been tried. [interrupted_growth_leaves_group_empty.py](../known-bugs/moves/interrupted_growth_leaves_group_empty.py) is expected to fail.
+**Found by** a model, as the tester "moves".
 
-**Found by** a model, as the tester "moves". This is its report; the cause comes from reading the code of that time.
+**Symptom.** A growth to 2 groups was killed before its moves. After a growth to 3, the groups hosted 201, 0 and 99 of 300 names, and no command changed that.
 
-- **Kind:** other promise. **Promise:** O16.
-- **Steps:** Kill `ssc cluster grow` to 2 groups before its moves. Grow to 3 groups. Repeat both commands.
-- **Expected:** Each group has a third of the slots. **Got:** The groups host 201, 0 and 99 of 300 names. The growth to 3 exits with 0
-  both times, and the one to 2 is refused with "cannot shrink".
-- **Runs:** 2 of 2. **Control** (no interruption): passes.
-- **Cause:** `crates/ssc-cli/src/growth.rs:123-127` plans shares only for the groups of the newest update.
+**Cause.** A growth planned shares only for the groups of the newest update.
+
+**Fix.** It brings every added group up to an equal share. The refusal of the earlier command names the one that finishes its work.
+
+**Test.** `growth_also_fills_the_groups_of_an_interrupted_one` in `ssc-cli`.
+
+**Cost.** The cluster does not record why a group has few slots, so a growth also refills an added group that a rebalance has relieved. No attempt failed.

@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 
 use crate::cut::select_cut;
 use crate::file_copy::FileCopy;
-use crate::index::{GroupIndex, GroupKeys, Index};
+use crate::index::{GroupIndex, GroupKeys, Index, find_added_genesis_header};
 use crate::log_copy::LogCopy;
 use crate::source::{GroupSource, SourceFailure};
 use crate::store::build_file_name;
@@ -106,16 +106,17 @@ pub async fn create_backup(
     let mut failure_counts = BTreeMap::<GroupId, usize>::new();
     loop {
         progress.begin_attempt();
-        let sources = Vec::from_iter(
+        let mut sources = Vec::from_iter(
             (cluster.get_history().get_registry().iter_groups())
                 .map(|(id, group)| GroupSource::new(cluster, id, group.members.len(), settings.max_bytes_per_s)),
         );
-        certify_new_blocks(&sources).await?;
+        mark_unstarted_groups(&mut sources, store).await?;
         let get_rotation = |group: GroupId| group.to_index() + failure_counts.get(&group).unwrap_or(&0);
         let results = join_all(sources.iter().map(|source| pin_checkpoint(source, get_rotation(source.group)))).await;
         let pins = Vec::from_iter(results.iter().map(|result| result.as_ref().ok().copied()));
         let result = async { copy_groups(&sources, &collect_results(results)?, &destination).await }.await;
         let releases = sources.iter().zip(pins).filter_map(|(source, pin)| {
+            let pin = pin.filter(|_| source.genesis_header.is_none());
             pin.map(|pin| source.run_command(pin.rotation, BackupCommand::ReleaseCheckpoint(pin.checkpoint), 0))
         });
         // A pin that is not released expires.
@@ -152,15 +153,51 @@ fn collect_results<T>(results: Vec<Result<T>>) -> Result<Vec<T>, Failures> {
     if errors.is_empty() { Ok(values) } else { Err(Failures(errors)) }
 }
 
+async fn certify_new_block(source: &GroupSource<'_, impl ClusterAccess>) -> Result<HeaderSummary> {
+    if let Some(header) = &source.genesis_header {
+        return Ok(header.summarize());
+    }
+    let block = source.cluster.certify_new_block(source.group).await;
+    block.with_context(|| format!("group {} certifies no block, so it may have no quorum", source.group))
+}
+
 async fn certify_new_blocks<C: ClusterAccess>(sources: &[GroupSource<'_, C>]) -> Result<Vec<HeaderSummary>> {
-    let certify_block = async |&GroupSource { cluster, group, .. }: &GroupSource<'_, C>| {
-        let block = cluster.certify_new_block(group).await;
-        block.with_context(|| format!("group {group} certifies no block, so it may have no quorum"))
+    try_join_all(sources.iter().map(certify_new_block)).await
+}
+
+/// Fails unless each group certifies a block, or is an added one from which no other has received anything. Such a group
+/// hosts no name, because it accepts none without messages.
+async fn mark_unstarted_groups<C: ClusterAccess>(
+    sources: &mut [GroupSource<'_, C>],
+    store: &BackupStore,
+) -> Result<()> {
+    let mark_group = async |source: &mut GroupSource<'_, C>| {
+        let Err(error) = certify_new_block(source).await else { return Ok(None) };
+        source.genesis_header = find_added_genesis_header(&store.genesis, &source.cluster.get_history(), source.group);
+        if source.genesis_header.is_some() { Ok(Some((source.group, error))) } else { Err(error) }
     };
-    try_join_all(sources.iter().map(certify_block)).await
+    for (group, error) in try_join_all(sources.iter_mut().map(mark_group)).await?.into_iter().flatten() {
+        if has_started(sources, group).await? {
+            return Err(error);
+        }
+    }
+    Ok(())
+}
+
+fn iter_started_sources<'a, 'b, C>(sources: &'a [GroupSource<'b, C>]) -> impl Iterator<Item = &'a GroupSource<'b, C>> {
+    sources.iter().filter(|source| source.genesis_header.is_none())
+}
+
+/// Returns whether a group with a quorum has received anything from `peer`.
+async fn has_started<C: ClusterAccess>(sources: &[GroupSource<'_, C>], peer: GroupId) -> Result<bool> {
+    let answers = iter_started_sources(sources).map(|source| source.cluster.has_received_from(source.group, peer));
+    Ok(try_join_all(answers).await?.contains(&true))
 }
 
 async fn pin_checkpoint(source: &GroupSource<'_, impl ClusterAccess>, mut rotation: usize) -> Result<Pin> {
+    if let Some(header) = &source.genesis_header {
+        return Ok(Pin { checkpoint: header.checkpoint, rotation });
+    }
     let request_pin = async |rotation| {
         let certificate: Certificate =
             codec::decode(&source.run_command(rotation, BackupCommand::PinCheckpoint, 0).await?)?;
@@ -171,7 +208,7 @@ async fn pin_checkpoint(source: &GroupSource<'_, impl ClusterAccess>, mut rotati
     Ok(Pin { checkpoint: source.try_members(&mut rotation, request_pin).await?, rotation })
 }
 
-/// Returns `None` if the cluster has gained a group before the cut.
+/// Returns `None` if the cluster has gained a group before the cut, or an added one has started.
 async fn copy_groups(
     sources: &[GroupSource<'_, impl ClusterAccess>],
     pins: &[Pin],
@@ -180,7 +217,8 @@ async fn copy_groups(
     let mut logs = Vec::from_iter(
         sources.iter().zip(pins).map(|(source, pin)| LogCopy::new(source, destination, pin.rotation, pin.checkpoint)),
     );
-    let check_streams = async || collect_results(join_all(sources.iter().map(GroupSource::check_streams)).await);
+    let check_streams =
+        async || collect_results(join_all(iter_started_sources(sources).map(GroupSource::check_streams)).await);
     // A repair during the cut hides a break from the second check, and a rollback hides it from the first.
     check_streams().await?;
     let cut = copy_logs(sources, &mut logs).await?;
@@ -190,6 +228,11 @@ async fn copy_groups(
     logs.iter().flat_map(|log| &log.records).for_each(|record| drop(history.add_record(record.clone())));
     if history.get_registry().groups.len() != sources.len() {
         return Ok(None);
+    }
+    for source in sources.iter().filter(|source| source.genesis_header.is_some()) {
+        if has_started(sources, source.group).await? {
+            return Ok(None);
+        }
     }
     // A failure in one group does not stop the others, whose files the next attempt reuses.
     let copies = sources.iter().zip(pins).zip(logs).zip(cut).map(async |(((source, pin), mut log), cut)| {

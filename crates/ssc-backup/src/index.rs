@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use ssc_crypto::{RegistryHistory, SigningKey, verify_signature};
 use ssc_types::{
-    Certificate, CheckpointId, ClusterId, Digest, Domain, Epoch, GroupId, Height, PublicKey, Purpose, Registry,
+    Certificate, CheckpointId, ClusterId, Digest, Domain, Epoch, GroupId, Header, Height, PublicKey, Purpose, Registry,
     RegistryRecord, Restoration, Scope, Signature, SignedStatement, Statement, Timestamp, codec,
 };
 
@@ -43,7 +43,7 @@ pub(crate) struct GroupIndex {
     pub checkpoint: CheckpointId,
     /// The BLAKE3 digests of files with consecutive blocks, from the checkpoint to at least the cut.
     pub log_parts: Vec<Digest>,
-    /// The last block of the backup.
+    /// The last block of the backup. For an added group that has never started, it is the unsigned header at height 0.
     pub cut: Certificate,
     /// The approximate size of all files.
     pub size_bytes: u64,
@@ -97,6 +97,16 @@ fn compute_cut_time(groups: &[GroupIndex]) -> Timestamp {
     groups.iter().map(|group| group.cut.header.time).max().unwrap_or_default()
 }
 
+/// Returns the header at height 0 of `group`, if a record of `history` has added it to `genesis`.
+pub(crate) fn find_added_genesis_header(
+    genesis: &Registry,
+    history: &RegistryHistory,
+    group: GroupId,
+) -> Option<Header> {
+    let added_genesis = history.build_genesis(group).filter(|_| genesis.get_group(group).is_none())?;
+    Some(ssc_execution::compute_genesis_header(&added_genesis, group))
+}
+
 fn build_statement(cluster: ClusterId, digest: &Digest) -> Statement {
     Scope { cluster, ..Scope::default() }.build_statement(Purpose::Backup, digest)
 }
@@ -128,7 +138,11 @@ impl Backup {
             registry.groups.len()
         );
         let keys = GroupKeys::new(genesis, &history);
-        (0..).zip(&index.groups).try_for_each(|(id, group)| keys.verify_certificate(GroupId(id), &group.cut))?;
+        for (id, GroupIndex { cut, .. }) in (0..).map(GroupId).zip(&index.groups) {
+            if cut.header.height > 0 || find_added_genesis_header(genesis, &history, id).as_ref() != Some(&cut.header) {
+                keys.verify_certificate(id, cut)?;
+            }
+        }
         Ok(Self { digest, history, groups: index.groups, sequence, is_version_2 })
     }
 

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ssc_replica::{CompleteBlock, LoggedBlock};
-use ssc_types::{BACKUP_PART_BYTES, BackupCommand, CheckpointId, Digest, HeaderSummary, Height, RegistryRecord, codec};
+use ssc_types::{
+    BACKUP_PART_BYTES, BackupCommand, Certificate, CheckpointId, Digest, HeaderSummary, Height, RegistryRecord,
+    Signature, codec,
+};
 
 use crate::ClusterAccess;
 use crate::create::Destination;
@@ -66,6 +69,12 @@ impl<'a, C: ClusterAccess> LogCopy<'a, C> {
     /// Copies the log at least up to the block `end`. The blocks from `first_height`, which is above those of earlier calls,
     /// up to `end` become the window.
     pub async fn copy_window(&mut self, first_height: Height, end: &HeaderSummary) -> Result<()> {
+        if let Some(header) = self.source.genesis_header.clone() {
+            let certificate = Some(Certificate { header, signature: Signature::default() });
+            self.window.candidates = vec![Candidate { certificate, dependencies: Vec::new() }];
+            self.is_checkpoint_named = true;
+            return Ok(());
+        }
         if first_height <= self.last_block.0 {
             let cause =
                 anyhow!("a member has sent block {}, but the new block {first_height} is no later", self.last_block.0);

@@ -8,7 +8,9 @@ use anyhow::{Result, anyhow, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ssc_crypto::RegistryHistory;
-use ssc_types::{BackupCommand, BrokenStream, Bytes, GroupId, HeaderSummary, MemberIndex, MonotonicTime, ReplicaId};
+use ssc_types::{
+    BackupCommand, BrokenStream, Bytes, GroupId, Header, HeaderSummary, MemberIndex, MonotonicTime, ReplicaId,
+};
 
 /// A connection to a cluster with a backup key, and a clock.
 #[expect(async_fn_in_trait, reason = "a backup runs on one thread")]
@@ -28,6 +30,12 @@ pub trait ClusterAccess {
     /// Returns the unverified broken streams in the status of `replica`, or an error after a timeout.
     async fn list_broken_streams(&self, replica: ReplicaId) -> Result<Vec<BrokenStream>>;
 
+    /// Returns the certified answer of `group` to [`ssc_types::Inspection::HasReceivedFrom`] for `peer`. Without that answer, a
+    /// backup needs a quorum in every group.
+    async fn has_received_from(&self, _group: GroupId, _peer: GroupId) -> Result<bool> {
+        Ok(true)
+    }
+
     /// Returns the unverified answer of `replica`, or an error after a timeout.
     async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes>;
 }
@@ -41,6 +49,8 @@ pub(crate) struct GroupSource<'a, C> {
     pub cluster: &'a C,
     pub group: GroupId,
     pub member_count: usize,
+    /// It is set for an added group that has never started. The backup then has its empty state, and asks no member.
+    pub genesis_header: Option<Header>,
     max_bytes_per_s: NonZeroU64,
     /// When the rate allows the next request.
     next_request_time: Cell<MonotonicTime>,
@@ -48,7 +58,7 @@ pub(crate) struct GroupSource<'a, C> {
 
 impl<'a, C: ClusterAccess> GroupSource<'a, C> {
     pub fn new(cluster: &'a C, group: GroupId, member_count: usize, max_bytes_per_s: NonZeroU64) -> Self {
-        Self { cluster, group, member_count, max_bytes_per_s, next_request_time: Cell::default() }
+        Self { cluster, group, member_count, genesis_header: None, max_bytes_per_s, next_request_time: Cell::default() }
     }
 
     /// Returns the member at `rotation` modulo their number.

@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::json;
-use ssc_client::{Client, ClientSettings, RegistryHistory};
+use ssc_client::{Client, ClientSettings};
 use ssc_cluster::{AddedGroups, ClusterPlan, Inventory, StagedKeys};
-use ssc_types::{GroupId, MAX_GROUP_COUNT, Registry, RegistryRecord, ReplicaPhase};
+use ssc_types::{GroupId, MAX_GROUP_COUNT, Registry, ReplicaPhase, Slot};
 
 pub use self::host::{NodeGrowArguments, run_node_grow};
 pub use self::rebalance::{RebalanceArguments, run_rebalance};
@@ -72,7 +72,10 @@ pub async fn run_grow(arguments: GrowArguments, printer: Printer) -> Result<Exit
     let group_count = inventory.as_ref().map_or(groups.unwrap_or(0).into(), |inventory| inventory.groups);
     let registry = if deal.is_some() { client.get_current_registry() } else { client.fetch_registry().await };
     let old_count = registry.groups.len();
-    ensure!(group_count >= old_count, "the cluster has {old_count} groups, and cannot shrink to {group_count}");
+    ensure!(
+        group_count >= old_count,
+        "the cluster has {old_count} groups, and cannot shrink to {group_count}; a growth to {old_count} finishes any earlier one"
+    );
     if let Some(inventory) = inventory.as_ref().filter(|_| group_count > old_count || dry_run || deal.is_some()) {
         let hosts = print_hosts(inventory, inventory.place_added_replicas(&registry)?, printer);
         if let Some(path) = &deal {
@@ -120,7 +123,8 @@ pub async fn run_grow(arguments: GrowArguments, printer: Printer) -> Result<Exit
         StagedKeys::new(&cluster_path).install_replicas(&client, &cluster_path.with_file_name("data")).await?;
     }
 
-    let first_group = find_newest_growth(&client.get_history());
+    // An earlier growth may have been interrupted, so all added groups count.
+    let first_group = GroupId(registry.route_slot(Slot::MAX).0 + 1);
     for (group, _) in registry.iter_groups().skip(first_group.to_index()) {
         wait_for_quorum(&client, group, timeout).await?;
     }
@@ -144,15 +148,6 @@ fn ensure_local_cluster(cluster: &ClusterArguments, registry: &Registry) -> Resu
         }
         None => Ok(()),
     }
-}
-
-/// Returns the first group of the newest update that adds groups, or else the first group without slots.
-fn find_newest_growth(history: &RegistryHistory) -> GroupId {
-    let added_group = history.get_records().iter().rev().find_map(|record| match &**record {
-        RegistryRecord::Update(signed) => signed.update.find_added_group(),
-        RegistryRecord::Handover(..) => None,
-    });
-    added_group.unwrap_or(GroupId(history.get_registry().route_slot(u16::MAX).0 + 1))
 }
 
 async fn wait_for_quorum(client: &Client, group: GroupId, timeout: Duration) -> Result<()> {

@@ -328,6 +328,8 @@ pub enum Inspection {
     ListMoves,
     /// Returns a [`crate::SlotUsagePage`] to an operator, from this name on.
     MeasureSlots(Option<ServiceName>),
+    /// Returns to any key whether the group has inducted a message or an acknowledgement of this group, or may have.
+    HasReceivedFrom(crate::GroupId),
 }
 
 impl Inspection {
@@ -343,7 +345,8 @@ impl Inspection {
             | Self::ListRoutes(_)
             | Self::GetFirstGroupKey(_)
             | Self::ListMoves
-            | Self::MeasureSlots(_) => None,
+            | Self::MeasureSlots(_)
+            | Self::HasReceivedFrom(_) => None,
         }
     }
 }

@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use ssc_backup::ClusterAccess;
 use ssc_client::{Client, ClientSettings, PreparedRequest, RegistryHistory, SigningKey};
 use ssc_types::{
-    Action, BackupCommand, BrokenStream, Bytes, Digest, GroupId, HeaderSummary, MonotonicTime, Nonce, ReplicaId,
-    RequestReference, Timestamp,
+    Action, BackupCommand, BrokenStream, Bytes, Digest, GroupId, HeaderSummary, Inspection, MonotonicTime, Nonce,
+    ReplicaId, RequestReference, Timestamp,
 };
 use tokio::time::Instant;
 
@@ -64,6 +64,10 @@ impl ClusterAccess for ClientAccess {
 
     async fn list_broken_streams(&self, replica: ReplicaId) -> Result<Vec<BrokenStream>> {
         Ok(self.public_client.get_status(replica).await?.broken_streams)
+    }
+
+    async fn has_received_from(&self, group: GroupId, peer: GroupId) -> Result<bool> {
+        Ok(self.public_client.run_inspection(&SigningKey::generate(), group, Inspection::HasReceivedFrom(peer)).await?)
     }
 
     async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes> {

@@ -147,7 +147,13 @@ async fn run_create(arguments: CreateArguments, printer: Printer) -> Result<Exit
         create_backup(&ClientAccess::connect(cluster, &settings.key).await?, &store, &settings, &progress, report_retry)
             .await
     };
-    let (mut report, text) = describe_backup(&run_locked(&store, LockKind::Create, &progress, work).await?);
+    let backup = run_locked(&store, LockKind::Create, &progress, work).await?;
+    for (group, _) in backup.list_heights().into_iter().enumerate().filter(|(_, height)| *height == 0) {
+        print_diagnostic(format_args!(
+            "warning: group {group} has no quorum and has hosted no service, so it is stored as empty"
+        ));
+    }
+    let (mut report, text) = describe_backup(&backup);
     report["copied_bytes"] = progress.get_copied_bytes().into();
     printer.print_result(&report, format_args!("{text}, copied {}", format_size(progress.get_copied_bytes())));
     Ok(ExitStatus::Success)

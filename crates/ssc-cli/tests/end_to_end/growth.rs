@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use ssc_client::{Client, SigningKey, build_call};
 use ssc_node::PortReservation;
-use ssc_types::{Bytes, GroupId};
+use ssc_types::{Bytes, GroupId, MoveOrder, MovePhase, MoveScope, Slot};
 
 use crate::gateway::Gateway;
 use crate::harness::{COUNTER_MODULE, Cluster, Process, SSC, TEST_MODULE, wait_until};
@@ -225,6 +225,43 @@ fn dealt_groups_are_added() {
     let _ = fs::remove_file(cluster.get_path(".ssc/cluster.toml.history"));
     let report = cluster.run_line("cluster recover --group 0 --key .ssc/operator.key --confirm").parse_json(0);
     assert_eq!(report["unverified_groups"], json!([1, 2]));
+}
+
+#[test]
+fn group_that_never_starts_blocks_no_move_or_backup() {
+    let (hosts, _processes, _reservation) = prepare_growth();
+    let (old, mut new) = (&hosts.cluster, Cluster::prepare());
+    old.run_line(&format!("service create dev/a {COUNTER_MODULE} --group 0")).parse_json(0);
+    old.run_line("call dev/a add [7]").parse_json(0);
+    old.run_line("cluster grow grown.toml --deal added").parse_json(0);
+    let coordinator = start_command(&hosts, "coordinator.log", &["cluster", "grow", "grown.toml", "--dealt=added"]);
+    wait_for_log(&hosts, "coordinator.log", "waiting until group 2 serves");
+    drop(coordinator);
+    assert_eq!(old.run_line("service move dev/a --group 1").parse_json(0)["group"], 1);
+    let report = old.run_line("backup create --store store").parse_json(0);
+    assert_eq!(report["heights"][2], 0);
+    old.run_line("backup verify --store store").parse_json(0);
+
+    let [store_path, source_path] = ["store", ".ssc/cluster.toml"].map(|path| old.get_path(path));
+    let (id, store, source) = (report["backup"].as_str().unwrap(), store_path.display(), source_path.display());
+    new.run_line(&format!("backup restore {id} --store {store} --source {source} --local .ssc")).parse_json(0);
+    new.start_dev(&[]);
+    assert_eq!(new.run_line("service move dev/a --group 2").parse_json(0)["group"], 2);
+    assert_eq!(new.run_line("query dev/a get_count").parse_json(0)["reply"], 7);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn growth_also_fills_the_groups_of_an_interrupted_one() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_line("cluster grow --groups 2").parse_json(0);
+    // Group 1 has no slot afterwards, as if the command had stopped before its moves.
+    let (client, scope) = (cluster.create_client(), MoveScope::Slots { first: 0, last: Slot::MAX });
+    client.fetch_registry().await;
+    let order = MoveOrder { scope, destination: GroupId(0), max_bytes_per_second: 1 << 30 };
+    let key = ssc_client::load_signing_key(cluster.get_path(".ssc/operator.key")).unwrap();
+    let status = client.run_move(&key, GroupId(1), &order, |_| {}).await;
+    assert_eq!(status.unwrap().phase, MovePhase::Finished);
+    assert_eq!(cluster.run_line("cluster grow --groups 3").parse_json(0)["moved"]["slot_count"], 2 * 21_845);
 }
 
 #[test]

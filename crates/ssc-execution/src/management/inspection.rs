@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use ssc_types::{
-    CallOutcome, Caller, Digest, Inspection, ModuleDescription, PublicKey, RejectionReason, ServiceDescription,
-    ServiceName, ServicePage,
+    CallOutcome, Caller, Digest, GroupId, Inspection, ModuleDescription, PublicKey, RejectionReason,
+    ServiceDescription, ServiceName, ServicePage,
 };
 
 use super::access::{is_valid_controller, read_metadata};
@@ -77,8 +77,18 @@ fn evaluate_inspection(context: &mut BlockContext, sender: &PublicKey, inspectio
         }
         Inspection::ListMoves => build_reply(&list_moves(context)),
         Inspection::MeasureSlots(start) => build_reply(&measure_slots(context, sender, start.as_ref())?),
+        Inspection::HasReceivedFrom(peer) => build_reply(&has_received_from(context, *peer)),
         Inspection::ListModules(after) => build_reply(&list_modules(context, sender, after.as_ref())?),
     })
+}
+
+/// A repair resets the indices of the streams, so any repair counts.
+fn has_received_from(context: &BlockContext, peer: GroupId) -> bool {
+    let (streams, snapshot) = (&context.state.streams, context.state.streams.get_snapshot());
+    context.registry.get_group(peer).is_some()
+        && (snapshot.get_inducted_index(peer) > 0
+            || snapshot.get_acknowledged_index(peer) > 0
+            || streams.get_generation(peer) > 0)
 }
 
 /// Visits only names that `sender` may manage, so that the cursor reveals no other. The names of its namespaces are
