@@ -46,8 +46,8 @@ authoritative. Any other entry names a group that has hosted those names later t
    sends the entries of those services that the block wrote. A service that is created in the range joins the batch. The destination stages
    everything under new service IDs to which no name refers.
 4. Once the copy is acknowledged, the source sends the *handoff* at the start of one block: service records, timers and invocations. In the same
-   block it changes its route, forwards the queued calls, answers the queued requests, ends the leases and starts to erase its copy.
-5. The destination installs the handoff in one block, and confirms it. Until then, the source retains the handoff.
+   block it changes its route, forwards the queued calls, answers the queued requests, and ends the leases.
+5. The destination installs the handoff in one block, and confirms it. Only then does the source erase its copy.
 
 Until step 4 the source may abort, and the service has never stopped. The destination can only ask for an abort, and stores what arrives until it hears of one.
 

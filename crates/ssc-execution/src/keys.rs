@@ -148,7 +148,9 @@ pub enum Table {
     RetainedMessage = 0x4f,
     /// Source, batch ID → the conditions that this group has accepted for that batch.
     IncomingConditions = 0x47,
-    /// Source, batch ID → nothing, for some time after the installation of that batch.
+    /// Destination, batch ID → the state of a batch that was handed off, until its installation is confirmed.
+    RetainedBatch = 0x46,
+    /// Source, batch ID → nothing, for each batch that this group has installed.
     InstalledBatch = 0x6e,
     /// Name hash → nothing, for a name that was moved to this group singly, before the slots around it.
     SingleName = 0x6f,

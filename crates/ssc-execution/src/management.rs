@@ -31,7 +31,7 @@ pub use self::export::save_preimages;
 use self::export::{finish_export, start_export};
 use self::import::{Replacement, cancel_import, finish_import, import_page, start_import};
 pub use self::inspection::run_inspection;
-pub use self::module_store::{pin_module, read_module_digest, release_module, upload_module};
+pub use self::module_store::{acquire_module, pin_module, read_module_digest, release_module, upload_module};
 pub use self::moving::{
     MovedModule, MovedRecords, install_moved_records, list_pinned_modules, read_moved_module, read_moved_records,
     read_moved_schemas, store_moved_module, store_moved_schema,
@@ -307,12 +307,13 @@ fn delete_service(context: &mut BlockContext, name: &ServiceName) -> CommandResu
     let service = require_service(context, name)?;
     open_key_store(context).insert_former_state(name, service.id)?;
     remove_service(context, name, &service)?;
+    start_reclaiming(context, &service);
     context.state.scheduler.set_paused(name, false);
     context.reject_queued_calls(name)?;
     Ok(SUCCESS)
 }
 
-/// Removes the records of a service that is deleted or has moved, and starts to erase its state.
+/// Removes the records of a service that is deleted or has moved. Its state stays until [`start_reclaiming`].
 pub fn remove_service(context: &mut BlockContext, name: &ServiceName, service: &Service) -> Result<(), StateError> {
     let metadata = read_metadata(context.tree, service.id)?;
     context.add_group_bytes(-metadata.measure_records());
@@ -325,7 +326,6 @@ pub fn remove_service(context: &mut BlockContext, name: &ServiceName, service: &
     context.tree.delete(&Table::ErrorCounts.build_key(&[service.id]));
     context.state.services.set_service(name, None);
     context.output.events.end_subscriptions(name, *service);
-    start_reclaiming(context, service);
     Ok(())
 }
 

@@ -112,7 +112,7 @@ pub(super) fn read_module_record(context: &BlockContext, id: u64) -> Result<Modu
     decode_record(&key, &read_required(context.tree, &key)?)
 }
 
-pub(super) fn acquire_module(context: &mut BlockContext, id: u64) -> Result<(), StateError> {
+pub fn acquire_module(context: &mut BlockContext, id: u64) -> Result<(), StateError> {
     change_module(context, id, |record| record.reference_count += 1)
 }
 

@@ -69,6 +69,13 @@ pub struct IncomingBatch {
 }
 
 impl IncomingBatch {
+    /// `offer_bytes` is the size of the message with `offer`.
+    pub fn new(source: GroupId, id: u64, offer: Offer, offer_bytes: u64) -> Self {
+        let receipt = Receipt { bytes: offer_bytes, has_new_module: false };
+        let (module_ids, confirmed_bytes, is_refused, conditions) = Default::default();
+        Self { source, id, offer, module_ids, receipt, confirmed_bytes, is_refused, conditions }
+    }
+
     fn build_key(&self) -> Key {
         Table::IncomingBatch.build_key(&[self.source.0.into(), self.id])
     }
@@ -100,10 +107,7 @@ pub(super) fn handle_source_message(
 ) -> Result<(), StateError> {
     let Some(mut batch) = context.state.moves.incoming.remove(&(source, id)) else {
         let SourceMessage::Offer(offer) = message else { return Ok(()) };
-        let (module_ids, receipt) = (BTreeMap::new(), Receipt { bytes: message_bytes, has_new_module: false });
-        let (confirmed_bytes, is_refused, conditions) = Default::default();
-        let batch = IncomingBatch { source, id, offer, module_ids, receipt, confirmed_bytes, is_refused, conditions };
-        return handle_offer(context, batch);
+        return handle_offer(context, IncomingBatch::new(source, id, offer, message_bytes));
     };
     batch.receipt.bytes += message_bytes;
     let previous_bytes = context.state.counters.storage_bytes;

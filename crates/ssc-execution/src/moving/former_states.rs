@@ -13,7 +13,6 @@ use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
 use crate::idempotency::{MovedKeyTotals, open_key_store};
 use crate::keys::Table;
-use crate::reclaim::restart_reclaiming;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct MovedFormerState {
@@ -56,7 +55,7 @@ pub(super) fn prepare_former_states(
     Ok(true)
 }
 
-/// Gives the prepared former states to the destination, and erases them in this group.
+/// Gives the prepared former states to the destination.
 pub(super) fn hand_off_former_states(
     context: &mut BlockContext,
     outgoing: &mut OutgoingMove,
@@ -67,8 +66,6 @@ pub(super) fn hand_off_former_states(
     {
         context.charge_fuel(8 * STATE_ENTRY_FUEL);
         let key_totals = open_key_store(context).read_key_totals(service_id)?;
-        open_key_store(context).remove_former_state(&name, service_id);
-        restart_reclaiming(context, service_id)?;
         states.push(MovedFormerState { name, service_id, key_totals });
     }
     if !states.is_empty() {

@@ -12,6 +12,7 @@ use super::conditions::request_conditions;
 use super::former_states::{hand_off_former_states, prepare_former_states};
 use super::messages::SourceMessage;
 use super::relays::{RelayTarget, build_moved_caller_key, create_relay, take_foreign_request, write_relay};
+use super::retained_batch::retain_batch;
 use super::routes::{RoutedCall, route_call, set_routes};
 use super::single_names::remove_single_names;
 use super::source::{Batch, OutgoingMove, Stage, StepResult, list_live_members, restart_batch, send_to_destination};
@@ -130,6 +131,7 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
     let schemas = read_moved_schemas(context, module_ids)?;
     send_to_destination(context, outgoing, SourceMessage::Schemas(schemas));
     send_key_usages(context, outgoing, &services)?;
+    retain_batch(context, outgoing, &services)?;
     services.iter_mut().try_for_each(|moved| detach_service(context, moved, destination))?;
     hand_off_former_states(context, outgoing)?;
     remove_single_names(context, &names)?;

@@ -3,7 +3,7 @@
 //! # Invariants
 //!
 //! - A name has at most one *host*, the group whose own route for it names itself. It has none while a handoff travels.
-//! - A stream repair discards no handoff: the source retains it until the destination confirms its installation.
+//! - The source retains the state and the handoff of a batch until the destination confirms its installation.
 //! - Any other route names a group that has hosted the name later, so following routes ends at the host.
 //! - A path between a caller and a callee is used only after a fence has passed the previous path.
 
@@ -19,6 +19,7 @@ mod key_expiry;
 mod messages;
 mod orders;
 mod relays;
+mod retained_batch;
 mod retransmission;
 mod routes;
 mod single_names;

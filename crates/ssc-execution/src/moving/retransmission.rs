@@ -9,8 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ssc_types::{Bytes, GroupId, MAX_PAYLOAD_BYTES, StateError, StateRead, StateWrite, codec};
 
 use super::destination::discard_batches;
-use super::messages::{DestinationMessage, MoveMessage, send_move_message};
-use super::orders::RETENTION_MS;
+use super::messages::{DestinationMessage, MoveMessage, SourceMessage, send_move_message};
 use super::read_records;
 use super::source::Stage;
 use crate::context::BlockContext;
@@ -49,24 +48,32 @@ pub(super) fn release_messages(
     Ok(())
 }
 
+/// Returns the size and the content of the retained messages whose keys start with `numbers`, by batch ID and offset.
+pub(super) fn read_retained_messages(
+    context: &BlockContext,
+    numbers: &[u64],
+) -> Result<BTreeMap<[u64; 2], (u64, SourceMessage)>, StateError> {
+    let (fragments, mut messages) =
+        (read_records::<Bytes>(context.tree, Table::RetainedMessage, numbers)?, BTreeMap::new());
+    let read_position = |key: &Key| [1, 2].map(|index| read_key_number(key, index));
+    for fragments in fragments.chunk_by(|left, right| read_position(&left.0) == read_position(&right.0)) {
+        let (key, encoding) = (&fragments[0].0, Vec::from_iter(fragments.iter().map(|(_, bytes)| &bytes[..])).concat());
+        if let MoveMessage::Source(_, message) = decode_record(key, &encoding)? {
+            messages.insert(read_position(key), (encoding.len() as u64, message));
+        }
+    }
+    Ok(messages)
+}
+
 /// Starts the repaired stream to `peer`. All moves to `peer` before their handoffs must have ended.
 pub(super) fn retransmit_messages(context: &mut BlockContext, peer: GroupId) -> Result<(), StateError> {
-    let mut encodings = BTreeMap::<_, Vec<u8>>::new();
-    for (key, fragment) in read_records::<Bytes>(context.tree, Table::RetainedMessage, &[peer.0.into()])? {
-        let (batch_id, offset) = (read_key_number(&key, 1), read_key_number(&key, 2));
-        encodings.entry((batch_id, offset)).or_default().extend_from_slice(&fragment);
-    }
     // A handoff of protocol version 2 has no retained message.
     let moves = context.state.moves.outgoing.values();
     let handed_off = moves.filter(|other| (other.status.destination, other.batch.stage) == (peer, Stage::HandedOff));
     let mut batch_ids = BTreeSet::from_iter(handed_off.map(|outgoing| outgoing.batch.id));
-    for ((batch_id, offset), encoding) in encodings {
+    for ([batch_id, offset], (bytes, message)) in read_retained_messages(context, &[peer.0.into()])? {
         batch_ids.insert(batch_id);
-        let key = Table::RetainedMessage.build_key(&[peer.0.into(), batch_id, offset]);
-        if let MoveMessage::Source(_, message) = decode_record(&key, &encoding)? {
-            let message = MoveMessage::Retransmission { batch_id, offset, bytes: encoding.len() as u64, message };
-            send_move_message(context, peer, &message);
-        }
+        send_move_message(context, peer, &MoveMessage::Retransmission { batch_id, offset, bytes, message });
     }
     send_move_message(context, peer, &MoveMessage::Repair(batch_ids));
     Ok(())
@@ -76,10 +83,10 @@ fn build_installation_key(source: GroupId, batch_id: u64) -> Key {
     Table::InstalledBatch.build_key(&[source.0.into(), batch_id])
 }
 
-/// Records an installation, whose confirmation a repair may discard.
+/// Records an installation, whose confirmation a repair may discard. The record never expires, because without it the source
+/// would host the names too.
 pub(super) fn record_installation(context: &mut BlockContext, source: GroupId, batch_id: u64) {
-    let expiry = context.state.clock.served_time.add_ms(RETENTION_MS);
-    context.tree.put_expiring(&build_installation_key(source, batch_id), Bytes::new(), expiry);
+    context.tree.put(&build_installation_key(source, batch_id), Bytes::new());
 }
 
 /// Discards the batches from `source` that its retransmissions have not completed, and reports the result for `batch_ids`.

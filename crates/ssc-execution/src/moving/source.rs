@@ -17,6 +17,7 @@ use super::former_states::add_former_members;
 use super::handoff::{find_last_handoff_hash, hand_off_batch};
 use super::holds::{find_unfinished_hold, repeat_fences};
 use super::key_expiry::convert_key_expiries;
+use super::retained_batch::release_batch;
 use super::retransmission::{release_messages, retain_message};
 use super::space::build_reservation_key;
 use super::trust::{add_successor, exchange_successors};
@@ -347,9 +348,11 @@ pub(super) fn handle_destination_message(
     message: DestinationMessage,
 ) -> Result<(), StateError> {
     // The move may have ended since the handoff.
-    if matches!(message, DestinationMessage::Installed | DestinationMessage::UnknownBatch) {
-        release_messages(context, peer, batch_id, u64::MAX)?;
-    }
+    let is_retained = match message {
+        DestinationMessage::Installed => release_batch(context, peer, batch_id, true)?,
+        DestinationMessage::UnknownBatch => release_batch(context, peer, batch_id, false)?,
+        DestinationMessage::Receipt(_) | DestinationMessage::Refusal(_) => false,
+    };
     let is_match = |other: &OutgoingMove| (other.status.destination, other.batch.id) == (peer, batch_id);
     let Some(mut outgoing) = take_moves(context, is_match).pop() else { return Ok(()) };
     let (batch, time) = (&mut outgoing.batch, context.state.clock.timer_time);
@@ -365,9 +368,9 @@ pub(super) fn handle_destination_message(
         }
         (DestinationMessage::Installed, Stage::HandedOff) => start_batch(context, &mut outgoing),
         (DestinationMessage::UnknownBatch, Stage::HandedOff) => {
-            outgoing.status.phase = MovePhase::Failed(format!(
-                "group {peer} has no record of the last handoff; if it lacks those services, restore a backup"
-            ));
+            let result = if is_retained { "its services stay" } else { "if it lacks those services, restore a backup" };
+            outgoing.status.phase =
+                MovePhase::Failed(format!("group {peer} has no record of the last batch; {result}"));
         }
         _ => {}
     }

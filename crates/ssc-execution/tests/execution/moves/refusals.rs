@@ -166,4 +166,8 @@ fn added_group_that_never_starts_delays_no_move() {
     (0..2).for_each(|group| cluster.run_block(group, Some(build_payload(&[&record]))));
     assert_eq!(cluster.groups[0].replica.executor.get_registry().groups.len(), 3);
     [1, 0].into_iter().for_each(|destination| cluster.move_service(&services[0], destination));
+    for (peer, expected) in [(1, true), (2, false), (3, false)] {
+        let outcome = cluster.run_as_operator(GroupId(0), Action::Inspect(Inspection::HasReceivedFrom(GroupId(peer))));
+        assert_eq!(decode_reply::<bool>(&outcome), expected, "group {peer}");
+    }
 }

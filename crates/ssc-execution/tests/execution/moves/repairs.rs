@@ -81,7 +81,7 @@ fn run_repaired_move(first_repair_round: u64, random: &mut ChaCha8Rng) -> bool {
     lines.retain(|line| started_calls.insert(line.clone()));
     assert!(lines.is_sorted(), "{lines:?}");
     (0..2)
-        .for_each(|group| assert_eq!(cluster.count_keys(group, 0x47..0x4a) + cluster.count_keys(group, 0x4b..0x50), 0));
+        .for_each(|group| assert_eq!(cluster.count_keys(group, 0x46..0x4a) + cluster.count_keys(group, 0x4b..0x50), 0));
     // The replay takes most of the time.
     if has_discarded_handoff && random.random_bool(0.3) {
         cluster.finish_move_test(&services);
@@ -99,17 +99,62 @@ fn repairs_of_healthy_streams_at_any_step_keep_the_service_in_one_group() {
 }
 
 #[test]
-fn destination_that_was_rolled_back_installs_no_incomplete_copy() {
-    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1, 2]);
-    let status = cluster.start_move(GroupId(0), build_order(build_scope(&services[0]), 1));
-    cluster.wait_for_move(&status, |status| status.phase == MovePhase::Copying);
-    let height = cluster.groups[1].replica.executor.get_header().height;
-    cluster.wait_for_handoff(&services[0]);
-    cluster.restore_group(1, height);
-    let repair = cluster.sign_next_repair();
-    (0..2).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
-    let phase = cluster.wait_for_move(&status, MoveStatus::has_ended).phase;
-    assert!(matches!(&phase, MovePhase::Failed(cause) if cause.contains("restore a backup")), "{phase:?}");
-    assert_eq!(cluster.find_host(&services[0]), None);
-    (0..2).for_each(|group| assert_eq!(cluster.count_keys(group, 0x4b..0x50), 0));
+fn source_keeps_the_service_if_a_rollback_of_the_destination_has_lost_its_copy() {
+    for lost_block_count in [1, 2, 4, 9] {
+        let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1, 2]);
+        let [service, neighbour, peer] = &services;
+        let min_height = cluster.groups[1].replica.executor.get_header().height;
+        let keyed_call = build_call(service, "append", ("keyed",));
+        let id = cluster.submit_with_key(&keyed_call, "key");
+        let keyed_outcome = cluster.wait_for_outcome(id);
+        cluster.call_update::<serde::de::IgnoredAny>(service, "emit_events", ("event", 1, 5));
+        cluster.call_update::<serde::de::IgnoredAny>(service, "set_timers", (5_000, false));
+        let open_ids = [
+            cluster.submit_update(service, "append_after_sleep", ("slept", 4_000)),
+            cluster.submit_update(service, "collect_unordered", (peer, [4_000])),
+        ];
+        let status = cluster.start_move(GroupId(0), build_order(build_scope(service), 1));
+        cluster.wait_for_handoff(service);
+        let height = cluster.groups[1].replica.executor.get_header().height;
+        // The last count also loses the permit.
+        cluster.restore_group(
+            1,
+            if lost_block_count == 9 { min_height } else { min_height.max(height - lost_block_count) },
+        );
+        let change = RegistryChange::RepairStreams { group: GroupId(1), peers: vec![GroupId(0), GroupId(2)] };
+        let repair = sign_change(&cluster.registry, change);
+        (0..3).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
+        let calls = Vec::from_iter((0..8).map(|index| {
+            cluster.run_rounds(1);
+            [peer, neighbour].map(|caller| {
+                let arguments = (format!("{caller} {index}"), true, false);
+                cluster.submit_update(caller, "forward", (service, "append_and_fail", arguments))
+            })
+        }));
+
+        let phase = cluster.wait_for_move(&status, MoveStatus::has_ended).phase;
+        let group = GroupId((phase == MovePhase::Finished).into());
+        assert!(group == GroupId(0) || lost_block_count < 9);
+        assert_eq!(cluster.find_host(service), Some(group), "{lost_block_count} lost blocks: {phase:?}");
+        cluster.drain_work();
+        assert_eq!(cluster.describe_moved_service(service).timer_count, 0);
+        open_ids.into_iter().for_each(|id| _ = cluster.wait_for_outcome(id));
+        for id in calls.concat() {
+            assert!(cluster.wait_for_reply::<Result<Result<(), String>, CallError>>(id).is_ok());
+        }
+        let id = cluster.submit_with_key(&keyed_call, "key");
+        assert_eq!(cluster.wait_for_outcome(id), keyed_outcome);
+        let (mut lines, mut known_lines) = (cluster.list_lines(service), std::collections::BTreeSet::new());
+        lines.retain(|line| known_lines.insert(line.clone()));
+        for caller in [peer, neighbour] {
+            let caller_lines = Vec::from_iter(lines.extract_if(.., |line| line.starts_with(caller)));
+            assert_eq!(caller_lines, Vec::from_iter((0..8).map(|index| format!("{caller} {index}"))));
+        }
+        assert_eq!(lines[..3], ["keyed", "slept", "timer"]);
+        // The destination of a further move counts the storage anew.
+        let description = cluster.describe_moved_service(service);
+        cluster.move_service(service, 2);
+        assert_eq!(cluster.describe_moved_service(service), ServiceDescription { group: GroupId(2), ..description });
+        cluster.finish_move_test(&services);
+    }
 }

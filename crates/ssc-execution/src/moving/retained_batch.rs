@@ -1,0 +1,110 @@
+//! The state of a batch in its source, from the handoff until the destination reports the result.
+//!
+//! No name refers to it, so it runs nothing. The source erases it once the destination has installed the batch. A destination that
+//! was rolled back to before its copy reports that it never will, and the source then installs the retained handoff itself.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use ssc_types::{GroupId, HashRange, HashRanges, ServiceName, StateError, StateWrite, Timestamp};
+
+use super::destination::{IncomingBatch, Offer};
+use super::handoff::MovedService;
+use super::installation::install_batch;
+use super::messages::SourceMessage;
+use super::relays::end_moved_calls;
+use super::retransmission::{read_retained_messages, release_messages};
+use super::source::OutgoingMove;
+use crate::context::BlockContext;
+use crate::idempotency::open_key_store;
+use crate::keys::{Key, Table, read_record};
+use crate::management::{acquire_module, release_module};
+use crate::reclaim::{restart_reclaiming, start_reclaiming};
+use crate::services::Service;
+use crate::timers::MethodTimer;
+
+/// No batch of another group has this ID, so the keys that a reinstallation stages are its own.
+const REINSTALLED_BATCH_ID: u64 = u64::MAX;
+
+#[derive(Debug, Serialize, Deserialize)]
+struct RetainedBatch {
+    names: HashRanges,
+    /// Their `storage_bytes` exclude the timers, which are in the handoff.
+    services: Vec<Service>,
+    former_states: Vec<(ServiceName, u64)>,
+    /// The batch holds a reference to each.
+    module_ids: BTreeSet<u64>,
+}
+
+fn build_batch_key(destination: GroupId, batch_id: u64) -> Key {
+    Table::RetainedBatch.build_key(&[destination.0.into(), batch_id])
+}
+
+/// Retains the state of `services` and of the former states of the batch. It must precede their removal.
+pub(super) fn retain_batch(
+    context: &mut BlockContext,
+    outgoing: &OutgoingMove,
+    moved_services: &[MovedService],
+) -> Result<(), StateError> {
+    let (key, names) = (build_batch_key(outgoing.status.destination, outgoing.batch.id), outgoing.batch.names.clone());
+    let mut services = Vec::new();
+    for MovedService { service, timers, .. } in moved_services {
+        let sizes = timers.iter().map(|(_, value)| MethodTimer::decode(&key, value).map(|timer| timer.measure_size()));
+        services.push(Service { storage_bytes: service.storage_bytes - sizes.sum::<Result<u64, _>>()?, ..*service });
+    }
+    let module_ids = BTreeSet::from_iter(moved_services.iter().flat_map(MovedService::iter_module_ids));
+    module_ids.iter().try_for_each(|id| acquire_module(context, *id))?;
+    let former_states = open_key_store(context).list_former_states(names.get_ranges(), usize::MAX)?;
+    context.tree.put_record(&key, &RetainedBatch { names, services, former_states, module_ids }, false);
+    Ok(())
+}
+
+/// Erases the batch if `destination` has installed it, and otherwise makes this group its host again. Returns whether the batch
+/// was retained, which no handoff of protocol version 2 is.
+pub(super) fn release_batch(
+    context: &mut BlockContext,
+    destination: GroupId,
+    batch_id: u64,
+    is_installed: bool,
+) -> Result<bool, StateError> {
+    let key = build_batch_key(destination, batch_id);
+    let Some(retained) = read_record::<RetainedBatch>(context.tree, &key)? else { return Ok(false) };
+    context.tree.delete(&key);
+    if is_installed {
+        retained.services.iter().for_each(|service| start_reclaiming(context, service));
+        for (name, service_id) in &retained.former_states {
+            open_key_store(context).remove_former_state(name, *service_id);
+            restart_reclaiming(context, *service_id)?;
+        }
+    } else {
+        for (_, message) in read_retained_messages(context, &[destination.0.into(), batch_id])?.into_values() {
+            if let SourceMessage::Handoff { services, .. } = message {
+                reinstall_services(context, destination, &retained, services)?;
+            }
+        }
+    }
+    release_messages(context, destination, batch_id, u64::MAX)?;
+    retained.module_ids.into_iter().try_for_each(|id| release_module(context, id))?;
+    Ok(true)
+}
+
+/// Installs `services` as if `peer` had handed them off, with the retained state as their copy.
+fn reinstall_services(
+    context: &mut BlockContext,
+    peer: GroupId,
+    retained: &RetainedBatch,
+    services: Vec<MovedService>,
+) -> Result<(), StateError> {
+    let (range, names) = (HashRange { first: 0, last: u64::MAX }, retained.names.clone());
+    let offer =
+        Offer { range, names, storage_bytes: 0, idempotency_bytes: 0, pending_bytes: 0, timer_time: Timestamp(0) };
+    let mut batch = IncomingBatch::new(peer, REINSTALLED_BATCH_ID, offer, 0);
+    batch.module_ids.extend(retained.module_ids.iter().map(|id| (*id, *id)));
+    for service in &retained.services {
+        context.tree.put_record(&batch.build_staged_key(service.id), service, false);
+        // The handoff has dropped the tasks of its cancelled timers.
+        context.add_cancelled_tasks(service.id, i64::MIN)?;
+    }
+    install_batch(context, &batch, services, 0)?;
+    end_moved_calls(context, peer)
+}
