@@ -11,7 +11,7 @@ If only the deployed module decodes the result, the new one must decode every va
 
 **Test.** `removed_default_beside_a_validated_field_needs_every_value_to_decode`.
 
-**Cost.** One decoding per field, up to 40 million fuel per upgrade.
+**Cost.** One decoding per field, within the fuel of [rollout-7](bug-rollout-7-large-value-hides-removed-default.md).
 
 **Limit.** A struct that first occurs beyond that fuel is not examined, like a validation in known-4.
 

@@ -11,4 +11,7 @@
 **Failed attempt.** A `Vec` of references counted as a set. An ordered list that is encoded through references has the same type, so its reordering was
 discarded ([fields-1](bug-fields-1-reorder-is-discarded.md)). That is worse than a refusal, and the rule was removed.
 
+A second rule was only worked through on paper: accept a value whose two decodings differ in order. Two decodings of a small table often
+agree, and the merge pairs the elements of a `Vec` by index, so it could give unknown data to another entry.
+
 **Remedy.** The refusal loses nothing, and `collect_seq(map.iter())` is accepted: `hash_map_that_is_encoded_as_pairs_is_writable` in `crates/ssc-sdk/src/storage/merge/ownership_tests.rs`.
