@@ -7,7 +7,7 @@
 **Cause.** Nobody could compare a block below the trimmed log.
 
 **Fix.** A leader resigns after a restart, so a history from old copies begins with a new view. The log now keeps the ID of the first block
-of each of the last 256 views, and a tip names its newest one. A block of an earlier view at a greater height, or another first block of the
+of each of the last 256 views, and each connection starts with the newest one. A block of an earlier view at a greater height, or another first block of the
 same view, shows the fork.
 
 **Test.** `lost_blocks_below_the_trimmed_log_are_abandoned` in `ssc-replica` failed before.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use ssc_consensus::Block;
+use ssc_consensus::{Block, BlockId};
 use ssc_crypto::{KeyGenerationMessage, ShareContribution, ShareRequest};
 use ssc_messaging::StreamMessage;
 use ssc_store::{SyncRequest, SyncResponse};
@@ -85,13 +85,15 @@ pub enum PeerMessage {
     TipUpdate(HistoryTip),
     /// The sender starts from this checkpoint of a restore or a migration, which no certificate names yet.
     StartCheckpoint(CheckpointId),
+    /// Precedes a [`Self::HistoryTip`]: the newest certified block of the sender that is the first one of a view.
+    ViewStart(BlockId),
 }
 
 impl PeerMessage {
     /// Returns whether a joining member needs the message to follow the group and to generate the next key.
     pub(crate) fn is_open_to_joining_member(&self) -> bool {
         matches!(self, Self::GetBatches { .. } | Self::GetBlocks { .. } | Self::SyncRequest(_) | Self::KeyGeneration(_))
-            || matches!(self, Self::HistoryTip(_) | Self::Forked | Self::TipUpdate(_))
+            || matches!(self, Self::HistoryTip(_) | Self::Forked | Self::TipUpdate(_) | Self::ViewStart(_))
     }
 
     /// Batches share the priority of consensus, because a vote waits for them, and a proposal that overtook the

@@ -22,6 +22,7 @@
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
 
 use serde::{Deserialize, Serialize};
 use ssc_consensus::{BlockId, Rank};
@@ -40,8 +41,6 @@ pub struct HistoryTip {
     /// Its highest certified block, and the time of that block.
     certified: Option<(BlockId, Timestamp)>,
     lock: (Epoch, Rank),
-    /// The newest block of its log that is the first one of a view.
-    view_start: Option<BlockId>,
 }
 
 impl HistoryTip {
@@ -156,12 +155,14 @@ impl Replica {
         HistoryTip {
             certified: header.map(|header| (header.into(), header.time)),
             lock: (safety.epoch, safety.lock.get_rank()),
-            view_start: self.log.view_starts.get_newest_start(),
         }
     }
 
     /// Starts a new connection to `member`, or ends a deferral.
     pub(super) fn send_history_tip(&mut self, member: MemberIndex) -> HistoryTip {
+        if let Some(start) = self.log.view_starts.get_newest_start() {
+            self.outbox.send_member(member, &PeerMessage::ViewStart(start));
+        }
         let tip = self.build_history_tip();
         self.outbox.send_member(member, &PeerMessage::HistoryTip(tip));
         tip
@@ -177,6 +178,14 @@ impl Replica {
             // The peer of an unchecked connection gets the update after the first tip.
             let peers = guard.open_members.keys().chain(guard.unchecked_members.keys()).chain(&guard.deferring_members);
             peers.for_each(|peer| self.outbox.send_member(*peer, &PeerMessage::TipUpdate(tip)));
+        }
+    }
+
+    /// `start` precedes the tip of `peer`, so a fork is known before the connection opens.
+    pub(super) fn handle_view_start(&mut self, now: Now, peer: ReplicaId, start: BlockId) {
+        let is_conflicting = self.has_conflicting_block(start) || self.log.view_starts.has_other_start(start);
+        if is_conflicting && !self.membership.fork_guard.forked_members.contains(&peer.member) {
+            self.report_fork(now, peer, &start);
         }
     }
 
@@ -265,9 +274,7 @@ impl Replica {
     }
 
     fn has_conflict(&self, tip: &HistoryTip) -> bool {
-        let mut blocks = tip.certified.map(|(block, _)| block).into_iter().chain(tip.view_start);
-        blocks.any(|block| self.has_conflicting_block(block))
-            || tip.view_start.is_some_and(|start| self.log.view_starts.has_other_start(start))
+        tip.certified.is_some_and(|(block, _)| self.has_conflicting_block(block))
             || self.consensus.get_highest_certificate().is_some_and(|own| tip.has_conflicting_lock(own))
     }
 
@@ -283,7 +290,7 @@ impl Replica {
         }
     }
 
-    fn report_fork(&mut self, now: Now, peer: ReplicaId, tip: &HistoryTip) {
+    fn report_fork(&mut self, now: Now, peer: ReplicaId, tip: &dyn Debug) {
         tracing::info!(%peer, ?tip, "the newest blocks of a member are not on the own chain");
         self.outbox.send_member(peer.member, &PeerMessage::Forked);
         self.handle_fork(now, peer);
@@ -322,7 +329,6 @@ mod tests {
         let build_tip = |height, time_ms| HistoryTip {
             certified: Some((BlockId { rank: Rank { view: 5, height }, ..BlockId::default() }, Timestamp(time_ms))),
             lock: (0, Rank { view: 5, height: height + 1 }),
-            view_start: None,
         };
         for (height, time_ms, expected) in [
             (100, 100_000, true),

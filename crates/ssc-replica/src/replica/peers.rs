@@ -88,6 +88,7 @@ impl Replica {
             PeerMessage::HistoryTip(tip) => self.handle_history_tip(now, peer, tip),
             PeerMessage::Forked => self.handle_fork(now, peer),
             PeerMessage::TipUpdate(_) => {}
+            PeerMessage::ViewStart(start) => self.handle_view_start(now, peer, start),
             _ if self.membership.fork_guard.is_ignored(member) => {}
             PeerMessage::OfferBatch { .. }
             | PeerMessage::KeyGeneration(_)

@@ -24,6 +24,8 @@ struct Network {
     /// The members that have stopped with an error.
     errors: BTreeMap<usize, ReplicaError>,
     time: MonotonicTime,
+    /// The wall clock of all members at the start.
+    start_time: Timestamp,
     random: ChaCha20Rng,
 }
 
@@ -44,7 +46,16 @@ impl Network {
         }));
         let (replicas, connections, errors) = Default::default();
         let random = ChaCha20Rng::seed_from_u64(seed);
-        Self { configs, disks, replicas, connections, errors, time: Duration::ZERO, random }
+        Self {
+            configs,
+            disks,
+            replicas,
+            connections,
+            errors,
+            time: Duration::ZERO,
+            start_time: Timestamp(1_000_000),
+            random,
+        }
     }
 
     /// Returns the ID under which the members know the replica at `index`.
@@ -54,7 +65,7 @@ impl Network {
     }
 
     fn get_now(&self) -> Now {
-        Now { monotonic: self.time, wall: Timestamp(1_000_000 + self.time.as_millis() as u64) }
+        Now { monotonic: self.time, wall: self.start_time.add_ms(self.time.as_millis() as u64) }
     }
 
     /// Starts `members`. Each direction of their connections has a random delay of at most `max_delay_ms`.
@@ -311,4 +322,38 @@ fn restarted_peers_prove_the_votes_of_a_member_that_is_initialized_again() {
         network.start_members([2], 0);
         assert!(network.run_until(10 * SECOND, |network| network.replicas[&0].availability.is_serving));
     }
+}
+
+#[test]
+fn members_that_miss_a_clock_correction_on_open_connections_catch_up() {
+    let mut deferral_count = 0;
+    for seed in 0..8 {
+        let mut network = Network::create(7, seed);
+        network.start_members(0..7, 0);
+        network.commit_blocks(0..7, 2);
+        // Block time follows only clocks that are ahead at the start.
+        network.start_time = Timestamp(1_100_000);
+        network.change_view(0..7);
+        let mut connections =
+            BTreeMap::from_iter(network.connections.extract_if(.., |&(_, recipient), _| recipient >= 5));
+        network.start_time = Timestamp(1_000_000);
+        network.commit_blocks(0..5, 10);
+        let times = [0, 6].map(|index| network.get_header(index).time);
+        assert!(times[0] < times[1], "seed {seed}: {times:?}");
+
+        // Member 6 first hears of the correction from member 5, which has adopted it.
+        for (&(sender, recipient), connection) in &mut connections {
+            let is_slow = recipient == 6 && sender < 5;
+            connection.delay =
+                Duration::from_millis(network.random.random_range(0..20) + if is_slow { 300 } else { 0 });
+        }
+        network.connections.extend(connections);
+        network.commit_blocks(0..5, 1);
+        let is_deferred = |network: &Network| network.replicas[&6].membership.fork_guard.is_ignored(5);
+        deferral_count += usize::from(network.run_until(SECOND, is_deferred));
+        network.commit_blocks(0..7, 2);
+        assert!(network.errors.is_empty(), "seed {seed}: {:?}", network.errors);
+        assert!(network.run_until(SECOND, |network| !is_deferred(network)), "seed {seed}");
+    }
+    assert!(deferral_count > 0);
 }

@@ -155,8 +155,7 @@ fn a_share_recovery_keeps_the_secret_of_the_next_key_generation() {
 
 /// Returns whether member 1 reports a fork to a member that connects with this tip.
 fn is_reported_as_fork(group: &mut Group, certified: (BlockId, Timestamp), lock: Rank) -> bool {
-    let tip =
-        codec::decode(&codec::encode(&(Some(certified), (0 as ssc_types::Epoch, lock), None::<BlockId>))).unwrap();
+    let tip = codec::decode(&codec::encode(&(Some(certified), (0 as ssc_types::Epoch, lock)))).unwrap();
     let (now, replica) = (group.get_now(), &mut group.replicas[1]);
     replica.handle_peer_disconnected(now, build_id(TARGET));
     replica.handle_peer_connected(now, build_id(TARGET));
