@@ -7,6 +7,7 @@
   copies kept that queue longer than the timeout. Proposals that overtook their batches caused further copies.
 - **Fix:** requests for batches and for blocks time out after twice the latency with which f + 1 peers have recently answered, so f faulty
   peers cannot lengthen the timeout. A request to a peer that disconnects is repeated at once. A replica that catches up requests no batch
-  of an uncertified block.
+  of an uncertified block. The requested size starts at 256 KiB, and grows only while answers take less than 1 s.
+- **Failed attempt:** with a minimum of 4 MiB, the queue of a link of 200 kB/s still exceeded the longest timeout.
 - **Test:** `a_member_on_a_slow_link_catches_up_with_the_spare_bandwidth` in `crates/ssc-replica/src/replica/tests/catch_up.rs`. In the script, the member serves after 43 MB.
 - **Cost:** on a congested link, a silent peer delays the window for twice the latency instead of 150 ms, once per penalty.

@@ -1,6 +1,6 @@
 # storage-6: A distant member never catches up after a restart, on a link without a bandwidth limit
 
-**Status.** Open.
+**Status.** Open only until [distant_member.py](../known-bugs/storage/distant_member.py) has run on a host with 250 blocks per second. Below that it skips its verdict.
 
 **Found by** a model, as the tester "storage".
 
@@ -8,5 +8,6 @@
 - **Cause:** one round trip fetched 64 blocks, or 4 MiB of their batches, and requests for blocks timed out after 300 ms.
 - **Fix:** an answer has up to 1,024 blocks. The window has one block per 0.4 ms of [latency](bug-storage-2-catch-up-collapse.md), up to 1,024, and
   grows to 16 MiB while batches arrive within 1 s.
-- **Test:** `a_distant_member_catches_up_with_a_high_rate_of_blocks_or_bytes` in `crates/ssc-replica/src/replica/tests/catch_up.rs`.
+- **Test:** `a_distant_member_catches_up_with_a_high_rate_of_blocks_or_bytes` in `crates/ssc-replica/src/replica/tests/catch_up.rs`. In the script
+  with a round trip of 700 ms and about 160 blocks per second, the member serves within 10 s. Before the fix, it lagged by 8,407 blocks after 120 s.
 - **Cost:** up to 12 MiB more memory during a catch-up. The group must stay below 1,024 blocks and 16 MiB per round trip.

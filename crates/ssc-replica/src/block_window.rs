@@ -60,10 +60,14 @@ impl WindowBlock {
         }
     }
 
-    /// Returns when the next request is due, if the block lacks a batch that `policy` allows to fetch.
-    fn compute_fetch_deadline(&self, policy: FetchPolicy) -> Option<MonotonicTime> {
+    /// Returns when the next request is due, if the block lacks a batch that `policy` allows to fetch. Call it by
+    /// increasing height, because it deducts the size of the block from `policy`.
+    fn compute_fetch_deadline(&self, policy: &mut FetchPolicy) -> Option<MonotonicTime> {
+        if self.is_complete() || if self.is_certified { policy.remaining_bytes == 0 } else { policy.is_catching_up } {
+            return None;
+        }
+        policy.remaining_bytes = policy.remaining_bytes.saturating_sub(self.list.compute_size());
         let timeout = match self.fetch_count {
-            _ if self.is_complete() || (policy.is_catching_up && !self.is_certified) => return None,
             0 => Duration::ZERO,
             fetch_count => 2 * policy.latency + FETCH_TIMEOUT.saturating_mul(fetch_count).min(MAX_FETCH_TIMEOUT),
         };
@@ -107,6 +111,8 @@ impl WindowBlock {
 pub(crate) struct FetchPolicy {
     /// How long the peers take to answer.
     pub latency: Duration,
+    /// The size of the incomplete blocks after which no further certified one is requested.
+    pub remaining_bytes: u64,
     /// If set, the batches of uncertified blocks are not requested. Their broadcast is behind the answers in the queue of the link.
     pub is_catching_up: bool,
 }
@@ -186,12 +192,12 @@ impl BlockWindow {
     pub fn collect_fetches(
         &mut self,
         now: MonotonicTime,
-        policy: FetchPolicy,
+        mut policy: FetchPolicy,
         connected_peers: &[MemberIndex],
     ) -> Vec<Fetch> {
         let due = self.blocks.iter_mut().filter(|(_, entry)| {
             let is_lost = entry.last_peer.is_some_and(|peer| !connected_peers.contains(&peer));
-            entry.compute_fetch_deadline(policy).is_some_and(|deadline| deadline <= now || is_lost)
+            entry.compute_fetch_deadline(&mut policy).is_some_and(|deadline| deadline <= now || is_lost)
         });
         due.map(|(&key, entry)| {
             let attempt = entry.fetch_count;
@@ -202,7 +208,7 @@ impl BlockWindow {
         .collect()
     }
 
-    pub fn get_next_deadline(&self, policy: FetchPolicy) -> Option<MonotonicTime> {
-        self.blocks.values().filter_map(|entry| entry.compute_fetch_deadline(policy)).min()
+    pub fn get_next_deadline(&self, mut policy: FetchPolicy) -> Option<MonotonicTime> {
+        self.blocks.values().filter_map(|entry| entry.compute_fetch_deadline(&mut policy)).min()
     }
 }

@@ -16,6 +16,8 @@ use ssc_types::{Height, MemberIndex, MonotonicTime};
 
 /// The shortest timeout of a request for blocks.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
+/// It doubles with each further request that stays unanswered, up to this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// After a slower answer the next peer is asked, so a faulty peer cannot hold the rate below that of new blocks.
 const MAX_ANSWER_DURATION: Duration = Duration::from_millis(50);
 /// How long a peer that left a request unanswered gets no first requests, plus this many latencies.
@@ -25,8 +27,10 @@ const PENALTY_LATENCY_COUNT: u32 = 16;
 pub(crate) const WINDOW_BLOCK_COUNTS: (Height, Height) = (64, 1024);
 /// Between those limits, the window has one block per this much latency.
 const LATENCY_PER_WINDOW_BLOCK: Duration = Duration::from_micros(400);
-/// The limits of the size of their batches at which no further block is added.
-const WINDOW_BYTES: (u64, u64) = (4 << 20, 16 << 20);
+/// The least size of their batches at which no further block is added.
+const MIN_WINDOW_BYTES: u64 = 4 << 20;
+/// The limits of the size of the requested blocks at which no further one is requested.
+const REQUESTED_BYTES: (u64, u64) = (256 << 10, 16 << 20);
 /// That size grows while batches arrive within this latency, and shrinks otherwise.
 const TARGET_LATENCY: Duration = Duration::from_secs(1);
 /// How long a replica without progress believes fewer than f + 1 peers that their log is trimmed.
@@ -46,18 +50,23 @@ pub(crate) struct CatchUp {
     trimmed_reports: Option<(Vec<MemberIndex>, MonotonicTime)>,
     /// When a replica without a state next reads its local checkpoint.
     pub checkpoint_retry_time: MonotonicTime,
+    /// Whether the target of the sync is known only from the previous process.
+    pub is_sync_unconfirmed: bool,
     /// By peer, the start of the newest unanswered request for blocks.
     request_times: BTreeMap<MemberIndex, MonotonicTime>,
+    /// The number of requests for blocks that have timed out since the last answer or applied block.
+    timeout_count: u32,
     block_latency: ResponseLatency,
     batch_latency: ResponseLatency,
-    /// The size of the window beyond its minimum.
-    extra_window_bytes: u64,
+    /// The limit of the requested size beyond its minimum.
+    extra_requested_bytes: u64,
     pub lag_monitor: LagMonitor,
 }
 
 impl CatchUp {
     /// Records the latency of an answer of `peer` with blocks, even if its request has timed out.
     pub fn observe_blocks(&mut self, now: MonotonicTime, peer: MemberIndex, fault_tolerance: usize) {
+        self.timeout_count = 0;
         if let Some(request_time) = self.request_times.remove(&peer) {
             self.block_latency.add_sample(now, peer, request_time, fault_tolerance);
         }
@@ -73,12 +82,16 @@ impl CatchUp {
         fault_tolerance: usize,
     ) {
         self.batch_latency.add_sample(now, peer, request_time, fault_tolerance);
-        // Each batch changes the size by a quarter of its own, so a round trip lengthens the queue by less than the timeout.
-        self.extra_window_bytes = if self.get_batch_latency(now) < TARGET_LATENCY {
-            (self.extra_window_bytes + size / 4).min(WINDOW_BYTES.1 - WINDOW_BYTES.0)
+        // Each batch changes the limit by half of its size, so a round trip lengthens the queue by less than the timeout.
+        self.extra_requested_bytes = if self.get_batch_latency(now) < TARGET_LATENCY {
+            (self.extra_requested_bytes + size / 2).min(REQUESTED_BYTES.1 - REQUESTED_BYTES.0)
         } else {
-            self.extra_window_bytes.saturating_sub(size / 4)
+            self.extra_requested_bytes.saturating_sub(size / 2)
         };
+    }
+
+    pub fn get_max_requested_bytes(&self) -> u64 {
+        REQUESTED_BYTES.0 + self.extra_requested_bytes
     }
 
     pub fn get_batch_latency(&self, now: MonotonicTime) -> Duration {
@@ -88,7 +101,7 @@ impl CatchUp {
     /// Returns the number of blocks and the size of their batches at which the window is full, on disks of `scale`.
     pub fn compute_window_limits(&self, now: MonotonicTime, scale: SizeScale) -> (Height, u64) {
         let block_count = (self.get_batch_latency(now).as_micros() / LATENCY_PER_WINDOW_BLOCK.as_micros()) as Height;
-        let size = WINDOW_BYTES.0.max(scale.scale_bytes(WINDOW_BYTES.0 + self.extra_window_bytes));
+        let size = MIN_WINDOW_BYTES.max(scale.scale_bytes(self.get_max_requested_bytes()));
         (block_count.clamp(WINDOW_BLOCK_COUNTS.0, WINDOW_BLOCK_COUNTS.1), size)
     }
 
@@ -98,7 +111,7 @@ impl CatchUp {
             return None;
         }
         if let Some((silent_peer, _)) = self.request {
-            self.rotation += 1;
+            (self.rotation, self.timeout_count) = (self.rotation + 1, MAX_BACKOFF_EXPONENT.min(self.timeout_count + 1));
             self.penalize_peer(now, silent_peer);
         }
         let holder = self.holder.take().filter(|holder| peers.contains(holder));
@@ -119,7 +132,7 @@ impl CatchUp {
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
         let (_, start_time) = self.request?;
         let latency = self.block_latency.get_estimate(start_time).max(self.get_batch_latency(start_time));
-        Some(start_time + REQUEST_TIMEOUT.max(2 * latency))
+        Some(start_time + (REQUEST_TIMEOUT * (1 << self.timeout_count)).max(2 * latency))
     }
 
     /// Records that `peer` did not answer a request in time.
@@ -159,7 +172,7 @@ impl CatchUp {
 
     /// Records that a block was applied.
     pub fn observe_progress(&mut self) {
-        self.trimmed_reports = None;
+        (self.trimmed_reports, self.timeout_count) = (None, 0);
     }
 
     /// Returns whether the replica needs a state sync in a group that tolerates `fault_tolerance` faults.

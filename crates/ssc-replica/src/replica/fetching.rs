@@ -21,8 +21,11 @@ const BLOCKS_PER_ANSWER: Height = WINDOW_BLOCK_COUNTS.1;
 impl Replica {
     pub(super) fn fetch_missing(&mut self, now: Now) {
         self.monitor_lag(now);
-        let latency = self.catch_up.get_batch_latency(now.monotonic);
-        let policy = FetchPolicy { latency, is_catching_up: self.is_catching_up() };
+        let policy = FetchPolicy {
+            latency: self.catch_up.get_batch_latency(now.monotonic),
+            remaining_bytes: self.catch_up.get_max_requested_bytes(),
+            is_catching_up: self.is_catching_up(),
+        };
         for fetch in self.window.collect_fetches(now.monotonic, policy, self.outbox.get_connected_peers()) {
             if let Some(peer) = self.choose_batch_source(now, &fetch) {
                 let entry = self.window.blocks.get_mut(&fetch.key).expect("a fetch belongs to a block of the window");

@@ -9,6 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ssc_consensus::Phase;
 use ssc_execution::{ExecutionError, ExecutorStatus};
 use ssc_store::{
     FileSystem, ServeJob, StateSync, StateTree, StoreError, SyncJobResult, SyncRequest, SyncResponse,
@@ -250,6 +251,7 @@ impl Replica {
             && !(checkpoint_height + 1..=target.height).all(is_logged)
         {
             self.start_sync(now, target);
+            self.catch_up.is_sync_unconfirmed = true;
         }
         Ok(())
     }
@@ -258,11 +260,22 @@ impl Replica {
         tracing::info!(checkpoint_height = target.height, "state sync starts");
         let ReplicaConfig { settings, registry, .. } = &self.config;
         let sync = StateSync::new(self.file_system.clone(), target, settings.sync.clone(), &registry.limits);
-        self.state = State::Syncing(Box::new(sync));
+        (self.state, self.catch_up.is_sync_unconfirmed) = (State::Syncing(Box::new(sync)), false);
         self.catch_up.checkpoint_retry_time = now.monotonic + MANIFEST_TIMEOUT;
     }
 
     fn run_sync(&mut self, now: Now) -> Result<(), ReplicaError> {
+        // A recovery of the group may have abandoned the target of a resumed sync.
+        if self.catch_up.is_sync_unconfirmed
+            && let State::Syncing(sync) = &self.state
+        {
+            let certified = self.consensus.get_highest_certificate().map(|certificate| certificate.header.checkpoint);
+            if certified.max(self.find_lost_start_checkpoint()) < Some(sync.get_target()) {
+                let is_probed = !matches!(self.consensus.get_status().phase, Phase::Starting | Phase::Observing);
+                return if is_probed { self.reopen_state(now) } else { Ok(()) };
+            }
+            self.catch_up.is_sync_unconfirmed = false;
+        }
         let sync = self.state.get_sync_mut().expect("a state that is not open is being fetched");
         if sync.is_complete() {
             return self.reopen_state(now);

@@ -210,6 +210,32 @@ fn a_restart_resumes_a_state_sync_instead_of_replaying_an_older_log() {
 }
 
 #[test]
+fn a_restart_abandons_a_state_sync_whose_target_the_group_does_not_know() {
+    let mut group = Group::start_with_limits(Limits { flush_log_bytes: 8192, ..Limits::default() });
+    group.commit_blocks(30, 0);
+    let (disk, mut other_group) = (group.replicas[LAGGING_MEMBER].file_system.clone(), Group::start());
+    // The marker has the format of the pointer.
+    disk.rename_file("checkpoint", ssc_store::SYNC_MARKER_NAME).unwrap();
+    for name in disk.list_files().unwrap().into_iter().filter(|name| !name.starts_with("log-")) {
+        let (source, target) = (disk.open_file(&name).unwrap(), &other_group.replicas[LAGGING_MEMBER].file_system);
+        let mut content = vec![0; source.get_length().unwrap() as usize];
+        source.read_at(0, &mut content).unwrap();
+        target.create_file(&name).unwrap().write_at(0, &content).unwrap();
+    }
+    other_group.restart_lagging_member();
+    other_group.commit_blocks(1, 0);
+    assert!(other_group.run_until(SECOND, |group| group.replicas[LAGGING_MEMBER].availability.is_serving));
+    let height = other_group.get_height(LAGGING_MEMBER);
+    assert!(height <= other_group.get_height(0), "the member has installed height {height}");
+}
+
+#[test]
+fn a_member_catches_up_on_a_link_that_takes_longer_for_one_window_than_any_timeout() {
+    let load = Load { interval: 2 * SECOND, argument_bytes: 100_000 };
+    assert_catch_up(load, 120 * SECOND, 200_000, Duration::ZERO, 140 * SECOND);
+}
+
+#[test]
 fn a_member_that_falls_further_behind_reports_both_rates() {
     let mut group = Group::start_with_limits(Limits { flush_log_bytes: 100_000, ..Limits::default() });
     let load = Load { interval: SECOND / 10, argument_bytes: 10_000 };
