@@ -137,4 +137,4 @@ also accepts every call from the source until the fence of the arrival has retur
 - Sealed lanes ignore `max_unacknowledged_response_bytes`, because one stalled group would otherwise block all callers of the service.
 - A handoff is one message, so timers, suspended invocations and queued calls together have a size limit.
 - `ssc trace` does not follow relays, so it shows a call that was open during a move as in transit.
-- The calls of a hold are released in one block. Credits bound them.
+- The calls of a hold are released in one block. Credits and two allowances of the disks bound them.

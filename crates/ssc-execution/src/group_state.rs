@@ -118,6 +118,8 @@ impl GroupState {
         let registry = &history.get_registry().clone();
         let OpenCalls { invocations, credits, waiters } =
             open_calls.map_or_else(|| OpenCalls::load(registry, tree), Ok)?;
+        let (mut streams, call_deferrals) = (Streams::load(registry, group, tree)?, CallDeferrals::load(tree)?);
+        call_deferrals.restore_pins(&mut streams);
         Ok(Self {
             history,
             key_generations: crate::key_generation::KeyGenerations::load(tree)?,
@@ -131,12 +133,12 @@ impl GroupState {
             invocations,
             credits,
             waiters,
-            streams: Streams::load(registry, group, tree)?,
+            streams,
             service_states: ServiceStates::new(tree.get_reserved_cache_bytes()),
             #[cfg(feature = "injection")]
             injections: None,
             outbox: Outbox::new(registry.groups.len()),
-            call_deferrals: CallDeferrals::load(tree)?,
+            call_deferrals,
             moves: crate::moving::Moves::load(registry, tree)?,
         })
     }

@@ -4,7 +4,7 @@ use ssc_messaging::{Callee, Slice, SliceError};
 use ssc_runtime::Handle;
 use ssc_types::{CallOutcome, GroupId, RejectionReason, StateError};
 
-use crate::call_deferral::{DEFERRAL_MESSAGE_TAG, accept_call, decline_calls, induct_deferral_message};
+use crate::call_deferral::{DEFERRAL_MESSAGE_TAG, DeclinedCalls, accept_call, decline_calls, induct_deferral_message};
 use crate::context::BlockContext;
 use crate::cost::OUTCOME_BYTE_FUEL;
 use crate::error_reports::{ErrorKind, describe_error, truncate_outcome};
@@ -57,13 +57,12 @@ impl BlockContext<'_> {
                 continue;
             }
             let admits_all_calls = self.has_space_for_all_calls() && !self.state.call_deferrals.has_declined_calls();
-            let mut declined_indices = Vec::new();
+            let mut declined_calls = DeclinedCalls::default();
             for (item_index, incoming) in (0..).zip(MessageReader::new(source, &message)) {
                 if !admits_all_calls
                     && let Incoming::Call { callee, call } = &incoming
-                    && !accept_call(self, source, callee, call)
+                    && !accept_call(self, source, (callee, call), item_index, &mut declined_calls)
                 {
-                    declined_indices.push(item_index);
                     continue;
                 }
                 self.output.statistics.inducted_message_count += 1;
@@ -94,9 +93,7 @@ impl BlockContext<'_> {
                     }
                 }
             }
-            if !declined_indices.is_empty() {
-                decline_calls(self, source, message_index, declined_indices);
-            }
+            decline_calls(self, source, message_index, declined_calls);
         }
         self.state.streams.finish_induction(self.registry, induction, message_count, self.state.clock.timer_time);
         Ok(())

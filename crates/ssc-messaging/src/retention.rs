@@ -2,7 +2,8 @@
 //!
 //! A destination may decline a part of a message, and says so in the reverse stream. Its acknowledgement is a field of the
 //! head and can overtake that reply. So a segment is deleted only when the reverse stream has been inducted up to the end of a
-//! head that acknowledges the segment. A slice that reaches its head does both at once.
+//! head that acknowledges the segment. A slice that reaches its head does both at once. The owner of the stream *pins* a
+//! declined message until it has copied it, which keeps only that segment.
 
 use std::collections::VecDeque;
 
@@ -22,17 +23,15 @@ pub(crate) struct Acknowledgement {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Retention {
     /// The highest `ack_index` of a head whose messages are all inducted.
-    confirmed_index: StreamIndex,
+    pub confirmed_index: StreamIndex,
     /// The next head to confirm. Later heads do not replace it, so segments are also released during a lasting backlog.
     unconfirmed: Option<Acknowledgement>,
-    /// The first message that the owner of the stream has yet to read.
-    pub pinned_index: Option<StreamIndex>,
 }
 
 impl Retention {
-    /// Removes and returns the deletable ones among the acknowledged `segments`. `latest` is the highest acknowledgement, and
+    /// Removes and returns the confirmed ones among the acknowledged `segments`. `latest` is the highest acknowledgement, and
     /// `inducted_index` the end of the inducted messages.
-    pub fn release_segments<'a>(
+    pub fn confirm_segments<'a>(
         &mut self,
         segments: &'a mut VecDeque<SegmentSummary>,
         latest: Acknowledgement,
@@ -42,11 +41,6 @@ impl Retention {
         let confirmed_heads = heads.clone().filter(|head| head.end_index <= inducted_index);
         self.confirmed_index = confirmed_heads.map(|head| head.ack_index).fold(self.confirmed_index, StreamIndex::max);
         self.unconfirmed = heads.into_iter().find(|head| head.ack_index > self.confirmed_index);
-        let end_index = self.confirmed_index.min(self.pinned_index.unwrap_or(StreamIndex::MAX));
-        let released_count = segments.partition_point(|segment| segment.end_index <= end_index);
-        if released_count == segments.len() {
-            *self = Self { pinned_index: self.pinned_index, ..Self::default() };
-        }
-        segments.drain(..released_count)
+        segments.drain(..segments.partition_point(|segment| segment.end_index <= self.confirmed_index))
     }
 }

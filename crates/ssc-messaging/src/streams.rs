@@ -5,7 +5,7 @@
 //! is never acknowledged itself. It is published with the next reverse message, after `stream_ack_bytes`, or after
 //! `stream_ack_delay_ms`, whichever comes first.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -77,8 +77,12 @@ struct Pair {
     segments: VecDeque<SegmentSummary>,
     /// The number of leading `segments` that the current block acknowledged.
     acknowledged_segment_count: usize,
-    /// The acknowledged segments that `retention` has not released, oldest first. They still count in the sizes below.
+    /// The acknowledged segments that `retention` has not confirmed, oldest first. They still count in the sizes below.
     retained_segments: VecDeque<SegmentSummary>,
+    /// The confirmed segments with one of `pinned_indices`, by their start index. They count only in `pinned_bytes`.
+    pinned_segments: BTreeMap<StreamIndex, SegmentSummary>,
+    pinned_indices: BTreeSet<StreamIndex>,
+    pinned_bytes: u64,
     /// The start indices of the segments that the current block deletes.
     released_indices: Vec<StreamIndex>,
     retention: Retention,
@@ -114,6 +118,12 @@ impl Pair {
                 ControlFlow::Continue(())
             })?;
             pair.segments = summaries.into_iter().collect::<Result<_, _>>()?;
+            while let Some(segment) =
+                pair.segments.pop_front_if(|segment| segment.end_index <= retention.confirmed_index)
+            {
+                pair.pinned_bytes += segment.message_bytes;
+                pair.pinned_segments.insert(segment.start_index, segment);
+            }
             pair.unacknowledged_bytes = pair.segments.iter().map(|segment| segment.message_bytes).sum();
             pair.unacknowledged_response_bytes = pair.segments.iter().map(|segment| segment.response_bytes).sum();
             let retained_count = pair.segments.partition_point(|segment| segment.end_index <= pair.incoming.ack_index);
@@ -156,14 +166,22 @@ impl Pair {
         }
     }
 
-    /// Must follow each change of the acknowledgement, the inducted messages or the pinned index.
+    /// Must follow each change of the acknowledgement, the inducted messages or the pinned segments.
     fn release_segments(&mut self) {
         let IncomingState { ack_index, frontier, history, .. } = &*self.incoming;
         let latest = Acknowledgement { ack_index: *ack_index, end_index: history.ack_end_index.unwrap_or(0) };
-        for segment in self.retention.release_segments(&mut self.retained_segments, latest, frontier.get_end_index()) {
+        for segment in self.retention.confirm_segments(&mut self.retained_segments, latest, frontier.get_end_index()) {
             self.unacknowledged_bytes -= segment.message_bytes;
             self.unacknowledged_response_bytes -= segment.response_bytes;
-            self.released_indices.push(segment.start_index);
+            if self.pinned_indices.range(segment.start_index..segment.end_index).next().is_some() {
+                self.pinned_bytes += segment.message_bytes;
+                self.pinned_segments.insert(segment.start_index, segment);
+            } else {
+                self.released_indices.push(segment.start_index);
+            }
+        }
+        if self.retained_segments.is_empty() && self.pinned_segments.is_empty() {
+            self.retention = Retention::default();
         }
     }
 
@@ -374,18 +392,31 @@ impl Streams {
         pair.release_segments();
     }
 
-    /// Keeps the stored messages to `destination` from `index` on, also after their acknowledgement. It replaces the previous pin.
-    pub fn pin_messages(&mut self, destination: GroupId, index: Option<StreamIndex>) {
+    /// Keeps the stored message `index` to `destination` after its acknowledgement. Pins are not stored, so they must be
+    /// repeated after [`Self::load`].
+    pub fn pin_message(&mut self, destination: GroupId, index: StreamIndex) {
+        self.pairs[destination.to_index()].pinned_indices.insert(index);
+    }
+
+    /// Reverses [`Self::pin_message`].
+    pub fn unpin_message(&mut self, destination: GroupId, index: StreamIndex) {
         let pair = self.mark_changed(destination);
-        pair.retention.pinned_index = index;
-        pair.release_segments();
+        pair.pinned_indices.remove(&index);
+        if let Some((_, &segment)) = pair.pinned_segments.range(..=index).next_back()
+            && pair.pinned_indices.range(segment.start_index..segment.end_index).next().is_none()
+        {
+            pair.pinned_segments.remove(&segment.start_index);
+            pair.pinned_bytes -= segment.message_bytes;
+            pair.released_indices.push(segment.start_index);
+            pair.release_segments();
+        }
     }
 
     /// Discards both streams with `peer`, and starts empty ones. It must precede all other changes of its block.
     pub fn start_generation(&mut self, state: &mut impl StateWrite, peer: GroupId, generation: StreamGeneration) {
         let pair = self.mark_changed(peer);
         assert!(pair.new_segments.is_empty(), "generation {generation} starts after a message to group {peer}");
-        let segments = pair.retained_segments.iter().chain(&pair.segments);
+        let segments = pair.pinned_segments.values().chain(&pair.retained_segments).chain(&pair.segments);
         segments.for_each(|segment| state.delete(&build_segment_key(peer, segment.start_index)));
         let continuity = Continuity { generation, ..Continuity::default() };
         let outgoing = Arc::new(OutgoingState { continuity, ..OutgoingState::default() });
@@ -444,7 +475,12 @@ impl Streams {
         self.pairs[destination.to_index()].outgoing.frontier.get_end_index()
     }
 
-    /// Returns the size of all stored messages to `destination`, including those of the current block.
+    /// Returns the size of the acknowledged segments that are stored only because of [`Self::pin_message`].
+    pub fn measure_pinned_segments(&self) -> u64 {
+        self.pairs.iter().map(|pair| pair.pinned_bytes).sum()
+    }
+
+    /// Returns the size of the other stored messages to `destination`, including those of the current block.
     pub fn get_unacknowledged_bytes(&self, destination: GroupId) -> u64 {
         self.pairs[destination.to_index()].unacknowledged_bytes
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use ssc_messaging::StreamIndex;
 use ssc_types::{GroupId, HashRange, HashRanges, ServiceName, StateError, StateWrite};
 
-use super::{DeferralMessage, DeferredBacklog, Section, send_deferral_message};
+use super::{DeclinedCalls, DeferralMessage, DeferredBacklog, Section, send_deferral_message};
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
 use crate::moving::{Fence, dispatch_fence};
@@ -47,10 +47,17 @@ fn store_record(context: &mut BlockContext, (source, hash): (GroupId, u64), reco
     context.state.call_deferrals.declined_callees.insert((source, hash), record);
 }
 
-/// Returns whether `call` from `source` is inducted. Otherwise [`decline_calls`] must name it.
+/// Returns whether `call`, the item `item_index` of a message from `source`, is inducted. Otherwise it adds it to `declined`.
 #[cold]
-pub fn accept_call(context: &mut BlockContext, source: GroupId, callee: &ServiceName, call: &QueuedCall) -> bool {
-    let (key, bytes) = ((source, callee.compute_hash()), u64::from(compute_task_bytes(call.payload.argument.len())));
+pub fn accept_call(
+    context: &mut BlockContext,
+    source: GroupId,
+    (callee, call): (&ServiceName, &QueuedCall),
+    item_index: u32,
+    declined: &mut DeclinedCalls,
+) -> bool {
+    let (key, call_bytes) = ((source, callee.compute_hash()), compute_task_bytes(call.payload.argument.len()));
+    let bytes = u64::from(call_bytes);
     let records = &mut context.state.call_deferrals.declined_callees;
     let Some(record) = records.get_mut(&key) else {
         if context.admit_calls(source, callee, bytes, false) {
@@ -62,6 +69,8 @@ pub fn accept_call(context: &mut BlockContext, source: GroupId, callee: &Service
             key,
             DeclinedCallee { name: callee.clone(), phase: Phase::Declining, fences: Vec::new() },
         );
+        declined.first_calls.push((key.1, call_bytes));
+        declined.item_indices.push(item_index);
         return false;
     };
     match &mut record.phase {
@@ -70,14 +79,19 @@ pub fn accept_call(context: &mut BlockContext, source: GroupId, callee: &Service
             context.tree.put_record(&Section::DeclinedCallee.build_key(source, &[key.1]), record, false);
             true
         }
-        _ => false,
+        _ => {
+            declined.item_indices.push(item_index);
+            false
+        }
     }
 }
 
-/// Tells `source` that the calls at `item_indices` of its message `message_index` were not inducted.
-#[cold]
-pub fn decline_calls(context: &mut BlockContext, source: GroupId, message_index: StreamIndex, item_indices: Vec<u32>) {
-    send_deferral_message(context, source, &DeferralMessage::Declined { message_index, item_indices });
+/// Tells `source` which `calls` of its message `message_index` were not inducted, if any.
+#[inline]
+pub fn decline_calls(context: &mut BlockContext, source: GroupId, message_index: StreamIndex, calls: DeclinedCalls) {
+    if !calls.item_indices.is_empty() {
+        send_deferral_message(context, source, &DeferralMessage::Declined { message_index, calls });
+    }
 }
 
 /// Splits off the parts of `fence` that follow declined calls from `source`. They continue after those calls.

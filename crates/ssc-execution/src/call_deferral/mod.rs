@@ -6,7 +6,7 @@
 //! | Step | Destination | Source |
 //! |---|---|---|
 //! | 1 | *Declines* a call that does not fit, and all later ones of that callee: [`DeferralMessage::Declined`] | |
-//! | 2 | | Copies them from its stored messages into the FIFO of the callee, *defers* new calls there too, and sends a [`DeferralMessage::Status`] |
+//! | 2 | | *Defers* new calls in a FIFO of the callee, and sends a [`DeferralMessage::Status`]. Then it copies the declined calls from its stored messages to the front of that FIFO |
 //! | 3 | Reserves space for the first calls: [`DeferralMessage::Request`] | |
 //! | 4 | | Sends those as ordinary calls, and then the next status |
 //!
@@ -19,7 +19,7 @@ mod source;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use ssc_messaging::{Callee, StreamIndex};
+use ssc_messaging::{Callee, StreamIndex, Streams};
 use ssc_store::StateTree;
 use ssc_types::{GroupId, StateError, StateWrite, codec};
 
@@ -74,12 +74,29 @@ impl Section {
 
 #[derive(Debug, Serialize, Deserialize)]
 enum DeferralMessage {
-    /// The sender has not inducted these items of a message. The indices ascend.
-    Declined { message_index: StreamIndex, item_indices: Vec<u32> },
+    Declined {
+        message_index: StreamIndex,
+        calls: DeclinedCalls,
+    },
     /// The sender defers all further calls to the callee, or with `None` has sent the last deferred one.
-    Status { callee_hash: u64, backlog: Option<DeferredBacklog> },
+    Status {
+        callee_hash: u64,
+        backlog: Option<DeferredBacklog>,
+    },
     /// The sender inducts the first deferred calls to the callee, up to a size that covers at least one.
-    Request { callee_hash: u64, max_bytes: u64 },
+    Request {
+        callee_hash: u64,
+        max_bytes: u64,
+    },
+}
+
+/// The calls of one message that its destination has not inducted.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct DeclinedCalls {
+    /// In ascending order.
+    item_indices: Vec<u32>,
+    /// The hash of each callee whose deferral starts with one of them, and the size of that call.
+    first_calls: Vec<(u64, u32)>,
 }
 
 /// The sizes of the deferred calls to one callee, as credits count them.
@@ -115,6 +132,11 @@ impl CallDeferrals {
             deferred_bytes: deferred_callees.values().map(|record| record.bytes).sum(),
             deferred_callees,
         })
+    }
+
+    /// Repeats the pins of the messages whose declined calls are not copied yet, after `streams` were loaded.
+    pub fn restore_pins(&self, streams: &mut Streams) {
+        self.declined_messages.iter().for_each(|(peer, index)| streams.pin_message(*peer, *index));
     }
 
     /// Returns whether another group keeps calls for this one.
@@ -166,8 +188,8 @@ fn send_deferral_message(context: &mut BlockContext, peer: GroupId, message: &De
 #[cold]
 pub fn induct_deferral_message(context: &mut BlockContext, peer: GroupId, encoding: &[u8]) -> Result<(), StateError> {
     match codec::decode(encoding) {
-        Ok(DeferralMessage::Declined { message_index, item_indices }) => {
-            handle_decline(context, peer, message_index, &item_indices);
+        Ok(DeferralMessage::Declined { message_index, calls }) => {
+            handle_decline(context, peer, message_index, &calls);
         }
         Ok(DeferralMessage::Status { callee_hash, backlog }) => handle_status(context, peer, callee_hash, backlog)?,
         Ok(DeferralMessage::Request { callee_hash, max_bytes }) => {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use ssc_messaging::{Callee, StreamIndex, read_message};
 use ssc_types::{Bytes, GroupId, ServiceName, StateError, StateRead, StateWrite, codec};
 
-use super::{CallDeferrals, DeferralMessage, DeferredBacklog, Section, send_deferral_message};
+use super::{CallDeferrals, DeclinedCalls, DeferralMessage, DeferredBacklog, Section, send_deferral_message};
 use crate::context::BlockContext;
 use crate::cost::{STATE_ENTRY_FUEL, TASK_OVERHEAD_BYTES};
 use crate::keys::{Key, decode_record, read_required, scan_records};
@@ -76,7 +76,7 @@ pub fn send_call(context: &mut BlockContext, callee: Callee, name: &ServiceName,
     }
 }
 
-/// Stores `deferred` at `position` in the FIFO of `callee`. The first call starts the deferral.
+/// Stores `deferred` at `position` in the FIFO of `callee`.
 #[cold]
 fn insert_call(context: &mut BlockContext, callee: Callee, [major, minor]: [u64; 2], deferred: &DeferredCall) {
     context.charge_fuel(STATE_ENTRY_FUEL);
@@ -85,15 +85,7 @@ fn insert_call(context: &mut BlockContext, callee: Callee, [major, minor]: [u64;
         deferred,
         false,
     );
-    let mut record = find_record(context, callee).unwrap_or_else(|| {
-        let backlog = Some(DeferredBacklog { first_call_bytes: deferred.bytes, total_bytes: deferred.bytes.into() });
-        send_deferral_message(
-            context,
-            callee.group,
-            &DeferralMessage::Status { callee_hash: callee.name_hash, backlog },
-        );
-        DeferredCallee { bytes: 0, end_index: context.state.streams.get_end_index(callee.group), request: None }
-    });
+    let mut record = find_record(context, callee).expect("the calls to the callee are deferred");
     record.bytes += u64::from(deferred.bytes);
     store_record(context, callee, Some(record));
 }
@@ -102,12 +94,23 @@ pub(super) fn handle_decline(
     context: &mut BlockContext,
     peer: GroupId,
     message_index: StreamIndex,
-    item_indices: &[u32],
+    calls: &DeclinedCalls,
 ) {
-    if message_index < context.state.streams.get_snapshot().get_head(peer).end_index {
-        context.tree.put_record(&Section::DeclinedMessage.build_key(peer, &[message_index]), &item_indices, false);
-        context.state.call_deferrals.declined_messages.insert((peer, message_index));
-        context.state.streams.pin_messages(peer, context.state.call_deferrals.find_declined_index(peer));
+    if message_index >= context.state.streams.get_snapshot().get_head(peer).end_index {
+        return;
+    }
+    context.tree.put_record(&Section::DeclinedMessage.build_key(peer, &[message_index]), &calls.item_indices, false);
+    context.state.call_deferrals.declined_messages.insert((peer, message_index));
+    context.state.streams.pin_message(peer, message_index);
+    for &(callee_hash, first_call_bytes) in &calls.first_calls {
+        let callee = Callee { group: peer, name_hash: callee_hash };
+        if find_record(context, callee).is_none() {
+            context.charge_fuel(STATE_ENTRY_FUEL);
+            let backlog = Some(DeferredBacklog { first_call_bytes, total_bytes: first_call_bytes.into() });
+            send_deferral_message(context, peer, &DeferralMessage::Status { callee_hash, backlog });
+            let end_index = context.state.streams.get_end_index(peer);
+            store_record(context, callee, Some(DeferredCallee { bytes: 0, end_index, request: None }));
+        }
     }
 }
 
@@ -172,8 +175,9 @@ fn copy_declined_calls(
         let Incoming::Call { callee: name, call } = item else { continue };
         let (callee, position) =
             (Callee { group: peer, name_hash: name.compute_hash() }, [message_index, item_index.into()]);
-        // A correct destination declines a call only once.
+        // A correct destination has started the deferral, and declines a call only once.
         if item_indices.binary_search(&item_index).is_ok()
+            && context.state.call_deferrals.has_deferred_calls(callee)
             && context
                 .tree
                 .get(&Section::DeferredCall.build_key(peer, &[callee.name_hash, position[0], position[1]]))?
@@ -201,7 +205,7 @@ fn copy_declined_calls(
     }
     context.tree.delete(&key);
     context.state.call_deferrals.declined_messages.remove(&(peer, message_index));
-    context.state.streams.pin_messages(peer, context.state.call_deferrals.find_declined_index(peer));
+    context.state.streams.unpin_message(peer, message_index);
     Ok(())
 }
 

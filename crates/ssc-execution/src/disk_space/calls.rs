@@ -92,7 +92,7 @@ impl BlockContext<'_> {
 
     /// Returns whether `bytes` of calls fit into the stream to the host of `callee`, or among its deferred calls.
     fn has_forwarding_space(&self, callee: Callee, requested_bytes: u64, bytes: u64) -> bool {
-        let deferred_bytes = self.state.call_deferrals.get_deferred_bytes();
+        let deferred_bytes = self.measure_deferred_calls();
         if self.state.call_deferrals.has_deferred_calls(callee) {
             return self.has_temporary_space(deferred_bytes + requested_bytes, bytes);
         }
@@ -152,7 +152,7 @@ impl BlockContext<'_> {
         let deferrals = &self.state.call_deferrals;
         let mut refused_ranges =
             Vec::from_iter(self.state.moves.iter_refused_callees(self.state.clock.timer_time, allowance_bytes));
-        if !self.has_temporary_space(deferrals.get_deferred_bytes(), 0) {
+        if !self.has_temporary_space(self.measure_deferred_calls(), 0) {
             refused_ranges
                 .extend(deferrals.iter_deferred_callees().map(|callee| HashRange::from_hash(callee.name_hash)));
         }
@@ -169,6 +169,11 @@ impl BlockContext<'_> {
         (0..50).rev().fold(0, |bytes, bit| {
             if self.has_disk_space(DiskLevel::Growth, bytes | 1 << bit) { bytes | 1 << bit } else { bytes }
         })
+    }
+
+    /// Returns the size of the deferred calls, including the declined ones that are still in their messages.
+    fn measure_deferred_calls(&self) -> u64 {
+        self.state.call_deferrals.get_deferred_bytes() + self.state.streams.measure_pinned_segments()
     }
 
     /// Returns the size of the stored messages to `group` that are not responses.

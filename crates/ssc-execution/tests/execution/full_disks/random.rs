@@ -91,10 +91,13 @@ impl Workload {
         cluster.groups.iter_mut().for_each(|group| group.is_down = false);
         let is_drained = (0..5000).any(|_| {
             cluster.run_checked_rounds(1);
-            let mut snapshots = cluster.groups.iter().map(|group| group.replica.executor.get_stream_snapshot());
-            snapshots.all(|snapshot| snapshot.count_unacknowledged_messages() == 0)
+            // A queued fan-out would take the share of its stream until the next acknowledgement.
+            cluster.groups.iter().all(|group| {
+                group.replica.executor.get_stream_snapshot().count_unacknowledged_messages() == 0
+                    && group.statistics.backlogged_service_count == 0
+            })
         });
-        assert!(is_drained, "a stream has stopped");
+        assert!(is_drained, "a stream or a queue has stopped");
         let mut call_count = 0;
         for (caller, callee) in probes.iter().flat_map(|caller| probes.iter().map(move |callee| (caller, callee))) {
             let outcome = cluster.run_guest_update(caller, "send_calls", Parameters { callee, ..Default::default() });
@@ -166,7 +169,8 @@ fn random_workloads_fit_small_disks_and_lose_no_call() {
 
 #[test]
 fn calls_that_wait_for_random_pauses_delay_no_other_call() {
-    for seed in read_seeds(3) {
+    // In seed 17, a source copies declined calls for a long time.
+    for seed in read_seeds(3).chain([17]) {
         println!("seed {seed}");
         let (mut cluster, [services @ .., first, second, third]) =
             start_cluster([0, 0, 1, 1, 2, 2, 0, 1, 2], &[0, 1, 2][..1 + seed as usize % GROUP_COUNT]);

@@ -165,16 +165,11 @@ fn groups_that_defer_the_calls_of_each_other_finish_them() {
             Parameters { call_count: 90, padding_bytes: VALUE_BYTES, ..build_fan_out(&services[1 - index]) };
         cluster.submit_guest_update(&services[index], "send_calls", parameters)
     });
-    // A puller repeats a deferred slice only after seconds, so the queue must also drain in blocks without one.
-    cluster.run_checked_rounds(100);
-    let blocked_count = cluster.groups[0].count_queue_entries("inducted_calls");
-    assert!(blocked_count > 1, "{blocked_count} calls are queued");
-    let has_started = (0..200).any(|_| {
+    let is_mutual = (0..100).any(|_| {
         cluster.run_checked_rounds(1);
-        cluster.groups[0].count_queue_entries("inducted_calls") < blocked_count
+        cluster.groups.iter().all(|group| group.count_queue_entries("declined_callees") == 1)
     });
-    (0..1000).for_each(|_| cluster.run_block(0, Some(Default::default())));
-    assert_eq!((has_started, cluster.groups[0].count_queue_entries("inducted_calls")), (true, 0));
+    assert!(is_mutual, "the groups do not decline the calls of each other");
     for id in ids {
         let counts = CallCounts::from_outcome(&cluster.wait_for_checked_outcome(id));
         assert_eq!(counts.replied + counts.failed_after_commit, 90, "{counts:?}");
