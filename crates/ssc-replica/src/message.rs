@@ -87,13 +87,18 @@ pub enum PeerMessage {
     StartCheckpoint(CheckpointId),
     /// Precedes a [`Self::HistoryTip`]: the newest certified block of the sender that is the first one of a view.
     ViewStart(BlockId),
+    /// The recipient starts from another genesis than the sender.
+    OtherGenesis,
 }
 
 impl PeerMessage {
     /// Returns whether a joining member needs the message to follow the group and to generate the next key.
     pub(crate) fn is_open_to_joining_member(&self) -> bool {
         matches!(self, Self::GetBatches { .. } | Self::GetBlocks { .. } | Self::SyncRequest(_) | Self::KeyGeneration(_))
-            || matches!(self, Self::HistoryTip(_) | Self::Forked | Self::TipUpdate(_) | Self::ViewStart(_))
+            || matches!(
+                self,
+                Self::HistoryTip(_) | Self::Forked | Self::TipUpdate(_) | Self::ViewStart(_) | Self::OtherGenesis
+            )
     }
 
     /// Batches share the priority of consensus, because a vote waits for them, and a proposal that overtook the

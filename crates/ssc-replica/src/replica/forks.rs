@@ -22,7 +22,6 @@
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt::Debug;
 
 use serde::{Deserialize, Serialize};
 use ssc_consensus::{BlockId, Rank};
@@ -109,6 +108,8 @@ pub(super) struct ForkGuard {
     /// Those that defer this replica.
     deferring_members: BTreeSet<MemberIndex>,
     forked_members: BTreeSet<MemberIndex>,
+    /// The forked members that start from another genesis.
+    other_genesis_members: BTreeSet<MemberIndex>,
     open_members: BTreeMap<MemberIndex, OpenConnection>,
     /// The tip of the last [`PeerMessage::TipUpdate`].
     announced_tip: HistoryTip,
@@ -133,6 +134,7 @@ impl ForkGuard {
         self.deferred_members.remove(&member);
         self.deferring_members.remove(&member);
         self.forked_members.remove(&member);
+        self.other_genesis_members.remove(&member);
         self.open_members.remove(&member);
     }
 }
@@ -185,7 +187,7 @@ impl Replica {
     pub(super) fn handle_view_start(&mut self, now: Now, peer: ReplicaId, start: BlockId) {
         let is_conflicting = self.has_conflicting_block(start) || self.log.view_starts.has_other_start(start);
         if is_conflicting && !self.membership.fork_guard.forked_members.contains(&peer.member) {
-            self.report_fork(now, peer, &start);
+            self.report_conflict(now, peer, Some(start));
         }
     }
 
@@ -234,8 +236,10 @@ impl Replica {
         // Only a new tip can show that the peer would defer this replica, because the peer may have advanced since.
         let is_deferral_due = (own_tip.defers_tip(&tip) && !connection.is_confirmed)
             || (tip.defers_tip(&own_tip) && !old_tip.defers_tip(&own_tip));
-        if self.has_conflict(&tip) || parent.is_some_and(|parent| self.has_conflicting_block(parent)) {
+        if self.has_conflict(&tip) {
             self.report_fork(now, peer, &tip);
+        } else if let Some(parent) = parent.filter(|parent| self.has_conflicting_block(*parent)) {
+            self.report_conflict(now, peer, Some(parent));
         } else if is_deferral_due {
             self.repeat_tip_exchange(now, peer);
         }
@@ -290,14 +294,31 @@ impl Replica {
         }
     }
 
-    fn report_fork(&mut self, now: Now, peer: ReplicaId, tip: &dyn Debug) {
-        tracing::info!(%peer, ?tip, "the newest blocks of a member are not on the own chain");
+    fn report_fork(&mut self, now: Now, peer: ReplicaId, tip: &HistoryTip) {
+        self.report_conflict(now, peer, tip.certified.map(|(block, _)| block));
+    }
+
+    /// `block` is a committed block of `peer`.
+    fn report_conflict(&mut self, now: Now, peer: ReplicaId, block: Option<BlockId>) {
+        if block.is_some_and(|block| block.rank.height == 0 && self.has_conflicting_block(block)) {
+            self.outbox.send_member(peer.member, &PeerMessage::OtherGenesis);
+            return self.handle_other_genesis(now, peer);
+        }
+        tracing::info!(%peer, ?block, "the newest blocks of a member are not on the own chain");
         self.outbox.send_member(peer.member, &PeerMessage::Forked);
         self.handle_fork(now, peer);
     }
 
+    pub(super) fn handle_other_genesis(&mut self, now: Now, peer: ReplicaId) {
+        tracing::warn!(%peer, "a member has another cluster file; its messages are ignored");
+        self.handle_peer_disconnected(now, peer);
+        self.membership.fork_guard.forked_members.insert(peer.member);
+        self.membership.fork_guard.other_genesis_members.insert(peer.member);
+        self.check_abandonment();
+    }
+
     pub(super) fn handle_fork(&mut self, now: Now, peer: ReplicaId) {
-        tracing::warn!(%peer, "a member has another cluster file, or certified blocks that conflict with the own ones; its messages are ignored");
+        tracing::warn!(%peer, "a member has certified blocks that conflict with the own ones; its messages are ignored");
         self.handle_peer_disconnected(now, peer);
         self.membership.fork_guard.forked_members.insert(peer.member);
         self.check_abandonment();
@@ -305,18 +326,17 @@ impl Replica {
 
     /// With at most f faults, any 2f + 1 members include a signer of the own tip, which neither has forked nor defers it.
     fn check_abandonment(&mut self) {
-        let ForkGuard { forked_members, deferring_members, .. } = &self.membership.fork_guard;
+        let ForkGuard { forked_members, deferring_members, other_genesis_members, .. } = &self.membership.fork_guard;
         if count_members(forked_members.iter().chain(deferring_members)) < self.config.get_group().get_quorum_size() {
             return;
         }
-        let has_block =
-            self.consensus.get_certified_height() > 0 || self.consensus.get_safety_record().lock.get_block().is_some();
-        let height = self.log.get_certified_height();
-        self.record_error(Err(if has_block {
-            ReplicaError::AbandonedHistory(height)
-        } else {
+        // The data of a replica with a wrong cluster file is intact, and stays in place.
+        let error = if count_members(other_genesis_members) > self.config.get_group().get_fault_tolerance() {
             ReplicaError::OtherGenesis
-        }));
+        } else {
+            ReplicaError::AbandonedHistory(self.log.get_certified_height())
+        };
+        self.record_error(Err(error));
     }
 }
 

@@ -87,6 +87,7 @@ impl Replica {
             _ if peer == self.config.id => {}
             PeerMessage::HistoryTip(tip) => self.handle_history_tip(now, peer, tip),
             PeerMessage::Forked => self.handle_fork(now, peer),
+            PeerMessage::OtherGenesis => self.handle_other_genesis(now, peer),
             PeerMessage::TipUpdate(_) => {}
             PeerMessage::ViewStart(start) => self.handle_view_start(now, peer, start),
             _ if self.membership.fork_guard.is_ignored(member) => {}

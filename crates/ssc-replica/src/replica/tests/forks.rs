@@ -282,8 +282,13 @@ fn a_joining_member_abandons_its_lost_blocks() {
 
 #[test]
 fn a_member_with_other_limits_stops_with_an_error_about_its_cluster_file() {
-    for block_count in [0, 2] {
+    for (block_count, has_log) in [(0, false), (2, false), (2, true)] {
         let mut network = Network::create(4, 0);
+        if has_log {
+            network.start_members(0..4, 0);
+            network.commit_blocks(0..4, 1);
+            network.stop_members(0..4);
+        }
         let mut registry = Registry::clone(&network.configs[3].registry);
         registry.limits.max_call_depth -= 1;
         network.configs[3].registry = Arc::new(registry).into();
@@ -291,8 +296,9 @@ fn a_member_with_other_limits_stops_with_an_error_about_its_cluster_file() {
         network.commit_blocks(0..3, block_count);
         network.start_members([3], 0);
         network.commit_blocks(0..3, 2);
+        network.run_until(2 * SECOND, |network| !network.errors.is_empty());
         let error = network.errors.get(&3).map(ReplicaError::to_string);
-        assert!(error.as_ref().is_some_and(|error| error.contains("[limits]")), "{block_count}: {error:?}");
+        assert!(error.as_ref().is_some_and(|error| error.contains("[limits]")), "{block_count} {has_log}: {error:?}");
     }
 }
 
