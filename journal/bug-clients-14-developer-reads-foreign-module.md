@@ -1,11 +1,16 @@
-# clients-14: A developer of one namespace can download the modules of all other namespaces
+# clients-14: a developer of one namespace can download the modules of all others
 
-**Status.** Open. No fix has been tried. [developer_reads_foreign_module.mjs](../known-bugs/clients/developer_reads_foreign_module.mjs) is expected to fail.
+**Found by** a model, as the tester "clients".
 
-**Found by** a model, as the tester "clients". This is its report; the cause comes from reading the code of that time.
+**Symptom.** The owner of `shop` took a digest from `ssc module list`, created a service from it, and exported that.
 
-- Kind: security (code only, no storage). Promise: I12 (docs/operations.md: a developer key cannot "Touch other namespaces"). No page says whether modules are private, but `ReadModule` and `export` refuse this key.
-- Steps: as the owner of `shop`: `ssc module list`; `Client::deploy_uploaded_module("shop/copy", digest)`; `ssc service export shop/copy`.
-- Expected: a refusal. Got: a file with the complete Wasm of `dev/private`.
-- Runs: 3 of 3. Control (export `dev/private` directly): refused.
-- Cause: crates/ssc-execution/src/management/inspection.rs:147 lists all digests for any owner, and management/deployment.rs:56 accepts any stored digest.
+**Cause.** A group stores each module once, and any digest could be listed and deployed.
+
+**Fix.** A group records the namespaces for which a module was uploaded or has run (`management/module_access.rs`). A creation, an upgrade, an import, a pin and the
+listing treat any other module as missing. Clients then upload it, which proves that they have it. Moves and the migration give each service's namespace its modules.
+
+**Test.** `lifecycle::module_is_usable_only_in_the_namespaces_that_have_uploaded_or_run_it`, and
+`conversions::tests::migrated_state_records_its_last_request_and_the_namespaces_of_its_modules`.
+
+**Cost.** A new table. A page of the listing may visit all modules of the group. A module that was unused at the migration has no known uploader, and stays
+open to all until its first use or its deletion.

@@ -1,12 +1,13 @@
-# devices-5: A retry gets an imported `None`, although its key has paid (the rest of retries-5)
+# devices-5: a retry gets an imported `None`, although its key has paid
 
-**Status.** Open. No fix has been tried. [imported_refusal_hides_payment.py](../known-bugs/devices/imported_refusal_hides_payment.py) is expected to fail.
+**Found by** a model, as the tester "devices". It is the rest of [retries-5](bug-retries-5-imported-error-hides-payment.md).
 
-**Found by** a model, as the tester "devices". This is its report; the cause comes from reading the code of that time.
+**Symptom.** One export held the `None` of a run without effects, and another the payment of a later run. After both were imported in turn, the retry got `None`.
 
-- **Kind:** wrong answer, after a very rare sequence. **Promise:** true outcomes for clients.
-- **Steps:** A keyed payment replies `None` for lack of funds. Export. Delete, create and fund the wallet; the retry pays the shop. Export it, and `import --replace`
-  that export. `import --replace` the first export. Retry.
-- **Expected:** `Failed` with `has_committed`. **Got:** `None`, exit 0, while the shop keeps 10.
-- **Runs:** 2 of 2. **Control** (without the second export and its import): passes. **Version 2** has it too.
-- **Cause:** If both records are copied, `is_other_run` (`former.rs`) recognizes a reply without effects only by the variant name `Err`. An export does not carry `has_effects`.
+**Cause.** An export did not say whether a key had effects, so only the variant `Err` told the two runs apart.
+
+**Fix.** Such a key is exported as the new `StateEntry::KeyWithoutEffects`.
+
+**Test.** `lifecycle::continuation::of_two_imported_runs_only_the_one_with_effects_answers_a_retry`.
+
+**Cost.** Version 2 cannot import such an export. Its own exports lack the information, so two of them are still told apart only by `Err`.

@@ -1,13 +1,48 @@
-# devices-6: A method that admits only a list of devices discloses the reply to revoked and never registered devices (partly a regression)
+# devices-6: a method that admits only a list of devices discloses the reply to revoked and unknown devices
 
-**Status.** Open. No fix has been tried. [device_list_discloses_reply.py](../known-bugs/devices/device_list_discloses_reply.py) is expected to fail.
+**Found by** a model, as the tester "devices".
 
-**Found by** a model, as the tester "devices". This is its report; the cause comes from reading the code of that time.
+**Symptom.** The method refused every signer outside a `Cell<Vec<PublicKey>>`, also the account key. A removed phone and an unknown tablet got the stored reply.
 
-- **Kind:** disclosure. **Promises:** as in find 1. The method checks first, refuses at once, and has an error of its own.
-- **Steps:** The method refuses every signer outside a `Cell<Vec<PublicKey>>`, also the account key. The phone gets a code with a key, and is removed. The phone and a never registered tablet retry.
-- **Expected:** Withheld. **Got:** Both get `Ok("secret-code-1")`.
-- **Runs:** 2 of 2. **Control** (a map that is only read): passes. **Version 2** withholds it from the tablet, but not from the phone. It predates 80522ca.
-- **Cause:** `may_receive_outcome` (`device.rs`) takes an equal refusal of every signer as evidence of admission. `has_passed_lookup` is still the empty comparison `0 == 0` of retries-2,
-  and `reaches_last_read` holds because the account key made no read. Nothing requires the trial to pass the check. Requiring `account_trial.trace.has_reads()`
-  for every reply of a trial that does not repeat the update would cover this, find 7, and `buy_code` of find 1 (by reading, not built).
+**Cause.** An equal refusal of every signer counted as evidence of admission. Nothing required the trial to pass the check. Entries were recognized only by
+their keys, and reads before `get_device` not at all.
+
+## Fix
+
+A trial must *pass* the checks, beside reaching them and being treated like the other signers. The key of an update keeps a `ReadSummary`: how many entries
+contained its device, in the key or the value, and fingerprints of up to 16 reads. A trial has passed if it has as many such entries, and either repeats
+the update or ends for a cause that is evidently not its device (`has_cause_beside_device`):
+
+| Evidence | Why the cause is not the device |
+|---|---|
+| Each read has the value that the update got, or is of an entry that the update has rewritten | Only the update itself has changed an input |
+| It ends at the last read of the account key, after a read of its own or at an entry that the update has rewritten | That step follows the check |
+| The account key has sent the update, and gets the same error | That signer was admitted |
+
+Null and booleans name no cause, so they need a separate read or unchanged inputs. A missing fingerprint withholds. This replaces the comparisons of read
+counts and the exception for ambiguous replies. The probes of [known-10](bug-known-10-admitted-device-gets-failed.md) remain, for decisions that an await hides.
+
+## What no trial can decide
+
+In each row, the two methods have identical trials. The left one refuses the device, and gets the outcome released to it.
+
+| Refuses | Admits |
+|---|---|
+| Reads a flag of the device, and acts on it after an await or a failing step | Keeps a name or a counter in that entry |
+| After an update of the account key, acts that late on a missing entry | Has a list of lost devices, without this one |
+| Keeps a flag, or a hash of the device, in the value that the update rewrites, and refuses the account key with the same reply | Fails for lack of funds in that value |
+| Refuses every signer with the writes and the reply type of a success | Succeeds |
+
+Withholding there would withhold from the methods on the right, which are ordinary.
+
+## Test
+
+`refused_devices::generated` builds 640 methods from maps and lists that allow, deny or flag, with counters, audit writes, awaits and four positions of the check. It leaves
+out the cases above. Before the fix, 736 retries were disclosed and 21 ordinary ones withheld.
+
+**Failed attempt.** The first version looked only for values that had gained the device. The test then disclosed the reply of an allow list inside the balance.
+
+## Cost
+
+A client's transaction in a module that imports `get_device` hashes and searches each value that it reads, which no fuel covers. A key grows by up to 85 bytes.
+An admitted device now loses the outcome of a trial that awaits or ends early if it lacks an entry of the first signer, or if a shared value contains only one of the two.

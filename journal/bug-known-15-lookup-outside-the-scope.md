@@ -17,5 +17,5 @@ scope, and otherwise `Unknown(OutcomeWithheld)`, or the mere reason of a rejecti
 
 ## Cost
 
-One more expiring entry per update of a device; its effect on throughput was not measured. A device can no longer look up the reply to a request of the account key or of
-version 2: that would need an entry for every request. It may also lose an outcome that an abort or another group delivers long after the expiry of the request.
+One more expiring entry per update of a device; its effect on throughput was not measured. A device can no longer look up the reply to a request of the account key:
+that would need an entry for every request. [wires-2](bug-wires-2-long-update-lookup-is-withheld.md) and [wires-7](bug-wires-7-lookup-after-migration-is-withheld.md) were regressions of this fix.

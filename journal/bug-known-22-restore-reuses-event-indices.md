@@ -1,13 +1,15 @@
-# known-22: A subscriber that resumes by index after a restore misses events without a gap
+# known-22: a subscriber that resumes by index after a restore misses events without a gap
 
-**Status.** Open. No fix has been tried. [restore_reuses_event_indices.py](../known-bugs/known/restore_reuses_event_indices.py) is expected to fail.
+**Status.** Open. [restore_reuses_event_indices.py](../known-bugs/known/restore_reuses_event_indices.py) is expected to fail.
 
-**Found by** a model, as the tester "known". This is its report; the cause comes from reading the code of that time.
+**Found by** a model, as the tester "known".
 
-- **Kind:** wrong answer. **Promise:** G26.
-- **Steps:** Back up; emit and read event 0; restore; emit `new-0` and `new-1`; `ssc subscribe --from 1`.
-- **Expected:** A gap, or `new-0`.
-- **Got:** Exit 0 with only `new-1`.
-- **Runs:** 2 of 2. **Control** (with `--service-id`; it reports the gap): passes, 1 of 1.
-- **Cause:** events.rs:120,255: a restore changes only the service ID, which a subscription may omit.
-- **Documented:** docs/events.md:72.
+**Symptom.** Back up, emit and read event 0, restore, and emit two events. `ssc subscribe --from 1` prints only the second. With `--service-id`, it reports the gap.
+
+**Cause.** A restore changes only the service ID, which a subscription may omit.
+
+**Why it remains.** A subscriber that has read event 0 of the old cluster sends the same request as one that has read event 0 of the restored one. So while indices
+are reused, no answer is right for both. Two changes were considered, and neither was built:
+
+- A gap for every index beyond the backup is false for each later resumption without an ID, for as long as the cluster exists.
+- Skipping indices at a restore would work. But `emit_event` returns consecutive indices, which deployed services may rely on, and the ring of events needs them too.

@@ -21,3 +21,5 @@ A device that did not sign the first update, and already has such an entry, gets
 
 No trial can decide it. Take two methods that read the entry, increment it and await. Then one replies, and the other refuses if the value was not 0.
 Their first transactions are identical, so a rule that releases the outcome of one discloses that of the other to a refused device.
+
+The fingerprints of [devices-6](bug-devices-6-device-list-discloses-reply.md) do not help, because the first update has never read the entry of this device.

@@ -1,11 +1,15 @@
-# seen-9: Timers that have fired since an export fire again after its import
+# seen-9: timers that have fired since an export fire again after its import
 
-**Status.** Open. No fix has been tried. [import_repeats_timers.py](../known-bugs/repro/import_repeats_timers.py) is expected to fail.
+**Found by** a model, as the tester "repro".
 
-**Found by** a model, as the tester "repro". This is its report; the cause comes from reading the code of that time.
+**Symptom.** Five timers called another service. After `import --replace` of an earlier export, they did so again without a warning.
 
-- **Kind:** repeated effect. **Promise:** S9; see X7. docs/services.md documents it for a copy.
-- **Steps:** Set 5 timers that call another service. Export, let them fire, and run `import --replace --force`.
-- **Expected:** 5 calls, or a refused or paused import. **Got:** 10 calls, and no warning.
-  The same happens **without `--force`** (`--unforced`), and under another name (`--copy`).
-- **Cause:** The import restores all timers of the file. `--replace` checks only the timers that the present service still has.
+**Cause.** A replacement checked only the timers that the present service still had.
+
+**Fix.** A replacing import is refused while a timer of the export is overdue, also with `--force`, unless it is `--paused`. The message gives their number.
+Dropping them is no alternative: the imported storage waits for them, and a periodic timer would end.
+
+**Test.** `lifecycle::continuation::replacement_does_not_silently_run_a_timer_again`.
+
+**Cost.** Replacing a service with a periodic timer takes `--paused` and `ssc service resume`, at which the timers run again. An import under a free name has no service to
+compare with, so its timers run as before.

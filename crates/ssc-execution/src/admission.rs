@@ -8,9 +8,9 @@ use ssc_types::{
 use crate::Payload;
 use crate::abort::accept_abort;
 use crate::context::BlockContext;
-use crate::delegation::{build_caller, has_wrong_signer, record_delegated_update, reject_expired_delegation};
+use crate::delegation::{build_caller, has_wrong_signer, reject_expired_delegation};
 use crate::idempotency::qualify_expiry;
-use crate::management::{may_manage, pin_module, reject_unauthorized, upload_module};
+use crate::management::{list_owned_namespaces, may_manage, pin_module, reject_unauthorized, upload_module};
 use crate::moving::{find_foreign_route, run_move_action};
 use crate::requests::{build_rejection, validate_request};
 use crate::task::{Operation, QueuedRequest, RequestOrigin, Task};
@@ -165,7 +165,9 @@ fn accept_request(
     }
     let request =
         QueuedRequest { origin, caller: build_caller(request), accepted_time: context.time, operation, argument };
-    record_delegated_update(context, &origin, &request.caller, service);
+    if let Caller::Device { .. } = request.caller {
+        context.state.requests.delegated_updates.insert_update(&origin, service);
+    }
     context.state.scheduler.push_task(service, Task::Request(request));
     Ok(())
 }
@@ -183,7 +185,7 @@ fn accept_upload(
     } else if context.output.statistics.fuel_used >= context.limits.max_block_fuel {
         context.withdraw_request(origin);
     } else {
-        let outcome = upload_module(context, wasm)?;
+        let outcome = upload_module(context, wasm, &list_owned_namespaces(context, &Caller::User(*sender)))?;
         context.complete_request(origin, outcome);
     }
     Ok(())

@@ -41,6 +41,11 @@ impl BlockContext<'_> {
         self.report_refusals(name, service.id, &effects.refusals);
         for NewCall { service: callee_name, callee, handle, is_one_way, payload } in effects.calls {
             self.charge_fuel(CALL_FUEL);
+            #[cfg(feature = "injection")]
+            self.state
+                .injections
+                .iter()
+                .for_each(|injections| injections.assign_injection(&callee_name, &payload.method));
             let invocation = if is_one_way { one_way_key } else { key };
             let origin = CallOrigin { group: self.group, invocation, handle, is_one_way, generation: 0 };
             let call = QueuedCall { origin, caller: name.clone(), depth: depth + 1, payload };

@@ -2,13 +2,11 @@
 
 use ssc_types::{
     Action, CallOutcome, Caller, Delegation, MAX_DELEGATION_LIFETIME_MS, PublicKey, RejectionReason, Request,
-    RequestId, RequestOutcome, ServiceName, StateError, StateWrite, Timestamp, UnknownReason, codec,
+    RequestId, RequestOutcome, ServiceName, StateError, Timestamp, UnknownReason,
 };
 
 use crate::context::BlockContext;
-use crate::keys::{Table, read_record};
 use crate::requests::build_rejection;
-use crate::task::RequestOrigin;
 
 /// Why a delegation does not cover a request.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,22 +83,6 @@ pub fn reject_expired_delegation(context: &BlockContext, request: &Request) -> O
     })
 }
 
-/// Records the service of the update `origin` as long as an outcome of this block, if a device has signed it.
-#[inline]
-pub fn record_delegated_update(
-    context: &mut BlockContext,
-    origin: &RequestOrigin,
-    caller: &Caller,
-    name: &ServiceName,
-) {
-    if let Caller::Device { .. } = caller {
-        let retention_end = context.state.requests.compute_retention_end(origin.expiry);
-        let key = Table::DelegatedUpdate.build_request_key(origin.expiry, &origin.id);
-        context.tree.put_expiring(&key, codec::encode(name), retention_end);
-        context.state.requests.usage.count_outcome(name.as_str().len() as u64, retention_end);
-    }
-}
-
 /// Returns what `lookup` may learn of the `outcome` of the request `id`, which expires at `expiry`. A reference does not name
 /// the service, so a device gets a reply or a message only if the recorded service is in its scope.
 pub fn restrict_lookup(
@@ -113,9 +95,10 @@ pub fn restrict_lookup(
     let (Some(delegation), RequestOutcome::Completed(completion)) = (lookup.get_delegation(), &outcome) else {
         return Ok(outcome);
     };
-    let name: Option<ServiceName> = read_record(context.tree, &Table::DelegatedUpdate.build_request_key(expiry, id))?;
+    let is_in_scope =
+        context.state.requests.delegated_updates.is_in_scope(context.tree, expiry, id, &delegation.terms.scope)?;
     Ok(match completion {
-        _ if name.is_some_and(|name| delegation.terms.scope.contains_service(&name)) => outcome,
+        _ if is_in_scope => outcome,
         CallOutcome::Rejected(rejection) => RequestOutcome::Completed(build_rejection(
             rejection.reason,
             format!("{:?}; the account key gets the message", rejection.reason),

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{
-    Bytes, CallOutcome, Digest, Event, EventBatch, EventGeneration, EventIndex, Grant, Registry, RejectionReason,
-    Request, RequestId, ServiceHead, ServiceName, StateError, StateWrite, SubscriptionRequest, Timestamp, codec,
+    Bytes, CallOutcome, Digest, Domain, Event, EventBatch, EventGeneration, EventIndex, Grant, Registry,
+    RejectionReason, Request, RequestId, ServiceHead, ServiceName, StateError, StateWrite, SubscriptionRequest,
+    Timestamp, codec,
 };
 
 use crate::capacity::RingUsage;
@@ -39,7 +40,7 @@ pub struct EventHead {
     pub usage: RingUsage,
     /// The expiry of the newest event.
     last_expiry: Timestamp,
-    /// The ID of the service in the group that created it, or 0 if it has never moved.
+    /// The public ID of a service that was imported or has moved, or else 0.
     original_service_id: u64,
 }
 
@@ -200,6 +201,17 @@ impl BlockContext<'_> {
         let indices = (service.events.next_index..).take(effects.values.len());
         let replacing_indices = indices.filter(|index| *index >= self.limits.max_retained_event_count);
         replacing_indices.map(|index| self.build_event_key(service, index)).collect()
+    }
+
+    /// Gives a staged `service` a public ID that its source, which may be in any group of any cluster, does not have. It lies
+    /// above the counters of groups, and below the offset of a restored cluster.
+    pub fn assign_import_id(&self, service: &mut Service) {
+        let digest = Digest::hash_value(
+            Domain::Genesis,
+            &("import ID", self.registry.cluster, self.group, service.id, self.time),
+        );
+        let random_bits = u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"));
+        service.events.original_service_id = 1 << 50 | random_bits >> 14;
     }
 
     /// Makes the events of a staged `service` continue those of `head`. The retention of imported events starts now.

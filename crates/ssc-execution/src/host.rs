@@ -55,7 +55,7 @@ pub struct Effects {
     /// Whether the guest has logged, or has read what can change without a storage write. Its query is then not cached.
     pub depends_on_block: Cell<bool>,
     pub device_reads: Cell<DeviceReads>,
-    /// `None` until a storage read follows `get_device`, except in a trial.
+    /// `None` unless a client has called a method of a module that imports `get_device`.
     pub storage_trace: Option<Box<StorageTrace>>,
     /// Only a transaction of an earlier module records them.
     pub read_values: Option<ReadValues>,
@@ -109,11 +109,10 @@ impl Effects {
     }
 
     #[inline]
-    fn observe_storage_read(&mut self, caller: &Caller, key: &[u8], is_hit: bool) {
-        let reads = self.device_reads.get_mut();
-        if reads.call_count > 0 {
-            reads.observe_storage_read(caller, key, is_hit);
-            self.storage_trace.get_or_insert_default().record_read(caller, key, is_hit);
+    fn observe_storage_read(&mut self, caller: &Caller, key: &[u8], value: Option<&[u8]>) {
+        if let Some(trace) = &mut self.storage_trace {
+            self.device_reads.get_mut().observe_storage_read(caller, key, value.is_some());
+            trace.record_read(caller, key, value);
         }
     }
 
@@ -261,6 +260,11 @@ impl TransactionHost<'_, '_> {
         entry: Entry,
         fuel_limit: u64,
     ) -> Result<Transaction, RuntimeError> {
+        if module.can_read_device()
+            && matches!((entry, self.transaction.caller), (Entry::Method(_), Caller::User(_) | Caller::Device { .. }))
+        {
+            self.transaction.effects.storage_trace.get_or_insert_default();
+        }
         let result = runtime.run(module, entry, fuel_limit, self);
         self.transaction.effects.storage = self.storage.effects.clone();
         result
@@ -274,7 +278,7 @@ impl TransactionHost<'_, '_> {
 
     fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<usize, HostError> {
         if let Some(trace) = &mut self.transaction.effects.storage_trace {
-            trace.record_write(key);
+            trace.record_write(self.transaction.caller, key, value);
         }
         let result = self.storage.set_value(key, value).map_err(HostError::State);
         match convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects) {
@@ -314,7 +318,9 @@ impl TransactionHost<'_, '_> {
         let OutgoingCall { service, method, argument, is_one_way, start_deadline } = call;
         #[cfg(feature = "injection")]
         if let Some(CallLedgers { injections: Some(injections), .. }) = &self.ledgers {
-            injections.check_call(&service, &method)?;
+            let calls = self.transaction.effects.calls.iter();
+            let earlier_count = calls.filter(|call| call.service == service && call.payload.method == method).count();
+            injections.check_call(&service, &method, earlier_count)?;
         }
         let transaction = &*self.transaction;
         if u64::from(transaction.depth) >= self.block.registry.limits.max_call_depth {
@@ -448,7 +454,8 @@ impl Host for TransactionHost<'_, '_> {
     fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError> {
         let alias = self.transaction.effects.storage_trace.as_ref().and_then(|trace| trace.find_alias(key));
         let result = self.storage.get_value(alias.as_deref().unwrap_or(key)).map_err(HostError::State);
-        self.transaction.effects.observe_storage_read(self.transaction.caller, key, matches!(result, Ok(Some(_))));
+        let value = result.as_ref().ok().and_then(Option::as_deref);
+        self.transaction.effects.observe_storage_read(self.transaction.caller, key, value);
         if let (Some(values), Ok(Some(value))) = (&mut self.transaction.effects.read_values, &result) {
             values.record_read(key, value);
         }
@@ -477,12 +484,19 @@ impl Host for TransactionHost<'_, '_> {
         direction: Direction,
         visit: &mut ScanVisitor,
     ) -> Result<(), HostError> {
-        self.transaction.effects.observe_storage_read(self.transaction.caller, start, false);
+        self.transaction.effects.observe_storage_read(self.transaction.caller, start, None);
         let range = KeyRange { start, end, direction };
-        let result = match &mut self.transaction.effects.read_values {
-            None => self.storage.scan_values(range, visit),
-            Some(values) => self.storage.scan_values(range, &mut |key, value| {
-                values.record_read(key, value);
+        let TransactionState { caller, effects, .. } = &mut *self.transaction;
+        let result = match (&mut effects.read_values, &mut effects.storage_trace) {
+            (None, None) => self.storage.scan_values(range, visit),
+            (values, trace) => self.storage.scan_values(range, &mut |key, value| {
+                if let Some(values) = values {
+                    values.record_read(key, value);
+                }
+                if let Some(trace) = trace {
+                    trace.record_value(caller, key);
+                    trace.record_value(caller, value);
+                }
                 visit(key, value)
             }),
         };

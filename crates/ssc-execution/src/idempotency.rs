@@ -115,8 +115,8 @@ enum KeyState {
 
 impl KeyRecord {
     /// Returns the record of an update that precedes every snapshot.
-    fn from_outcome(binding: KeyBinding, outcome: CallOutcome) -> Self {
-        Self { binding, start_sequence: 0, has_effects: true, state: KeyState::Completed { sequence: 0, outcome } }
+    fn from_outcome(binding: KeyBinding, outcome: CallOutcome, has_effects: bool) -> Self {
+        Self { binding, start_sequence: 0, has_effects, state: KeyState::Completed { sequence: 0, outcome } }
     }
 
     fn get_outcome(&self) -> Option<&CallOutcome> {
@@ -186,7 +186,7 @@ impl KeyStore<'_> {
             && completion_time <= max_time
         {
             let binding = KeyBinding { call_digest, device: None, device_use: DeviceUse::Unknown };
-            return Ok(Some(KeyRecord::from_outcome(binding, outcome)));
+            return Ok(Some(KeyRecord::from_outcome(binding, outcome, true)));
         }
         Ok(None)
     }

@@ -23,38 +23,71 @@ pub struct Injections(Arc<Mutex<PendingInjections>>);
 
 #[derive(Debug, Default)]
 struct PendingInjections {
-    /// Each with its callee and method, oldest first.
-    calls: Vec<(ServiceName, MethodName, Injection)>,
+    /// Oldest first.
+    calls: Vec<PendingInjection>,
     responses: Vec<(CallOrigin, CallOutcome)>,
+}
+
+#[derive(Debug)]
+struct PendingInjection {
+    callee: ServiceName,
+    method: MethodName,
+    injection: Injection,
+    /// Whether a call that has been sent takes it when it starts.
+    is_assigned: bool,
+}
+
+impl PendingInjection {
+    fn matches_call(&self, service: &ServiceName, method: &MethodName) -> bool {
+        self.callee == *service && self.method == *method
+    }
+
+    fn is_refusal(&self) -> bool {
+        matches!(self.injection, Injection::Refuse(_))
+    }
 }
 
 impl Injections {
     /// Applies `injection` to the next call to `method` of `callee` that no earlier injection takes.
     pub fn push_injection(&self, callee: ServiceName, method: MethodName, injection: Injection) {
-        self.lock_pending().calls.push((callee, method, injection));
+        self.lock_pending().calls.push(PendingInjection { callee, method, injection, is_assigned: false });
     }
 
     fn lock_pending(&self) -> MutexGuard<'_, PendingInjections> {
         self.0.lock().expect("no holder of the lock panics")
     }
 
-    /// A refusal takes effect when its call is sent, and only after the injections before it. The others take effect
-    /// when their call starts.
-    fn take_injection(&self, service: &ServiceName, method: &MethodName, is_sending: bool) -> Option<Injection> {
+    /// Returns the refusal of a call that is being sent after `earlier_count` such calls of the same transaction.
+    pub(crate) fn check_call(
+        &self,
+        service: &ServiceName,
+        method: &MethodName,
+        earlier_count: usize,
+    ) -> Result<(), Refusal> {
         let calls = &mut self.lock_pending().calls;
-        let is_refusal = |injection: &Injection| matches!(injection, Injection::Refuse(_));
-        let index = calls.iter().position(|(callee, callee_method, injection)| {
-            callee == service && callee_method == method && (is_sending || !is_refusal(injection))
-        })?;
-        (is_refusal(&calls[index].2) == is_sending).then(|| calls.remove(index).2)
+        let mut unassigned =
+            calls.iter().enumerate().filter(|(_, call)| call.matches_call(service, method) && !call.is_assigned);
+        if let Some((index, &PendingInjection { injection: Injection::Refuse(refusal), .. })) =
+            unassigned.nth(earlier_count)
+        {
+            calls.remove(index);
+            return Err(refusal);
+        }
+        Ok(())
     }
 
-    /// Returns the refusal of a call that is being sent.
-    pub(crate) fn check_call(&self, service: &ServiceName, method: &MethodName) -> Result<(), Refusal> {
-        match self.take_injection(service, method, true) {
-            Some(Injection::Refuse(refusal)) => Err(refusal),
-            _ => Ok(()),
+    /// Assigns the next injection to a call whose transaction commits, so that later calls skip it.
+    pub(crate) fn assign_injection(&self, service: &ServiceName, method: &MethodName) {
+        let calls = &mut self.lock_pending().calls;
+        if let Some(call) = calls.iter_mut().find(|call| call.matches_call(service, method) && !call.is_assigned) {
+            call.is_assigned = !call.is_refusal();
         }
+    }
+
+    fn take_response_injection(&self, service: &ServiceName, method: &MethodName) -> Option<Injection> {
+        let calls = &mut self.lock_pending().calls;
+        let index = calls.iter().position(|call| call.matches_call(service, method) && !call.is_refusal())?;
+        Some(calls.remove(index).injection)
     }
 
     /// Returns the response to a call that is about to start, if it must not run.
@@ -64,7 +97,7 @@ impl Injections {
         method: &MethodName,
         origin: CallOrigin,
     ) -> Option<CallOutcome> {
-        match self.take_injection(service, method, false)? {
+        match self.take_response_injection(service, method)? {
             Injection::Respond(outcome) => return Some(outcome),
             Injection::ReplaceResponse(outcome) => self.lock_pending().responses.push((origin, outcome)),
             Injection::Refuse(_) => {}

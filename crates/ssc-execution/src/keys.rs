@@ -89,7 +89,7 @@ pub enum Table {
     ErrorCounts = 0x6a,
     /// Service ID or 0 for the group, section, suffix → the idempotency keys and their accounting.
     Idempotency = 0x5c,
-    /// Expiry, request ID → the service of an update that a device has signed.
+    /// Expiry, request ID → the service of an update that a device has signed. Nothing → the last expiry of a migrated request.
     DelegatedUpdate = 0x5d,
     /// Service ID → the number and size of its log lines. Service ID, index in the ring → line.
     Log = 0x68,
@@ -97,6 +97,8 @@ pub enum Table {
     Metadata = 0x50,
     /// Module ID → its size, references and pins.
     Module = 0x51,
+    /// Module ID, namespace → nothing, if that namespace may use the module.
+    ModuleAccess = 0x59,
     /// Module ID → its storage schema, from its first deployment on.
     ModuleSchema = 0x52,
     /// Time of the last change, sequence → an unused module or an unfinished import.

@@ -9,6 +9,7 @@ mod deployment_checks;
 mod export;
 mod import;
 mod inspection;
+mod module_access;
 mod module_store;
 mod moving;
 mod resumption_check;
@@ -31,6 +32,7 @@ pub use self::export::save_preimages;
 use self::export::{finish_export, start_export};
 use self::import::{Replacement, cancel_import, finish_import, import_page, start_import};
 pub use self::inspection::run_inspection;
+pub use self::module_access::list_owned_namespaces;
 pub use self::module_store::{acquire_module, pin_module, read_module_digest, release_module, upload_module};
 pub use self::moving::{
     MovedModule, MovedRecords, install_moved_records, list_pinned_modules, read_moved_module, read_moved_records,
@@ -231,7 +233,7 @@ fn run_command(
                 .map(|()| None);
         }
         Command::ForceDelete => delete_service(context, name),
-        Command::UploadModule(wasm) => Ok(upload_module(context, &wasm)?),
+        Command::UploadModule(wasm) => Ok(upload_module(context, &wasm, &[name.get_namespace().to_owned()])?),
         Command::Pause => set_paused(context, name, true),
         Command::Resume => set_paused(context, name, false),
         Command::SetController { controller, is_controller } => {
@@ -239,7 +241,7 @@ fn run_command(
         }
         Command::StartExport { allows_incomplete } => start_export(context, name, allows_incomplete),
         Command::FinishExport(id) => finish_export(context, name, id),
-        Command::StartImport(plan) => start_import(context, name, plan),
+        Command::StartImport(plan) => start_import(context, name, &deployment.caller, plan),
         Command::ImportPage { checksum, index, entries } => import_page(context, name, &checksum, index, &entries),
         Command::FinishImport { checksum, may_replace, is_paused } => {
             let replacement = if may_replace { Replacement::Checked } else { Replacement::Forbidden };

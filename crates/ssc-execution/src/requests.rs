@@ -1,5 +1,6 @@
 //! The validation of requests, their records, and the leaves of the reply tree. Nothing here reaches other state.
 
+mod delegated_updates;
 mod ledger;
 mod record_table;
 mod replies;

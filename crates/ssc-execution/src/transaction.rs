@@ -23,7 +23,6 @@ use crate::ExecutionError;
 use crate::abort::abort_invocation;
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, SLOT_FUEL, SUSPENSION_FUEL};
-use crate::delegation::record_delegated_update;
 use crate::error_reports::ErrorKind;
 use crate::host::{Effects, Reservation, TransactionState};
 use crate::idempotency::{classify_device_use, open_key_store, run_keyed_update};
@@ -287,11 +286,6 @@ impl BlockContext<'_> {
                 }
                 if frame.origin == Origin::Timer {
                     self.report_timer_outcome(name, service.id, (frame.module_id, start.method_index), &outcome)?;
-                }
-                if let Origin::Request(origin) = &frame.origin
-                    && origin.expiry < self.time
-                {
-                    record_delegated_update(self, origin, &frame.caller, name);
                 }
                 Ok(Some(outcome))
             }

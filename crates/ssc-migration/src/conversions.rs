@@ -6,6 +6,7 @@
 mod counters;
 mod idempotency;
 mod invocations;
+mod modules;
 mod requests;
 mod snapshots;
 #[cfg(test)]
@@ -31,6 +32,8 @@ const CONVERSIONS: &[(Release, Conversion)] = &[
     (Release::Second, counters::convert_counters),
     (Release::Second, invocations::mark_invocations),
     (Release::Second, idempotency::write_unassigned_key_expiry),
+    (Release::Second, requests::write_last_request_expiry),
+    (Release::Second, modules::grant_modules),
 ];
 
 /// Converts the state after the last block of `release`.

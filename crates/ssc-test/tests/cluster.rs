@@ -79,6 +79,18 @@ fn injections_apply_once_in_order_and_run_the_callee_only_if_it_may_have_committ
 }
 
 #[test]
+fn injections_apply_in_order_to_concurrent_calls() {
+    for peer_group in [0, 1] {
+        let (cluster, service, _, peer_name) = deploy_pair(peer_group);
+        let call_peer = || service.call::<Vec<Result<u64, CallError>>>("append_to_all", ([&peer_name], 3)).get_reply();
+        let refusal = CallError::Refused(Refusal::NoCredit);
+        cluster.inject_reply(&peer_name, "append", 77);
+        cluster.inject_error(&peer_name, "append", refusal.clone());
+        assert_eq!([call_peer(), call_peer()], [[Ok(77), Err(refusal), Ok(2)], [Ok(3), Ok(4), Ok(5)]]);
+    }
+}
+
+#[test]
 fn callers_upgrades_and_deletion_work_as_on_a_replica() {
     let cluster = TestCluster::new(1);
     let service = cluster.deploy("dev/a", &read_module(), ());

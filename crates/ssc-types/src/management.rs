@@ -207,6 +207,8 @@ pub enum StateEntry {
     KnownAccount(PublicKey),
     /// A timer that has not started and can be cancelled.
     NamedTimer { due_time: Timestamp, method: MethodName, argument: Bytes, name: Bytes },
+    /// As [`Self::IdempotencyKey`], for an update that is known to have had no effect.
+    KeyWithoutEffects { key_digest: Digest, binding: KeyBinding, outcome: CallOutcome },
 }
 
 /// The provenance and the counters of an exported service.
@@ -281,9 +283,20 @@ pub enum DeviceUse {
         hit_count: u32,
         /// Covers the written storage fields and the called methods of that transaction. `None` if a call was refused.
         effect_digest: Option<Digest>,
+        /// What that transaction has read.
+        reads: ReadSummary,
     },
     /// It did after an await.
     AfterAwait,
+}
+
+/// What a transaction has read from the storage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadSummary {
+    /// The entries that it did not rewrite, and whose key or value contains its device.
+    pub device_entry_count: u32,
+    /// Hashes of its first reads in the order of their keys. Unused elements are 0.
+    pub fingerprints: [u32; 16],
 }
 
 impl DeviceUse {

@@ -1,14 +1,15 @@
 //! Whether a device gets the outcome that is stored under a key of its account.
 //!
 //! A service refuses a device inside its methods, and a retry does not run them. So a device, also that of the first
-//! update, gets the outcome only on evidence from trials: its trial reaches every check of the device that the first update
-//! made, and the service treats it like the other signers. `journal/bug-known-10-admitted-device-gets-failed.md` has the limits.
+//! update, gets the outcome only if its trial makes the checks of the first update, *passes* them, and is treated like the other
+//! signers. Equal treatment alone is no evidence, because the service may refuse every signer.
+//! `journal/bug-devices-6-device-list-discloses-reply.md` has the limits.
 
 use std::collections::BTreeSet;
 
 use ssc_types::{
-    CallOutcome, DeviceUse, Digest, Domain, Failure, FailureReason, KeyBinding, PublicKey, RequestOutcome, StateWrite,
-    UnknownReason,
+    CallOutcome, DeviceUse, Digest, Domain, Failure, FailureReason, KeyBinding, PublicKey, ReadSummary, RequestOutcome,
+    StateWrite, UnknownReason,
 };
 
 use super::trace::get_field_name;
@@ -84,18 +85,14 @@ pub(super) fn may_receive_outcome(
         return Ok(false);
     }
     let account_trial = update.run_trial(context, None)?;
-    // A trial that ends early may fail for several signers for different reasons. The account key needs no lookup, so after
-    // its update only an additional read shows that the trial has reached the check.
-    let has_passed_lookup = match first_device {
-        Some(_) => has_first_entries(&trial),
-        None => trial.reads.storage_count > account_trial.reads.storage_count,
+    let has_passed_checks = if repeats_update(&trial, record) {
+        // Only a device that completes the update may lack an entry that the first signer has.
+        (trial.outcome.is_some() && !is_first_signer) || trial.trace.has_device_entries(&get_first_reads(record))
+    } else {
+        (first_device.is_none() || has_first_entries(&trial))
+            && has_cause_beside_device(&trial, &account_trial, record, is_first_signer)
     };
-    // A reply such as `None` names no reason, so the check and the step that ends the trial must be separate reads.
-    let has_separate_check = account_trial.trace.has_reads()
-        && (trial.reads.lookup_count > 0 || trial.reads.storage_count > account_trial.reads.storage_count);
-    let is_ambiguous =
-        !has_separate_check && matches!(trial.outcome.as_ref().and_then(get_reply_variant), Some((_, 0xf4..=0xf7)));
-    if !((has_passed_lookup && !is_ambiguous) || repeats_update(&trial, record))
+    if !has_passed_checks
         || !is_treated_equally(&trial, &account_trial, record)
         || has_pending_decision(context, update, device, &trial, &account_trial, record)?
     {
@@ -105,7 +102,9 @@ pub(super) fn may_receive_outcome(
     let Some(first_device) = first_device.filter(|_| !is_first_signer) else { return Ok(true) };
     let first_trial = update.run_trial(context, Some(first_device))?;
     if has_first_entries(&trial)
-        && (!has_first_entries(&first_trial) || is_refused_early(&first_trial, &trial, &account_trial))
+        && (!has_first_entries(&first_trial)
+            || first_trial.trace.has_other_device_values(&get_first_reads(record), true)
+            || is_refused_early(&first_trial, &trial, &account_trial))
     {
         // The service now knows something else about the first signer, for example that it is lost.
         return Ok(true);
@@ -113,6 +112,31 @@ pub(super) fn may_receive_outcome(
     Ok(is_treated_equally(&trial, &first_trial, record)
         && !(trial.has_same_result(&first_trial)
             && has_pending_decision(context, update, first_device, &first_trial, &account_trial, record)?))
+}
+
+fn get_first_reads(record: &KeyRecord) -> ReadSummary {
+    match record.binding.device_use {
+        DeviceUse::BeforeAwait { reads, .. } => reads,
+        _ => ReadSummary::default(),
+    }
+}
+
+/// Returns whether a `trial` that does not repeat the first update evidently ends for another cause than its device.
+/// The caller checks that the account key gets the same result.
+fn has_cause_beside_device(trial: &Trial, account_trial: &Trial, record: &KeyRecord, is_first_signer: bool) -> bool {
+    let (trace, first_reads) = (&trial.trace, get_first_reads(record));
+    // Null or a boolean may stand for a refusal as well as for any other cause.
+    let names_cause = !matches!(trial.outcome.as_ref().and_then(get_reply_variant), Some((_, 0xf4..=0xf7)));
+    // The service has admitted the account key, or this device under version 2, which recorded no reads.
+    let has_admitted_signer = (record.binding.device.is_none() && names_cause)
+        || (is_first_signer && !is_use_counted(record.binding.device_use));
+    let has_later_step = trace.has_same_last_read(&account_trial.trace)
+        && (trace.has_additional_read(&account_trial.trace)
+            || (names_cause && trace.ends_at_rewritten_entry(&first_reads)));
+    trace.has_device_entries(&first_reads)
+        && (has_admitted_signer
+            || has_later_step
+            || trace.has_first_inputs(&first_reads, is_first_signer || names_cause))
 }
 
 /// Returns whether a waiting retry, which [`may_receive_outcome`] has admitted, loses the outcome by a later check.
@@ -202,7 +226,9 @@ fn has_pending_decision(
         if !probe.has_same_result(trial) || is_refused_early(&probe, trial, account_trial) {
             return Ok(probe.outcome.is_none());
         }
-        if probe.reads.hit_count != trial.reads.hit_count {
+        if probe.reads.hit_count != trial.reads.hit_count
+            || trial.trace.has_other_device_values(&get_first_reads(record), is_first_signer)
+        {
             return Ok(true);
         }
         continuations.push(probe.continuation);
@@ -238,8 +264,9 @@ pub fn classify_device_use(
         return Ok(DeviceUse::AfterAwait);
     }
     let effect_digest = compute_effect_digest(context, effects, has_effects, |_| true);
-    let DeviceReads { call_count, lookup_count, hit_count, .. } = reads;
-    Ok(DeviceUse::BeforeAwait { call_count, lookup_count, hit_count, effect_digest })
+    let DeviceReads { call_count, lookup_count, hit_count } = reads;
+    let reads = effects.storage_trace.as_ref().map(|trace| trace.build_summary()).unwrap_or_default();
+    Ok(DeviceUse::BeforeAwait { call_count, lookup_count, hit_count, effect_digest, reads })
 }
 
 /// Hashes the called methods and the fields of the written keys that satisfy `is_included`. `None` if a call was refused.

@@ -35,7 +35,7 @@ fn build_compact_outcome(outcome: &CallOutcome) -> CallOutcome {
 }
 
 impl KeyRecord {
-    /// Returns whether an import or a migration has stored the record, so that its effects are unknown.
+    /// Returns whether an import or a migration has stored the record.
     fn is_copied(&self) -> bool {
         self.start_sequence == 0
     }
@@ -49,7 +49,7 @@ impl KeyRecord {
             && self.get_outcome().is_none_or(|former| former != outcome && *former != build_compact_outcome(outcome))
     }
 
-    /// An imported record has `has_effects` whatever its update did.
+    /// A record from an export of version 2 has `has_effects` whatever its update did.
     fn may_have_effects(&self) -> bool {
         self.has_effects
             && !matches!(self.get_outcome(), Some(CallOutcome::Failed(Failure { has_committed: false, .. })))

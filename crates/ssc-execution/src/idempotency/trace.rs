@@ -1,13 +1,14 @@
-//! The storage keys that a transaction accesses after it has called `get_device`.
+//! The storage entries that a transaction of a client accesses, if its module imports `get_device`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ssc_types::{Caller, PublicKey};
+use serde::Serialize;
+use ssc_types::{Caller, Digest, Domain, PublicKey, ReadSummary};
 
-/// Returns the offset of the device of `caller` in `key`.
-pub(super) fn find_device_offset(caller: &Caller, key: &[u8]) -> Option<usize> {
+/// Returns the offset of the device of `caller` in `bytes`.
+pub(super) fn find_device_offset(caller: &Caller, bytes: &[u8]) -> Option<usize> {
     let Caller::Device { device, .. } = caller else { return None };
-    key.windows(device.0.len()).position(|window| window == device.0)
+    bytes.array_windows().position(|window| *window == device.0)
 }
 
 /// The SDK starts each key with the name of its field and a zero byte.
@@ -15,12 +16,45 @@ pub(super) fn get_field_name(key: &[u8]) -> &[u8] {
     key.split(|byte| *byte == 0).next().unwrap_or_default()
 }
 
+/// Returns an element of [`ReadSummary::fingerprints`], which is never 0.
+fn compute_fingerprint(value: &impl Serialize) -> u32 {
+    u32::from_le_bytes(*Digest::hash_value(Domain::IdempotentCall, value).0.first_chunk().expect("it has 32 bytes")) | 1
+}
+
+/// The accesses to one key, or the scans from it. A *lookup* is an access whose key contains the device.
 #[derive(Debug, Default)]
 struct KeyAccess {
     device_offset: Option<usize>,
     hit_count: u32,
-    /// Whether a write followed a read.
-    is_rewritten: bool,
+    /// Covers all values that were read before the first write.
+    value_digest: Digest,
+    /// Whether one of those values, or a scanned key, contains the device.
+    has_device_in_value: bool,
+    /// `Some` if a write followed a read, with whether the written value contains the device.
+    has_device_in_write: Option<bool>,
+}
+
+impl KeyAccess {
+    fn is_lookup(&self) -> bool {
+        self.device_offset.is_some()
+    }
+
+    fn is_rewritten(&self) -> bool {
+        self.has_device_in_write.is_some()
+    }
+
+    /// Covers `key` without the device, and the values that were read.
+    fn compute_value_fingerprint(&self, key: &[u8]) -> u32 {
+        let key_parts = self
+            .device_offset
+            .map_or((key, None), |offset| (&key[..offset], Some(&key[offset + size_of::<PublicKey>()..])));
+        compute_fingerprint(&(0u8, key_parts, self.value_digest))
+    }
+}
+
+/// Covers a rewritten `key` that is no lookup, and whether its value contains the device.
+fn compute_rewrite_fingerprint(key: &[u8], has_device: bool) -> u32 {
+    compute_fingerprint(&(1u8, key, has_device))
 }
 
 /// Maps a key that a probe reads to the key whose value it gets.
@@ -42,34 +76,114 @@ impl StorageTrace {
         self.aliases.get(key).cloned()
     }
 
-    pub fn record_read(&mut self, caller: &Caller, key: &[u8], is_hit: bool) {
+    /// Records a read of `key`, or the start of a scan from it, whose `value` is then `None`.
+    pub fn record_read(&mut self, caller: &Caller, key: &[u8], value: Option<&[u8]>) {
         let access = self.accesses.entry(key.into()).or_default();
         access.device_offset = find_device_offset(caller, key);
-        access.hit_count += u32::from(is_hit);
+        access.hit_count += u32::from(value.is_some());
         self.last_read_key = Some(key.into());
-    }
-
-    pub fn record_write(&mut self, key: &[u8]) {
-        self.aliases.remove(key);
-        if let Some(access) = self.accesses.get_mut(key) {
-            access.is_rewritten = true;
+        if let Some(value) = value {
+            self.record_value(caller, value);
         }
     }
 
-    pub(super) fn has_reads(&self) -> bool {
-        self.last_read_key.is_some()
+    /// Adds `value` to the result of the last read.
+    pub fn record_value(&mut self, caller: &Caller, value: &[u8]) {
+        let access = self.last_read_key.as_ref().and_then(|key| self.accesses.get_mut(key));
+        if let Some(access) = access.filter(|access| !access.is_rewritten()) {
+            access.value_digest = Digest::hash_parts(Domain::IdempotentCall, &[&access.value_digest.0, value]);
+            access.has_device_in_value |= find_device_offset(caller, value).is_some();
+        }
+    }
+
+    pub fn record_write(&mut self, caller: &Caller, key: &[u8], value: Option<&[u8]>) {
+        self.aliases.remove(key);
+        if let Some(access) = self.accesses.get_mut(key) {
+            access.has_device_in_write = Some(value.is_some_and(|value| find_device_offset(caller, value).is_some()));
+        }
+    }
+
+    /// Returns what the key of an update keeps of this trace. A missing fingerprint can only withhold an outcome.
+    pub(super) fn build_summary(&self) -> ReadSummary {
+        let list_fingerprints = |(key, access): (&Vec<u8>, &KeyAccess)| match access.has_device_in_write {
+            Some(has_device) if !access.is_lookup() => BTreeSet::from([has_device, access.has_device_in_value])
+                .into_iter()
+                .map(|has_device| compute_rewrite_fingerprint(key, has_device))
+                .collect(),
+            _ => vec![access.compute_value_fingerprint(key)],
+        };
+        let mut fingerprints = self.accesses.iter().flat_map(list_fingerprints);
+        ReadSummary {
+            device_entry_count: self.count_device_entries(|access| !access.is_rewritten()),
+            fingerprints: std::array::from_fn(|_| fingerprints.next().unwrap_or(0)),
+        }
+    }
+
+    fn count_device_entries(&self, is_included: impl Fn(&KeyAccess) -> bool) -> u32 {
+        let has_device =
+            |access: &KeyAccess| access.has_device_in_value || (access.is_lookup() && access.hit_count > 0);
+        self.accesses.values().filter(|access| has_device(access) && is_included(access)).count() as u32
+    }
+
+    /// Returns whether as many entries contain the device as the first update has read without rewriting them.
+    pub(super) fn has_device_entries(&self, first_reads: &ReadSummary) -> bool {
+        self.count_device_entries(|access| !(access.is_lookup() && access.is_rewritten()))
+            >= first_reads.device_entry_count
+    }
+
+    /// Returns whether the first update has rewritten `key`, and its value contains the device as it did before or after.
+    fn is_rewritten_by(&self, first_reads: &ReadSummary, key: &[u8]) -> bool {
+        first_reads.fingerprints.contains(&compute_rewrite_fingerprint(key, self.accesses[key].has_device_in_value))
+    }
+
+    fn is_unchanged_since(&self, first_reads: &ReadSummary, key: &[u8]) -> bool {
+        first_reads.fingerprints.contains(&self.accesses[key].compute_value_fingerprint(key))
+    }
+
+    /// Returns whether each read has the value that the first update got, or is of an entry that it has rewritten.
+    /// Unless `includes_shared_entries`, only a lookup counts as unchanged.
+    pub(super) fn has_first_inputs(&self, first_reads: &ReadSummary, includes_shared_entries: bool) -> bool {
+        self.accesses.iter().all(|(key, access)| {
+            self.is_rewritten_by(first_reads, key)
+                || ((includes_shared_entries || access.is_lookup()) && self.is_unchanged_since(first_reads, key))
+        })
+    }
+
+    /// Returns whether a value contains the device where it did not contain the signer of the first update, or the reverse.
+    pub(super) fn has_other_device_values(&self, first_reads: &ReadSummary, is_first_signer: bool) -> bool {
+        self.accesses.iter().any(|(key, access)| {
+            let had_signer = first_reads.fingerprints.contains(&compute_rewrite_fingerprint(key, true));
+            (access.has_device_in_value || had_signer)
+                && !access.is_lookup()
+                && !self.is_rewritten_by(first_reads, key)
+                && !(is_first_signer && self.is_unchanged_since(first_reads, key))
+        })
+    }
+
+    /// Returns whether the last read is of an entry that the first update has rewritten.
+    pub(super) fn ends_at_rewritten_entry(&self, first_reads: &ReadSummary) -> bool {
+        self.last_read_key.as_ref().is_some_and(|key| self.is_rewritten_by(first_reads, key))
+    }
+
+    pub(super) fn has_same_last_read(&self, other: &Self) -> bool {
+        self.last_read_key == other.last_read_key
+    }
+
+    /// Returns whether this trace reads a key that `other` does not.
+    pub(super) fn has_additional_read(&self, other: &Self) -> bool {
+        self.accesses.keys().any(|key| !other.accesses.contains_key(key))
     }
 
     /// Counts the hits of the entries of the device that the transaction has then written, such as a counter.
     pub(super) fn count_rewritten_hits(&self) -> u32 {
-        let accesses = self.accesses.values().filter(|access| access.is_rewritten && access.device_offset.is_some());
+        let accesses = self.accesses.values().filter(|access| access.is_rewritten() && access.is_lookup());
         accesses.map(|access| access.hit_count).sum()
     }
 
     /// Returns the aliases with which `probe` reads the rewritten entries of the device.
     pub(super) fn build_aliases(&self, probe: &PublicKey) -> KeyAliases {
         let build_alias = |(key, access): (&Vec<u8>, &KeyAccess)| {
-            let offset = access.device_offset.filter(|_| access.is_rewritten)?;
+            let offset = access.device_offset.filter(|_| access.is_rewritten())?;
             Some(([&key[..offset], &probe.0, &key[offset + probe.0.len()..]].concat(), key.clone()))
         };
         self.accesses.iter().filter_map(build_alias).collect()

@@ -42,14 +42,18 @@ impl KeyStore<'_> {
             return Ok(Some(StateEntry::KnownAccount(PublicKey(*suffix))));
         }
         let record: KeyRecord = decode_record(key, value)?;
+        let (key_digest, binding) = (Digest(*suffix), record.binding);
         let outcome = match record.state {
             _ if record.start_sequence > snapshot_id => return Ok(None),
+            KeyState::Completed { sequence, outcome } if sequence < snapshot_id && !record.has_effects => {
+                return Ok(Some(StateEntry::KeyWithoutEffects { key_digest, binding, outcome }));
+            }
             KeyState::Completed { sequence, outcome } if sequence < snapshot_id => outcome,
             _ => {
                 build_failure(FailureReason::Aborted, true, "the service was exported while the update awaited".into())
             }
         };
-        Ok(Some(StateEntry::IdempotencyKey { key_digest: Digest(*suffix), binding: record.binding, outcome }))
+        Ok(Some(StateEntry::IdempotencyKey { key_digest, binding, outcome }))
     }
 
     /// Returns what a key with `outcome` counts against `max_idempotency_bytes`.
@@ -58,8 +62,15 @@ impl KeyStore<'_> {
     }
 
     /// Stores a key that [`Self::charge_imported_keys`] has counted. Its retention period starts again.
-    pub fn import_key(&mut self, service_id: u64, key_digest: &Digest, binding: KeyBinding, outcome: CallOutcome) {
-        let record = KeyRecord::from_outcome(binding, outcome);
+    pub fn import_key(
+        &mut self,
+        service_id: u64,
+        key_digest: &Digest,
+        binding: KeyBinding,
+        outcome: CallOutcome,
+        has_effects: bool,
+    ) {
+        let record = KeyRecord::from_outcome(binding, outcome, has_effects);
         self.put_retained(&Section::Keys.build_key(service_id, &key_digest.0), codec::encode(&record));
     }
 }

@@ -20,9 +20,7 @@ use crate::transaction::build_failure;
 pub struct DeviceReads {
     /// The calls of `get_device`.
     pub call_count: u32,
-    /// The storage reads and scans.
-    pub storage_count: u32,
-    /// Those of them whose key contains the device.
+    /// The storage reads and scans whose key contains the device.
     pub lookup_count: u32,
     /// Those lookups that found an entry.
     pub hit_count: u32,
@@ -31,8 +29,7 @@ pub struct DeviceReads {
 impl DeviceReads {
     #[inline]
     pub fn observe_storage_read(&mut self, caller: &Caller, key: &[u8], is_hit: bool) {
-        self.storage_count += 1;
-        if find_device_offset(caller, key).is_some() {
+        if self.call_count > 0 && find_device_offset(caller, key).is_some() {
             self.lookup_count += 1;
             self.hit_count += u32::from(is_hit);
         }

@@ -5,7 +5,8 @@ use ssc_types::{Caller, Digest, RejectionReason, ServiceName, Upgrade};
 
 use super::access::{find_owner_key, read_metadata};
 use super::deployment_checks::{ModuleChange, check_creation, check_upgrade};
-use super::module_store::{acquire_module, read_module_digest, release_module, require_module};
+use super::module_access::{grant_module, require_usable_module};
+use super::module_store::{acquire_module, read_module_digest, release_module};
 use super::schema::load_schema;
 use super::{
     CommandResult, Controller, Metadata, allocate_service, build_command_error, check_controllers, fail_storage_full,
@@ -55,7 +56,7 @@ pub(super) fn create_service(
     let grantor = find_owner_key(context.registry, &deployment.caller, name);
     let controllers = Vec::from_iter(controllers.into_iter().map(|caller| Controller { caller, grantor }));
     check_controllers(&controllers)?;
-    let module_id = require_module(context, module)?;
+    let module_id = require_usable_module(context, module, &deployment.caller, name.get_namespace())?;
     let formats = load_schema(context, name, module_id)?.formats;
     if !deployment.is_forced {
         check_creation(context, name, module_id, argument)?;
@@ -65,6 +66,7 @@ pub(super) fn create_service(
     let service = allocate_service(context, module_id);
     if run_deployment(context, deployment, service, Entry::Init, argument)? {
         acquire_module(context, module_id)?;
+        grant_module(context, module_id, name.get_namespace());
         index_controllers(context, name, &metadata.controllers, true);
         write_metadata(context, &service, &metadata, 0);
     }
@@ -83,7 +85,7 @@ pub(super) fn upgrade_service(
         let message = format!("service {name} runs module {current_module}; expected {expected}");
         return Err(build_command_error(RejectionReason::Conflict, message));
     }
-    let module_id = require_module(context, &upgrade.module)?;
+    let module_id = require_usable_module(context, &upgrade.module, &deployment.caller, name.get_namespace())?;
     let mut metadata = read_metadata(context.tree, service.id)?;
     let old_bytes = metadata.measure_records();
     let (old_schema, new_schema) =
@@ -97,6 +99,7 @@ pub(super) fn upgrade_service(
     }
     if module_id != service.module_id {
         acquire_module(context, module_id)?;
+        grant_module(context, module_id, name.get_namespace());
         if let Some(older_module_id) = metadata.previous_module_id.replace(service.module_id) {
             release_module(context, older_module_id)?;
         }

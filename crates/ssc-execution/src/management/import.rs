@@ -5,12 +5,13 @@
 use serde::{Deserialize, Serialize};
 use ssc_runtime::{MAX_KEY_BYTES, MAX_TIMER_NAME_BYTES, MAX_VALUE_BYTES};
 use ssc_types::{
-    Bytes, Digest, ImportPlan, ImportProgress, MAX_EVENT_BYTES, MAX_PAYLOAD_BYTES, RejectionReason, ServiceName,
-    StateEntry, StateError, StateRead, StateWrite, Timestamp, codec, extend_export_checksum,
+    Bytes, Caller, Digest, ImportPlan, ImportProgress, MAX_EVENT_BYTES, MAX_PAYLOAD_BYTES, RejectionReason,
+    ServiceName, StateEntry, StateError, StateRead, StateWrite, Timestamp, codec, extend_export_checksum,
 };
 
 use super::access::read_metadata;
-use super::module_store::{acquire_module, release_module, require_module};
+use super::module_access::{grant_module, require_usable_module};
+use super::module_store::{acquire_module, release_module};
 use super::retention::{Retained, Retention, is_reclaim_due, schedule_reclaim};
 use super::schema::{find_schema, load_schema};
 use super::{
@@ -59,7 +60,12 @@ fn reject_page(cause: impl std::fmt::Display) -> CommandError {
     build_command_error(RejectionReason::InvalidRequest, format!("invalid page of an import: {cause}"))
 }
 
-pub(super) fn start_import(context: &mut BlockContext, name: &ServiceName, plan: ImportPlan) -> CommandResult {
+pub(super) fn start_import(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    caller: &Caller,
+    plan: ImportPlan,
+) -> CommandResult {
     if !plan.may_replace {
         if let Some(service) = context.state.services.find_service(context.tree, name)?
             && read_metadata(context.tree, service.id)?.import_checksum == Some(plan.checksum)
@@ -77,7 +83,7 @@ pub(super) fn start_import(context: &mut BlockContext, name: &ServiceName, plan:
     }
     super::schema::check_formats(&plan.formats)
         .map_err(|cause| build_command_error(RejectionReason::InvalidRequest, cause))?;
-    let module_id = require_module(context, &plan.module)?;
+    let module_id = require_usable_module(context, &plan.module, caller, name.get_namespace())?;
     load_schema(context, name, module_id)?;
     let record_bytes = measure_records(&plan.formats);
     context.check_capacity(record_bytes, false).map_err(fail_storage_full)?;
@@ -86,7 +92,9 @@ pub(super) fn start_import(context: &mut BlockContext, name: &ServiceName, plan:
     }
     context.add_group_bytes(record_bytes);
     acquire_module(context, module_id)?;
-    let service = allocate_service(context, module_id);
+    grant_module(context, module_id, name.get_namespace());
+    let mut service = allocate_service(context, module_id);
+    context.assign_import_id(&mut service);
     schedule_reclaim(context, context.state.clock.served_time, &Retained::Import(name.clone(), service.id));
     let (checksum, changed_time) = (plan.initial_checksum, context.state.clock.served_time);
     let import = Import { plan, service, page_count: 0, checksum, last_key: None, timers: Vec::new(), changed_time };
@@ -142,7 +150,7 @@ pub(super) fn import_page(
                     deferred_entries.push(entry);
                 }
             }
-            StateEntry::IdempotencyKey { ref outcome, .. } => {
+            StateEntry::IdempotencyKey { ref outcome, .. } | StateEntry::KeyWithoutEffects { ref outcome, .. } => {
                 if measure_outcome(outcome) > MAX_PAYLOAD_BYTES as u64 {
                     return Err(reject_page("the outcome of an idempotency key is too large"));
                 }
@@ -213,7 +221,10 @@ fn store_deferred_entry(context: &mut BlockContext, service: &Service, entry: St
         StateEntry::Head(head) => open_key_store(context).write_provenance(service.id, &head.provenance),
         StateEntry::Event { index, event } => context.import_event(service, index, &event),
         StateEntry::IdempotencyKey { key_digest, binding, outcome } => {
-            open_key_store(context).import_key(service.id, &key_digest, binding, outcome);
+            open_key_store(context).import_key(service.id, &key_digest, binding, outcome, true);
+        }
+        StateEntry::KeyWithoutEffects { key_digest, binding, outcome } => {
+            open_key_store(context).import_key(service.id, &key_digest, binding, outcome, false);
         }
         StateEntry::KnownAccount(account) => import_known_account(context, service.id, &account)?,
         _ => unreachable!("{entry:?} is not deferred"),
@@ -241,6 +252,9 @@ pub(super) fn finish_import(
             require_same_service(context, name, &replaced, &import)?;
             require_no_work(context, name)?;
         }
+        if !is_paused {
+            require_no_overdue_timers(context, name, &import)?;
+        }
         controllers = read_metadata(context.tree, replaced.id)?.controllers;
         delete_service(context, name)?;
     }
@@ -260,6 +274,19 @@ pub(super) fn finish_import(
         0,
     );
     Ok(SUCCESS)
+}
+
+/// Rejects `import` if the service that it replaces may have run one of its timers since the export.
+fn require_no_overdue_timers(context: &BlockContext, name: &ServiceName, import: &Import) -> CommandResult<()> {
+    let overdue_count = import.timers.iter().filter(|key| key.due_time <= context.state.clock.timer_time).count();
+    if overdue_count == 0 {
+        return Ok(());
+    }
+    let message = format!(
+        "{overdue_count} timers of the export are overdue, so {name} may already have run them; import with --paused, and \
+         they run again at `ssc service resume`"
+    );
+    Err(build_command_error(RejectionReason::Conflict, message))
 }
 
 /// Rejects `import` unless it is the export of a service with the name and type of `replaced`, and has not created it.

@@ -9,6 +9,7 @@ use ssc_types::{
 
 use super::access::{is_valid_controller, read_metadata};
 use super::export::read_snapshot;
+use super::module_access::{has_module_access, list_owned_namespaces};
 use super::module_store::{read_module_digest, read_module_record, require_module};
 use super::schema::find_schema;
 use super::slot_usage::measure_slots;
@@ -165,12 +166,16 @@ fn list_modules(
     }
     let start = after
         .map_or(Table::ModuleId.build_key(&[]), |digest| join_key(&Table::ModuleId.build_digest_key(digest), &[0]));
-    let mut ids = Vec::new();
+    let namespaces = list_owned_namespaces(context, &Caller::User(*sender));
+    let (mut ids, mut visited_count) = (Vec::new(), 0);
+    // An empty page ends the listing, and a cursor would reveal the digest of another namespace.
     scan_records(context.tree, &start, &Table::ModuleId.get_end_key(), |key, value| {
-        ids.push(decode_record(key, value)?);
+        let id = decode_record(key, value)?;
+        ids.extend(has_module_access(context, id, &namespaces)?.then_some(id));
+        visited_count += 1;
         Ok(ids.len() < PAGE_ENTRY_COUNT)
     })?;
-    context.output.statistics.query_fuel_used += ids.len() as u64 * DESCRIPTION_FUEL;
+    context.output.statistics.query_fuel_used += visited_count * DESCRIPTION_FUEL;
     let describe_module = |id| {
         let (module, record) = (read_module_digest(context, id)?, read_module_record(context, id)?);
         let (bytes, reference_count, pins) = (record.bytes, record.reference_count, Vec::from_iter(record.pins));

@@ -9,10 +9,11 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use ssc_runtime::validate_module;
 use ssc_types::{
-    Bytes, CallOutcome, Digest, Domain, FailureReason, PublicKey, RejectionReason, StateError, StateWrite, Timestamp,
-    codec,
+    Bytes, CallOutcome, Caller, Digest, Domain, FailureReason, PublicKey, RejectionReason, StateError, StateWrite,
+    Timestamp, codec,
 };
 
+use super::module_access::{grant_module, has_module_access, list_access_keys, list_owned_namespaces};
 use super::retention::{Retained, Retention, is_reclaim_due, schedule_reclaim};
 use super::{CommandResult, SUCCESS, build_command_error};
 use crate::context::BlockContext;
@@ -38,17 +39,22 @@ pub struct ModuleRecord {
 }
 
 impl ModuleRecord {
-    fn is_unused(&self) -> bool {
+    pub(super) fn is_unused(&self) -> bool {
         self.reference_count == 0 && self.pins.is_empty()
     }
 }
 
-/// Stores `wasm` unless the group has it, and keeps it for at least `reclaim_delay_ms`.
-pub fn upload_module(context: &mut BlockContext, wasm: &[u8]) -> Result<CallOutcome, StateError> {
+/// Stores `wasm` unless the group has it, and keeps it for at least `reclaim_delay_ms`. Gives `namespaces` access to it.
+pub fn upload_module(
+    context: &mut BlockContext,
+    wasm: &[u8],
+    namespaces: &[String],
+) -> Result<CallOutcome, StateError> {
     let digest = Digest::hash_parts(Domain::Module, &[wasm]);
     let (id_key, bytes) = (Table::ModuleId.build_digest_key(&digest), wasm.len() as u64);
     context.charge_fuel(bytes * DATA_BYTE_FUEL);
     if let Some(id) = read_record(context.tree, &id_key)? {
+        namespaces.iter().for_each(|namespace| grant_module(context, id, namespace));
         return change_module(context, id, |_| {}).map(|()| SUCCESS);
     }
     context.charge_fuel(bytes * MODULE_BYTE_FUEL);
@@ -68,6 +74,7 @@ pub fn upload_module(context: &mut BlockContext, wasm: &[u8]) -> Result<CallOutc
     let wasm = Bytes::copy_from_slice(wasm);
     context.modules.preload_module(digest, wasm.clone());
     context.tree.put_new(&Table::ModuleCode.build_key(&[id]), wasm);
+    namespaces.iter().for_each(|namespace| grant_module(context, id, namespace));
     write_changed_module(context, id, ModuleRecord { bytes, ..ModuleRecord::default() });
     Ok(SUCCESS)
 }
@@ -84,16 +91,19 @@ pub fn pin_module(
         let message = format!("key {sender} does not own the namespace {namespace}");
         return Ok(build_rejection(RejectionReason::NotAuthorized, message));
     }
-    let Some(id) = read_record(context.tree, &Table::ModuleId.build_digest_key(module))? else {
-        return Ok(build_rejection(RejectionReason::NoSuchModule, describe_missing_module(context, module)));
+    let namespaces = list_owned_namespaces(context, &Caller::User(*sender));
+    let id = match read_record(context.tree, &Table::ModuleId.build_digest_key(module))? {
+        Some(id) if has_module_access(context, id, &namespaces)? => id,
+        _ => return Ok(build_rejection(RejectionReason::NoSuchModule, describe_missing_module(context, module))),
     };
+    grant_module(context, id, namespace);
     change_module(context, id, |record| {
         _ = if is_pinned { record.pins.insert(namespace.into()) } else { record.pins.remove(namespace) }
     })?;
     Ok(SUCCESS)
 }
 
-fn describe_missing_module(context: &BlockContext, module: &Digest) -> String {
+pub(super) fn describe_missing_module(context: &BlockContext, module: &Digest) -> String {
     format!("group {} has no module {module}; upload it first", context.group)
 }
 
@@ -188,6 +198,9 @@ fn delete_module(context: &mut BlockContext, id: u64, record: &ModuleRecord) -> 
     context.tree.delete(&Table::ModuleId.build_digest_key(&digest));
     for table in [Table::Module, Table::ModuleDigest, Table::ModuleCode, Table::ModuleSchema] {
         context.tree.delete(&table.build_key(&[id]));
+    }
+    for key in list_access_keys(context, id)? {
+        context.tree.delete(&key);
     }
     context.state.counters.storage_bytes -= record.bytes;
     Ok(())

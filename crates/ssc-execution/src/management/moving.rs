@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, CallOutcome, Digest, Domain, ServiceName, StateError, StateRead, StateWrite};
 
 use super::access::read_metadata;
+use super::module_access::grant_module;
 use super::module_store::{ModuleRecord, acquire_module, change_module, read_module_record, upload_module};
 use super::{Metadata, index_controllers, write_metadata};
 use crate::context::BlockContext;
@@ -55,13 +56,15 @@ pub fn read_moved_module(context: &BlockContext, id: u64) -> Result<Option<Moved
 /// Stores `module` and acquires a reference to it. Returns its ID, or why it does not fit.
 pub fn store_moved_module(context: &mut BlockContext, module: MovedModule) -> Result<Result<u64, String>, StateError> {
     let MovedModule { wasm, schema, pins } = module;
-    match upload_module(context, &wasm)? {
+    match upload_module(context, &wasm, &[])? {
         CallOutcome::Replied(_) => {}
         CallOutcome::Rejected(rejection) => return Ok(Err(rejection.message)),
         CallOutcome::Failed(failure) => return Ok(Err(failure.message)),
     }
     let id_key = Table::ModuleId.build_digest_key(&Digest::hash_parts(Domain::Module, &[&wasm]));
     let id = read_record(context.tree, &id_key)?.expect("the upload has succeeded");
+    // No namespace has this name. A module without any grant would count as one of an earlier version.
+    grant_module(context, id, "");
     change_module(context, id, |record| record.pins.extend(pins))?;
     acquire_module(context, id)?;
     schema.map_or(Ok(()), |schema| store_moved_schema(context, id, schema))?;
@@ -108,6 +111,7 @@ pub fn install_moved_records(
 ) -> Result<(), StateError> {
     records.metadata.previous_module_id = records.metadata.previous_module_id.map(|id| module_ids[&id]);
     records.iter_module_ids(service).try_for_each(|id| acquire_module(context, id))?;
+    records.iter_module_ids(service).for_each(|id| grant_module(context, id, name.get_namespace()));
     index_controllers(context, name, &records.metadata.controllers, true);
     write_metadata(context, service, &records.metadata, 0);
     if let Some(counts) = records.error_counts {

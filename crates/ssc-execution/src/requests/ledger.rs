@@ -13,6 +13,7 @@ use ssc_types::{
     CallOutcome, Limits, RequestId, RequestOutcome, Route, StateError, StateWrite, Timestamp, UnknownReason, codec,
 };
 
+use super::delegated_updates::DelegatedUpdates;
 use super::record_table::{RecordTable, round_expiry};
 use super::usage::OutcomeUsage;
 use super::{MAX_INLINE_OUTCOME_BYTES, measure_outcome};
@@ -38,6 +39,7 @@ pub struct RequestLedger {
     records: RecordTable,
     answered_reads: RecordTable,
     pub usage: OutcomeUsage,
+    pub delegated_updates: DelegatedUpdates,
     /// That of the current block.
     clock: GroupClock,
     retention_ms: u64,
@@ -49,6 +51,7 @@ impl RequestLedger {
             records: RecordTable::load(tree, Table::Request, Table::RequestChunk)?,
             answered_reads: RecordTable::load(tree, Table::AnsweredRead, Table::AnsweredReadChunk)?,
             usage: OutcomeUsage::load(tree)?,
+            delegated_updates: DelegatedUpdates::load(tree)?,
             clock: GroupClock::default(),
             retention_ms: 0,
         })
@@ -62,6 +65,7 @@ impl RequestLedger {
     }
 
     pub fn write_changes(&mut self, tree: &mut StateTree) -> Result<(), StateError> {
+        self.delegated_updates.write_changes(tree);
         self.records
             .write_changes(tree, |bucket| self.clock.compute_served_expiry(bucket).add_ms(self.retention_ms))?;
         self.answered_reads.write_changes(tree, |bucket| self.clock.compute_served_expiry(bucket))
@@ -75,17 +79,22 @@ impl RequestLedger {
     /// Records a request that has no record as pending.
     pub fn insert_request(&mut self, origin: &RequestOrigin) {
         self.records.insert_record(origin.expiry, &origin.id, &<RequestRecord>::Pending);
+        self.delegated_updates.observe_request(origin);
     }
 
     /// Forgets a pending request that has not run.
     pub fn remove_request(&mut self, origin: &RequestOrigin) {
         self.records.remove_record(origin.expiry, &origin.id);
+        self.delegated_updates.remove_request(origin);
     }
 
     /// Records the outcome of a pending request.
     pub fn record_outcome(&mut self, tree: &mut StateTree, origin: &RequestOrigin, outcome: &CallOutcome) {
         let retention_end = self.compute_retention_end(origin.expiry);
         self.usage.count_outcome(measure_outcome(outcome), retention_end);
+        if let Some(bytes) = self.delegated_updates.complete_request(tree, origin, retention_end) {
+            self.usage.count_outcome(bytes, retention_end);
+        }
         let record = if measure_outcome(outcome) > MAX_INLINE_OUTCOME_BYTES {
             let key = Table::LargeOutcome.build_request_key(origin.expiry, &origin.id);
             tree.put_expiring(&key, codec::encode(outcome), retention_end);
@@ -100,6 +109,7 @@ impl RequestLedger {
     pub fn record_route(&mut self, origin: &RequestOrigin, route: Route) {
         self.usage.count_outcome(0, self.compute_retention_end(origin.expiry));
         self.records.finish_record(origin.expiry, &origin.id, &<RequestRecord>::Moved(route));
+        self.delegated_updates.remove_request(origin);
     }
 
     pub fn has_answered_read(&mut self, tree: &StateTree, origin: &RequestOrigin) -> Result<bool, StateError> {

@@ -8,7 +8,7 @@
   (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
   (import "ssc" "reply" (func $reply (param i32 i32 i32)))
   (memory (export "memory") 1)
-  (data (i32.const 0) "\00\01\02\03\f6")
+  (data (i32.const 0) "\00\01\02\03\f6\f4\f5")
 
   (func $is_lost (result i32)
     (drop (call $get_device (i32.const 64) (i32.const 32)))
@@ -112,6 +112,13 @@
     (if (i32.or (call $is_lost) (call $has_paid)) (then (return (call $reply (i32.const 4) (i32.const 1) (i32.const 0)))))
     (call $put (i32.const 1) (i32.const 1) (i32.const 1) (i32.const 1))
     (call $reply (i32.const 1) (i32.const 1) (i32.const 0)))
+
+  ;; Stores the device as the value of a like, and replies whether the like is new.
+  (func (export "ssc_update_add_like")
+    (drop (call $get_device (i32.const 64) (i32.const 32)))
+    (if (call $has_paid) (then (return (call $reply (i32.const 5) (i32.const 1) (i32.const 0)))))
+    (call $put (i32.const 1) (i32.const 1) (i32.const 64) (i32.const 32))
+    (call $reply (i32.const 6) (i32.const 1) (i32.const 0)))
 
   ;; These admit only the device whose key starts with 3, and refuse the account key like any other device.
   (func $is_phone (result i32)

@@ -109,6 +109,36 @@ fn device_looks_up_only_outcomes_that_are_known_to_be_in_its_scope() {
     cluster.finish_test();
 }
 
+#[test]
+fn device_looks_up_its_long_update_however_that_completes() {
+    for case in ["retry", "move", "deletion"] {
+        let (mut cluster, [service, _]) = Cluster::with_services(build_limits(), [0, 1]);
+        let (terms, call) = (build_terms(&cluster, USER), build_call(&service, "append_after_sleep", ("x", 1_000_000)));
+        let mut request = build_delegated(&mut cluster, &terms, Action::Update(call.clone()));
+        if case == "retry" {
+            submit_keyed(&mut cluster, USER, "k", &call);
+            request.authentication.as_mut().unwrap().options.as_mut().unwrap().idempotency_key = "k".parse().ok();
+        }
+        let id = cluster.submit_request(GROUP, &request);
+        cluster.run_rounds(1);
+        if case == "move" {
+            cluster.move_service(&service, 1);
+        }
+        cluster.time = cluster.time.add_ms(900_000);
+        cluster.run_update(&service, "append", ("advances the block time",));
+        if case == "deletion" {
+            cluster.submit_delete(&service);
+        } else {
+            cluster.time = cluster.time.add_ms(100_000);
+        }
+        let expected = cluster.wait_for_outcome(id);
+        let lookup = build_delegated(&mut cluster, &terms, Action::Lookup(request.compute_reference()));
+        assert!(matches!(expected, RequestOutcome::Completed(_)), "{case}: {expected:?}");
+        assert_eq!(cluster.run_request(GROUP, &lookup), expected, "{case}");
+        cluster.finish_test();
+    }
+}
+
 /// The ID does not cover the signer, so a faulty replica can sign the ID of a delegated request with a key of its own.
 #[test]
 fn copy_with_another_signer_gets_no_outcome_under_the_id_of_a_delegated_request() {

@@ -1,5 +1,7 @@
 //! Idempotency keys and devices that the service refuses.
 
+mod generated;
+
 use rand::prelude::*;
 use ssc_types::*;
 
@@ -145,6 +147,16 @@ fn device_whose_entry_the_update_rewrites_gets_the_outcome_only_while_it_has_tha
         assert_eq!([PHONE, TABLET].map(|device| run_from(&mut cluster, device, method)), [WITHHELD; 2], "{method}");
         cluster.finish_test();
     }
+}
+
+#[test]
+fn method_that_only_records_the_device_gives_its_boolean_to_every_device() {
+    let mut cluster = start_cluster();
+    let expected = RequestOutcome::Completed(CallOutcome::Replied(encode_cbor(&true)));
+    for signer in [PHONE, PHONE, LAPTOP] {
+        assert_eq!(run_from(&mut cluster, signer, "add_like"), expected, "{signer:?}");
+    }
+    cluster.finish_test();
 }
 
 /// A known issue: the entry could also hold a refusal on which the method acts after its await.

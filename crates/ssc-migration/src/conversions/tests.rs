@@ -36,6 +36,24 @@ fn tables_larger_than_the_memtable_are_converted_in_parts() {
     const FLUSH_BYTES: u64 = 64 << 10;
     let (entries, memtable_bytes) = convert_keys(FLUSH_BYTES);
     assert!(memtable_bytes < FLUSH_BYTES, "the memtable has {memtable_bytes} bytes");
-    assert_eq!(entries.len(), 3 + 2 * KEY_COUNT);
+    assert_eq!(entries.len(), 4 + 2 * KEY_COUNT);
     assert!(entries == convert_keys(1 << 30).0, "the result depends on the flushes");
+}
+
+#[test]
+fn migrated_state_records_its_last_request_and_the_namespaces_of_its_modules() {
+    let (registry, _) = ssc_crypto::deal_cluster(&[1], |_| "localhost:1".into(), [0; 32]);
+    let (file_system, parent) = (Arc::new(MemoryFileSystem::default()), Header::default());
+    let mut tree = StateTree::begin_migration(file_system, &registry.limits, (1, &[0]), &parent, parent.time).unwrap();
+    let build_key = |table: u8, number: u64, suffix: &[u8]| [&[table], &number.to_be_bytes()[..], suffix].concat();
+    tree.put(&build_key(0x06, 1000, &[1; 32]), Bytes::new());
+    tree.put(&build_key(0x7c, 2047, &[0; 8]), Bytes::new());
+    tree.put(b"\x02shop/a", codec::encode(&(5u64, 2u64)));
+    let controllers = vec![(ssc_types::Caller::Service("shop/b".parse().unwrap()), None::<u8>)];
+    tree.put(&build_key(0x50, 5, &[]), codec::encode(&(controllers, Some(1u64))));
+    convert_state(&mut tree, &registry, Release::Second).unwrap();
+    let entries = tree.read_entries(&[0x59], &[0x5e], usize::MAX).unwrap();
+    let expected_keys = [build_key(0x59, 1, b"shop"), build_key(0x59, 2, b"shop"), vec![0x5d]];
+    assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.key.to_vec())), expected_keys);
+    assert_eq!(entries[2].value, codec::encode(&Timestamp(2047)));
 }

@@ -97,6 +97,68 @@ fn imported_failure_does_not_hide_a_later_run_with_effects() {
 }
 
 #[test]
+fn of_two_imported_runs_only_the_one_with_effects_answers_a_retry() {
+    let (mut cluster, service) = (Cluster::new(1, build_limits()), "dev/bank");
+    let module = wat::parse_str(include_str!("../device_guest.wat")).unwrap().leak();
+    let call = build_call(service, "redeem_with_equal_reads", ());
+    cluster.deploy_services(&[service.into()], module, ());
+    let replies = ["earlier", "k"].map(|key| decode_reply::<Option<u64>>(&run_keyed(&mut cluster, key, &call)));
+    assert_eq!(replies, [Some(1), None]);
+    let refused_export = export_pages(&mut cluster, service);
+    cluster.submit_delete(service);
+    cluster.deploy_services(&[service.into()], module, ());
+    assert_eq!(decode_reply::<u64>(&run_keyed(&mut cluster, "k", &call)), 1);
+    let paid_export = export_pages(&mut cluster, service);
+    for _ in 0..2 {
+        import_export(&mut cluster, service, &paid_export);
+        cluster.drain_work();
+        assert_eq!(decode_reply::<u64>(&run_keyed(&mut cluster, "k", &call)), 1);
+        import_export(&mut cluster, service, &refused_export);
+        assert_eq!(expect_failure(&run_keyed(&mut cluster, "k", &call)), DISCARDED);
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn import_into_another_cluster_does_not_reuse_the_service_id() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let mut ids = BTreeSet::from([request_grant(&mut cluster, &service, None).backlog.generation.service_id]);
+    let export = export_pages(&mut cluster, &service);
+    for delay_ms in [0, 1000] {
+        let mut other_cluster = Cluster::new(1, build_limits());
+        other_cluster.time = cluster.time.add_ms(delay_ms);
+        other_cluster.upload_module(TEST_SERVICE);
+        import_export(&mut other_cluster, &service, &export);
+        let id = request_grant(&mut other_cluster, &service, None).backlog.generation.service_id;
+        assert!(ids.insert(id) && id < 1 << 51, "{id} after {ids:?}");
+        other_cluster.finish_test();
+    }
+}
+
+#[test]
+fn replacement_does_not_silently_run_a_timer_again() {
+    let (mut cluster, service) = (Cluster::new(1, build_limits()), "dev/a");
+    cluster.deploy_services(&[service.into()], TEST_SERVICE, ());
+    cluster.run_update(service, "set_timers", (5000, false));
+    let export = export_pages(&mut cluster, service);
+    cluster.time = cluster.time.add_ms(60_000);
+    cluster.drain_work();
+    assert_eq!(cluster.list_lines(service).len(), 2);
+    let checksum = stage_export(&mut cluster, service, &export).checksum;
+    let outcome = cluster.run_command(service, Command::FinishImport { checksum, may_replace: true, is_paused: false });
+    assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict);
+    let outcome = cluster.run_command(service, Command::ForceImport { checksum, is_paused: false });
+    assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict);
+    cluster.call_command::<()>(service, Command::FinishImport { checksum, may_replace: true, is_paused: true });
+    cluster.run_rounds(5);
+    assert_eq!(cluster.list_lines(service), [""; 0]);
+    cluster.call_command::<()>(service, Command::Resume);
+    cluster.drain_work();
+    assert_eq!(cluster.list_lines(service).len(), 2);
+    cluster.finish_test();
+}
+
+#[test]
 fn import_after_a_deletion_restores_a_large_outcome() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
     let call = build_call(&service, "replace_blob", (Bytes::from(vec![7; 2000]),));

@@ -281,6 +281,45 @@ fn module_is_deleted_once_no_service_undo_continuation_or_pin_needs_it() {
 }
 
 #[test]
+fn module_is_usable_only_in_the_namespaces_that_have_uploaded_or_run_it() {
+    let mut cluster = Cluster::new(2, build_limits());
+    let service = cluster.find_name(1, "dev/private");
+    let module = Digest::hash_parts(Domain::Module, &[TEST_SERVICE]);
+    let upload = cluster.submit_action(GroupId(1), Some(OWNER), Action::UploadModule(TEST_SERVICE.into()));
+    cluster.wait_for_reply::<()>(upload);
+    decode_reply::<()>(&cluster.run_deploy(&service, module));
+    cluster.move_service(&service, 0);
+    let change = RegistryChange::SetNamespace { namespace: "shop".into(), keys: vec![USER] };
+    let record = sign_change(cluster.groups[0].replica.executor.get_registry(), change);
+    cluster.run_block(0, Some(build_payload(&[&record])));
+    let copy = cluster.find_name(0, "shop/copy");
+    let list_modules = |cluster: &mut Cluster, sender| {
+        decode_reply::<Vec<ModuleDescription>>(&cluster.run_inspection(sender, Inspection::ListModules(None))).len()
+    };
+    let run_action = |cluster: &mut Cluster, action: &Action| {
+        let id = cluster.submit_action(GroupId(0), Some(USER), action.clone());
+        cluster.wait_for_outcome(id)
+    };
+    let snapshot = export::start_export(&mut cluster, &service);
+    let plan = export::build_plan(&snapshot, &[], true);
+    let actions = [
+        Action::Deploy { service: copy.parse().unwrap(), module, argument: encode_cbor(&()) },
+        Action::PinModule { module, namespace: "shop".into(), is_pinned: true },
+        Action::Manage { service: copy.parse().unwrap(), command: Command::StartImport(plan) },
+    ];
+    for action in &actions {
+        assert_eq!(expect_rejection(&run_action(&mut cluster, action)), RejectionReason::NoSuchModule, "{action:?}");
+    }
+    assert_eq!([USER, OWNER].map(|sender| list_modules(&mut cluster, sender)), [0, 1]);
+    let sibling = cluster.find_name(0, "beryl/sibling");
+    decode_reply::<()>(&cluster.run_deploy(&sibling, module));
+    decode_reply::<()>(&run_action(&mut cluster, &Action::UploadModule(TEST_SERVICE.into())));
+    actions.iter().for_each(|action| _ = decode_reply::<serde::de::IgnoredAny>(&run_action(&mut cluster, action)));
+    assert_eq!(list_modules(&mut cluster, USER), 1);
+    cluster.finish_test();
+}
+
+#[test]
 fn continuation_keeps_its_module_when_the_search_takes_several_blocks() {
     let limits = Limits { reclaim_delay_ms: 1, ..build_limits() };
     let mut cluster = Cluster::new(1, limits);
