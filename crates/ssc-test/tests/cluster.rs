@@ -86,7 +86,7 @@ fn injections_apply_in_order_to_concurrent_calls() {
         let refusal = CallError::Refused(Refusal::NoCredit);
         cluster.inject_reply(&peer_name, "append", 77);
         cluster.inject_error(&peer_name, "append", refusal.clone());
-        assert_eq!([call_peer(), call_peer()], [[Ok(77), Err(refusal), Ok(2)], [Ok(3), Ok(4), Ok(5)]]);
+        assert_eq!([call_peer(), call_peer()], [[Ok(77), Err(refusal), Ok(1)], [Ok(2), Ok(3), Ok(4)]]);
     }
 }
 
