@@ -1,15 +1,15 @@
 # outside-2: A host name whose first address is silent is never reached, by replicas or by clients
 
-**Status.** Open. No fix has been tried. [silent_first_address.py](../known-bugs/outside/silent_first_address.py) is expected to fail.
+**Found by** a model, as the tester "outside".
 
-**Found by** a model, as the tester "outside". This is its report; the cause comes from reading the code of that time.
+**Symptom.** Replicas and clients never reached a host name whose first address dropped their packets.
 
-- Kind: hang. Promise: C5, C4 (A5 holds through the second address).
-- Steps: the name has two addresses, as with A and AAAA records, and the replicas listen on both. SYN packets to the first
-  are dropped. Restart the replicas. The script uses its own mount and network namespaces, and needs `nft`.
-- Expected: the dial continues with the second address.
-- Got: all 4 replicas stay in `starting` with 0 peers for the whole 60 s, and `ssc call` exits with 6. `ssc status` reaches
-  all 4 through the second address. 3 of 3.
-- Control: if the first address answers with a reset, the group serves.
-- Cause: only a socket error tries the next address (crates/ssc-transport/src/endpoint.rs:301). The timeout of 5 s
-  (endpoint/keep_alive.rs:36) precedes the kernel's, discards `fallback_addresses`, and each redial starts with the first again.
+**Cause.** Only a socket error continued a dial at the next address. The timeout of the handshake came first, and each redial started with the first
+address.
+
+**Fix.** A dial without a TCP connection after 1 to 1.5 s continues at the next address. A skipped address is tried again last, with the full timeout,
+so a slow one stays reachable.
+
+**Test.** `dial_continues_after_an_address_that_drops_its_packets` in `ssc-transport`.
+
+**Cost.** Each dial waits that long for each silent address. No attempt failed.

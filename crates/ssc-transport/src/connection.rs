@@ -52,6 +52,17 @@ pub(crate) struct Context {
 pub(crate) struct Dial {
     /// The addresses to try if this one fails, in reverse order.
     pub(crate) fallback_addresses: Vec<SocketAddr>,
+    /// The address of the current socket.
+    pub(crate) address: Option<SocketAddr>,
+    /// How many more addresses may be left before their full timeout. Each is tried again after all others.
+    pub(crate) remaining_skip_count: usize,
+}
+
+impl Dial {
+    pub(crate) fn new(mut addresses: Vec<SocketAddr>) -> Self {
+        addresses.reverse();
+        Self { remaining_skip_count: addresses.len(), fallback_addresses: addresses, address: None }
+    }
 }
 
 /// Which registry records the remote side lacks.

@@ -51,10 +51,7 @@ impl Endpoint {
         let address = &member.unwrap_or_else(|| panic!("dialed replica {replica} is not in the registry")).address;
         match self.resolver.resolve_address(address) {
             None => self.unresolved_dials.push((id, replica)),
-            Some(Ok(mut fallback_addresses)) => {
-                fallback_addresses.reverse();
-                self.connect_socket(id, replica, Dial { fallback_addresses }, None);
-            }
+            Some(Ok(addresses)) => self.connect_socket(id, replica, Dial::new(addresses), None),
             Some(Err(cause)) => {
                 let error = TransportError::Resolution { address: address.clone(), cause };
                 self.report_failure(id, Remote::Replica(replica), error);
@@ -83,6 +80,16 @@ impl Endpoint {
         }
     }
 
+    /// Continues a dial whose address has not answered at the next one, if it has another and may still skip one.
+    pub(super) fn skip_silent_address(&mut self, id: ConnectionId) {
+        let dial = self.connections.get_mut(&id).and_then(|connection| connection.dial.as_mut());
+        if let Some(dial) = dial.filter(|dial| dial.remaining_skip_count > 0 && !dial.fallback_addresses.is_empty()) {
+            dial.remaining_skip_count -= 1;
+            dial.fallback_addresses.splice(..0, dial.address);
+            self.dial_fallback_address(id, ErrorKind::TimedOut.into());
+        }
+    }
+
     fn connect_socket(
         &mut self,
         id: ConnectionId,
@@ -93,7 +100,7 @@ impl Endpoint {
         while let Some(address) = dial.fallback_addresses.pop() {
             let socket = TcpStream::connect(address).map_err(TransportError::from);
             match socket.and_then(|socket| self.insert_connection(id, socket, Some(replica))) {
-                Ok(connection) => return connection.dial = Some(dial),
+                Ok(connection) => return connection.dial = Some(Dial { address: Some(address), ..dial }),
                 Err(cause) => error = Some(cause),
             }
         }
@@ -163,6 +170,40 @@ impl Endpoint {
             tracing::warn!("refused the connection from {address}: {error}");
         } else {
             tracing::debug!("refused the connection from {address}: {error}");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Ipv4Addr, TcpListener, TcpStream};
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use ssc_types::GroupId;
+
+    use super::*;
+    use crate::EndpointSettings;
+
+    #[test]
+    fn dial_continues_after_an_address_that_drops_its_packets() {
+        // A listener whose backlog is full drops further SYN packets.
+        let silent_listener = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        silent_listener.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
+        silent_listener.listen(0).unwrap();
+        let silent_address = silent_listener.local_addr().unwrap().as_socket().unwrap();
+        let _queued_stream = TcpStream::connect(silent_address).unwrap();
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        listener.set_nonblocking(true).unwrap();
+
+        let registry = Arc::new(ssc_crypto::deal_cluster(&[1], |_| String::new(), [1; 32]).0);
+        let settings = EndpointSettings { tick_interval: Duration::from_millis(100), ..Default::default() };
+        let mut endpoint = Endpoint::new(registry, None, settings).unwrap();
+        let (id, dial) = (endpoint.allocate_id(), Dial::new(vec![silent_address, listener.local_addr().unwrap()]));
+        endpoint.connect_socket(id, ReplicaId { group: GroupId(0), member: 0 }, dial, None);
+        while listener.accept().is_err() {
+            assert!(endpoint.is_open(id), "the dial has ended without trying its second address");
+            endpoint.wait(None).unwrap();
         }
     }
 }

@@ -10,6 +10,9 @@ use crate::frame::{Frame, KEEP_ALIVE_CODE};
 use crate::settings::{CONTENDED_HANDSHAKE_TICKS, KEEP_ALIVE_TICKS, TIMEOUT_TICKS};
 use crate::{Priority, TransportError};
 
+/// A dial continues at the next address of its host name after this many ticks without a TCP connection.
+const SILENT_ADDRESS_TICKS: u32 = 3;
+
 impl Endpoint {
     pub(super) fn handle_tick(&mut self, now: Instant) {
         if now < self.next_tick {
@@ -25,7 +28,7 @@ impl Endpoint {
         self.context.events.shrink_to(1024);
 
         let is_contended = self.handshake_count >= self.settings.max_handshake_count;
-        let (mut idle_connections, mut failures) = (Vec::new(), Vec::new());
+        let (mut idle_connections, mut silent_dials, mut failures) = (Vec::new(), Vec::new(), Vec::new());
         for (&id, connection) in &mut self.connections {
             connection.idle_ticks += 1;
             connection.silent_ticks += 1;
@@ -34,6 +37,8 @@ impl Endpoint {
                 let limit = if is_evictable { CONTENDED_HANDSHAKE_TICKS } else { TIMEOUT_TICKS };
                 if connection.silent_ticks >= limit {
                     failures.push((id, TransportError::HandshakeTimeout(tick_interval * limit)));
+                } else if connection.dial.is_some() && connection.silent_ticks >= SILENT_ADDRESS_TICKS {
+                    silent_dials.push(id);
                 }
             } else if connection.silent_ticks >= TIMEOUT_TICKS && !connection.is_readable {
                 failures.push((id, TransportError::KeepAliveTimeout(tick_interval * TIMEOUT_TICKS)));
@@ -44,6 +49,9 @@ impl Endpoint {
         }
         for id in idle_connections {
             self.queue_frame(id, Frame::Control(KEEP_ALIVE_CODE), Priority::High);
+        }
+        for id in silent_dials {
+            self.skip_silent_address(id);
         }
         for (id, error) in failures {
             self.fail_connection(id, error);
