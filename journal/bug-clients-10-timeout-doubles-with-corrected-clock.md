@@ -1,11 +1,15 @@
 # clients-10: With a corrected clock, an operation takes twice its timeout
 
-**Status.** Open. No fix has been tried. [timeout_doubles_with_corrected_clock.mjs](../known-bugs/clients/timeout_doubles_with_corrected_clock.mjs) is expected to fail.
+**Found by** a model, as the tester "clients".
 
-**Found by** a model, as the tester "clients". This is its report; the cause comes from reading the code of that time.
+**Symptom.** With a corrected clock and a paused group, an operation ended after twice its timeout.
 
-- Kind: other promise (minor). Promise: G13; G6 has the same code.
-- Steps: a TypeScript client whose clock is 60 s behind, with `timeoutMs` 8000; 10 s after its last update the group is paused.
-- Expected: an error after 8 s. Got: after 16 s.
-- Runs: 3 of 3. Control (right clock): 8 s.
-- Cause: the refresh of the correction has a full timeout of its own: clients/typescript/src/client.ts:234, crates/ssc-client/src/client/signing.rs:133.
+**Cause.** The refresh of the correction had a timeout of its own, as had each hop and each search for a key.
+
+**Fix.** All requests of an operation share one deadline, in Rust and in TypeScript. No hop starts in its last eighth, so that a service in transit
+ends as `Moved` and not as unknown.
+
+**Test.** `refresh_of_a_correction_has_no_timeout_of_its_own` in `ssc-client/tests/recovery.rs`, and "the refresh of a clock correction" in
+`clients/typescript/test/recovery.test.ts`.
+
+**Cost.** The time of a signer and of `onPrepared` counts against the timeout. No attempt failed.

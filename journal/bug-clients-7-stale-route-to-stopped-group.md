@@ -1,11 +1,17 @@
 # clients-7: A gateway keeps sending a service's requests to a stopped group that the service has left
 
-**Status.** Open. No fix has been tried. [stale_route_to_stopped_group.mjs](../known-bugs/clients/stale_route_to_stopped_group.mjs) is expected to fail.
+**Found by** a model, as the tester "clients".
 
-**Found by** a model, as the tester "clients". This is its report; the cause comes from reading the code of that time.
+**Symptom.** A gateway had learned a route to a group that the service then left and that stopped. Every query got 503.
 
-- Kind: other promise (unavailability). Promises: P5, B5. Related to W11, which covers only new clients and the group to which the name hashes; here that group is healthy and hosts the service.
-- Steps: move a service from its original group to another, query it once through a gateway, move it back, and kill the other group, which is now empty.
-- Expected: replies. Got: 503 for the whole observation (30 s), while `ssc query` works.
-- Runs: 3 of 3. Control (the gateway did not see the first move): passes.
-- Cause: only the routed group can replace a learned route (crates/ssc-client/src/client/routing.rs:26-37), and nothing asks the original group again. clients/typescript/src/routes.ts has the same design.
+**Cause.** Only the group of a learned route could replace it, in Rust and in TypeScript.
+
+**Fix.** After a request on a learned route gets no answer, the client follows the routes from the group to which the name hashes, with an expired
+query that does not run. It replaces the route only if they end at another group: dropping it would make the service depend on its first group again.
+A read keeps three quarters of its timeout for that and a second request. An update is never signed again, but the next one finds the service.
+
+**Test.** `learned_route_to_a_stopped_group_is_replaced_only_if_the_original_group_answers` and the test after it in `ssc-client/tests/recovery.rs`,
+and "a learned route" in `clients/typescript/test/recovery.test.ts`.
+
+**Cost.** While the host of a moved service is down, each request for it first asks the original group. A read of a moved service that takes a quarter
+of the timeout starts again once. No attempt failed.

@@ -1,11 +1,14 @@
 # clients-8: A device with a valid delegation never recovers from a wrong clock
 
-**Status.** Open. No fix has been tried. [delegation_wrong_clock.mjs](../known-bugs/clients/delegation_wrong_clock.mjs) is expected to fail.
+**Found by** a model, as the tester "clients".
 
-**Found by** a model, as the tester "clients". This is its report; the cause comes from reading the code of that time.
+**Symptom.** With a wrong clock, a valid delegation was reported as expired or as too long, on every request.
 
-- Kind: other promise. Promise: G9 (docs/identity.md: queries and keyed updates recover from "any other error of the clock").
-- Steps: query and keyed update by CLI, and query by TypeScript, with a new delegation of (a) 1 h and a clock 2 h ahead, (b) 90 days and a clock 2 minutes behind, (c) the default 7 days and a clock a year behind.
-- Expected: replies. Got: 9 of 9 fail; (a) "the delegation expired", which is false; (b), (c) "invalid request ... more than 7776000000 ms after the request".
-- Runs: 3 of 3. Control (account key, same clocks): 9 of 9 succeed.
-- Cause: both checks precede any certified time: crates/ssc-client/src/client/signing.rs:140 and clients/typescript/src/client.ts:222 use the uncorrected clock, and crates/ssc-execution/src/delegation.rs:57 makes replicas decline without a certificate.
+**Cause.** The client and the replicas both refused the request before any time was certified.
+
+**Fix.** If the delegation is expired or too long by its own time, the client first certifies the time with a lookup that has no delegation.
+
+**Test.** `device_and_relayed_query_recover_from_a_wrong_clock` in `ssc-cli`, and "a device with a valid delegation" in
+`clients/typescript/test/recovery.test.ts`.
+
+**Cost.** An expired delegation is reported after one round trip. No attempt failed.

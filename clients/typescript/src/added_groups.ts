@@ -9,9 +9,9 @@ import { encodeUint, joinBytes } from "./bytes.js";
 import { decodeCbor } from "./cbor.js";
 import type { ClientClock } from "./clock.js";
 import { VerificationError } from "./errors.js";
-import type { Gateways } from "./gateways.js";
+import type { Gateways, OperationLimits } from "./gateways.js";
 import { type ClusterKeys, SigningKey } from "./keys.js";
-import { ActionKind, prepareRequest } from "./request.js";
+import { ActionKind, type PreparedRequest, prepareRequest, readService, routeService } from "./request.js";
 
 /** The variant index of `Inspection::GetFirstGroupKey`. */
 const GET_FIRST_GROUP_KEY = 7;
@@ -33,9 +33,9 @@ export class AddedGroups {
    *
    * @throws VerificationError if another group has certified another key.
    */
-  async learnGroup(group: number, certifier: number, signal: AbortSignal | undefined): Promise<boolean> {
+  async learnGroup(group: number, certifier: number, limits: OperationLimits): Promise<boolean> {
     if (group < this.exportedCount || this.entries.get(group)?.certifiers.has(certifier)) return true;
-    const key = await this.fetchFirstKey(group, certifier, signal).catch(() => undefined);
+    const key = await this.fetchFirstKey(group, certifier, limits).catch(() => undefined);
     if (typeof key !== "string") return false;
     const entry = this.entries.get(group) ?? { firstKey: key, certifiers: new Set() };
     if (entry.firstKey !== key) {
@@ -49,16 +49,20 @@ export class AddedGroups {
     return true;
   }
 
-  /** As `learnGroup`, for a request that another client has prepared. Any exported group may have sent that client there. */
-  async learnStoredGroup(group: number, signal: AbortSignal | undefined): Promise<boolean> {
-    if (group < this.exportedCount) return true;
-    const results = Array.from({ length: this.exportedCount }, (_, certifier) =>
-      this.learnGroup(group, certifier, signal),
-    );
+  /**
+   * As `learnGroup`, for a request that another client has prepared. The group to which its service hashes has sent that
+   * client there. Without a service, any exported group may have.
+   */
+  async learnStoredGroup(request: PreparedRequest, limits: OperationLimits): Promise<boolean> {
+    if (request.group < this.exportedCount) return true;
+    const service = readService(request);
+    const certifiers =
+      service === undefined ? [...Array(this.exportedCount).keys()] : [await routeService(this.keys, service)];
+    const results = certifiers.map((certifier) => this.learnGroup(request.group, certifier, limits));
     return (await Promise.all(results)).every(Boolean);
   }
 
-  private async fetchFirstKey(group: number, certifier: number, signal: AbortSignal | undefined): Promise<unknown> {
+  private async fetchFirstKey(group: number, certifier: number, limits: OperationLimits): Promise<unknown> {
     // Any key may ask, and the client may have none.
     const signer = await SigningKey.generateKey();
     const action = joinBytes([[ActionKind.Inspect, GET_FIRST_GROUP_KEY], encodeUint(group)]);
@@ -67,7 +71,7 @@ export class AddedGroups {
       return prepareRequest(this.keys, certifier, { signer }, action, expiryMs);
     };
     for (let attemptCount = 0; attemptCount < 2; attemptCount++) {
-      const { outcome } = await this.gateways.sendRequest(await prepareRead(), { signal, prepareRead });
+      const { outcome } = await this.gateways.sendRequest(await prepareRead(), { ...limits, prepareRead });
       if (outcome.kind === "replied") return decodeCbor(outcome.value);
       this.clock.setCorrection(certifier, outcome.timeMs);
     }

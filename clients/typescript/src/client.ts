@@ -16,10 +16,25 @@ import {
   RejectedError,
   UnknownOutcomeError,
 } from "./errors.js";
-import { type ConnectionOptions, DEFAULT_TIMEOUT_MS, Gateways, type VerifiedResponse } from "./gateways.js";
+import {
+  type ConnectionOptions,
+  DEFAULT_TIMEOUT_MS,
+  Gateways,
+  type OperationLimits,
+  type VerifiedResponse,
+} from "./gateways.js";
 import { type Signer, validateClusterKeys } from "./keys.js";
 import type { CertifiedOutcome } from "./outcome.js";
-import { ActionKind, type PreparedRequest, encodeCall, encodeSubscription, prepareRequest } from "./request.js";
+import {
+  ActionKind,
+  type PreparedRequest,
+  computeNameHash,
+  computeRequestId,
+  encodeCall,
+  encodeSubscription,
+  prepareRequest,
+  routeService,
+} from "./request.js";
 import { Routes, computeHopDelayMs } from "./routes.js";
 import { type SubscribeOptions, Subscription } from "./subscription.js";
 import { waitForDelay } from "./transport.js";
@@ -110,6 +125,17 @@ function leavesKeyFree(outcome: CertifiedOutcome): boolean {
 
 /** A nonce, an expiry of one byte and a digest. */
 const MIN_REFERENCE_BYTES = 16 + 1 + 32;
+/** A group declines a request whose delegation expires later than this after it. */
+const MAX_DELEGATION_LIFETIME_MS = 90 * 86_400_000;
+/** A step that another one may have to follow gets the timeout divided by this. */
+const STEP_TIMEOUT_DIVISOR = 4;
+/**
+ * No hop starts in the last part of the timeout, which is the timeout divided by this. A request that the deadline
+ * interrupts has an unknown outcome, while `moved` proves that the update never ran.
+ */
+const LAST_HOP_DIVISOR = 8;
+
+type OperationOptions = OperationLimits & Pick<UpdateOptions, "onPrepared">;
 
 /** An action with all that its requests need. */
 interface Operation {
@@ -127,6 +153,7 @@ export class Client {
   private readonly ownRequests = new WeakSet<PreparedRequest>();
   private readonly clock = new ClientClock();
   private readonly options: ClientOptions;
+  private readonly timeoutMs: number;
 
   constructor(options: ClientOptions) {
     const { clusterKeys, signer, delegation } = options;
@@ -138,6 +165,7 @@ export class Client {
     }
     // Handovers change the entries of this copy.
     this.options = { ...options, clusterKeys: { ...clusterKeys, groups: [...clusterKeys.groups] } };
+    this.timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
     this.gateways = new Gateways(this.options);
     this.routes = new Routes(this.options.clusterKeys);
     this.addedGroups = new AddedGroups(this.options.clusterKeys, this.gateways, this.clock);
@@ -150,8 +178,9 @@ export class Client {
 
   /** Runs an update method at most once, and returns its certified reply. */
   async update<T>(call: Call<"update", T>, options: UpdateOptions = {}): Promise<T> {
-    const operation = await this.describeUpdate(call, options.idempotencyKey);
-    const { request, outcome } = await this.runOperation(operation, options);
+    const limits = this.createLimits(options);
+    const operation = await this.describeUpdate(call, options.idempotencyKey, limits);
+    const { request, outcome } = await this.runOperation(operation, { ...limits, onPrepared: options.onPrepared });
     return decodeReply(request, outcome, call.reply);
   }
 
@@ -177,65 +206,139 @@ export class Client {
 
   /** Signs an update for `submit`. */
   async prepareUpdate(call: Call<"update", unknown>, idempotencyKey?: string): Promise<PreparedRequest> {
-    return this.signOperation(await this.describeUpdate(call, idempotencyKey));
+    const limits = this.createLimits({});
+    const operation = await this.describeUpdate(call, idempotencyKey, limits);
+    if (this.isDelegationUntimely(operation.group)) await this.refreshCorrection(operation.group, limits);
+    return this.signOperation(operation);
   }
 
   /** Sends an update until its outcome is certified. Submitting it again returns the recorded outcome. */
   async submit(request: PreparedRequest, options: RequestOptions = {}): Promise<CertifiedOutcome> {
-    await this.learnRequestGroup(request, options.signal);
-    const response = await this.gateways.sendRequest(request, { signal: options.signal });
+    const limits = this.createLimits(options);
+    await this.learnRequestGroup(request, limits);
+    const response = await this.gateways.sendRequest(request, limits);
     this.correctClock(response);
-    await this.learnRoute(response.outcome, options.signal);
+    await this.learnRoute(response.outcome, limits);
     return response.outcome;
   }
 
-  /** Returns the certified status of an earlier update of the same account, without running it. */
+  /**
+   * Returns the certified status of an earlier update of the same account, without running it. For that of another account
+   * or cluster, it throws an `UnknownOutcomeError`.
+   */
   async lookup(request: PreparedRequest, options: RequestOptions = {}): Promise<CertifiedOutcome> {
-    const action = joinBytes([[ActionKind.Lookup], request.reference]);
-    await this.learnRequestGroup(request, options.signal);
+    const [action, limits] = [joinBytes([[ActionKind.Lookup], request.reference]), this.createLimits(options)];
+    // The group computes the ID from the sender of the lookup, so it would certify the absence of another request.
+    const id = await computeRequestId(this.options.clusterKeys, request.group, this.options, request.reference);
+    if (this.options.signer && encodeHex(id) !== encodeHex(request.id)) {
+      const cause = "it is of another account or cluster than this client; submit it again, which needs no key";
+      throw new UnknownOutcomeError(request, new Error(cause));
+    }
+    await this.learnRequestGroup(request, limits);
     try {
-      return (await this.runOperation({ group: request.group, action, isSigned: true }, options)).outcome;
+      return (await this.runOperation({ group: request.group, action, isSigned: true }, limits)).outcome;
     } catch (error) {
       // The error must name the update, which is what the caller would submit again.
       throw error instanceof UnknownOutcomeError ? new UnknownOutcomeError(request, error.cause) : error;
     }
   }
 
-  private async describeUpdate(call: Call<"update", unknown>, idempotencyKey?: string): Promise<Operation> {
-    const action = encodeCall(ActionKind.Update, call.service, call.method, encodeCbor(call.argument));
-    return {
-      group: await this.routes.routeService(call.service),
-      action,
-      isSigned: true,
-      idempotencyKey,
-    };
+  private createLimits({ signal }: RequestOptions): OperationLimits {
+    return { signal, deadlineMs: performance.now() + this.timeoutMs };
   }
 
-  private async runRead(service: string, action: Uint8Array, { isAnonymous, signal }: QueryOptions) {
+  /** Returns the limits of a step that must leave time for another one. */
+  private createStepLimits({ signal, deadlineMs }: OperationLimits): OperationLimits {
+    return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + this.timeoutMs / STEP_TIMEOUT_DIVISOR) };
+  }
+
+  private async describeUpdate(
+    call: Call<"update", unknown>,
+    idempotencyKey: string | undefined,
+    limits: OperationLimits,
+  ): Promise<Operation> {
+    const action = encodeCall(ActionKind.Update, call.service, call.method, encodeCbor(call.argument));
+    return { group: await this.findGroup(call.service, limits), action, isSigned: true, idempotencyKey };
+  }
+
+  private async runRead(service: string, action: Uint8Array, options: QueryOptions) {
+    const [limits, isSigned] = [this.createLimits(options), !options.isAnonymous && !!this.options.signer];
     const group = await this.routes.routeService(service);
-    return this.runOperation({ group, action, isSigned: !isAnonymous && !!this.options.signer }, { signal });
+    // A read on a learned route keeps time for a second request, after a check of that route.
+    if (!this.gateways.failedGroups.has(group) && group !== (await routeService(this.options.clusterKeys, service))) {
+      try {
+        const response = await this.runOperation({ group, action, isSigned }, this.createStepLimits(limits));
+        if (response.outcome.kind !== "moved") return response;
+      } catch (error) {
+        if (!(error instanceof UnknownOutcomeError) || limits.signal?.aborted) throw error;
+      }
+    }
+    return this.runOperation({ group: await this.findGroup(service, limits), action, isSigned }, limits);
+  }
+
+  /**
+   * Returns the group for `service`. A group that has failed cannot report that the service has left it, so the client then
+   * follows the routes from the group to which the name hashes. The learned route stays unless they end at another group.
+   */
+  private async findGroup(service: string, operationLimits: OperationLimits): Promise<number> {
+    const [group, keys] = [await this.routes.routeService(service), this.options.clusterKeys];
+    if (!this.gateways.failedGroups.has(group)) return group;
+    const action = encodeCall(ActionKind.Query, service, "authorize_subscription", new Uint8Array());
+    const limits = this.createStepLimits(operationLimits);
+    let host = await routeService(keys, service);
+    for (let hopCount = 0; host !== group && hopCount < keys.groups.length; hopCount++) {
+      // The query has expired, so it does not run. A group checks the route first.
+      const probe = await prepareRequest(keys, host, undefined, action, 0);
+      const outcome = (await this.gateways.sendRequest(probe, limits).catch(() => undefined))?.outcome;
+      if (!outcome) break;
+      if (outcome.kind !== "moved") {
+        const hash = await computeNameHash(service);
+        this.routes.learnRoute(group, { group: host, firstHash: hash, lastHash: hash });
+        return host;
+      }
+      if (!(await this.addedGroups.learnGroup(outcome.route.group, host, limits))) break;
+      host = outcome.route.group;
+    }
+    return group;
+  }
+
+  private computeExpiryMs(group: number): number {
+    const { clusterKeys, requestLifetimeMs = 30_000 } = this.options;
+    const lifetimeMs = Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2);
+    return Math.floor(this.clock.readCorrectedTimeMs(group) + lifetimeMs);
+  }
+
+  /**
+   * Returns whether the delegation has expired or lasts too long by the client's time. Replicas decline such a request
+   * without a certified time, so only `refreshCorrection` can show that the clock is wrong.
+   */
+  private isDelegationUntimely(group: number): boolean {
+    const expiryMs = this.options.delegation?.expiry_ms;
+    if (expiryMs === undefined) return false;
+    const isTooLong = expiryMs - this.computeExpiryMs(group) > MAX_DELEGATION_LIFETIME_MS;
+    return isTooLong || expiryMs < this.clock.readCorrectedTimeMs(group);
   }
 
   private async signOperation({ group, action, isSigned, idempotencyKey }: Operation): Promise<PreparedRequest> {
-    const { clusterKeys, signer, delegation, requestLifetimeMs = 30_000 } = this.options;
+    const { clusterKeys, signer, delegation } = this.options;
     if (isSigned && !signer) throw new TypeError("the operation needs the client option signer");
     const timeMs = this.clock.readCorrectedTimeMs(group);
     if (isSigned && delegation && delegation.expiry_ms < timeMs) {
       throw new DelegationExpiredError(delegation.expiry_ms);
     }
-    const expiryMs = Math.floor(timeMs + Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2));
     const authentication = isSigned && signer ? { signer, delegation, idempotencyKey } : undefined;
-    const request = await prepareRequest(clusterKeys, group, authentication, action, expiryMs);
+    const request = await prepareRequest(clusterKeys, group, authentication, action, this.computeExpiryMs(group));
     this.ownRequests.add(request);
     return request;
   }
 
   /** Signs and sends `operation`, and does so once more if the first request has only shown that the clock was wrong. */
-  private async runOperation(operation: Operation, { signal, onPrepared }: UpdateOptions): Promise<VerifiedResponse> {
-    if (operation.isSigned && this.clock.isCorrectionStale(operation.group)) {
-      await this.refreshCorrection(operation.group, signal);
+  private async runOperation(operation: Operation, options: OperationOptions): Promise<VerifiedResponse> {
+    const { group, isSigned } = operation;
+    if (isSigned && (this.clock.isCorrectionStale(group) || this.isDelegationUntimely(group))) {
+      await this.refreshCorrection(group, options);
     }
-    const [kind, sendRequest] = [operation.action[0], () => this.sendOperation(operation, { signal, onPrepared })];
+    const [kind, sendRequest] = [operation.action[0], () => this.sendOperation(operation, options)];
     const response = await sendRequest();
     const skew = this.correctClock(response, kind === ActionKind.Lookup);
     if (!skew) return response;
@@ -251,50 +354,55 @@ export class Client {
   }
 
   /** Signs and sends `operation`. It follows the service only on the proof that the previous request never runs. */
-  private async sendOperation(operation: Operation, { signal, onPrepared }: UpdateOptions): Promise<VerifiedResponse> {
+  private async sendOperation(
+    operation: Operation,
+    { onPrepared, ...limits }: OperationOptions,
+  ): Promise<VerifiedResponse> {
     const [kind, signRequest] = [operation.action[0], () => this.signOperation(operation)];
     const [prepareRead, isStreamed] = [
       kind === ActionKind.Update ? undefined : signRequest,
       kind === ActionKind.Subscribe,
     ];
-    const deadlineMs = performance.now() + (this.options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+    const hopDeadlineMs = limits.deadlineMs - this.timeoutMs / LAST_HOP_DIVISOR;
     for (let hopCount = 0; ; hopCount++) {
       const request = await signRequest();
       await onPrepared?.(request);
-      const response = await this.gateways.sendRequest(request, { signal, prepareRead, isStreamed });
+      const response = await this.gateways.sendRequest(request, { ...limits, prepareRead, isStreamed });
       if (response.outcome.kind !== "moved" || kind === ActionKind.Lookup) return response;
-      if (!(await this.learnRoute(response.outcome, signal))) return response;
+      if (!(await this.learnRoute(response.outcome, limits))) return response;
       operation.group = response.outcome.route.group;
-      await waitForDelay(computeHopDelayMs(hopCount), signal);
-      if (signal?.aborted || performance.now() >= deadlineMs) return response;
+      const delayMs = computeHopDelayMs(hopCount);
+      if (performance.now() + delayMs >= hopDeadlineMs) return response;
+      await waitForDelay(delayMs, limits.signal);
+      if (limits.signal?.aborted) return response;
     }
   }
 
   /** Returns whether `outcome` has a route that the client can follow. */
-  private async learnRoute(outcome: CertifiedOutcome, signal: AbortSignal | undefined): Promise<boolean> {
-    if (outcome.kind !== "moved" || !(await this.addedGroups.learnGroup(outcome.route.group, outcome.group, signal)))
+  private async learnRoute(outcome: CertifiedOutcome, limits: OperationLimits): Promise<boolean> {
+    if (outcome.kind !== "moved" || !(await this.addedGroups.learnGroup(outcome.route.group, outcome.group, limits)))
       return false;
     this.routes.learnRoute(outcome.group, outcome.route);
     return true;
   }
 
-  private async learnRequestGroup(request: PreparedRequest, signal: AbortSignal | undefined): Promise<void> {
+  private async learnRequestGroup(request: PreparedRequest, limits: OperationLimits): Promise<void> {
     if (this.ownRequests.has(request)) return;
     try {
-      if (await this.addedGroups.learnStoredGroup(request.group, signal)) return;
+      if (await this.addedGroups.learnStoredGroup(request, limits)) return;
     } catch (error) {
       throw new UnknownOutcomeError(request, error as Error);
     }
-    throw new UnknownOutcomeError(request, new Error(`not all groups certify the key of group ${request.group}`));
+    throw new UnknownOutcomeError(request, new Error(`the key of group ${request.group} is not certified`));
   }
 
   /** Certifies the time of `group` with an expired lookup. After an error, the correction stays. */
-  private async refreshCorrection(group: number, signal: AbortSignal | undefined): Promise<void> {
+  private async refreshCorrection(group: number, limits: OperationLimits): Promise<void> {
     const { clusterKeys, signer } = this.options;
     if (!signer) return;
     const action = joinBytes([[ActionKind.Lookup], new Uint8Array(MIN_REFERENCE_BYTES)]);
     const request = await prepareRequest(clusterKeys, group, { signer }, action, 0);
-    const response = await this.gateways.sendRequest(request, { signal }).catch(() => undefined);
+    const response = await this.gateways.sendRequest(request, limits).catch(() => undefined);
     if (response) this.clock.setCorrection(group, response.outcome.timeMs);
   }
 

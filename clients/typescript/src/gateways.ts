@@ -30,8 +30,14 @@ export interface ConnectionOptions {
   onAttemptError?: (error: Error, gateway: string) => void;
 }
 
-interface SendOptions {
+/** What ends an operation. All its requests share these. */
+export interface OperationLimits {
   signal: AbortSignal | undefined;
+  /** In the time of `performance.now`. */
+  deadlineMs: number;
+}
+
+interface SendOptions extends OperationLimits {
   /** A group answers a signed read only once, so each attempt is a new request. An update keeps its bytes. */
   prepareRead?: () => Promise<PreparedRequest>;
   /** Whether the request is a subscription, whose exchange stays open after a reply. */
@@ -49,16 +55,20 @@ export interface VerifiedResponse {
 
 export class Gateways {
   private index = 0;
+  /** The groups whose last request has ended without a certified outcome. */
+  readonly failedGroups = new Set<number>();
 
   constructor(private readonly options: ConnectionOptions) {
     if (options.gateways.length === 0) throw new RangeError("gateways must contain at least one URL");
   }
 
   async sendRequest(request: PreparedRequest, options: SendOptions): Promise<VerifiedResponse> {
-    const { gateways, timeoutMs = DEFAULT_TIMEOUT_MS, attemptTimeoutMs = 15_000 } = this.options;
-    const { signal, prepareRead, isStreamed = false } = options;
-    const deadlineMs = performance.now() + timeoutMs;
+    const { gateways, attemptTimeoutMs = 15_000 } = this.options;
+    const { signal, deadlineMs, prepareRead, isStreamed = false } = options;
     const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
+    if (getRemainingMs() <= 0) {
+      throw new UnknownOutcomeError(request, new Error("timeoutMs has passed before the request was sent"));
+    }
     const refusingIndices = new Set<number>();
     let retryAfterMs = 0;
     for (let attemptCount = 1, index = this.index; ; attemptCount++, index = (index + 1) % gateways.length) {
@@ -68,6 +78,7 @@ export class Gateways {
       let error: Error;
       try {
         const outcome = await this.runAttempt(exchange, attempt, request, isStreamed);
+        this.failedGroups.delete(request.group);
         if (!isStreamed || outcome.kind !== "replied") exchange.close();
         const isTransient =
           outcome.kind === "unknown" &&
@@ -89,6 +100,7 @@ export class Gateways {
       const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (roundCount - 1), MAX_BACKOFF_MS);
       const delayMs = Number.isInteger(roundCount) ? Math.max(backoffMs, retryAfterMs) * (1 + Math.random() / 2) : 0;
       if (refusingIndices.size === gateways.length || delayMs >= getRemainingMs()) {
+        this.failedGroups.add(request.group);
         throw new UnknownOutcomeError(request, error);
       }
       await waitForDelay(delayMs, signal);

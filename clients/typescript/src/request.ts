@@ -1,6 +1,15 @@
 /** Routing, encoding and signing of requests (docs/protocol.md). */
 
-import { decodeHex, encodeNamedText, encodeText, encodeUint, joinBytes, prefixLength } from "./bytes.js";
+import {
+  Reader,
+  decodeHex,
+  decodeText,
+  encodeNamedText,
+  encodeText,
+  encodeUint,
+  joinBytes,
+  prefixLength,
+} from "./bytes.js";
 import { type Delegation, encodeDelegation } from "./delegation.js";
 import type { ClusterKeys, Signer } from "./keys.js";
 import { Domain, Purpose, buildStatement, computeHash, isServicePrefix } from "./statement.js";
@@ -81,6 +90,26 @@ function encodeOptions({ delegation, idempotencyKey }: Partial<Authentication>):
   return joinBytes([encodeOption(delegation, encodeDelegation), encodeOption(idempotencyKey, encodeIdempotencyKey)]);
 }
 
+/** Returns the ID of the request with `reference` that the account of `authentication` sends to `group`. */
+export function computeRequestId(
+  keys: ClusterKeys,
+  group: number,
+  { signer, delegation }: Partial<Authentication>,
+  reference: Uint8Array,
+): Promise<Uint8Array> {
+  const sender = encodeOption(delegation ? decodeHex(delegation.account) : signer?.publicKey, (key) => key);
+  return computeHash(Domain.Request, decodeHex(keys.cluster), encodeUint(group), sender, reference);
+}
+
+/** Returns the service of `request` if it is a call or a subscription. */
+export function readService(request: PreparedRequest): string | undefined {
+  const reader = new Reader(request.body.subarray(request.nonce.length));
+  // The expiry precedes the action.
+  reader.readUint();
+  const hasCall = [ActionKind.Update, ActionKind.Query, ActionKind.Subscribe].includes(reader.readUint());
+  return hasCall ? decodeText(reader.readBytes()) : undefined;
+}
+
 /** The request expires at `expiryMs`, or with its delegation if that is earlier. */
 export async function prepareRequest(
   keys: ClusterKeys,
@@ -94,8 +123,7 @@ export async function prepareRequest(
   expiryMs = Math.min(expiryMs, delegation?.expiry_ms ?? Infinity);
   const [expiry, options] = [encodeUint(expiryMs), encodeOptions(authentication ?? {})];
   const reference = joinBytes([nonce, expiry, await computeHash(Domain.Action, action, options ?? [])]);
-  const sender = encodeOption(delegation ? decodeHex(delegation.account) : signer?.publicKey, (key) => key);
-  const id = await computeHash(Domain.Request, decodeHex(keys.cluster), encodeUint(group), sender, reference);
+  const id = await computeRequestId(keys, group, { signer, delegation }, reference);
   const signature = await signer?.signStatement(buildStatement(keys, Purpose.Request, group, 0, id));
   const trailer = encodeOption(signer, ({ publicKey }) =>
     joinBytes([publicKey, signature!, encodeOption(options, (bytes) => bytes)]),

@@ -109,22 +109,22 @@ async fn report_operation(
     newest_request: &Cell<Option<(Reference, RequestId)>>,
     operation: impl Future<Output = Result<CertifiedOutcome, ClientError>>,
 ) -> Result<Report> {
-    let get_request = || newest_request.get().expect("the first poll of the operation signs a request or fails");
+    let get_request = || newest_request.get().context("interrupted before a request was sent");
     let mut signals = StopSignals::install()?;
     let wait_for_signal = async {
         if tokio::time::timeout(SLOW_REQUEST_DURATION, signals.wait_for_signal()).await.is_err() {
-            if io::stderr().is_terminal() {
-                print_diagnostic(format_args!("Still waiting. To see for what: ssc trace {}", get_request().1));
+            if let Some((_, id)) = newest_request.get().filter(|_| io::stderr().is_terminal()) {
+                print_diagnostic(format_args!("Still waiting. To see for what: ssc trace {id}"));
             }
             signals.wait_for_signal().await;
         }
     };
     let report = tokio::select! {
         biased;
-        result = operation => Report::from_result(result)?.with_reference(Some(get_request().0)),
-        () = wait_for_signal => Report::create_unknown(get_request().0, "interrupted by a signal".into()),
+        result = operation => Report::from_result(result)?.with_reference(Some(get_request()?.0)),
+        () = wait_for_signal => Report::create_unknown(get_request()?.0, "interrupted by a signal".into()),
     };
-    Ok(report.with_request_id(get_request().1))
+    Ok(report.with_request_id(get_request()?.1))
 }
 
 pub async fn run_call(arguments: UpdateArguments, printer: Printer) -> Result<ExitStatus> {

@@ -8,39 +8,44 @@ pub(crate) mod signing;
 pub(crate) mod subscription;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
 
 use ssc_crypto::{RegistryHistory, SigningKey};
 use ssc_types::{
-    Action, AdminCommand, AdminReply, Bytes, CertifiedReplies, ClientMessage, Delegation, Digest, Domain, GroupId,
-    MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Registry, ReplicaDetails, ReplicaId, ReplicaStatus,
-    RequestOutcome, RequestReference, RouteTable, ServerMessage, ServiceName, UnknownReason,
+    Action, AdminCommand, AdminReply, Bytes, CertifiedReplies, ClientMessage, Delegation, Digest, Domain, FlowIndex,
+    GroupId, MAX_GROUP_COUNT, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Registry, ReplicaDetails, ReplicaId,
+    ReplicaStatus, RequestOutcome, RequestReference, RouteTable, ServerMessage, ServiceName, UnknownReason,
 };
-use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use crate::capacity::Capacity;
+use crate::request::compute_nonce_prefix;
 use crate::responder::{Responder, build_stop_error};
 use crate::session::{OperationResult, Responders, StatusRequest, Submission};
 use crate::shared_history::SharedHistory;
 use crate::worker::{Command, WorkerHandle};
 use crate::{CertifiedOutcome, ClientError, ClientSettings, PreparedRequest};
 
-/// The unit in which operations count against [`ClientSettings::max_pending_bytes`].
-const PERMIT_BYTES: usize = 1024;
+/// A longer [`ClientSettings::timeout`] could overflow a deadline.
+const MAX_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// A client of one cluster. Clones share their connections, which open on first use and close with the last clone.
 ///
 /// Dropping the future of an operation stops its retries. A request that was sent may still run.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>, Option<Arc<Delegation>>);
+pub struct Client(Arc<Shared>, Option<Arc<Delegation>>, FlowIndex);
 
 struct Shared {
     registry: Arc<Registry>,
     history: SharedHistory,
     settings: ClientSettings,
     workers: Vec<WorkerHandle>,
-    capacity: Semaphore,
-    permit_count: usize,
+    capacity: Capacity,
     clock: clock::ClientClock,
     routes: std::sync::RwLock<RouteTable>,
+    /// By group index: whether the last request to the group has ended without an answer.
+    failed_groups: Box<[AtomicBool]>,
     /// The last search for an unknown group, unless it found that. It is locked during a search.
     failed_search: tokio::sync::Mutex<Option<groups::FailedSearch>>,
 }
@@ -50,18 +55,24 @@ impl Client {
     pub fn new(registry: Arc<Registry>, settings: ClientSettings) -> Result<Self, ClientError> {
         registry.validate().map_err(|error| ClientError::Internal(format!("invalid registry: {error}")))?;
         let history = SharedHistory::new(registry.clone().into());
+        let settings = ClientSettings { timeout: settings.timeout.min(MAX_TIMEOUT), ..settings };
+        let capacity = Capacity::new(settings.max_pending_bytes);
         let workers = (0..settings.max_thread_count.clamp(1, registry.groups.len()))
-            .map(|_| WorkerHandle::spawn(history.clone(), settings.clone()))
+            .map(|_| WorkerHandle::spawn(history.clone(), settings.clone(), capacity.clone()))
             .collect::<Result<_, _>>()
             .map_err(|error| ClientError::Internal(format!("cannot start an I/O thread: {error}")))?;
-        let permit_count = (settings.max_pending_bytes / PERMIT_BYTES).clamp(1, Semaphore::MAX_PERMITS);
-        let capacity = Semaphore::new(permit_count);
         let clock = clock::ClientClock::new(settings.clock_offset_ms);
         let routes = RouteTable::from_registry(&registry).into();
         let failed_search = Default::default();
+        let failed_groups = (0..MAX_GROUP_COUNT).map(|_| AtomicBool::new(false)).collect();
         let shared =
-            Shared { registry, history, settings, workers, capacity, permit_count, clock, routes, failed_search };
-        Ok(Self(Arc::new(shared), None))
+            Shared { registry, history, settings, workers, capacity, clock, routes, failed_groups, failed_search };
+        Ok(Self(Arc::new(shared), None, 0))
+    }
+
+    /// Returns a clone whose new requests are sent in `flow`; see [`PreparedRequest::with_flow`].
+    pub fn with_flow(&self, flow: FlowIndex) -> Self {
+        Self(self.0.clone(), self.1.clone(), flow)
     }
 
     /// Returns the current registry, as far as the client has learned it, with the records that lead to it.
@@ -138,25 +149,37 @@ impl Client {
     }
 
     /// Returns the certified status of the request that `key` sent to `group`, without running it.
+    ///
+    /// `Expired` needs a `reference` of a request that a `Client` has prepared for the same account, group and cluster, and is
+    /// [`ClientError::Unknown`] otherwise. [`Self::submit`] proves the expiry of any request.
     pub async fn lookup(
         &self,
         key: &SigningKey,
         group: GroupId,
         reference: RequestReference,
     ) -> Result<CertifiedOutcome<RequestOutcome>, ClientError> {
+        let deadline = self.compute_deadline();
+        if self.is_delegation_untimely(group) {
+            self.refresh_correction(key, group, deadline).await;
+        }
         let run_lookup = || {
             let request = self.prepare_request(Some(key), group, Action::Lookup(reference));
-            self.run_operation(request, Some(key), Responders::default())
+            self.run_operation(request, Some(key), Responders::default(), deadline)
         };
-        let status = run_lookup().await?;
-        if !matches!(
-            status.outcome,
-            RequestOutcome::Unknown(UnknownReason::ExpiryTooLate | UnknownReason::LookupExpired)
-        ) {
-            return Ok(status);
+        let mut status = run_lookup().await?;
+        if let RequestOutcome::Unknown(UnknownReason::ExpiryTooLate | UnknownReason::LookupExpired) = status.outcome {
+            self.0.clock.set_correction(group, status.time);
+            status = run_lookup().await?;
         }
-        self.0.clock.set_correction(group, status.time);
-        run_lookup().await
+        let account = self.get_account(key);
+        let nonce_prefix = compute_nonce_prefix(self.0.registry.cluster, group, &account);
+        if status.outcome == RequestOutcome::Expired && !reference.nonce.0.starts_with(&nonce_prefix) {
+            let cause = format!(
+                "the reference is not known to be of account {account}, this group and this cluster; submit the request again"
+            );
+            return Err(ClientError::Unknown { group, reference, cause });
+        }
+        Ok(status)
     }
 
     /// Returns what `replica` reports about itself. This is not certified.
@@ -231,14 +254,21 @@ impl Client {
 
     /// Sends `request` until its outcome is certified. Submitting an update again returns its recorded outcome.
     pub async fn submit(&self, request: PreparedRequest) -> Result<CertifiedOutcome, ClientError> {
-        self.complete_request(request, None, Responders::default()).await
+        let reference = request.get_reference();
+        self.require_completion(self.run_prepared(request, self.compute_deadline()).await?, || reference)
     }
 
     /// Sends `request` for a third party, and returns its verified outcome as the only reply, with tag 0, of a message
     /// that [`crate::verify_replies`] accepts. Any certified outcome is a result, `Expired` and `Unknown` included.
     pub async fn relay(&self, request: PreparedRequest) -> Result<CertifiedReplies, ClientError> {
         let (proof_responder, proof) = oneshot::channel();
-        self.run_operation(request, None, Responders { proof: Some(proof_responder), lease: None }).await?;
+        self.run_operation(
+            request,
+            None,
+            Responders { proof: Some(proof_responder), lease: None },
+            self.compute_deadline(),
+        )
+        .await?;
         proof.await.map_err(build_worker_error)
     }
 
@@ -251,14 +281,21 @@ impl Client {
         Ok(self.run_signed(key, group, action, None, |_| {}).await?.0)
     }
 
-    async fn complete_request(
-        &self,
-        request: PreparedRequest,
-        signer: Option<&SigningKey>,
-        responders: Responders,
-    ) -> Result<CertifiedOutcome, ClientError> {
-        let reference = request.get_reference();
-        self.require_completion(self.run_operation(request, signer, responders).await?, || reference)
+    fn compute_deadline(&self) -> Instant {
+        Instant::now() + self.0.settings.timeout
+    }
+
+    /// Runs `request` in its group. If that group has failed, it also checks the route for the caller's next request.
+    async fn run_prepared(&self, request: PreparedRequest, deadline: Instant) -> OperationResult {
+        let group = request.get_group();
+        let service = self.find_service_to_reroute(&request.get_request().action, group).cloned();
+        let operation = self.run_operation(request, None, Responders::default(), deadline);
+        match service {
+            Some(service) => {
+                Box::pin(futures_util::future::join(operation, self.check_route(&service, group, deadline))).await.0
+            }
+            None => operation.await,
+        }
     }
 
     /// Converts every outcome but `Completed` to an error. Only an error calls `get_reference`.
@@ -290,39 +327,33 @@ impl Client {
         request: PreparedRequest,
         signer: Option<&SigningKey>,
         responders: Responders,
+        deadline: Instant,
     ) -> OperationResult {
         validate_request(&request).map_err(ClientError::Invalid)?;
-        let (group, reference) = (request.get_group(), request.get_reference());
+        let group = request.get_group();
         if !self.knows_group(group) {
-            Box::pin(self.require_group(group, reference)).await?;
+            Box::pin(self.require_group(&request, deadline)).await?;
         }
-        let permit = self.acquire_permit(request.get_payload_bytes()).await.ok_or_else(|| {
-            let cause = format!("the client has reached max_pending_bytes = {}", self.0.settings.max_pending_bytes);
-            ClientError::Unavailable { group, reference, cause }
-        })?;
+        let caller_permit = self.acquire_caller_permit(&request)?;
         let (responder, response) = oneshot::channel();
         let (signer, responder) = (signer.cloned().map(Box::new), Responder::Future(responder));
-        self.send_command(group, Command::Submit(Submission { request, signer, responder, responders }));
+        let submission = Submission { request, signer, responder, responders, deadline, permit: None };
+        self.send_command(group, Command::Submit(submission));
         let result = response.await.map_err(build_worker_error)?;
-        drop(permit);
+        drop(caller_permit);
+        self.record_result(group, &result);
         if let Ok(CertifiedOutcome { outcome: RequestOutcome::Moved(route), .. }) = result {
-            self.discover_route(group, route).await;
+            Box::pin(self.discover_route(group, route, deadline)).await;
         }
         result
     }
 
-    fn count_permits(&self, payload_bytes: usize) -> u32 {
-        (1 + payload_bytes / PERMIT_BYTES).min(self.0.permit_count) as u32
-    }
-
-    async fn acquire_permit(&self, payload_bytes: usize) -> Option<SemaphorePermit<'_>> {
-        let permit_count = self.count_permits(payload_bytes);
+    /// With `fail_fast`, takes the permit of `request` or fails. Otherwise its I/O thread waits for that permit.
+    fn acquire_caller_permit(&self, request: &PreparedRequest) -> Result<Option<OwnedSemaphorePermit>, ClientError> {
         let capacity = &self.0.capacity;
-        if self.0.settings.fail_fast {
-            capacity.try_acquire_many(permit_count).ok()
-        } else {
-            capacity.acquire_many(permit_count).await.ok()
-        }
+        let acquire_permit =
+            || capacity.try_acquire_permit(request).ok_or_else(|| capacity.build_exhaustion_error(request));
+        self.0.settings.fail_fast.then(acquire_permit).transpose()
     }
 
     fn send_command(&self, group: GroupId, command: Command) {

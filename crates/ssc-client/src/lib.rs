@@ -19,6 +19,7 @@
 
 pub mod json;
 
+mod capacity;
 mod cbor;
 mod client;
 mod delegation_file;

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use serde::Deserialize;
 use ssc_crypto::SigningKey;
 use ssc_types::{
-    Action, Authentication, Bytes, CallOutcome, ClusterId, Digest, FlowIndex, GroupId, Height, Nonce, Request,
-    RequestId, RequestOptions, RequestReference, Signature, Timestamp,
+    Action, Authentication, Bytes, CallOutcome, ClusterId, Digest, FlowIndex, GroupId, Height, Nonce, PublicKey,
+    Registry, Request, RequestId, RequestOptions, RequestReference, Signature, Timestamp,
 };
 
-use crate::{ReplyError, decode_cbor};
+use crate::{ClientError, ReplyError, decode_cbor};
 
 /// A signed request with its ID. However often it is submitted, an update runs at most once.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub struct PreparedRequest {
     id: RequestId,
     action_digest: Digest,
     pub(crate) flow: FlowIndex,
+    /// Whether it was signed elsewhere or earlier, so that it may have run before this client got it.
+    is_stored: bool,
 }
 
 impl PreparedRequest {
@@ -50,7 +52,7 @@ impl PreparedRequest {
             key.map(|key| Authentication { signer: key.get_public_key(), signature: Signature::default(), options });
         let mut request = Request { nonce, expiry, action, authentication };
         request.expiry = request.get_delegation().map_or(expiry, |delegation| expiry.min(delegation.terms.expiry));
-        let mut prepared = Self::from_request(cluster, group, request);
+        let mut prepared = Self { is_stored: false, ..Self::from_request(cluster, group, request) };
         if let Some((key, authentication)) = key.zip(Arc::make_mut(&mut prepared.request).authentication.as_mut()) {
             authentication.signature = key.sign(&prepared.id.build_statement(cluster, group));
         }
@@ -61,13 +63,14 @@ impl PreparedRequest {
     pub(crate) fn renew(&self, cluster: ClusterId, key: &SigningKey, expiry: Timestamp) -> Self {
         let signer = Some((key, self.request.get_options().cloned().unwrap_or_default()));
         Self::with_options(cluster, self.group, signer, self.request.action.clone(), generate_nonce(), expiry)
+            .with_flow(self.flow)
     }
 
     /// Wraps a request that was signed elsewhere or stored earlier.
     pub fn from_request(cluster: ClusterId, group: GroupId, request: Request) -> Self {
         let reference = request.compute_reference();
         let id = reference.compute_id(cluster, group, request.get_sender());
-        Self { group, request: request.into(), id, action_digest: reference.action_digest, flow: 0 }
+        Self { group, request: request.into(), id, action_digest: reference.action_digest, flow: 0, is_stored: true }
     }
 
     /// Sends the request in `flow`. Only an overload of the default, flow 0, makes the client hold back other requests.
@@ -95,6 +98,16 @@ impl PreparedRequest {
         RequestReference { nonce: self.request.nonce, expiry: self.request.expiry, action_digest: self.action_digest }
     }
 
+    /// Returns the error for this request, which is invalid in the cluster of `registry`. A restore changes the cluster
+    /// ID, so there a stored request that has run is invalid too.
+    pub(crate) fn build_invalid_error(&self, registry: &Registry, cause: String) -> ClientError {
+        if !self.is_stored || self.is_read_only() || registry.restored_from.is_none() {
+            return ClientError::Invalid(cause);
+        }
+        let cause = format!("the request may have run before the cluster was restored, and is invalid now: {cause}");
+        ClientError::Unknown { group: self.group, reference: self.get_reference(), cause }
+    }
+
     pub(crate) fn is_read_only(&self) -> bool {
         self.request.action.is_read()
     }
@@ -119,6 +132,15 @@ impl PreparedRequest {
 
 pub(crate) fn generate_nonce() -> Nonce {
     Nonce(rand::random::<u128>().to_le_bytes())
+}
+
+/// Returns the first bytes of the nonce of an update that `account` sends to `group` of `cluster`.
+///
+/// A reference omits these three parts of a request ID, and with any other values a lookup certifies the absence of another
+/// request. The prefix lets a lookup detect that.
+pub(crate) fn compute_nonce_prefix(cluster: ClusterId, group: GroupId, account: &PublicKey) -> [u8; 4] {
+    let group_bytes = u32::from(group.0).to_le_bytes();
+    std::array::from_fn(|index| cluster.0[index] ^ group_bytes[index] ^ account.0[index])
 }
 
 /// An outcome whose certificate and proof the client has verified.

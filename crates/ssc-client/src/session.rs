@@ -21,7 +21,7 @@ use ssc_types::{
     CertifiedReplies, ClientMessage, GroupId, Registry, ReplicaId, RequestOutcome, RequestTag, ServerMessage,
     Statement, Timestamp,
 };
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use self::events::{EventLease, EventStreams};
 use self::member::Member;
@@ -36,6 +36,8 @@ const CERTIFICATE_CACHE_SIZE: usize = 256;
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A connection on which a status request stays unanswered for this long is closed.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A group counts as unreachable if the dials of its members stay unanswered for this long.
+const SILENT_DIAL_DURATION: Duration = Duration::from_millis(500);
 /// The ratio of timer entries to operations above which the stale entries are dropped.
 const MAX_TIMERS_PER_OPERATION: usize = 3;
 /// A busy thread writes to a group this often within its smoothed latency.
@@ -66,6 +68,10 @@ pub(crate) struct Submission {
     pub(crate) signer: Option<Box<SigningKey>>,
     pub(crate) responder: Responder,
     pub(crate) responders: Responders,
+    /// When the operation ends without an outcome.
+    pub(crate) deadline: Instant,
+    /// Its part of the client's capacity, which the I/O thread takes. With `fail_fast`, the caller holds it instead.
+    pub(crate) permit: Option<OwnedSemaphorePermit>,
 }
 
 /// Who gets further results of an operation, before its outcome is delivered.
@@ -187,10 +193,18 @@ impl Session {
         self.registry = registry;
     }
 
-    /// Returns whether no member is connected and a dial has failed.
-    pub(crate) fn is_unreachable(&self) -> bool {
+    /// Returns whether no member is connected, and a dial has failed or has been silent for [`SILENT_DIAL_DURATION`].
+    pub(crate) fn is_unreachable(&self, now: Instant) -> bool {
         !self.members.iter().any(|member| member.is_connected)
-            && self.members.iter().any(|member| member.failure_count > 0)
+            && self.members.iter().any(|member| {
+                member.failure_count > 0
+                    || member.connection.is_some() && now >= member.dial_time + SILENT_DIAL_DURATION
+            })
+    }
+
+    /// Returns whether an operation or a status request is in progress.
+    pub(crate) fn has_waiters(&self) -> bool {
+        !self.operations.is_empty() || self.members.iter().any(|member| !member.status_waiters.is_empty())
     }
 
     pub(crate) fn get_operation_count(&self) -> usize {
@@ -224,6 +238,12 @@ impl Session {
     }
 
     fn start_operation(&mut self, now: Instant, endpoint: &mut Endpoint, submission: Submission) {
+        if now >= submission.deadline {
+            let (group, reference) = (self.group, submission.request.get_reference());
+            let cause = format!("the timeout of {:?} passed before the request was sent", self.settings.timeout);
+            let error = ClientError::Unavailable { group, reference, cause };
+            return self.queue_wakers.extend(submission.responder.send_result(Err(error)));
+        }
         let id = self.next_operation;
         self.next_operation += 1;
         let operation = Operation {
@@ -330,11 +350,10 @@ impl Session {
         self.operations.get_mut(&id).unwrap_or_else(|| panic!("operation {id} is finished"))
     }
 
-    /// Replaces the timer of operation `id`. It fires after `delay`, or at the timeout of the operation.
+    /// Replaces the timer of operation `id`. It fires after `delay`, or at the deadline of the operation.
     fn set_timer(&mut self, now: Instant, id: OperationId, delay: Duration) {
-        let timeout = self.settings.timeout;
         let operation = self.get_operation(id);
-        let time = now + delay.min(timeout.saturating_sub(now - operation.start_time));
+        let time = now + delay.min(operation.submission.deadline.saturating_duration_since(now));
         operation.timer = time;
         self.timers.push(Reverse((time, id)));
     }

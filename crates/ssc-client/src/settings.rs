@@ -12,7 +12,7 @@ pub struct ClientSettings {
     pub request_lifetime: Duration,
     /// Added to the system clock, until a group shows that the sum is wrong.
     pub clock_offset_ms: i64,
-    /// How long an operation waits for a certified outcome. Above `request_lifetime`, a request that was never accepted
+    /// How long an operation waits for a certified outcome, over all its requests and waits. Above `request_lifetime`, a request that was never accepted
     /// can end as [`crate::ClientError::Expired`] instead of `Unknown`.
     pub timeout: Duration,
     /// How long an operation that was never sent waits while no replica of its group is connected.

@@ -12,6 +12,7 @@ use ssc_types::{GroupId, Registry, ReplicaId};
 use tokio::sync::oneshot;
 
 use crate::ClientSettings;
+use crate::capacity::{AdmissionQueue, Capacity};
 use crate::session::{Session, StatusRequest, Submission};
 use crate::shared_history::SharedHistory;
 
@@ -39,7 +40,7 @@ impl Command {
     }
 }
 
-/// The commands for one thread. The permits of the client bound their number.
+/// The commands for one thread. Each belongs to a future or a queue entry of a caller.
 #[derive(Default)]
 struct Inbox {
     commands: Vec<Command>,
@@ -57,7 +58,11 @@ pub(crate) struct WorkerHandle {
 }
 
 impl WorkerHandle {
-    pub(crate) fn spawn(history: SharedHistory, settings: ClientSettings) -> Result<Self, TransportError> {
+    pub(crate) fn spawn(
+        history: SharedHistory,
+        settings: ClientSettings,
+        capacity: Capacity,
+    ) -> Result<Self, TransportError> {
         let registry = history.get_registry();
         let endpoint_settings = EndpointSettings { client_key: settings.admin_key.clone(), ..Default::default() };
         let endpoint = Endpoint::new(registry.clone(), None, endpoint_settings)?;
@@ -68,6 +73,7 @@ impl WorkerHandle {
             history,
             next_probe_time: Instant::now(),
             settings,
+            admission: AdmissionQueue::new(capacity, endpoint.get_waker()),
             endpoint,
             inbox,
             sessions: foldhash::HashMap::default(),
@@ -118,6 +124,7 @@ struct Worker {
     history: SharedHistory,
     next_probe_time: Instant,
     settings: Arc<ClientSettings>,
+    admission: AdmissionQueue,
     endpoint: Endpoint,
     inbox: Arc<Mutex<Inbox>>,
     sessions: foldhash::HashMap<GroupId, Session>,
@@ -155,10 +162,8 @@ impl Worker {
                     && let Some(session) = self.sessions.get_mut(&replica.group)
                 {
                     session.handle_event(now, &mut self.endpoint, replica.member.into(), event.kind);
-                    // All members of the group may have moved. Any other group knows where to.
-                    if session.is_unreachable() && self.registry.groups.len() > 1 && now >= self.next_probe_time {
-                        self.next_probe_time = now + PROBE_INTERVAL;
-                        self.endpoint.probe_registry(replica);
+                    if session.is_unreachable(now) {
+                        self.probe_registry(now, replica.group);
                     }
                 }
             }
@@ -167,17 +172,45 @@ impl Worker {
             for command in commands.drain(..) {
                 self.handle_command(now, command);
             }
+            self.admission.remove_expired(now);
+            while let Some(submission) = self.admission.poll_admission() {
+                self.get_session(now, submission.request.get_group()).push_submission(submission);
+            }
             let is_busy =
                 self.sessions.values().map(Session::get_operation_count).sum::<usize>() >= COALESCING_OPERATION_COUNT;
             let sessions = self.sessions.values_mut();
             deadline = sessions.filter_map(|session| session.advance(now, &mut self.endpoint, is_busy)).min();
-            self.sleepers.retain(|(time, _)| *time > now);
-            deadline = self.sleepers.iter().map(|(time, _)| *time).chain(deadline).min();
+            let is_blocked = |session: &Session| session.is_unreachable(now) && session.has_waiters();
+            if let Some((&group, _)) = self.sessions.iter().find(|(_, session)| is_blocked(session)) {
+                self.probe_registry(now, group);
+            }
+            self.sleepers.retain(|(time, responder)| *time > now && !responder.is_closed());
+            deadline = self
+                .sleepers
+                .iter()
+                .map(|(time, _)| *time)
+                .chain(deadline)
+                .chain(self.admission.get_sweep_time())
+                .min();
             self.endpoint.flush();
             if is_busy && !self.endpoint.has_pending_work() {
                 std::thread::sleep(self.compute_pause().saturating_sub(now.elapsed()));
             }
         }
+    }
+
+    /// Asks another group for its records, because all members of the unreachable `group` may have new addresses.
+    fn probe_registry(&mut self, now: Instant, group: GroupId) {
+        if self.registry.groups.len() > 1 && now >= self.next_probe_time {
+            self.next_probe_time = now + PROBE_INTERVAL;
+            self.endpoint.probe_registry(ReplicaId { group, member: 0 });
+        }
+    }
+
+    fn get_session(&mut self, now: Instant, group: GroupId) -> &mut Session {
+        self.sessions
+            .entry(group)
+            .or_insert_with(|| Session::new(self.registry.clone(), self.settings.clone(), group, now))
     }
 
     fn follow_registry(&mut self, now: Instant) {
@@ -194,15 +227,21 @@ impl Worker {
             self.endpoint.merge_history(&self.history.get_history());
             self.follow_registry(now);
         }
-        let create_session = |group: &GroupId| Session::new(self.registry.clone(), self.settings.clone(), *group, now);
         match command {
             Command::DropAt(time, responder) => self.sleepers.push((time, responder)),
             Command::Submit(submission) => {
-                let session = self.sessions.entry(submission.request.get_group()).or_insert_with_key(create_session);
-                session.push_submission(submission);
+                let admitted = if self.settings.fail_fast {
+                    Some(submission)
+                } else {
+                    self.admission.admit_submission(submission)
+                };
+                if let Some(submission) = admitted {
+                    self.get_session(now, submission.request.get_group()).push_submission(submission);
+                }
             }
             Command::GetStatus(replica, request) => {
-                let session = self.sessions.entry(replica.group).or_insert_with_key(create_session);
+                self.get_session(now, replica.group);
+                let session = self.sessions.get_mut(&replica.group).expect("the session was just created");
                 session.request_status(now, &mut self.endpoint, replica.member.into(), *request);
             }
         }

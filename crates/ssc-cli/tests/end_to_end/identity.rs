@@ -168,6 +168,37 @@ async fn client_with_a_wrong_clock_recovers_or_reports_the_time_of_the_group() {
     assert_eq!(service.query("get_count", json!([])), count);
 }
 
+#[tokio::test]
+async fn device_and_relayed_query_recover_from_a_wrong_clock() {
+    let cluster = Cluster::start(1, 1);
+    let (service, account, device) =
+        (cluster.deploy("a", 0, COUNTER_MODULE), cluster.load_key(), SigningKey::generate());
+    let terms = DelegationTerms {
+        account: account.get_public_key(),
+        device: device.get_public_key(),
+        scope: "dev".parse().unwrap(),
+        is_read_only: false,
+        expiry: cluster.create_client().get_time().add_ms(HOUR_MS as u64),
+    };
+    let delegation = sign_delegation(cluster.load_registry().cluster, &account, terms);
+    let call = build_call(&service.name, "add", &(1,)).unwrap();
+    for (clock_offset_ms, expected_count) in [(2 * HOUR_MS, 1), (-365 * 24 * HOUR_MS, 2)] {
+        let create_client = || {
+            let settings = ClientSettings { clock_offset_ms, ..Default::default() };
+            Client::new(cluster.load_registry().into(), settings).unwrap().with_delegation(delegation.clone())
+        };
+        let (client, mut reference) = (create_client(), None);
+        let update =
+            client.run_update(&device, call.clone(), None, |request| reference = Some(request.get_reference()));
+        assert_eq!(update.await.unwrap().decode_reply(), Ok(expected_count));
+        let status = create_client().lookup(&device, GroupId(0), reference.unwrap()).await.unwrap();
+        assert!(matches!(status.outcome, RequestOutcome::Completed(_)), "{status:?}");
+        let (_, replies) =
+            create_client().relay_query(build_call(&service.name, "get_count", &()).unwrap()).await.unwrap();
+        assert!(matches!(replies.replies[0].outcome, RequestOutcome::Completed(_)), "{replies:?}");
+    }
+}
+
 #[test]
 fn idempotency_keys_follow_the_state_through_exports_and_imports() {
     let cluster = Cluster::start(1, 1);

@@ -8,10 +8,10 @@ use std::time::Instant;
 
 use futures_util::future::{ready, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use ssc_types::{ClientMessage, GroupId, Registry, ReplicaId, RequestReference};
+use ssc_types::{ClientMessage, GroupId, Registry, ReplicaId};
 
 use super::Client;
-use crate::{ClientError, Hops};
+use crate::{ClientError, Hops, PreparedRequest};
 
 /// A search that has asked all known groups without finding its group.
 #[derive(Clone, Copy)]
@@ -36,6 +36,13 @@ impl Client {
         self.get_current_registry()
     }
 
+    /// Learns the registry records of a quorum of `group`, as far as they arrive within the timeout.
+    pub async fn fetch_group_records(&self, group: GroupId) {
+        let fetch =
+            async { self.discover_group(group, GroupId(0)).await == Some(true) && self.fetch_records(group).await };
+        self.run_until_deadline(self.compute_deadline(), fetch).await;
+    }
+
     /// Returns whether a quorum of the known `group` has answered.
     async fn fetch_records(&self, group: GroupId) -> bool {
         let registry = self.get_current_registry();
@@ -51,21 +58,30 @@ impl Client {
         if self.knows_group(group) { Some(true) } else { Box::pin(self.search_group(group, informant)).await }
     }
 
-    /// Waits until the client knows the group of the request `reference`, which an earlier client may have submitted.
-    pub(super) async fn require_group(&self, group: GroupId, reference: RequestReference) -> Result<(), ClientError> {
-        let (start_time, mut hops, settings) = (Instant::now(), Hops::default(), &self.0.settings);
-        loop {
-            if let Some(exists) = self.discover_group(group, GroupId(0)).await {
-                return exists
-                    .then_some(())
-                    .ok_or_else(|| ClientError::Invalid(format!("group {group} is not in the registry")));
+    /// Waits until the client knows the group of `request`, which an earlier client may have submitted.
+    pub(super) async fn require_group(&self, request: &PreparedRequest, deadline: Instant) -> Result<(), ClientError> {
+        let (start_time, group, settings) = (Instant::now(), request.get_group(), &self.0.settings);
+        let repeat_search = async {
+            let mut hops = Hops::default();
+            loop {
+                let exists = self.discover_group(group, GroupId(0)).await;
+                if exists.is_some()
+                    || settings.fail_fast
+                    || start_time.elapsed() >= settings.connect_timeout
+                    || !self.wait_for_next_hop(&mut hops).await
+                {
+                    return exists;
+                }
             }
-            if settings.fail_fast
-                || start_time.elapsed() >= settings.connect_timeout
-                || !self.wait_for_next_hop(&mut hops).await
-            {
+        };
+        match self.run_until_deadline(deadline, repeat_search).await.flatten() {
+            Some(true) => Ok(()),
+            Some(false) => {
+                Err(request.build_invalid_error(&self.0.registry, format!("group {group} is not in the registry")))
+            }
+            None => {
                 let cause = "the client does not know it, and a group that may know it is unreachable".into();
-                return Err(ClientError::Unavailable { group, reference, cause });
+                Err(ClientError::Unavailable { group, reference: request.get_reference(), cause })
             }
         }
     }

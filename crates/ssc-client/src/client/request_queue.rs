@@ -8,6 +8,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use slab::Slab;
 use ssc_types::RequestOutcome;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Client, validate_request};
 use crate::responder::{Mailbox, Responder};
@@ -29,8 +30,8 @@ pub struct Completion<T> {
 struct Entry<T> {
     request: PreparedRequest,
     value: T,
-    /// The permits of the client's capacity that the entry holds.
-    permit_count: usize,
+    /// With `fail_fast`, its part of the client's capacity.
+    permit: Option<OwnedSemaphorePermit>,
 }
 
 /// Runs each request as [`Client::submit`] does, at a lower cost: requests and results pass between the caller and the
@@ -43,7 +44,7 @@ pub struct RequestQueue<T> {
     commands: Vec<Vec<Command>>,
     mailbox: Arc<Mailbox>,
     results: VecDeque<(usize, OperationResult)>,
-    /// The requests that are invalid, or need capacity, a registry or a route first.
+    /// The requests that are invalid, or need a registry or a route first.
     slow_requests: FuturesUnordered<BoxFuture<'static, (usize, OperationResult)>>,
 }
 
@@ -63,32 +64,31 @@ impl<T> RequestQueue<T> {
 
     /// Adds `request`. The next call of [`Self::flush_requests`] or [`Self::poll_completion`] sends it.
     pub fn push_request(&mut self, request: PreparedRequest, value: T) {
-        self.unsent_keys.push(self.entries.insert(Entry { request, value, permit_count: 0 }));
+        self.unsent_keys.push(self.entries.insert(Entry { request, value, permit: None }));
     }
 
-    /// Hands the pushed requests to the I/O threads. Those beyond `max_pending_bytes` advance while the queue is polled.
+    /// Hands the pushed requests to the I/O threads. Their timeouts start now.
     pub fn flush_requests(&mut self) {
         if self.unsent_keys.is_empty() {
             return;
         }
-        let client = &self.client;
+        let (client, deadline) = (&self.client, self.client.compute_deadline());
         for key in self.unsent_keys.drain(..) {
             let entry = &mut self.entries[key];
             let (request, group) = (entry.request.clone(), entry.request.get_group());
-            let permit_count = client.count_permits(request.get_payload_bytes());
             if validate_request(&request).is_ok()
                 && client.knows_group(group)
-                && let Ok(permit) = client.0.capacity.try_acquire_many(permit_count)
+                && client.find_service_to_reroute(&request.get_request().action, group).is_none()
+                && let Ok(permit) = client.acquire_caller_permit(&request)
             {
-                permit.forget();
-                entry.permit_count = permit_count as usize;
+                entry.permit = permit;
                 let responder = Responder::for_mailbox(self.mailbox.clone(), key);
-                let submission = Submission { request, signer: None, responder, responders: Responders::default() };
+                let responders = Responders::default();
+                let submission = Submission { request, signer: None, responder, responders, deadline, permit: None };
                 self.commands[client.get_worker_index(group)].push(Command::Submit(submission));
             } else {
                 let client = client.clone();
-                let run_request =
-                    async move { (key, client.run_operation(request, None, Responders::default()).await) };
+                let run_request = async move { (key, client.run_prepared(request, deadline).await) };
                 self.slow_requests.push(Box::pin(run_request));
             }
         }
@@ -120,7 +120,9 @@ impl<T> RequestQueue<T> {
                 Some((key, result @ Ok(CertifiedOutcome { outcome: RequestOutcome::Moved(route), group, .. }))) => {
                     let client = self.client.clone();
                     self.slow_requests.push(Box::pin(async move {
-                        client.discover_route(group, route).await;
+                        client
+                            .discover_route(group, route, client.compute_step_deadline(client.compute_deadline()))
+                            .await;
                         (key, result)
                     }));
                 }
@@ -133,8 +135,11 @@ impl<T> RequestQueue<T> {
 
     fn receive_results(&mut self, context: &Context<'_>) {
         self.mailbox.take_results(&mut self.results, context.waker());
-        let permit_counts = self.results.iter().map(|(key, _)| std::mem::take(&mut self.entries[*key].permit_count));
-        self.client.0.capacity.add_permits(permit_counts.sum());
+        for (key, result) in &self.results {
+            let entry = &mut self.entries[*key];
+            entry.permit = None;
+            self.client.record_result(entry.request.get_group(), result);
+        }
     }
 
     fn complete_entry(&mut self, key: usize, result: OperationResult) -> Completion<T> {
@@ -147,6 +152,5 @@ impl<T> RequestQueue<T> {
 impl<T> Drop for RequestQueue<T> {
     fn drop(&mut self) {
         self.mailbox.close_mailbox();
-        self.client.0.capacity.add_permits(self.entries.iter().map(|(_, entry)| entry.permit_count).sum());
     }
 }

@@ -1,18 +1,26 @@
 //! The routes that a client has learned from certified outcomes, and the delays while it follows them.
 
 use std::sync::PoisonError;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use ssc_types::{GroupId, Route, ServiceName};
+use ssc_types::{
+    AUTHORIZATION_METHOD, Action, Bytes, GroupId, HashRange, MethodCall, RequestOutcome, Route, ServiceName, Timestamp,
+};
 use tokio::sync::oneshot;
 
 use super::Client;
+use crate::request::generate_nonce;
+use crate::session::{OperationResult, Responders};
 use crate::worker::Command;
+use crate::{ClientError, PreparedRequest};
 
 /// An outdated route costs a few hops. More occur only while a handoff travels and each group names the other.
 const IMMEDIATE_HOP_COUNT: u32 = 3;
 const INITIAL_DELAY: Duration = Duration::from_millis(5);
 const MAX_DELAY: Duration = Duration::from_millis(500);
+/// A step that another one may have to follow gets the timeout divided by this.
+const STEP_TIMEOUT_DIVISOR: u32 = 4;
 
 /// The hops of one operation after [`ssc_types::RequestOutcome::Moved`].
 #[derive(Debug, Default)]
@@ -37,9 +45,73 @@ impl Client {
     }
 
     /// Like [`Self::learn_route`], after a search for the group of `route` if that is unknown.
-    pub(super) async fn discover_route(&self, source: GroupId, route: Route) {
-        if self.discover_group(route.group, source).await == Some(true) {
+    pub(super) async fn discover_route(&self, source: GroupId, route: Route, deadline: Instant) {
+        if self.run_until_deadline(deadline, self.discover_group(route.group, source)).await == Some(Some(true)) {
             self.learn_route(source, route);
+        }
+    }
+
+    /// Records whether `group` has answered the request that has ended with `result`.
+    pub(super) fn record_result(&self, group: GroupId, result: &OperationResult) {
+        let has_failed = matches!(result, Err(ClientError::Unknown { .. } | ClientError::Unavailable { .. }));
+        let flag = &self.0.failed_groups[group.to_index()];
+        if flag.load(Relaxed) != has_failed {
+            flag.store(has_failed, Relaxed);
+        }
+    }
+
+    /// Returns the service of `action` if a learned route leads it to `group`, which has not answered its last request.
+    pub(super) fn find_service_to_reroute<'a>(&self, action: &'a Action, group: GroupId) -> Option<&'a ServiceName> {
+        let has_failed = self.0.failed_groups.get(group.to_index()).is_some_and(|flag| flag.load(Relaxed));
+        action.get_service().filter(|service| has_failed && self.0.registry.route_service(service) != group)
+    }
+
+    /// Returns the group for `service` instead of the failed `group`, which cannot report that the service has left it.
+    ///
+    /// It follows the routes from the group to which the name hashes, as a new client does. The learned route stays unless
+    /// they end at another group, so an outage of that first group costs no route.
+    pub(super) async fn check_route(&self, service: &ServiceName, group: GroupId, deadline: Instant) -> GroupId {
+        let method = AUTHORIZATION_METHOD.parse().expect("the name is valid");
+        let action = Action::Query(MethodCall { service: service.clone(), method, argument: Bytes::new() });
+        let (mut host, deadline) = (self.0.registry.route_service(service), self.compute_step_deadline(deadline));
+        for _ in 0..self.get_current_registry().groups.len() {
+            if host == group {
+                break;
+            }
+            // The query has expired, so it does not run. A group checks the route first.
+            let probe = PreparedRequest::new(
+                self.0.registry.cluster,
+                host,
+                None,
+                action.clone(),
+                generate_nonce(),
+                Timestamp(0),
+            );
+            let result = self.run_operation(probe.with_flow(self.2), None, Responders::default(), deadline).await;
+            match result.map(|certified| certified.outcome) {
+                Ok(RequestOutcome::Moved(route)) => host = route.group,
+                Ok(_) => {
+                    let hash = service.compute_hash();
+                    self.learn_route(group, Route { group: host, range: HashRange { first: hash, last: hash } });
+                    return host;
+                }
+                Err(_) => break,
+            }
+        }
+        group
+    }
+
+    /// Returns the deadline of a step that must leave time for another one before `deadline`.
+    pub(super) fn compute_step_deadline(&self, deadline: Instant) -> Instant {
+        deadline.min(Instant::now() + self.0.settings.timeout / STEP_TIMEOUT_DIVISOR)
+    }
+
+    /// Returns the output of `future`, or `None` at `deadline`.
+    pub(super) async fn run_until_deadline<T>(&self, deadline: Instant, future: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = self.wait_for_duration(deadline.saturating_duration_since(Instant::now())) => None,
         }
     }
 

@@ -1,18 +1,32 @@
 //! Signing with delegations and idempotency keys, and the recovery from a wrong clock.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use ssc_crypto::SigningKey;
 use ssc_types::{
-    Action, CallOutcome, ClusterId, Delegation, DelegationTerms, FailureReason, GroupId, IdempotencyKey, MethodCall,
-    PublicKey, RequestOptions, RequestOutcome, RequestReference, Timestamp, UnknownReason,
+    Action, CallOutcome, CertifiedReplies, ClusterId, Delegation, DelegationTerms, FailureReason, GroupId,
+    IdempotencyKey, MAX_DELEGATION_LIFETIME_MS, MethodCall, PublicKey, RequestOptions, RequestOutcome,
+    RequestReference, Timestamp, UnknownReason,
 };
 use tokio::sync::oneshot;
 
 use super::Client;
-use crate::request::generate_nonce;
+use crate::request::{compute_nonce_prefix, generate_nonce};
 use crate::session::Responders;
 use crate::{CertifiedOutcome, ClientError, EventLease, Hops, PreparedRequest};
+
+/// No hop starts in the last part of the timeout, which is the timeout divided by this. A request that the deadline
+/// interrupts has an unknown outcome, while `Moved` proves that the update never ran.
+const LAST_HOP_DIVISOR: u32 = 8;
+
+/// What accompanies the outcome of [`Client::run_signed`].
+pub(super) struct Attachments {
+    /// The lease of a subscription, if it is granted one.
+    pub(super) lease: Option<EventLease>,
+    /// The reply with a proof of its own, if that was requested.
+    proof: Option<CertifiedReplies>,
+}
 
 /// Signs `terms` for `cluster` with the key of their account.
 pub fn sign_delegation(cluster: ClusterId, account_key: &SigningKey, terms: DelegationTerms) -> Delegation {
@@ -36,7 +50,7 @@ impl Client {
 
     /// Returns a clone whose signed requests carry `delegation`. Its device key then acts as its account.
     pub fn with_delegation(&self, delegation: Delegation) -> Self {
-        Self(self.0.clone(), Some(Arc::new(delegation)))
+        Self(self.0.clone(), Some(Arc::new(delegation)), self.2)
     }
 
     /// Runs an update at most once among all requests of the account to the service with `idempotency_key`, and
@@ -72,11 +86,28 @@ impl Client {
         idempotency_key: Option<IdempotencyKey>,
     ) -> PreparedRequest {
         let registry = self.get_registry();
-        let lifetime_ms = self.0.settings.request_lifetime.as_millis() as u64;
-        let expiry = self.get_group_time(group).add_ms(lifetime_ms.min(registry.limits.max_request_lifetime_ms / 2));
+        let mut nonce = generate_nonce();
+        if let Some(key) = key.filter(|_| !action.is_read()) {
+            let prefix = compute_nonce_prefix(registry.cluster, group, &self.get_account(key));
+            nonce.0[..prefix.len()].copy_from_slice(&prefix);
+        }
         let options = RequestOptions { delegation: self.1.as_deref().cloned(), idempotency_key };
-        let signer = key.map(|key| (key, options));
-        PreparedRequest::with_options(registry.cluster, group, signer, action, generate_nonce(), expiry)
+        let (signer, expiry) = (key.map(|key| (key, options)), self.compute_expiry(group));
+        PreparedRequest::with_options(registry.cluster, group, signer, action, nonce, expiry).with_flow(self.2)
+    }
+
+    fn compute_expiry(&self, group: GroupId) -> Timestamp {
+        let lifetime_ms = self.0.settings.request_lifetime.as_millis() as u64;
+        self.get_group_time(group).add_ms(lifetime_ms.min(self.get_registry().limits.max_request_lifetime_ms / 2))
+    }
+
+    /// Runs a public query for a third party, as [`Self::query`] does. Returns the request that got the outcome, and what
+    /// [`Self::relay`] returns for it.
+    pub async fn relay_query(&self, call: MethodCall) -> Result<(PreparedRequest, CertifiedReplies), ClientError> {
+        let (group, mut last_request) = (self.route_service(&call.service), None);
+        let on_prepared = |request: &PreparedRequest| last_request = Some(request.clone());
+        let (_, attachments) = self.run_requests(None, group, Action::Query(call), None, true, on_prepared).await?;
+        Ok(last_request.zip(attachments.proof).expect("an outcome has a request and the requested proof"))
     }
 
     /// Returns the time of the system clock with the client's newest correction.
@@ -89,11 +120,13 @@ impl Client {
     }
 
     /// Certifies the time of `group` with a lookup, whose outcome does not matter. After an error, the correction stays.
-    async fn refresh_correction(&self, key: &SigningKey, group: GroupId) {
+    pub(super) async fn refresh_correction(&self, key: &SigningKey, group: GroupId, deadline: Instant) {
         let reference =
             RequestReference { nonce: generate_nonce(), expiry: Timestamp(0), action_digest: Default::default() };
-        let request = self.prepare_request(Some(key), group, Action::Lookup(reference));
-        if let Ok(certified) = self.run_operation(request, Some(key), Responders::default()).await {
+        // It has no delegation, which replicas would decline if the clock is wrong.
+        let (cluster, action) = (self.get_registry().cluster, Action::Lookup(reference));
+        let request = PreparedRequest::new(cluster, group, Some(key), action, generate_nonce(), Timestamp(0));
+        if let Ok(certified) = self.run_operation(request, Some(key), Responders::default(), deadline).await {
             self.0.clock.set_correction(group, certified.time);
         }
     }
@@ -119,32 +152,60 @@ impl Client {
         Ok(self.run_signed(Some(key), group, action, None, on_prepared).await?.0)
     }
 
+    /// [`Self::run_requests`] without a proof.
+    pub(super) fn run_signed(
+        &self,
+        key: Option<&SigningKey>,
+        group: GroupId,
+        action: Action,
+        idempotency_key: Option<IdempotencyKey>,
+        on_prepared: impl FnMut(&PreparedRequest),
+    ) -> impl Future<Output = Result<(CertifiedOutcome, Attachments), ClientError>> {
+        self.run_requests(key, group, action, idempotency_key, false, on_prepared)
+    }
+
     /// Signs and sends `action`, and does so once more if the first request has only shown that the clock was wrong.
-    /// It follows the service of `action` to another group only on the proof that the previous request never runs.
-    pub(super) async fn run_signed(
+    /// It follows the service of an update to another group only on the proof that the previous request never runs.
+    /// All its requests share one deadline.
+    async fn run_requests(
         &self,
         key: Option<&SigningKey>,
         mut group: GroupId,
         action: Action,
         idempotency_key: Option<IdempotencyKey>,
+        needs_proof: bool,
         mut on_prepared: impl FnMut(&PreparedRequest),
-    ) -> Result<(CertifiedOutcome, Option<EventLease>), ClientError> {
-        if let Some(key) = key.filter(|_| self.0.clock.is_correction_stale(group)) {
-            Box::pin(self.refresh_correction(key, group)).await;
-        }
+    ) -> Result<(CertifiedOutcome, Attachments), ClientError> {
+        let (deadline, service) = (self.compute_deadline(), action.get_service());
+        // A read on a learned route keeps time for a second request, after a check of that route.
+        let mut may_check_route =
+            action.is_read() && service.is_some_and(|service| self.get_registry().route_service(service) != group);
         // The error of the first request, and whether that request can still run.
         let mut first_failure: Option<(ClientError, bool)> = None;
         let mut hops = Hops::default();
         loop {
+            if let Some(service) = self.find_service_to_reroute(&action, group) {
+                group = Box::pin(self.check_route(service, group, deadline)).await;
+                may_check_route = false;
+            }
             let result = async {
-                self.check_delegation_expiry(key, group)?;
+                if let Some(key) = key {
+                    if self.0.clock.is_correction_stale(group) || self.is_delegation_untimely(group) {
+                        Box::pin(self.refresh_correction(key, group, deadline)).await;
+                    }
+                    self.check_delegation_expiry(group)?;
+                }
                 let request = self.prepare_keyed_request(key, group, action.clone(), idempotency_key.clone());
                 on_prepared(&request);
-                let (responder, lease) = matches!(action, Action::Subscribe(_)).then(oneshot::channel).unzip();
-                let (signer, responders) =
-                    (key.filter(|_| action.is_read()), Responders { proof: None, lease: responder });
-                let outcome = self.complete_request(request, signer, responders).await?;
-                Ok((outcome, lease.and_then(|mut lease| lease.try_recv().ok())))
+                let (lease_responder, lease) = matches!(action, Action::Subscribe(_)).then(oneshot::channel).unzip();
+                let (proof_responder, proof) = needs_proof.then(oneshot::channel).unzip();
+                let responders = Responders { proof: proof_responder, lease: lease_responder };
+                let (signer, reference) = (key.filter(|_| action.is_read()), request.get_reference());
+                let deadline = if may_check_route { self.compute_step_deadline(deadline) } else { deadline };
+                let certified = self.run_operation(request, signer, responders, deadline).await?;
+                let lease = lease.and_then(|mut lease| lease.try_recv().ok());
+                let proof = proof.and_then(|mut proof| proof.try_recv().ok());
+                Ok((self.require_completion(certified, || reference)?, Attachments { lease, proof }))
             };
             let error = match result.await {
                 Ok(success) => {
@@ -155,8 +216,15 @@ impl Client {
                 }
                 Err(error) => error,
             };
+            if std::mem::take(&mut may_check_route)
+                && matches!(error, ClientError::Unknown { .. } | ClientError::Unavailable { .. })
+            {
+                continue;
+            }
+            let hop_deadline = deadline - self.0.settings.timeout / LAST_HOP_DIVISOR;
             if let ClientError::Moved { next_group, .. } = error
-                && Box::pin(self.wait_for_next_hop(&mut hops)).await
+                && Box::pin(self.run_until_deadline(hop_deadline, self.wait_for_next_hop(&mut hops))).await
+                    == Some(true)
             {
                 group = next_group;
                 continue;
@@ -183,9 +251,18 @@ impl Client {
         }
     }
 
-    fn check_delegation_expiry(&self, key: Option<&SigningKey>, group: GroupId) -> Result<(), ClientError> {
+    /// Returns whether the delegation has expired or lasts too long by the client's time. Replicas decline such a request
+    /// without a certified time, so only [`Self::refresh_correction`] can show that the clock is wrong.
+    pub(super) fn is_delegation_untimely(&self, group: GroupId) -> bool {
+        self.1.as_ref().map(|delegation| delegation.terms.expiry).is_some_and(|expiry| {
+            expiry < self.get_group_time(group)
+                || expiry.get_ms_since(self.compute_expiry(group)) > MAX_DELEGATION_LIFETIME_MS
+        })
+    }
+
+    fn check_delegation_expiry(&self, group: GroupId) -> Result<(), ClientError> {
         let time = self.get_group_time(group);
-        match self.1.as_ref().filter(|delegation| key.is_some() && delegation.terms.expiry < time) {
+        match self.1.as_ref().filter(|delegation| delegation.terms.expiry < time) {
             Some(delegation) => Err(ClientError::Invalid(format!(
                 "the delegation expired at {} ms, and the time is {} ms; the account must sign a new one",
                 delegation.terms.expiry.0, time.0

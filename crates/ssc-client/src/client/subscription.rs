@@ -10,6 +10,7 @@ use ssc_types::{
 };
 use tokio::sync::oneshot;
 
+use super::signing::Attachments;
 use super::{Client, build_worker_error};
 use crate::session::Responders;
 use crate::{ClientError, EventLease, PreparedRequest, ReplyError};
@@ -130,7 +131,8 @@ impl Subscription {
         let (authorization, start_index) = (self.authorization.clone(), self.next_index);
         let group = self.client.route_service(&authorization.service);
         let action = Action::Subscribe(SubscriptionRequest { authorization, start_index });
-        let (outcome, lease) = self.client.run_signed(self.key.as_ref(), group, action, None, |_| {}).await?;
+        let (outcome, Attachments { lease, .. }) =
+            self.client.run_signed(self.key.as_ref(), group, action, None, |_| {}).await?;
         let Grant { backlog: EventBatch { generation, first_index, events }, .. } = codec::decode(outcome.get_reply()?)
             .map_err(|error| ClientError::Internal(format!("the certified grant is malformed: {error}")))?;
         let expected_index = start_index.unwrap_or(first_index);
@@ -174,7 +176,7 @@ impl Client {
     ) -> Result<(CertifiedReplies, Option<EventLease>), ClientError> {
         let ((proof_responder, proof), (lease_responder, lease)) = (oneshot::channel(), oneshot::channel());
         let responders = Responders { proof: Some(proof_responder), lease: Some(lease_responder) };
-        self.run_operation(request, None, responders).await?;
+        self.run_operation(request, None, responders, self.compute_deadline()).await?;
         Ok((proof.await.map_err(build_worker_error)?, lease.await.ok()))
     }
 }

@@ -51,6 +51,8 @@ pub(super) struct Member {
     /// Whether the last connection failed because of a wrong cluster file, key or version.
     pub(super) has_mismatch: bool,
     pub(super) last_reply_time: Option<Instant>,
+    /// The start of the last dial.
+    pub(super) dial_time: Instant,
     pub(super) redial_time: Instant,
     /// Connection failures since the last message.
     pub(super) failure_count: u32,
@@ -79,6 +81,7 @@ impl Member {
             backup_progress: None,
             has_mismatch: false,
             last_reply_time: None,
+            dial_time: now,
             redial_time: now,
             failure_count: 0,
             declining_until: now,
@@ -96,7 +99,7 @@ impl Member {
             // The failures are from before an idle period and say nothing about the present.
             (self.failure_count, self.has_mismatch) = (0, false);
         }
-        self.connection = Some(endpoint.dial(self.id));
+        (self.connection, self.dial_time) = (Some(endpoint.dial(self.id)), now);
     }
 
     /// Returns whether a dial is in progress and no recent one has failed.

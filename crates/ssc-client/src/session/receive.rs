@@ -12,7 +12,7 @@ use ssc_types::{
 use super::member::{Attempt, Member};
 use super::{OperationId, Phase, Session};
 use crate::verification::compute_event_statement;
-use crate::{CertifiedOutcome, ClientError, VerificationError, compute_certified_statement};
+use crate::{CertifiedOutcome, VerificationError, compute_certified_statement};
 
 /// A connection is closed if it has this many more unanswered attempts than the session has operations.
 const MAX_ORPHANED_ATTEMPT_COUNT: usize = 8192;
@@ -209,8 +209,10 @@ impl Session {
     }
 
     fn is_transient(&self, id: OperationId, reason: UnknownReason) -> bool {
-        reason == UnknownReason::Overloaded
-            || reason == UnknownReason::Replayed && self.operations[&id].submission.signer.is_some()
+        let operation = &self.operations[&id];
+        // Without a signer, all attempts are one request, and an open one may carry its only reply.
+        let may_get_reply = operation.submission.signer.is_some() || operation.open_attempt_count > 0;
+        reason == UnknownReason::Overloaded || reason == UnknownReason::Replayed && may_get_reply
     }
 
     fn handle_decline(
@@ -254,7 +256,8 @@ impl Session {
             DeclineReason::Unavailable => {}
         }
         if operation.invalid_members.count_ones() >= witness_count {
-            self.finish_operation(id, Err(ClientError::Invalid(cause)));
+            let error = self.operations[&id].submission.request.build_invalid_error(&self.registry, cause);
+            self.finish_operation(id, Err(error));
         } else if is_newest {
             self.retry_operation(
                 now,

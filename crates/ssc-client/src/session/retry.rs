@@ -27,8 +27,9 @@ const ROTATION_BYTES: usize = 32 << 10;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
-/// The attempt timeout grows by this per byte of the request, for its transmission and replication.
-const TIMEOUT_PER_BYTE: Duration = Duration::from_nanos(500);
+/// The attempt timeout grows by this per byte of the request, which is 1 Mbit/s. The progress of an upload is not visible
+/// behind buffers, and a copy that is sent before its end halves its speed.
+const TIMEOUT_PER_BYTE: Duration = Duration::from_micros(8);
 /// How often a queued operation checks its timeouts and whether its caller still waits.
 const QUEUED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -89,7 +90,8 @@ impl Session {
             self.rotation.sent_bytes += self.send_attempt(now, endpoint, id, member);
             return true;
         }
-        let is_unreachable = self.members.iter().all(|member| member.has_mismatch)
+        // Another group may know new addresses, while other replicas have taken over the old ones.
+        let is_unreachable = self.registry.groups.len() == 1 && self.members.iter().all(|member| member.has_mismatch)
             || self.settings.fail_fast && !self.members.iter().any(|member| member.is_connecting());
         if is_unreachable {
             self.finish_as_unavailable(id);
@@ -133,8 +135,11 @@ impl Session {
 
     fn set_attempt_timer(&mut self, now: Instant, id: OperationId) {
         let base_timeout = self.latency.compute_timeout().max(self.settings.min_attempt_timeout);
+        // After f silent members, the request must still reach an honest one in time.
+        let max_upload_duration = self.settings.request_lifetime.min(self.settings.timeout) / self.get_witness_count();
         let operation = self.get_operation(id);
-        let timeout = base_timeout + TIMEOUT_PER_BYTE * operation.submission.request.get_payload_bytes() as u32;
+        let upload_duration = TIMEOUT_PER_BYTE * operation.submission.request.get_payload_bytes() as u32;
+        let timeout = base_timeout + upload_duration.min(max_upload_duration);
         let backed_off_timeout = timeout.saturating_mul(1 << operation.timeout_count.min(8)).min(MAX_ATTEMPT_TIMEOUT);
         self.set_timer(now, id, backed_off_timeout.max(timeout));
     }
@@ -178,7 +183,7 @@ impl Session {
             self.operations.remove(&id);
             return;
         }
-        if age >= self.settings.timeout {
+        if now >= operation.submission.deadline {
             if operation.attempt_count == 0 {
                 return self.finish_as_unavailable(id);
             }

@@ -1,0 +1,103 @@
+/** What a lookup proves, when an operation ends, and how the client reaches a service while another group is down. */
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
+import { type TestContext, after, test } from "node:test";
+
+import * as ssc from "ssc-client";
+
+import { CounterCalls } from "./bindings/counter.js";
+import { Cluster, ROOT, startHttpServer, startProxy } from "./harness.js";
+
+const DAY_MS = 86_400_000;
+const cluster = await Cluster.startCluster("dev", "--groups=2", "--replicas=1");
+after(() => cluster.stopCluster());
+const [clusterKeys, account] = [await cluster.exportKeys(), await cluster.loadDeveloperKey()];
+const createClient = (options: Partial<ssc.ClientOptions> = {}) =>
+  new ssc.Client({ clusterKeys, gateways: [cluster.ready.gateway], signer: account, ...options });
+
+async function deployCounter(service: string): Promise<CounterCalls> {
+  await cluster.runCommand("deploy", service, join(ROOT, "examples/modules/counter.wasm"));
+  return new CounterCalls(service);
+}
+
+/** Returns a gateway that fails all requests for the groups in `stoppedGroups`. */
+function startPartialGateway(context: TestContext, stoppedGroups: Set<number>): Promise<string> {
+  return startHttpServer(context, (request, response) => {
+    const group = Number(new URL(request.url!, cluster.ready.gateway).searchParams.get("group"));
+    if (stoppedGroups.has(group)) return void response.writeHead(503).end();
+    const relayRequest = async () => {
+      const options = { method: "POST", body: await buffer(request), headers: { Accept: "application/octet-stream" } };
+      const upstream = await fetch(cluster.ready.gateway + request.url, options);
+      response.writeHead(upstream.status).end(Buffer.from(await upstream.arrayBuffer()));
+    };
+    relayRequest().catch(() => response.destroy());
+  });
+}
+
+test("a lookup by another account is an unknown outcome, and never `expired`", async () => {
+  const call = (await deployCounter("dev/lookup")).add(1n);
+  const request = await createClient({ requestLifetimeMs: -30_000 }).prepareUpdate(call);
+  assert.equal((await createClient().lookup(request)).kind, "expired");
+  const stranger = createClient({ signer: await ssc.SigningKey.generateKey() });
+  await assert.rejects(stranger.lookup(request), { name: "UnknownOutcomeError", message: /another account/ });
+});
+
+test("a device with a valid delegation recovers from a wrong clock", async (context) => {
+  const [counter, signer] = [await deployCounter("dev/device"), await ssc.SigningKey.generateKey()];
+  const readClock = Date.now.bind(Date);
+  let offsetMs = 0;
+  context.mock.method(Date, "now", () => readClock() + offsetMs);
+  for (offsetMs of [2 * DAY_MS, -365 * DAY_MS]) {
+    const terms = { device: signer.publicKey, scope: "dev", expiryMs: readClock() + DAY_MS };
+    const device = { signer, delegation: await ssc.signDelegation(clusterKeys, account, terms) };
+    const count = await createClient(device).update(counter.add(1n));
+    assert.equal(await createClient(device).query(counter.getCount()), count);
+  }
+});
+
+test("the refresh of a clock correction has no timeout of its own", async (context) => {
+  const [counter, readClock] = [await deployCounter("dev/refresh"), Date.now.bind(Date)];
+  let [offsetMs, isSilent, silentRequestCount] = [-120_000, false, 0];
+  context.mock.method(Date, "now", () => readClock() + offsetMs);
+  const proxy = await startProxy(context, cluster.ready.gateway, async (relayRequest, body) => {
+    if (!isSilent) return new Response(Buffer.from(await relayRequest()));
+    silentRequestCount += Number(body.includes("dev/refresh"));
+    return new Promise<undefined>(() => {});
+  });
+  const client = createClient({ gateways: [proxy], timeoutMs: 8000 });
+  await client.query(counter.getCount());
+  [offsetMs, isSilent] = [-60_000, true];
+  await assert.rejects(client.update(counter.add(1n)), ssc.UnknownOutcomeError);
+  assert.equal(silentRequestCount, 0);
+});
+
+test("a learned route to a stopped group is replaced only if the original group answers", async (context) => {
+  const [counter, stoppedGroups] = [await deployCounter("dev/route"), new Set<number>()];
+  const original = await ssc.routeService(clusterKeys, "dev/route");
+  const client = createClient({ gateways: [await startPartialGateway(context, stoppedGroups)], timeoutMs: 12_000 });
+  await cluster.runCommand("service", "move", "dev/route", `--group=${1 - original}`);
+  assert.equal(await client.update(counter.add(1n)), 1n);
+  stoppedGroups.add(0).add(1);
+  await assert.rejects(client.query(counter.getCount()), ssc.UnknownOutcomeError);
+  stoppedGroups.delete(1 - original);
+  assert.equal(await client.query(counter.getCount()), 1n);
+
+  await cluster.runCommand("service", "move", "dev/route", `--group=${original}`);
+  stoppedGroups.add(1 - original).delete(original);
+  assert.equal(await client.query(counter.getCount()), 1n);
+  assert.equal(await client.update(counter.add(1n)), 2n);
+});
+
+test("a stored request for an added group does not need an unrelated group", async (context) => {
+  const [counter, client] = [await deployCounter("dev/stored"), createClient()];
+  await cluster.runCommand("cluster", "grow", "--groups=3");
+  await cluster.runCommand("service", "move", "dev/stored", "--group=2");
+  await client.query(counter.getCount());
+  const request = structuredClone(await client.prepareUpdate(counter.add(1n)));
+  const unrelatedGroup = 1 - (await ssc.routeService(clusterKeys, "dev/stored"));
+  const options = { gateways: [await startPartialGateway(context, new Set([unrelatedGroup]))], timeoutMs: 20_000 };
+  assert.equal((await createClient(options).submit(request)).kind, "replied");
+  assert.equal((await createClient(options).lookup(request)).kind, "replied");
+});

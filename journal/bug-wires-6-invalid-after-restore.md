@@ -1,0 +1,14 @@
+# wires-6: the Rust client returns `Invalid` for a stored update that ran before a restore
+
+**Found by** a model, as the tester "wires".
+
+**Symptom.** After a restore, `submit` of a stored payment that the restored cluster holds returned `Invalid`, which says that it never ran.
+
+**Cause.** A restore changes the cluster ID, so the old signature is invalid. That proves nothing about the time before.
+
+**Fix.** `PreparedRequest::build_invalid_error` returns `Unknown` for an update from `from_request` in a restored cluster, also if its group is
+missing. The gateway and TypeScript claim nothing for a status 400.
+
+**Test.** `stored_update_is_never_invalid_in_a_restored_cluster` in `ssc-client/tests/recovery.rs`.
+
+**Cost.** In a restored cluster, a malformed stored update is `Unknown` too, with its cause in the message. No attempt failed.
