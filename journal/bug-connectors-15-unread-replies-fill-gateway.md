@@ -1,10 +1,14 @@
 # connectors-15: One anonymous address that does not read its replies takes a gateway to 2.4 GiB
 
-**Status.** Open. No fix has been tried. [unread_replies_fill_gateway.mjs](../known-bugs/connectors/unread_replies_fill_gateway.mjs) is expected to fail.
+**Found by** a model, as the tester "connectors".
 
-**Found by** a model, as the tester "connectors". This is its report; the cause comes from reading the code of that time.
+**Symptom.** 250 unread responses of one address took a gateway to 2.4 GiB.
 
-- Kind: other promise (memory; a script for seen-6). Promise: G17, by its purpose; the documents bound only request bodies.
-- Steps: 250 connections, 28 per second, each with one JSON query whose reply is 1 MB of control characters; none is read.
-- Expected: bounded memory. Got: 2,483 MiB. Control (they are read): 256 MiB.
-- Cause: crates/ssc-gateway/src/routes.rs (`describe_replies`) holds 8 MB of JSON per response outside any budget, until the write timeout.
+**Cause.** Responses counted against no budget.
+
+**Fix.** A response or a grant above 16 KiB counts against the budget for bodies from before its conversion until its connection has written it.
+
+**Test.** `unread_responses_count_against_the_memory_of_their_address` in `ssc-cli`.
+
+**Cost.** An address with about 50 MB of responses in progress gets 503 for further large ones, also for an update that ran, which it sends again. No
+attempt failed.

@@ -1,10 +1,14 @@
 # connectors-20: The gateway sends nothing to a client that half-closes its connection
 
-**Status.** Open. No fix has been tried. [half_closed_client.mjs](../known-bugs/connectors/half_closed_client.mjs) is expected to fail.
+**Found by** a model, as the tester "connectors".
 
-**Found by** a model, as the tester "connectors". This is its report; the cause comes from reading the code of that time.
+**Symptom.** A client that closed its sending direction after a complete request got no response.
 
-- Kind: other promise (minor; a script for seen-8). Promise: G16.
-- Steps: send a complete query, and shut down the sending direction.
-- Expected: status 200. Got: 0 bytes. Control (no shutdown): passes.
-- Cause: crates/ssc-gateway/src/server.rs (`serve_http`) does not set `half_close`. That setting would delay the detection of departed subscribers.
+**Cause.** hyper takes the end of the input for a departure, unless `half_close` is set. That setting alone would keep departed subscribers until the
+next write.
+
+**Fix.** It is set, and `DepartureDetector` ends the connection at the end of the input while the response is a stream.
+
+**Test.** `half_closed_client_gets_its_response_unless_that_is_a_stream` in `ssc-cli`.
+
+**Cost.** The request of a departed client holds its connection until its outcome or the timeout. A subscriber must not half-close. No attempt failed.

@@ -12,14 +12,19 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use ssc_types::FlowIndex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const SLOT_COUNT: usize = 1 << 18;
 /// An idle client may send the requests of this period at once.
 const BURST_NS: u64 = 1_000_000_000;
-/// The memory for the bodies of all requests in progress.
+/// The memory for the bodies of all requests and responses in progress.
 const BODY_BUDGET_BYTES: u32 = 256 << 20;
 /// The bodies of one client may take the unused budget divided by this, so that the largest clients are refused first.
 const BODY_SHARE_DIVISOR: u32 = 4;
+/// The addresses hash to this many queues for conversions between JSON and CBOR.
+const CONVERSION_QUEUE_COUNT: usize = 1 << 12;
+/// The conversions of one address that may run or wait for a thread. Its others wait behind those of other addresses.
+const MAX_CLIENT_CONVERSION_COUNT: usize = 2;
 
 #[derive(Default)]
 struct ClientUsage {
@@ -32,10 +37,11 @@ struct ClientUsage {
 pub(crate) struct ClientTable {
     hasher: RandomState,
     slots: Box<[ClientUsage]>,
+    conversion_queues: Box<[Arc<Semaphore>]>,
     body_bytes: AtomicU32,
 }
 
-/// Counts the bytes of one request body until it is dropped.
+/// Counts the bytes of one body until it is dropped.
 pub(crate) struct BodyPermit {
     table: Arc<ClientTable>,
     address: IpAddr,
@@ -78,7 +84,9 @@ impl Drop for ConnectionPermit {
 impl ClientTable {
     pub(crate) fn new() -> Self {
         let slots = std::iter::repeat_with(ClientUsage::default).take(SLOT_COUNT).collect();
-        Self { hasher: RandomState::new(), slots, body_bytes: AtomicU32::new(0) }
+        let create_queue = || Arc::new(Semaphore::new(MAX_CLIENT_CONVERSION_COUNT));
+        let conversion_queues = std::iter::repeat_with(create_queue).take(CONVERSION_QUEUE_COUNT).collect();
+        Self { hasher: RandomState::new(), slots, conversion_queues, body_bytes: AtomicU32::new(0) }
     }
 
     fn hash_address(&self, address: IpAddr) -> u64 {
@@ -95,6 +103,12 @@ impl ClientTable {
     /// Returns the flow in which replicas queue the requests of `address`. Flow 0 is the gateway's own.
     pub(crate) fn compute_flow(&self, address: IpAddr) -> FlowIndex {
         1 + (self.hash_address(address) % u64::from(FlowIndex::MAX)) as FlowIndex
+    }
+
+    /// Waits until `address` may pass another conversion to the threads.
+    pub(crate) async fn admit_conversion(&self, address: IpAddr) -> OwnedSemaphorePermit {
+        let queue = &self.conversion_queues[self.hash_address(address) as usize % CONVERSION_QUEUE_COUNT];
+        queue.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
     /// Counts a request at the monotonic time `now`, or returns how long the client must wait.

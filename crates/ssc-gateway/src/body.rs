@@ -1,13 +1,16 @@
-//! Reads request bodies within limits of size, time and total memory.
+//! Reads request bodies within limits of size and time, and counts the memory of request and response bodies.
 
 use std::net::IpAddr;
 
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, Bytes, HttpBody};
 use http_body_util::BodyExt;
 
 use crate::admission::BodyPermit;
 use crate::error::HttpError;
 use crate::routes::Context;
+
+/// A response of up to this size is not counted. The limits of connections bound those, and it is never refused.
+const MAX_UNCOUNTED_RESPONSE_BYTES: usize = 16 << 10;
 
 /// A body that counts against the budget until it is dropped.
 pub(crate) struct BufferedBody {
@@ -23,6 +26,28 @@ impl BufferedBody {
         }
         Ok(self.permit)
     }
+}
+
+impl AsRef<[u8]> for BufferedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Charges the client at `address` for a response of `size_bytes`, until the permit is dropped.
+pub(crate) fn reserve_response(context: &Context, address: IpAddr, size_bytes: usize) -> Result<BodyPermit, HttpError> {
+    let mut permit = BodyPermit::new(context.clients.clone(), address);
+    if size_bytes > MAX_UNCOUNTED_RESPONSE_BYTES {
+        charge_bytes(&mut permit, size_bytes)?;
+    }
+    Ok(permit)
+}
+
+/// Charges the client at `address` for the response `bytes`, until its connection has written or dropped them.
+pub(crate) fn charge_response(context: &Context, address: IpAddr, mut bytes: Vec<u8>) -> Result<Bytes, HttpError> {
+    bytes.shrink_to_fit();
+    let permit = reserve_response(context, address, bytes.len())?;
+    Ok(Bytes::from_owner(BufferedBody { bytes, permit }))
 }
 
 fn charge_bytes(permit: &mut BodyPermit, size_bytes: usize) -> Result<(), HttpError> {

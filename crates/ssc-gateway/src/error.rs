@@ -89,6 +89,9 @@ impl IntoResponse for HttpError {
 
 /// Returns a response with `value` as one line of JSON.
 pub(crate) fn build_json_response(value: &impl Serialize) -> Response {
-    let text = serde_json::to_string(value).expect("response types have string keys") + "\n";
-    ([(header::CONTENT_TYPE, "application/json")], text).into_response()
+    ([(header::CONTENT_TYPE, "application/json")], encode_json_line(value)).into_response()
+}
+
+pub(crate) fn encode_json_line(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("response types have string keys") + "\n"
 }

@@ -16,14 +16,14 @@ use serde::{Deserialize, Serialize};
 use ssc_client::json::{Outcome, convert_to_cbor};
 use ssc_client::{Client, PreparedRequest};
 use ssc_types::{
-    Action, CertifiedReplies, GroupId, Height, MAX_LIST_LENGTH, MethodCall, Registry, RequestOutcome, codec,
+    Bytes, CertifiedReplies, GroupId, Height, MAX_LIST_LENGTH, MethodCall, Registry, RequestOutcome, codec,
 };
 use tokio::sync::Semaphore;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use crate::admission::{BodyPermit, ClientTable, find_client_address};
-use crate::body::{BufferedBody, read_body};
-use crate::error::{HttpError, build_json_response};
+use crate::body::{BufferedBody, charge_response, read_body, reserve_response};
+use crate::error::{HttpError, build_json_response, encode_json_line};
 use crate::handovers::{HandoverParameters, encode_handovers};
 use crate::subscriptions::{relay_subscription, stream_public_events};
 use crate::{ClusterKeys, GatewaySettings};
@@ -114,18 +114,25 @@ async fn get_handovers(
     State(context): State<Arc<Context>>,
     parameters: Result<Query<HandoverParameters>, QueryRejection>,
 ) -> Result<Response, HttpError> {
-    Ok(([(header::CONTENT_TYPE, BINARY_TYPE)], encode_handovers(&context.client, parameters)?).into_response())
+    Ok(([(header::CONTENT_TYPE, BINARY_TYPE)], encode_handovers(&context.client, parameters).await?).into_response())
 }
 
 pub(crate) fn build_invalid_error(cause: impl ToString) -> HttpError {
     HttpError::InvalidRequest(cause.to_string())
 }
 
-async fn run_conversion<T: Send + 'static>(input_bytes: usize, convert: impl FnOnce() -> T + Send + 'static) -> T {
+async fn run_conversion<T: Send + 'static>(
+    context: &Context,
+    address: IpAddr,
+    input_bytes: usize,
+    convert: impl FnOnce() -> T + Send + 'static,
+) -> T {
     if input_bytes <= MAX_INLINE_CONVERSION_BYTES {
         return convert();
     }
-    tokio::task::spawn_blocking(convert).await.expect("a conversion does not panic")
+    // The conversion holds the permit, because it continues after its client has left.
+    let permit = context.clients.admit_conversion(address).await;
+    tokio::task::spawn_blocking(move || (convert(), drop(permit)).0).await.expect("a conversion does not panic")
 }
 
 /// Runs a public query whose argument is the JSON body.
@@ -141,23 +148,16 @@ async fn run_query(
     let (service, method) =
         (service.parse().map_err(build_invalid_error)?, method.parse().map_err(build_invalid_error)?);
     let body = read_body(body, &context, address).await?;
-    let (argument, body) = run_conversion(body.bytes.len(), move || (encode_argument(&body.bytes), body)).await;
+    let (argument, body) =
+        run_conversion(&context, address, body.bytes.len(), move || (encode_argument(&body.bytes), body)).await;
     let argument = argument?;
     let added_bytes = argument.len().saturating_sub(body.bytes.len());
-    let _permit = body.into_permit(added_bytes)?;
-    let (mut group, mut hops) = (context.client.route_service(&service), ssc_client::Hops::default());
-    let action = Action::Query(MethodCall { service, method, argument: argument.into() });
-    loop {
-        let request = context.client.prepare_request(None, group, action.clone());
-        let replies = context.client.relay(request.clone().with_flow(context.clients.compute_flow(address))).await?;
-        match replies.replies[0].outcome {
-            RequestOutcome::Moved(route) if context.client.wait_for_next_hop(&mut hops).await => group = route.group,
-            _ => {
-                let encoded_request = const_hex::encode(codec::encode(request.get_request()));
-                return Ok(describe_replies(group, replies, Some(encoded_request)).await);
-            }
-        }
-    }
+    let permit = body.into_permit(added_bytes)?;
+    let client = context.client.with_flow(context.clients.compute_flow(address));
+    let (request, replies) = client.relay_query(MethodCall { service, method, argument: argument.into() }).await?;
+    let (group, encoded_request) = (request.get_group(), codec::encode(request.get_request()));
+    drop((request, permit));
+    describe_replies(&context, address, group, replies, Some(encoded_request)).await
 }
 
 fn encode_argument(json: &[u8]) -> Result<Vec<u8>, HttpError> {
@@ -182,14 +182,15 @@ async fn relay_request(
 ) -> Result<Response, HttpError> {
     let body = read_body(body, &context, address).await?;
     let group = parameters.map_err(build_invalid_error)?.group.map(GroupId);
-    let (request, _permit) = decode_request(context.client.get_registry(), group, body)?;
+    let (request, permit) = decode_request(context.client.get_registry(), group, body)?;
     let group = request.get_group();
     let replies = context.client.relay(request.with_flow(context.clients.compute_flow(address))).await?;
-    Ok(if headers.get(header::ACCEPT).is_some_and(|value| value == BINARY_TYPE) {
-        ([(header::CONTENT_TYPE, BINARY_TYPE)], codec::encode(&replies)).into_response()
-    } else {
-        describe_replies(group, replies, None).await
-    })
+    drop(permit);
+    if headers.get(header::ACCEPT).is_none_or(|value| value != BINARY_TYPE) {
+        return describe_replies(&context, address, group, replies, None).await;
+    }
+    let body = charge_response(&context, address, codec::encode(&replies).into())?;
+    Ok(([(header::CONTENT_TYPE, BINARY_TYPE)], body).into_response())
 }
 
 /// Checks the signature here, because f + 1 replicas would each have to find it invalid. The permit counts the memory of
@@ -234,13 +235,54 @@ struct CertifiedResponse {
     proof: String,
 }
 
-async fn describe_replies(group: GroupId, mut replies: CertifiedReplies, request: Option<String>) -> Response {
+async fn describe_replies(
+    context: &Context,
+    address: IpAddr,
+    group: GroupId,
+    mut replies: CertifiedReplies,
+    encoded_request: Option<Bytes>,
+) -> Result<Response, HttpError> {
     let encoded_replies = codec::encode(&replies);
     let outcome: RequestOutcome = replies.replies.pop().expect("a relayed request has one reply").outcome;
     let (height, time_ms) = (replies.header.height, replies.header.time.0);
-    run_conversion(encoded_replies.len(), move || {
-        let proof = const_hex::encode(encoded_replies);
-        build_json_response(&CertifiedResponse { outcome: outcome.into(), group, height, time_ms, request, proof })
+    let request_bytes = encoded_request.as_ref().map_or(0, Bytes::len);
+    // While it waits for its conversion, the reply is held in both forms.
+    let permit = reserve_response(context, address, 2 * encoded_replies.len() + request_bytes)?;
+    let text = run_conversion(context, address, encoded_replies.len(), move || {
+        let (request, proof) = (encoded_request.map(const_hex::encode), const_hex::encode(encoded_replies));
+        encode_json_line(&CertifiedResponse { outcome: outcome.into(), group, height, time_ms, request, proof })
     })
-    .await
+    .await;
+    drop(permit);
+    Ok(([(header::CONTENT_TYPE, "application/json")], charge_response(context, address, text.into())?).into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::{Either, join_all, select};
+
+    use super::*;
+
+    #[test]
+    fn conversions_of_one_address_leave_threads_for_others() {
+        let registry = ssc_crypto::deal_cluster(&[1], |_| "127.0.0.1:1".into(), [1; 32]).0;
+        let context = Context::new(Client::new(registry.into(), Default::default()).unwrap(), Default::default());
+        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(4).enable_time().build();
+        let gate = Arc::new(std::sync::RwLock::new(()));
+        let guard = gate.write().unwrap();
+        let runtime = runtime.unwrap();
+        let is_served = runtime.block_on(async {
+            let blocked_conversions = join_all((0..8).map(|_| {
+                let gate = gate.clone();
+                run_conversion(&context, [192, 0, 2, 1].into(), usize::MAX, move || drop(gate.read()))
+            }));
+            // One of two addresses may share a queue with the first.
+            let [second, third] =
+                [2, 3].map(|index| Box::pin(run_conversion(&context, [192, 0, 2, index].into(), usize::MAX, || ())));
+            let other_conversion = Box::pin(tokio::time::timeout(Duration::from_secs(30), select(second, third)));
+            matches!(select(blocked_conversions, other_conversion).await, Either::Right((Ok(_), _)))
+        });
+        drop(guard);
+        assert!(is_served);
+    }
 }

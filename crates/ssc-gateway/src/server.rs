@@ -5,10 +5,15 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::HttpBody;
+use futures_util::TryFutureExt;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::PemObject;
@@ -24,6 +29,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tower_http::add_extension::AddExtension;
 
+use crate::departure::DepartureDetector;
 use crate::routes::{Context, PeerAddress, build_router};
 use crate::{GatewayError, GatewaySettings, TlsFiles};
 
@@ -120,9 +126,17 @@ impl Connection {
         }
     }
 
-    async fn serve_http(self, mut stream: impl AsyncRead + AsyncWrite + Unpin) {
-        let service = TowerToHyperService::new(AddExtension::new(self.router, PeerAddress(self.peer)));
+    async fn serve_http(self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let router = TowerToHyperService::new(AddExtension::new(self.router, PeerAddress(self.peer)));
+        let is_streaming = Arc::new(AtomicBool::new(false));
+        let mut stream = DepartureDetector::new(stream, is_streaming.clone());
+        let service = service_fn(|request| {
+            is_streaming.store(false, Relaxed);
+            let response = router.call(request);
+            response.inspect_ok(|response| is_streaming.store(response.body().size_hint().exact().is_none(), Relaxed))
+        });
         let mut builder = http1::Builder::new();
+        builder.half_close(true);
         builder.timer(TokioTimer::new()).header_read_timeout(self.timeout).max_buf_size(MAX_READ_BUFFER_BYTES);
         let result = {
             let mut connection = pin!(builder.serve_connection(TokioIo::new(&mut stream), service));

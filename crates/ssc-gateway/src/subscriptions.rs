@@ -23,7 +23,7 @@ use ssc_client::{Subscription, SubscriptionError, SubscriptionOptions, encode_fr
 use ssc_types::{Action, EventIndex};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::body::read_body;
+use crate::body::{charge_response, read_body};
 use crate::error::HttpError;
 use crate::routes::{BINARY_TYPE, ClientAddress, Context, RelayParameters, build_invalid_error, decode_request};
 
@@ -57,7 +57,8 @@ pub(crate) async fn relay_subscription(
         let frame = lease.as_mut()?.receive_batch().await?.frame.clone();
         Some((frame, (lease, permit)))
     });
-    let frames = stream::iter([encode_frame(&replies)]).chain(batches).map(Ok::<_, Infallible>);
+    let first_frame = charge_response(&context, address, encode_frame(&replies).into())?;
+    let frames = stream::iter([first_frame]).chain(batches).map(Ok::<_, Infallible>);
     Ok(([(header::CONTENT_TYPE.as_str(), BINARY_TYPE), NO_BUFFERING], Body::from_stream(frames)).into_response())
 }
 
@@ -72,6 +73,7 @@ pub(crate) async fn stream_public_events(
     State(context): State<Arc<Context>>,
     path: Result<Path<String>, PathRejection>,
     parameters: Result<Query<EventParameters>, QueryRejection>,
+    Extension(ClientAddress(address)): Extension<ClientAddress>,
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
     let service = path.map_err(build_invalid_error)?.parse().map_err(build_invalid_error)?;
@@ -83,7 +85,8 @@ pub(crate) async fn stream_public_events(
         }
     };
     let permit = admit_subscriber(&context)?;
-    let mut subscription = context.client.subscribe(None, service, options);
+    let mut subscription =
+        context.client.with_flow(context.clients.compute_flow(address)).subscribe(None, service, options);
     let first_message = match subscription.request_lease().await {
         Ok(()) => build_message(&subscription, "start", &json!({ "next_index": subscription.get_next_index() })),
         Err(SubscriptionError::Client(error)) => return Err(error.into()),

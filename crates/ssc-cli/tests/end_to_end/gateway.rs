@@ -1,7 +1,7 @@
 //! `ssc gateway` and the gateway of `ssc dev`, through a minimal HTTP client.
 
 use std::io::{BufRead, Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::time::Duration;
 
 use rustix::process::{Signal, kill_process};
@@ -305,4 +305,58 @@ fn tls_key_that_other_users_can_read_is_refused() {
     cluster
         .run_line(&format!("gateway --listen {address} --tls-certificate tls.crt --tls-key tls.key"))
         .assert_error(1, "has mode 0644");
+}
+
+#[test]
+fn unread_responses_count_against_the_memory_of_their_address() {
+    let cluster = Cluster::start(1, 1);
+    let service = cluster.deploy("test", 0, TEST_MODULE);
+    let gateway = Gateway::start(&cluster, &["--timeout-s=3600", "--trusted-proxy=127.0.0.1"]);
+    (0..50).for_each(|_| _ = service.call("append", json!(["\u{1}".repeat(20_000)])));
+    // The response has 8 MB, which exceeds the buffers of both sockets.
+    let (route, mut streams) = (format!("GET /v1/query/{}/list_lines", service.name), Vec::new());
+    let is_refused = (0..16).any(|_| {
+        let (mut stream, mut status_line) = (gateway.connect(), [0; 12]);
+        write!(stream, "{route} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        stream.read_exact(&mut status_line).unwrap();
+        streams.push(stream);
+        &status_line == b"HTTP/1.1 503"
+    });
+    assert!(is_refused && streams.len() > 2, "{} responses", streams.len());
+    let is_served =
+        |address| gateway.send_request(&route, &format!("X-Forwarded-For: {address}\r\n"), "").status == 200;
+    assert!(is_served("192.0.2.1") || is_served("192.0.2.2"));
+    drop(streams);
+    wait_until("the memory is returned", || is_served("127.0.0.1"));
+}
+
+#[test]
+fn idle_gateway_fetches_the_handovers_that_it_lacks() {
+    let cluster = Cluster::start(1, 1);
+    let gateway = Gateway::start(&cluster, &[]);
+    cluster.run_line("registry rotate-key 0").parse_json(0);
+    wait_until("the gateway has a handover", || {
+        gateway.send_request("GET /v1/handovers?group=0&epoch=0", "", "").body[0] == 1
+    });
+}
+
+#[test]
+fn half_closed_client_gets_its_response_unless_that_is_a_stream() {
+    let cluster = Cluster::start(1, 1);
+    let service = cluster.deploy("test", 0, TEST_MODULE);
+    let gateway = Gateway::start(&cluster, &[]);
+    let send_head = |route: &str| {
+        let mut stream = gateway.connect();
+        write!(stream, "GET {route} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        stream
+    };
+    let read_after_shutdown = |mut stream: TcpStream| {
+        stream.shutdown(Shutdown::Write).unwrap();
+        std::io::read_to_string(&mut stream).unwrap()
+    };
+    let response = read_after_shutdown(send_head(&format!("/v1/query/{}/get_line_count", service.name)));
+    assert!(response.contains(r#""outcome":"replied""#), "{response}");
+    // A stream that stayed open would contain keep-alive comments.
+    let response = read_after_shutdown(send_head(&format!("/v1/events/{}", service.name)));
+    assert!(!response.contains("\n:\n"), "{response}");
 }
