@@ -37,6 +37,8 @@ use crate::transaction::{build_failure, reject_missing_service};
 const SHORT_QUERY_DIVISOR: u64 = 32;
 /// The part of one service is the block's fuel or reply bytes divided by this.
 const SERVICE_SHARE_DIVISOR: u64 = 8;
+/// A grant with up to this many events counts as a query of its service, so the backlogs of others do not displace it.
+const MAX_SHORT_BACKLOG_LENGTH: u64 = 16;
 
 /// What the queries of one service have used in this block.
 #[derive(Default)]
@@ -190,18 +192,23 @@ fn answer_read(
     Ok(true)
 }
 
-/// A backlog can be large, so all grants together get the part of one service in the first pass, and half of the
-/// fuel in the second.
+/// A backlog can be large, so all grants with a long one together get the part of one service in the first pass, and
+/// half of the fuel in the second.
 fn evaluate_subscription(
     context: &mut BlockContext,
     read: &mut Read,
     subscription: &SubscriptionRequest,
     pass: &mut QueryPass,
 ) -> Result<Option<CallOutcome>, ExecutionError> {
+    let service_index = read.service_index.expect("a subscription has a service");
+    let end_index = pass.services[service_index].record.as_ref().map_or(0, |service| service.events.next_index);
+    let has_long_backlog =
+        subscription.start_index.is_some_and(|index| end_index.saturating_sub(index) > MAX_SHORT_BACKLOG_LENGTH);
+    let uses_shared_budget = has_long_backlog || !pass.is_first;
     let (limits, usage) = (context.limits, &pass.grant_usage);
-    if usage.fuel > limits.max_block_fuel / if pass.is_first { SERVICE_SHARE_DIVISOR } else { 2 }
-        || (pass.is_first && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR)
-    {
+    let is_exhausted = usage.fuel > limits.max_block_fuel / if pass.is_first { SERVICE_SHARE_DIVISOR } else { 2 }
+        || (pass.is_first && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR);
+    if uses_shared_budget && is_exhausted {
         return Ok(None);
     }
     let Some((authorization, _)) = evaluate_query(context, read, &subscription.authorization, pass)? else {
@@ -209,11 +216,15 @@ fn evaluate_subscription(
     };
     let start_fuel = context.output.statistics.query_fuel_used;
     let outcome = context.decide_subscription(read.origin.id, read.request, subscription, authorization)?;
-    pass.services[read.service_index.expect("a subscription has a service")].record =
+    pass.services[service_index].record =
         context.state.services.find_service(context.tree, &subscription.authorization.service)?;
     context.output.statistics.query_fuel_used += measure_outcome(&outcome) * OUTCOME_BYTE_FUEL;
-    pass.grant_usage.fuel += context.output.statistics.query_fuel_used - start_fuel;
-    pass.grant_usage.reply_bytes += measure_outcome(&outcome);
+    let usage = match uses_shared_budget {
+        true => &mut pass.grant_usage,
+        false => &mut pass.services[service_index].usage,
+    };
+    usage.fuel += context.output.statistics.query_fuel_used - start_fuel;
+    usage.reply_bytes += measure_outcome(&outcome);
     Ok(Some(outcome))
 }
 
