@@ -133,6 +133,8 @@ export class Beryl {
 
   /** Sends the pending messages in order. `reportProgress` gets those that remain, and the error of a failed one. */
   async sendMessages(reportProgress: (messages: PendingMessage[], error?: Error) => void): Promise<void> {
+    // Another tab may hold the lock during a whole outage.
+    reportProgress((await this.storage.readValue("pendingMessages")) ?? []);
     await navigator.locks.request("beryl-chat", async () => {
       let messages = (await this.storage.readValue("pendingMessages")) ?? [];
       reportProgress(messages);

@@ -70,10 +70,12 @@ export class Chat {
     try {
       this.channel.postMessage(this.subscription.serviceId);
       this.setServiceId(this.subscription.serviceId);
-      await this.readMessages(await this.readLastSequence());
       for (;;) {
+        await this.readMessages(await this.readLastSequence());
         for await (const { value } of this.subscription) {
           this.channel.postMessage("message");
+          // Imported entries have no events.
+          await this.readMessages(value.sequence - 1n);
           this.addMessage(await this.beryl.completeMessage(value));
         }
         const { nextIndex: startIndex, serviceId }: ssc.Subscription<Entry> = this.subscription;

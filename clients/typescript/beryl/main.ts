@@ -53,11 +53,21 @@ function handleAttemptError(error: Error): void {
   }
 }
 
+/** Any tab may send a message, so all tabs show its error. */
+const chatErrorChannel = new BroadcastChannel("beryl-chat-errors");
+chatErrorChannel.onmessage = ({ data }) => showChatError(String(data));
+
+function showChatError(text: string): void {
+  showFormError("#chat-form", `${findElement("#chat-form output").textContent} ${text}`.trim());
+}
+
 function showPendingMessages(messages: PendingMessage[], error?: Error): void {
   const createItem = ({ text }: PendingMessage) =>
     Object.assign(document.createElement("li"), { dir: "auto", textContent: text });
   findElement("#pending-messages").replaceChildren(...messages.map(createItem));
-  if (error) showFormError("#chat-form", `${findElement("#chat-form output").textContent} ${error.message}`.trim());
+  if (!error) return;
+  showChatError(error.message);
+  chatErrorChannel.postMessage(error.message);
 }
 
 function showFormError(form: string, error: unknown): void {

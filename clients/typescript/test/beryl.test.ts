@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, after, test } from "node:test";
 
-import { type Browser, type Page, chromium } from "playwright-core";
+import { type Browser, type Page, type Request, chromium } from "playwright-core";
 import { Client, SigningKey, routeService } from "ssc-client";
 
 import type { Configuration } from "../beryl/beryl.js";
@@ -436,6 +436,38 @@ test("an open tab finishes the message and the transfer of a closed one", async 
   await waitForTransfer(openTab, 30);
   await waitForText(bob, "#balance", "1,030");
   await waitForText(bob, "#messages", "From a closed tab.");
+});
+
+test("a reloaded tab lists its pending message while another tab sends it", async (context) => {
+  const tabs = await openTabs(context, 2);
+  const page = tabs[1]!;
+  const hasMessage = (request: Request) => !!request.postDataBuffer()?.includes("Behind a lock.");
+  for (const tab of tabs) {
+    await tab.route(`${cluster.ready.gateway}/**`, (route) =>
+      hasMessage(route.request()) ? route.abort() : route.continue(),
+    );
+  }
+  const takeover = tabs[0]!.waitForRequest(hasMessage);
+  await submitField(page, "Message", "Behind a lock.");
+  await waitForText(page, "#pending-messages", "Behind a lock.");
+  await page.goto("about:blank");
+  await takeover;
+  await page.goto(cluster.ready.app);
+  await waitForText(page, "#pending-messages", "Behind a lock.");
+});
+
+test("the chat shows imported entries, which have no events", async (context) => {
+  const [page, room] = [await openApp(context), `beryl/room/${configuration.room}`];
+  const importEntry = (text: string) => {
+    const entries = JSON.stringify([[[7, { $bytes: Buffer.from(text).toString("hex") }]]]);
+    return cluster.runCommand("call", room, "import_entries", entries, `--key=${cluster.ready.key}`);
+  };
+  await sendMessage(page, "Before the entries.");
+  await importEntry("The first entry.");
+  await sendMessage(page, "Between the entries.");
+  await waitForText(page, "#messages", "The first entry.");
+  await importEntry("The last entry.");
+  await waitForText(page, "#messages", "The last entry.");
 });
 
 test("transfers and chat continue while the leaders are killed", async (context) => {
