@@ -117,6 +117,18 @@ export function defineArray<T>(element: Codec<T>): Codec<T[]> {
   };
 }
 
+/** Like {@link defineArray}, for a Rust array of `length` elements. */
+export function defineFixedArray<T>(element: Codec<T>, length: number): Codec<T[]> {
+  const array = defineArray(element);
+  return {
+    encode(values) {
+      if (values.length !== length) throw new TypeError(`expected ${length} elements, found ${values.length}`);
+      return array.encode(values);
+    },
+    decode: (item) => array.decode(item),
+  };
+}
+
 export function defineMap<K, V>(keys: Codec<K>, values: Codec<V>): Codec<Map<K, V>> {
   return {
     encode: (map) => new Map([...map].map(([key, value]) => [keys.encode(key), values.encode(value)])),

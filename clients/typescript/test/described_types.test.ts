@@ -34,3 +34,8 @@ test("tuples without elements, or with skipped ones, have the form that serde wr
     assert.deepEqual(decodeValue(StateCodec, state), state);
   assert.deepEqual(decodeValue(ScoreCodec, [1]), [1]);
 });
+
+test("an array of another length than its Rust type is not encoded", () => {
+  assert.deepEqual(decodeValue(StateCodec, StateCodec.encode({ Empty: [] })), { Empty: [] });
+  assert.throws(() => StateCodec.encode({ Empty: [null] }), /^TypeError: .*expected 0 elements, found 1/);
+});

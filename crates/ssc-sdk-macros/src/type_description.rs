@@ -36,6 +36,12 @@ pub fn embed_definition(item: &Item) -> Result<TokenStream> {
             let types = Vec::from_iter(item.fields.iter().map(|field| &field.ty));
             (&item.ident, &item.attrs, &item.generics, describe_fields(&item.fields, &item.attrs)?, types)
         }
+        Item::Enum(item) if has_repr_derive(&item.attrs) => {
+            let representation = item.attrs.iter().find(|attribute| attribute.path().is_ident("repr"));
+            let representation = representation.ok_or_else(|| Error::new_spanned(item, "serde_repr needs #[repr]"))?;
+            let integer_type = format_type(&representation.parse_args()?);
+            (&item.ident, &item.attrs, &item.generics, json!({"alias": integer_type}), Vec::new())
+        }
         Item::Enum(item) => {
             let variants = item.variants.iter().map(describe_variant).collect::<Result<Vec<_>>>()?;
             let variants = Vec::from_iter(variants.into_iter().flatten());
@@ -56,7 +62,7 @@ pub fn embed_definition(item: &Item) -> Result<TokenStream> {
         "name": name,
         "documentation": format_documentation(attributes),
         "shape": shape,
-        "derives_default": is_alias || has_derive(attributes, "Default"),
+        "derives_default": is_alias || (has_derive(attributes, "Default") && !has_repr_derive(attributes)),
     });
     let section = embed_section("ssc_types", &description, Some(identifier), types);
     let identity = (!is_alias).then(|| quote! {
@@ -71,6 +77,11 @@ fn has_derive(attributes: &[Attribute], name: &str) -> bool {
     let derives = attributes.iter().filter(|attribute| attribute.path().is_ident("derive"));
     let mut tokens = derives.flat_map(|attribute| attribute.meta.require_list()).flat_map(|list| list.tokens.clone());
     tokens.any(|token| token.to_string() == name)
+}
+
+/// Returns whether `serde_repr` encodes an enum as its discriminant.
+fn has_repr_derive(attributes: &[Attribute]) -> bool {
+    has_derive(attributes, "Serialize_repr") || has_derive(attributes, "Deserialize_repr")
 }
 
 fn describe_variant(variant: &Variant) -> Result<Option<Value>> {
@@ -164,6 +175,15 @@ mod tests {
     use syn::parse_quote;
 
     use super::*;
+
+    #[test]
+    fn enum_of_serde_repr_is_described_as_its_integer_type() {
+        let item = parse_quote! {
+            #[derive(serde_repr::Serialize_repr)] #[repr(i16)] enum Level { Low = 1 }
+        };
+        let section = embed_definition(&item).unwrap().to_string();
+        assert!(section.contains("alias") && section.contains("i16") && !section.contains("Low"), "{section}");
+    }
 
     #[test]
     fn serde_options_change_the_description_or_are_refused() {

@@ -24,10 +24,10 @@ export type Score = [number];
 export const ScoreCodec: ssc.Codec<Score> = ssc.codec.defer<Score>(() => ssc.codec.defineTuple(ssc.codec.u8));
 
 export type Settings = { state: State, scores: Array<Score>, counts: Map<string, bigint>, children: Array<Settings> };
-export const SettingsCodec: ssc.Codec<Settings> = ssc.codec.defer<Settings>(() => ssc.codec.defineStruct({ state: StateCodec, scores: ssc.codec.defineArray(ScoreCodec), counts: ssc.codec.defineMap(ssc.codec.text, ssc.codec.u64), children: ssc.codec.defineArray(SettingsCodec) }, { state: { getDefault: () => createStateDefault() }, scores: { getDefault: () => Array.from({ length: 2 }, () => createScoreDefault()) }, counts: { getDefault: () => new Map() }, children: { getDefault: () => [] } }));
+export const SettingsCodec: ssc.Codec<Settings> = ssc.codec.defer<Settings>(() => ssc.codec.defineStruct({ state: StateCodec, scores: ssc.codec.defineFixedArray(ScoreCodec, 2), counts: ssc.codec.defineMap(ssc.codec.text, ssc.codec.u64), children: ssc.codec.defineArray(SettingsCodec) }, { state: { getDefault: () => createStateDefault() }, scores: { getDefault: () => Array.from({ length: 2 }, () => createScoreDefault()) }, counts: { getDefault: () => new Map() }, children: { getDefault: () => [] } }));
 
 export type State = "Open" | { Empty: Array<null> } | { Pair: [number] } | "Skipped";
-export const StateCodec: ssc.Codec<State> = ssc.codec.defer<State>(() => ssc.codec.defineEnum({ Open: null, Empty: ssc.codec.defineArray(ssc.codec.unit), Pair: ssc.codec.defineTuple(ssc.codec.u8), Skipped: null }, { Open: { aliases: ["Created"] }, Empty: { aliases: ["Nothing"] } }));
+export const StateCodec: ssc.Codec<State> = ssc.codec.defer<State>(() => ssc.codec.defineEnum({ Open: null, Empty: ssc.codec.defineFixedArray(ssc.codec.unit, 0), Pair: ssc.codec.defineTuple(ssc.codec.u8), Skipped: null }, { Open: { aliases: ["Created"] }, Empty: { aliases: ["Nothing"] } }));
 
 export type Tags = Array<[string, Profile]>;
 export const TagsCodec: ssc.Codec<Tags> = ssc.codec.defer<Tags>(() => ssc.codec.defineArray(ssc.codec.defineTuple(ssc.codec.text, ProfileCodec)));

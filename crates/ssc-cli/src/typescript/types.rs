@@ -102,9 +102,14 @@ impl TypeMapper {
         join_bindings(&Vec::from_iter(rust_types.iter().map(|rust_type| self.map_type(rust_type))))
     }
 
-    fn map_array(&mut self, element: &str, default_length: Option<u32>) -> Binding {
+    /// With `is_fixed`, every value has the `default_length`, if that is known.
+    fn map_array(&mut self, element: &str, default_length: Option<u32>, is_fixed: bool) -> Binding {
         let Binding { type_text, codec, default_value } = self.map_type(element);
-        Binding::new(format!("Array<{type_text}>"), format!("defineArray({codec})")).set_default(match default_length {
+        let codec = match default_length.filter(|_| is_fixed) {
+            Some(length) => format!("defineFixedArray({codec}, {length})"),
+            None => format!("defineArray({codec})"),
+        };
+        Binding::new(format!("Array<{type_text}>"), codec).set_default(match default_length {
             Some(0) => "[]".into(),
             Some(length) => format!("Array.from({{ length: {length} }}, () => {default_value})"),
             None => UNKNOWN_DEFAULT.into(),
@@ -137,7 +142,7 @@ impl TypeMapper {
         }
         if let Some(content) = text.strip_prefix('[') {
             let parts = split_list(content.strip_suffix(']')?, ';');
-            return Some(self.map_array(parts.first()?, parts.get(1).and_then(|length| length.parse().ok())));
+            return Some(self.map_array(parts.first()?, parts.get(1).and_then(|length| length.parse().ok()), true));
         }
         let (path, arguments) = match text.split_once('<') {
             Some((path, arguments)) => (path, split_list(arguments.strip_suffix('>')?, ',')),
@@ -189,7 +194,9 @@ impl TypeMapper {
     fn find_generic_binding(&mut self, name: &str, arguments: &[&str]) -> Option<Binding> {
         let (type_name, function, default_value) = match (name, arguments) {
             ("Box", [content]) => return Some(self.map_type(content)),
-            ("Vec" | "VecDeque" | "BTreeSet" | "HashSet", [element]) => return Some(self.map_array(element, Some(0))),
+            ("Vec" | "VecDeque" | "BTreeSet" | "HashSet", [element]) => {
+                return Some(self.map_array(element, Some(0), false));
+            }
             ("Option", [content]) => {
                 let Binding { type_text, codec, .. } = self.map_type(content);
                 let binding = if self.is_nullable(content, MAX_ALIAS_DEPTH) {
