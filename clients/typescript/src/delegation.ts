@@ -26,7 +26,7 @@ export interface DelegationTerms {
 }
 
 /** Throws a `RangeError`, because the `DecodeError` of an update means that it ran. */
-function decodeField(name: string, text: string, expectedLength: number): Uint8Array {
+export function decodeField(name: string, text: string, expectedLength: number): Uint8Array {
   try {
     return decodeHex(text, expectedLength);
   } catch {

@@ -10,7 +10,7 @@ import {
   joinBytes,
   prefixLength,
 } from "./bytes.js";
-import { type Delegation, encodeDelegation } from "./delegation.js";
+import { type Delegation, decodeField, encodeDelegation } from "./delegation.js";
 import type { ClusterKeys, Signer } from "./keys.js";
 import { Domain, Purpose, buildStatement, computeHash, isServicePrefix } from "./statement.js";
 
@@ -97,7 +97,8 @@ export function computeRequestId(
   { signer, delegation }: Partial<Authentication>,
   reference: Uint8Array,
 ): Promise<Uint8Array> {
-  const sender = encodeOption(delegation ? decodeHex(delegation.account) : signer?.publicKey, (key) => key);
+  const account = delegation ? decodeField("account", delegation.account, 32) : signer?.publicKey;
+  const sender = encodeOption(account, (key) => key);
   return computeHash(Domain.Request, decodeHex(keys.cluster), encodeUint(group), sender, reference);
 }
 

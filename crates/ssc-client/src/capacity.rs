@@ -17,6 +17,8 @@ use crate::{ClientError, PreparedRequest};
 const PERMIT_BYTES: usize = 1024;
 /// How often the waiting submissions are checked for their deadlines and for departed callers.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// The least interval per waiting submission, which keeps the sweeps of a long queue to a small part of the thread's time.
+const SWEEP_INTERVAL_PER_SUBMISSION: Duration = Duration::from_micros(1);
 
 /// The memory for the operations of one client. Clones share it.
 #[derive(Clone)]
@@ -97,7 +99,7 @@ impl AdmissionQueue {
         if self.submissions.is_empty() || now < self.next_sweep_time {
             return;
         }
-        self.next_sweep_time = now + SWEEP_INTERVAL;
+        self.next_sweep_time = now + SWEEP_INTERVAL.max(SWEEP_INTERVAL_PER_SUBMISSION * self.submissions.len() as u32);
         for (index, submission) in std::mem::take(&mut self.submissions).into_iter().enumerate() {
             if now < submission.deadline && !submission.responder.is_closed() {
                 self.submissions.push_back(submission);

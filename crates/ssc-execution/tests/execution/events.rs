@@ -156,6 +156,20 @@ fn many_backlogs_stay_within_the_fuel_of_a_block_and_leave_room_for_queries() {
 }
 
 #[test]
+fn backlogs_of_one_service_do_not_displace_the_subscribers_of_another() {
+    let (mut cluster, [busy_service, quiet_service]) = Cluster::with_services(build_limits(), [0, 0]);
+    cluster.run_update(&busy_service, "emit_events", ("", 1, 1000));
+    cluster.run_update(&quiet_service, "emit_events", ("", 1, 3));
+    for _ in 0..200 {
+        cluster.submit_action(GROUP, None, build_subscription(&busy_service, Some(0)));
+    }
+    let ids = [None, Some(3), Some(0)]
+        .map(|start_index| cluster.submit_action(GROUP, None, build_subscription(&quiet_service, start_index)));
+    assert_eq!(ids.map(|id| decode_grant(&cluster.wait_for_outcome(id)).backlog.events.len()), [0, 0, 3]);
+    cluster.finish_test();
+}
+
+#[test]
 fn upgrade_and_deletion_end_the_leases_in_their_block() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
     for is_upgrade in [true, false] {
