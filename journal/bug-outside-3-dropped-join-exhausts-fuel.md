@@ -6,7 +6,7 @@
 
 **Cause.** Each dropped handle scanned all registered ones.
 
-**Fix.** A drop records the lengths of both lists under its handle, and one pass before the suspension removes the entries below them. A handle that is reused meanwhile keeps its later entries.
+**Fix.** A drop records its handle, and one pass before the suspension removes all of them. The first version caused [vault-1](bug-vault-1-closed-handles-exhaust-memory.md).
 
 **Test.** `timeout_drops_a_large_join_within_its_fuel`, with 8,000 calls.
 

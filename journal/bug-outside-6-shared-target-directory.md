@@ -6,7 +6,7 @@
 
 **Cause.** Cargo identifies a crate by its path within its workspace, and took the older sources for fresh.
 
-**Fix.** A target directory outside the workspace gets one subdirectory per workspace, and is also the directory of intermediate files.
+**Fix.** Any target directory but the workspace's own `target/` gets one subdirectory per workspace, and is also the directory of intermediate files.
 
 **Test.** `crates_of_one_name_get_their_own_modules_in_a_shared_directory`.
 

@@ -28,8 +28,8 @@ struct Executor {
     waiters: RefCell<Vec<Waiter>>,
     /// The handles of all waiters.
     handles: RefCell<Vec<u32>>,
-    /// By handle: the lengths of `waiters` and `handles` when it was last closed. Its entries below them are void.
-    closed_lengths: RefCell<Vec<[usize; 2]>>,
+    /// The handles that were closed after the first registration of this transaction. The host never reuses one.
+    closed_handles: RefCell<Vec<u32>>,
 }
 
 thread_local! {
@@ -40,7 +40,7 @@ thread_local! {
             is_woken: Cell::new(false),
             waiters: RefCell::new(Vec::new()),
             handles: RefCell::new(Vec::new()),
-            closed_lengths: RefCell::new(Vec::new()),
+            closed_handles: RefCell::new(Vec::new()),
         }
     };
 }
@@ -70,12 +70,8 @@ pub(crate) fn register_waiter(handle: u32, other_handles: &mut dyn Iterator<Item
 /// Stops waiting for a handle that is about to be closed. It takes constant time, because a dropped join closes thousands.
 pub(crate) fn unregister_handle(handle: u32) {
     EXECUTOR.with(|executor| {
-        let lengths = [executor.waiters.borrow().len(), executor.handles.borrow().len()];
-        if lengths != [0, 0] {
-            let mut closed_lengths = executor.closed_lengths.borrow_mut();
-            let length = closed_lengths.len().max(handle as usize + 1);
-            closed_lengths.resize(length, [0, 0]);
-            closed_lengths[handle as usize] = lengths;
+        if !executor.handles.borrow().is_empty() {
+            executor.closed_handles.borrow_mut().push(handle);
         }
     });
 }
@@ -114,12 +110,12 @@ impl Executor {
     }
 
     fn remove_closed_handles(&self) {
-        let closed_lengths = self.closed_lengths.take();
-        if !closed_lengths.is_empty() {
-            let get_lengths = |handle: u32| closed_lengths.get(handle as usize).copied().unwrap_or_default();
-            let (mut waiter_indices, mut handle_indices) = (0.., 0..);
-            self.waiters.borrow_mut().retain(|waiter| waiter_indices.next() >= Some(get_lengths(waiter.handle)[0]));
-            self.handles.borrow_mut().retain(|handle| handle_indices.next() >= Some(get_lengths(*handle)[1]));
+        let closed_handles = self.closed_handles.take();
+        if !closed_handles.is_empty() {
+            let closed_handles = BinaryHeap::from(closed_handles).into_sorted_vec();
+            let is_open = |handle: &u32| closed_handles.binary_search(handle).is_err();
+            self.waiters.borrow_mut().retain(|waiter| is_open(&waiter.handle));
+            self.handles.borrow_mut().retain(is_open);
         }
     }
 

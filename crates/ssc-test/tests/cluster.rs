@@ -163,3 +163,11 @@ fn timeout_drops_a_large_join_within_its_fuel() {
     cluster.advance_time_ms(1000);
     assert!(!has_finished.get_reply());
 }
+
+#[test]
+fn dropping_a_handle_costs_no_more_after_a_million_others() {
+    let cluster = TestCluster::new(1);
+    let response = cluster.deploy("dev/service", &read_module(), ()).call::<()>("abandon_sleeps", (1100, 4000));
+    cluster.advance_time_ms(10_000);
+    response.get_reply();
+}

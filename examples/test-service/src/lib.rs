@@ -378,6 +378,16 @@ impl TestService {
         sleep(0).await.is_ok() && has_finished
     }
 
+    /// Opens and drops `count` sleeps in each of `round_count` transactions, and then abandons one that it has polled.
+    #[update]
+    async fn abandon_sleeps(&self, round_count: u32, count: u32) {
+        for _ in 0..round_count {
+            (0..count).for_each(|_| drop(sleep(60_000)));
+            drop(select(pin!(sleep(60_000)), std::future::ready(())).await);
+            sleep(0).await.unwrap();
+        }
+    }
+
     /// Reserves credit for `argument_bytes`, then sends `text`.
     #[update]
     async fn send_reserved(&self, peer: ServiceName, argument_bytes: usize, text_bytes: usize) -> Result<(), Refusal> {

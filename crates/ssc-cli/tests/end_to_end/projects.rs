@@ -127,12 +127,14 @@ fn crates_of_one_name_get_their_own_modules_in_a_shared_directory() {
         fs::write(path.join("src/lib.rs"), format!("#[unsafe(no_mangle)] extern \"C\" fn ssc_update_{project}() {{}}"))
             .unwrap();
     }
-    for variable in ["CARGO_TARGET_DIR", "CARGO_BUILD_BUILD_DIR"] {
+    let shared_paths = [("CARGO_TARGET_DIR", "target"), ("CARGO_BUILD_BUILD_DIR", "build")]
+        .map(|(variable, name)| (variable, directory.path().join(name)));
+    for (variable, path) in shared_paths.into_iter().chain([("CARGO_TARGET_DIR", "../relative".into())]) {
         let [first, second] = projects.map(|project| {
             let mut command = build_command(SSC, directory.path());
             command.args(["build", project, "--json"]).env_remove("CARGO_TARGET_DIR");
-            Output::from(command.env(variable, directory.path().join(variable)).output().unwrap()).parse_json(0)["module"].take()
+            Output::from(command.env(variable, &path).output().unwrap()).parse_json(0)["module"].take()
         });
-        assert_ne!(first, second, "{variable}");
+        assert_ne!(first, second, "{variable}={path:?}");
     }
 }
