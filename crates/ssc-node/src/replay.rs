@@ -104,8 +104,12 @@ pub fn replay_data_directory(arguments: &ReplayArguments) -> Result<ReplayReport
 
 fn run_replay(arguments: &ReplayArguments) -> Result<ReplayReport, FileError> {
     let (replica, (_, mut history)) = (arguments.replica, load_history(&arguments.cluster)?);
-    if history.get_registry().get_group(replica.group).is_none() {
-        let key_path = crate::build_key_path(&arguments.cluster.with_file_name(""), replica);
+    // The directory may be a copy from another member of an added group.
+    for member in 0..=ssc_types::MemberIndex::MAX {
+        if history.get_registry().get_group(replica.group).is_some() {
+            break;
+        }
+        let key_path = crate::build_key_path(&arguments.cluster.with_file_name(""), ReplicaId { member, ..replica });
         merge_history_file(&build_history_path(&key_path), &mut history)?;
     }
     let registry = crate::find_replica_genesis(&history, &arguments.cluster, replica)?;

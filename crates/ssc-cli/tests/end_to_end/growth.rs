@@ -93,6 +93,12 @@ async fn local_cluster_grows_under_load_across_an_interruption() {
     cluster.reserve_added_ports(2);
     cluster.stop_dev(Signal::TERM);
     cluster.run_line("replay --cluster .ssc/cluster.toml --replica 2.0").parse_json(0);
+    // The host of another member has only its own key files.
+    fs::create_dir_all(cluster.get_path("host/keys")).unwrap();
+    for name in ["cluster.toml", "keys/2.1.key.history"] {
+        fs::copy(cluster.get_path(&format!(".ssc/{name}")), cluster.get_path(&format!("host/{name}"))).unwrap();
+    }
+    cluster.run_line("replay --cluster host/cluster.toml --replica 2.0 --data-dir .ssc/data/2.0").parse_json(0);
     fs::remove_dir_all(cluster.get_path(".ssc/data/1.3")).unwrap();
     cluster.start_dev(&["--groups=3"]);
     assert_eq!(cluster.replica_pids.len(), 12);
