@@ -7,7 +7,7 @@
 **Cause.** The test's own hard links kept about 21 of the 40 MiB, and each of four replicas was preparing a log segment of 4 MiB. The disk was full.
 The manual asks for 512 MiB per replica.
 
-**Fix.** The test enlarges the file system to 256 MiB instead. The replicas must still find that space by themselves.
+**Fix.** The test also deletes its links, and adds the 16 MiB of those segments. A first version added 216 MiB, which a second reader found weaker.
 
 **Test.** `replicas_on_one_small_file_system_refuse_growth_and_wait_when_it_is_full`.
 

@@ -1,6 +1,6 @@
 # tools-9: A healthy group with little spare disk space cannot be backed up under overwrites, and the error claims corruption
 
-**Status.** Open. No fix has been tried. [backup_fails_on_full_group.py](../known-bugs/tools/backup_fails_on_full_group.py) is expected to fail.
+**Status.** Open. [backup_fails_on_full_group.py](../known-bugs/tools/backup_fails_on_full_group.py) is expected to fail.
 
 **Found by** a model, as the tester "tools". This is its report; the cause comes from reading the code of that time.
 
@@ -13,3 +13,6 @@
 - **Runs:** 3 of 3. **Control** (1,000 MiB): passes.
 - **Cause:** `close_ended_pins` (`ssc-replica/src/replica/backup.rs`) silently drops every pin while `is_space_short`, to which the pinned files themselves contribute.
   Merges then delete the tables, and `create_backup` gives up after `member_count + 2` attempts.
+
+**Attempt.** The error now says that a merge has replaced the file, and that a member keeps such files only with spare disk space. The backup of the script still fails, after 288 s.
+Its disks have no room for the replaced tables, and the merges rewrite more than the 2 MB/s that it reads, so a new cut does not help either.

@@ -31,7 +31,7 @@ export class Backups {
     this.task = context.watchTask(this.createBackups());
   }
 
-  /** Resolves when at least one backup is complete, and none is in progress. */
+  /** Resolves when a backup that has started after this call is complete. */
   async stopBackups(): Promise<void> {
     this.isStopping = true;
     await this.context.waitForTask("a backup is complete", this.task);
@@ -64,13 +64,14 @@ export class Backups {
   }
 
   private async createBackups(): Promise<void> {
-    while (!this.isStopping || this.backups.length === 0) {
+    for (let isLast = false; !isLast;) {
       await delay(this.random.drawInteger(MAX_PAUSE_MS));
       const [command, startMs] = [["backup", "create", "--cluster", this.clusterPath], performance.now()];
-      // An outage may fail a backup.
+      // A fault may fail a backup. The last one starts after the faults, and must succeed.
+      isLast = this.isStopping;
       const { code, output } = await this.context.runCommand<{ backup: string }>(
         [...command, ...this.storeArguments],
-        [0, 1],
+        isLast ? [0] : [0, 1],
       );
       if (code === 0) this.backups.push({ id: output.backup, startMs });
     }

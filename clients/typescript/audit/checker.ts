@@ -164,6 +164,8 @@ class Checker {
       isUnanimous,
       operation,
     );
+    const hasKey = operation.kind === "Update" && operation.isKeyed;
+    this.requireRule("Idempotency", hasKey || operation.answers.every((it) => it.reason !== "RetryExpired"), operation);
     const requireOutcome = (rule: Rule, isExpected: boolean) =>
       this.requireRule(rule, isExpected || outcome === "Expired", operation);
 

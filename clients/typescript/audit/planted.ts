@@ -288,6 +288,14 @@ const MUTATIONS: Mutation[] = [
       ),
   ],
   [
+    "an update without a key expires as a retry",
+    "Idempotency",
+    (it) =>
+      it.changeFields(it.findUpdate(), ({ answers }) => ({
+        answers: answers.map((answer) => ({ ...answer, reason: "RetryExpired" })),
+      })),
+  ],
+  [
     "a backup lacks an acknowledged update",
     "Backup",
     (it) =>

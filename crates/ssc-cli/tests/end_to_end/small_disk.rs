@@ -76,8 +76,10 @@ fn replicas_on_one_small_file_system_refuse_growth_and_wait_when_it_is_full() {
     fixture.spawn_process("dd", "if=/dev/zero of=.ssc/data/other bs=64k status=none").wait_for_exit();
     let _replicas = fixture.start_replicas();
     fixture.wait_for_phase("disk_full");
-    // Without `other`, the links and the next log segments of four replicas can still exceed 40 MiB.
-    assert_eq!(fixture.spawn_process("mount", "-o remount,size=256m .ssc/data").wait_for_exit().exit_code, Some(0));
+    let arguments = "-r .ssc/data/other .ssc/data/links0 .ssc/data/links1 .ssc/data/links2 .ssc/data/links3";
+    assert_eq!(fixture.spawn_process("rm", arguments).wait_for_exit().exit_code, Some(0));
+    // Each replica may be preparing a log segment of 4 MiB.
+    assert_eq!(fixture.spawn_process("mount", "-o remount,size=56m .ssc/data").wait_for_exit().exit_code, Some(0));
     fixture.wait_for_phase("serving");
     assert_eq!(small.list_lines(), ["first"]);
 }

@@ -181,3 +181,21 @@ fn source_with_several_stalled_streams_is_one_problem() {
 fn long_lists_are_abbreviated() {
     assert_eq!(format_list("group", 0..142), "groups 0, 1, 2, 3, 4, 5, 6, 7 and 134 more");
 }
+
+#[test]
+fn one_member_does_not_decide_the_lag_of_a_stream() {
+    for (wrong_member, lag_ms, wrong_lag_ms) in (0..4).flat_map(|member| [(member, 50, 3_600_000), (member, 9000, 0)]) {
+        let problems = diagnose_cluster(|member, details| {
+            details.streams = vec![ssc_types::StreamStatus {
+                peer: GroupId(1),
+                generation: 0,
+                sent_count: 1,
+                acknowledged_count: 0,
+                inducted_count: 0,
+                lag_ms: if member == wrong_member { wrong_lag_ms } else { lag_ms },
+                refuses_calls: false,
+            }];
+        });
+        assert_eq!(problems.is_empty(), lag_ms < 3000, "member {wrong_member}: {problems:?}");
+    }
+}

@@ -62,13 +62,20 @@ fn run_load(old: &OldCluster, inject_faults: impl FnOnce(&dyn Fn(u64))) -> Vec<T
         loop {
             let action = build_update(&counters[source], "move_to", &(&counters[1 - source].name, AMOUNTS[source]));
             let request = old.sign_request(source as u16, action);
-            while old.try_request(&request).is_none() || is_stopping.load(Ordering::Relaxed) {
+            let receipt = loop {
+                let receipt = old.try_request(&request);
                 if is_stopping.load(Ordering::Relaxed) {
                     return (source, count, request);
                 }
+                if let Some(receipt) = receipt {
+                    break receipt;
+                }
+            };
+            // A group refuses calls to one that acknowledges late.
+            if ssc_client::decode_cbor::<Result<u64, Value>>(receipt.get_reply()).unwrap().is_ok() {
+                count += 1;
+                total_count.fetch_add(1, Ordering::Relaxed);
             }
-            count += 1;
-            total_count.fetch_add(1, Ordering::Relaxed);
         }
     };
     std::thread::scope(|scope| {
