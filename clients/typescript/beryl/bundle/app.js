@@ -508,6 +508,9 @@ var MAX_IDEMPOTENCY_KEY_BYTES = 128;
 async function computeNameHash(service) {
   return new DataView((await computeHash(Domain.Name, encodeText(service))).buffer).getBigUint64(0);
 }
+async function routeService(keys, service) {
+  return routeHash(keys, await computeNameHash(service));
+}
 function routeHash(keys, hash) {
   return keys.groups.findLastIndex(
     (group, index) => index === 0 || group?.first_slot > 0 && group.first_slot <= hash >> 48n
@@ -541,13 +544,23 @@ function encodeOptions({ delegation, idempotencyKey }) {
   if (delegation === void 0 && idempotencyKey === void 0) return void 0;
   return joinBytes([encodeOption(delegation, encodeDelegation), encodeOption(idempotencyKey, encodeIdempotencyKey)]);
 }
+function computeRequestId(keys, group, { signer, delegation }, reference) {
+  const account = delegation ? decodeField("account", delegation.account, 32) : signer?.publicKey;
+  const sender = encodeOption(account, (key) => key);
+  return computeHash(Domain.Request, decodeHex(keys.cluster), encodeUint(group), sender, reference);
+}
+function readService(request) {
+  const reader = new Reader(request.body.subarray(request.nonce.length));
+  reader.readUint();
+  const hasCall = [ActionKind.Update, ActionKind.Query, ActionKind.Subscribe].includes(reader.readUint());
+  return hasCall ? decodeText(reader.readBytes()) : void 0;
+}
 async function prepareRequest(keys, group, authentication, action, expiryMs, nonce = crypto.getRandomValues(new Uint8Array(16))) {
   const { signer, delegation } = authentication ?? {};
   expiryMs = Math.min(expiryMs, delegation?.expiry_ms ?? Infinity);
   const [expiry, options] = [encodeUint(expiryMs), encodeOptions(authentication ?? {})];
   const reference = joinBytes([nonce, expiry, await computeHash(Domain.Action, action, options ?? [])]);
-  const sender = encodeOption(delegation ? decodeHex(delegation.account) : signer?.publicKey, (key) => key);
-  const id = await computeHash(Domain.Request, decodeHex(keys.cluster), encodeUint(group), sender, reference);
+  const id = await computeRequestId(keys, group, { signer, delegation }, reference);
   const signature = await signer?.signStatement(buildStatement(keys, Purpose.Request, group, 0, id));
   const trailer = encodeOption(
     signer,
@@ -575,9 +588,9 @@ var AddedGroups = class {
    *
    * @throws VerificationError if another group has certified another key.
    */
-  async learnGroup(group, certifier, signal) {
+  async learnGroup(group, certifier, limits) {
     if (group < this.exportedCount || this.entries.get(group)?.certifiers.has(certifier)) return true;
-    const key = await this.fetchFirstKey(group, certifier, signal).catch(() => void 0);
+    const key = await this.fetchFirstKey(group, certifier, limits).catch(() => void 0);
     if (typeof key !== "string") return false;
     const entry = this.entries.get(group) ?? { firstKey: key, certifiers: /* @__PURE__ */ new Set() };
     if (entry.firstKey !== key) {
@@ -590,16 +603,18 @@ var AddedGroups = class {
     this.keys.groups[group] ??= { first_slot: 0, epoch: 0, key };
     return true;
   }
-  /** As `learnGroup`, for a request that another client has prepared. Any exported group may have sent that client there. */
-  async learnStoredGroup(group, signal) {
-    if (group < this.exportedCount) return true;
-    const results = Array.from(
-      { length: this.exportedCount },
-      (_, certifier) => this.learnGroup(group, certifier, signal)
-    );
+  /**
+   * As `learnGroup`, for a request that another client has prepared. The group to which its service hashes has sent that
+   * client there. Without a service, any exported group may have.
+   */
+  async learnStoredGroup(request, limits) {
+    if (request.group < this.exportedCount) return true;
+    const service = readService(request);
+    const certifiers = service === void 0 ? [...Array(this.exportedCount).keys()] : [await routeService(this.keys, service)];
+    const results = certifiers.map((certifier) => this.learnGroup(request.group, certifier, limits));
     return (await Promise.all(results)).every(Boolean);
   }
-  async fetchFirstKey(group, certifier, signal) {
+  async fetchFirstKey(group, certifier, limits) {
     const signer = await SigningKey.generateKey();
     const action = joinBytes([[ActionKind.Inspect, GET_FIRST_GROUP_KEY], encodeUint(group)]);
     const prepareRead = () => {
@@ -607,7 +622,7 @@ var AddedGroups = class {
       return prepareRequest(this.keys, certifier, { signer }, action, expiryMs);
     };
     for (let attemptCount = 0; attemptCount < 2; attemptCount++) {
-      const { outcome } = await this.gateways.sendRequest(await prepareRead(), { signal, prepareRead });
+      const { outcome } = await this.gateways.sendRequest(await prepareRead(), { ...limits, prepareRead });
       if (outcome.kind === "replied") return decodeCbor(outcome.value);
       this.clock.setCorrection(certifier, outcome.timeMs);
     }
@@ -895,11 +910,15 @@ var Gateways = class {
   }
   options;
   index = 0;
+  /** The groups whose last request has ended without a certified outcome. */
+  failedGroups = /* @__PURE__ */ new Set();
   async sendRequest(request, options) {
-    const { gateways, timeoutMs = DEFAULT_TIMEOUT_MS, attemptTimeoutMs = 15e3 } = this.options;
-    const { signal, prepareRead, isStreamed = false } = options;
-    const deadlineMs = performance.now() + timeoutMs;
+    const { gateways, attemptTimeoutMs = 15e3 } = this.options;
+    const { signal, deadlineMs, prepareRead, isStreamed = false } = options;
     const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
+    if (getRemainingMs() <= 0) {
+      throw new UnknownOutcomeError(request, new Error("timeoutMs has passed before the request was sent"));
+    }
     const refusingIndices = /* @__PURE__ */ new Set();
     let retryAfterMs = 0;
     for (let attemptCount = 1, index = this.index; ; attemptCount++, index = (index + 1) % gateways.length) {
@@ -909,6 +928,7 @@ var Gateways = class {
       let error;
       try {
         const outcome = await this.runAttempt(exchange, attempt, request, isStreamed);
+        this.failedGroups.delete(request.group);
         if (!isStreamed || outcome.kind !== "replied") exchange.close();
         const isTransient = outcome.kind === "unknown" && (outcome.reason === "Overloaded" || prepareRead !== void 0 && outcome.reason === "Replayed");
         if (!isTransient) return { request, outcome, exchange, reportFault: (error2) => this.reportFault(index, error2) };
@@ -927,6 +947,7 @@ var Gateways = class {
       const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (roundCount - 1), MAX_BACKOFF_MS);
       const delayMs = Number.isInteger(roundCount) ? Math.max(backoffMs, retryAfterMs) * (1 + Math.random() / 2) : 0;
       if (refusingIndices.size === gateways.length || delayMs >= getRemainingMs()) {
+        this.failedGroups.add(request.group);
         throw new UnknownOutcomeError(request, error);
       }
       await waitForDelay(delayMs, signal);
@@ -1192,6 +1213,9 @@ function leavesKeyFree(outcome) {
   return outcome.kind === "rejected" || outcome.kind === "expired" || outcome.kind === "moved";
 }
 var MIN_REFERENCE_BYTES = 16 + 1 + 32;
+var MAX_DELEGATION_LIFETIME_MS = 90 * 864e5;
+var STEP_TIMEOUT_DIVISOR = 4;
+var LAST_HOP_DIVISOR = 8;
 var Client = class {
   gateways;
   routes;
@@ -1200,6 +1224,7 @@ var Client = class {
   ownRequests = /* @__PURE__ */ new WeakSet();
   clock = new ClientClock();
   options;
+  timeoutMs;
   constructor(options) {
     const { clusterKeys, signer, delegation } = options;
     validateClusterKeys(clusterKeys);
@@ -1209,6 +1234,7 @@ var Client = class {
       throw new RangeError(`the delegation needs the signer of the device ${delegation.device}`);
     }
     this.options = { ...options, clusterKeys: { ...clusterKeys, groups: [...clusterKeys.groups] } };
+    this.timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
     this.gateways = new Gateways(this.options);
     this.routes = new Routes(this.options.clusterKeys);
     this.addedGroups = new AddedGroups(this.options.clusterKeys, this.gateways, this.clock);
@@ -1219,8 +1245,9 @@ var Client = class {
   }
   /** Runs an update method at most once, and returns its certified reply. */
   async update(call, options = {}) {
-    const operation = await this.describeUpdate(call, options.idempotencyKey);
-    const { request, outcome } = await this.runOperation(operation, options);
+    const limits = this.createLimits(options);
+    const operation = await this.describeUpdate(call, options.idempotencyKey, limits);
+    const { request, outcome } = await this.runOperation(operation, { ...limits, onPrepared: options.onPrepared });
     return decodeReply(request, outcome, call.reply);
   }
   /** Runs a query method as a certified read, which reflects every update that was acknowledged before it. */
@@ -1243,58 +1270,120 @@ var Client = class {
   }
   /** Signs an update for `submit`. */
   async prepareUpdate(call, idempotencyKey) {
-    return this.signOperation(await this.describeUpdate(call, idempotencyKey));
+    const limits = this.createLimits({});
+    const operation = await this.describeUpdate(call, idempotencyKey, limits);
+    if (this.isDelegationUntimely(operation.group)) await this.refreshCorrection(operation.group, limits);
+    return this.signOperation(operation);
   }
   /** Sends an update until its outcome is certified. Submitting it again returns the recorded outcome. */
   async submit(request, options = {}) {
-    await this.learnRequestGroup(request, options.signal);
-    const response = await this.gateways.sendRequest(request, { signal: options.signal });
+    const limits = this.createLimits(options);
+    await this.learnRequestGroup(request, limits);
+    const response = await this.gateways.sendRequest(request, limits);
     this.correctClock(response);
-    await this.learnRoute(response.outcome, options.signal);
+    await this.learnRoute(response.outcome, limits);
     return response.outcome;
   }
-  /** Returns the certified status of an earlier update of the same account, without running it. */
+  /**
+   * Returns the certified status of an earlier update of the same account, without running it. For that of another account
+   * or cluster, it throws an `UnknownOutcomeError`.
+   */
   async lookup(request, options = {}) {
-    const action = joinBytes([[ActionKind.Lookup], request.reference]);
-    await this.learnRequestGroup(request, options.signal);
+    const [action, limits] = [joinBytes([[ActionKind.Lookup], request.reference]), this.createLimits(options)];
+    const id = await computeRequestId(this.options.clusterKeys, request.group, this.options, request.reference);
+    if (this.options.signer && encodeHex(id) !== encodeHex(request.id)) {
+      const cause = "it is of another account or cluster than this client; submit it again, which needs no key";
+      throw new UnknownOutcomeError(request, new Error(cause));
+    }
+    await this.learnRequestGroup(request, limits);
     try {
-      return (await this.runOperation({ group: request.group, action, isSigned: true }, options)).outcome;
+      return (await this.runOperation({ group: request.group, action, isSigned: true }, limits)).outcome;
     } catch (error) {
       throw error instanceof UnknownOutcomeError ? new UnknownOutcomeError(request, error.cause) : error;
     }
   }
-  async describeUpdate(call, idempotencyKey) {
-    const action = encodeCall(ActionKind.Update, call.service, call.method, encodeCbor(call.argument));
-    return {
-      group: await this.routes.routeService(call.service),
-      action,
-      isSigned: true,
-      idempotencyKey
-    };
+  createLimits({ signal }) {
+    return { signal, deadlineMs: performance.now() + this.timeoutMs };
   }
-  async runRead(service, action, { isAnonymous, signal }) {
+  /** Returns the limits of a step that must leave time for another one. */
+  createStepLimits({ signal, deadlineMs }) {
+    return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + this.timeoutMs / STEP_TIMEOUT_DIVISOR) };
+  }
+  async describeUpdate(call, idempotencyKey, limits) {
+    const action = encodeCall(ActionKind.Update, call.service, call.method, encodeCbor(call.argument));
+    return { group: await this.findGroup(call.service, limits), action, isSigned: true, idempotencyKey };
+  }
+  async runRead(service, action, options) {
+    const [limits, isSigned] = [this.createLimits(options), !options.isAnonymous && !!this.options.signer];
     const group = await this.routes.routeService(service);
-    return this.runOperation({ group, action, isSigned: !isAnonymous && !!this.options.signer }, { signal });
+    if (!this.gateways.failedGroups.has(group) && group !== await routeService(this.options.clusterKeys, service)) {
+      try {
+        const response = await this.runOperation({ group, action, isSigned }, this.createStepLimits(limits));
+        if (response.outcome.kind !== "moved") return response;
+      } catch (error) {
+        if (!(error instanceof UnknownOutcomeError) || limits.signal?.aborted) throw error;
+      }
+    }
+    return this.runOperation({ group: await this.findGroup(service, limits), action, isSigned }, limits);
+  }
+  /**
+   * Returns the group for `service`. A group that has failed cannot report that the service has left it, so the client then
+   * follows the routes from the group to which the name hashes. The learned route stays unless they end at another group.
+   */
+  async findGroup(service, operationLimits) {
+    const [group, keys] = [await this.routes.routeService(service), this.options.clusterKeys];
+    if (!this.gateways.failedGroups.has(group)) return group;
+    const action = encodeCall(ActionKind.Query, service, "authorize_subscription", new Uint8Array());
+    const limits = this.createStepLimits(operationLimits);
+    let host = await routeService(keys, service);
+    for (let hopCount = 0; host !== group && hopCount < keys.groups.length; hopCount++) {
+      const probe = await prepareRequest(keys, host, void 0, action, 0);
+      const outcome = (await this.gateways.sendRequest(probe, limits).catch(() => void 0))?.outcome;
+      if (!outcome) break;
+      if (outcome.kind !== "moved") {
+        const hash = await computeNameHash(service);
+        this.routes.learnRoute(group, { group: host, firstHash: hash, lastHash: hash });
+        return host;
+      }
+      if (!await this.addedGroups.learnGroup(outcome.route.group, host, limits)) break;
+      host = outcome.route.group;
+    }
+    return group;
+  }
+  computeExpiryMs(group) {
+    const { clusterKeys, requestLifetimeMs = 3e4 } = this.options;
+    const lifetimeMs = Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2);
+    return Math.floor(this.clock.readCorrectedTimeMs(group) + lifetimeMs);
+  }
+  /**
+   * Returns whether the delegation has expired or lasts too long by the client's time. Replicas decline such a request
+   * without a certified time, so only `refreshCorrection` can show that the clock is wrong.
+   */
+  isDelegationUntimely(group) {
+    const expiryMs = this.options.delegation?.expiry_ms;
+    if (expiryMs === void 0) return false;
+    const isTooLong = expiryMs - this.computeExpiryMs(group) > MAX_DELEGATION_LIFETIME_MS;
+    return isTooLong || expiryMs < this.clock.readCorrectedTimeMs(group);
   }
   async signOperation({ group, action, isSigned, idempotencyKey }) {
-    const { clusterKeys, signer, delegation, requestLifetimeMs = 3e4 } = this.options;
+    const { clusterKeys, signer, delegation } = this.options;
     if (isSigned && !signer) throw new TypeError("the operation needs the client option signer");
     const timeMs = this.clock.readCorrectedTimeMs(group);
     if (isSigned && delegation && delegation.expiry_ms < timeMs) {
       throw new DelegationExpiredError(delegation.expiry_ms);
     }
-    const expiryMs = Math.floor(timeMs + Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2));
     const authentication = isSigned && signer ? { signer, delegation, idempotencyKey } : void 0;
-    const request = await prepareRequest(clusterKeys, group, authentication, action, expiryMs);
+    const request = await prepareRequest(clusterKeys, group, authentication, action, this.computeExpiryMs(group));
     this.ownRequests.add(request);
     return request;
   }
   /** Signs and sends `operation`, and does so once more if the first request has only shown that the clock was wrong. */
-  async runOperation(operation, { signal, onPrepared }) {
-    if (operation.isSigned && this.clock.isCorrectionStale(operation.group)) {
-      await this.refreshCorrection(operation.group, signal);
+  async runOperation(operation, options) {
+    const { group, isSigned } = operation;
+    if (isSigned && (this.clock.isCorrectionStale(group) || this.isDelegationUntimely(group))) {
+      await this.refreshCorrection(group, options);
     }
-    const [kind, sendRequest] = [operation.action[0], () => this.sendOperation(operation, { signal, onPrepared })];
+    const [kind, sendRequest] = [operation.action[0], () => this.sendOperation(operation, options)];
     const response = await sendRequest();
     const skew = this.correctClock(response, kind === ActionKind.Lookup);
     if (!skew) return response;
@@ -1308,47 +1397,49 @@ var Client = class {
     return retry;
   }
   /** Signs and sends `operation`. It follows the service only on the proof that the previous request never runs. */
-  async sendOperation(operation, { signal, onPrepared }) {
+  async sendOperation(operation, { onPrepared, ...limits }) {
     const [kind, signRequest] = [operation.action[0], () => this.signOperation(operation)];
     const [prepareRead, isStreamed] = [
       kind === ActionKind.Update ? void 0 : signRequest,
       kind === ActionKind.Subscribe
     ];
-    const deadlineMs = performance.now() + (this.options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+    const hopDeadlineMs = limits.deadlineMs - this.timeoutMs / LAST_HOP_DIVISOR;
     for (let hopCount = 0; ; hopCount++) {
       const request = await signRequest();
       await onPrepared?.(request);
-      const response = await this.gateways.sendRequest(request, { signal, prepareRead, isStreamed });
+      const response = await this.gateways.sendRequest(request, { ...limits, prepareRead, isStreamed });
       if (response.outcome.kind !== "moved" || kind === ActionKind.Lookup) return response;
-      if (!await this.learnRoute(response.outcome, signal)) return response;
+      if (!await this.learnRoute(response.outcome, limits)) return response;
       operation.group = response.outcome.route.group;
-      await waitForDelay(computeHopDelayMs(hopCount), signal);
-      if (signal?.aborted || performance.now() >= deadlineMs) return response;
+      const delayMs = computeHopDelayMs(hopCount);
+      if (performance.now() + delayMs >= hopDeadlineMs) return response;
+      await waitForDelay(delayMs, limits.signal);
+      if (limits.signal?.aborted) return response;
     }
   }
   /** Returns whether `outcome` has a route that the client can follow. */
-  async learnRoute(outcome, signal) {
-    if (outcome.kind !== "moved" || !await this.addedGroups.learnGroup(outcome.route.group, outcome.group, signal))
+  async learnRoute(outcome, limits) {
+    if (outcome.kind !== "moved" || !await this.addedGroups.learnGroup(outcome.route.group, outcome.group, limits))
       return false;
     this.routes.learnRoute(outcome.group, outcome.route);
     return true;
   }
-  async learnRequestGroup(request, signal) {
+  async learnRequestGroup(request, limits) {
     if (this.ownRequests.has(request)) return;
     try {
-      if (await this.addedGroups.learnStoredGroup(request.group, signal)) return;
+      if (await this.addedGroups.learnStoredGroup(request, limits)) return;
     } catch (error) {
       throw new UnknownOutcomeError(request, error);
     }
-    throw new UnknownOutcomeError(request, new Error(`not all groups certify the key of group ${request.group}`));
+    throw new UnknownOutcomeError(request, new Error(`the key of group ${request.group} is not certified`));
   }
   /** Certifies the time of `group` with an expired lookup. After an error, the correction stays. */
-  async refreshCorrection(group, signal) {
+  async refreshCorrection(group, limits) {
     const { clusterKeys, signer } = this.options;
     if (!signer) return;
     const action = joinBytes([[ActionKind.Lookup], new Uint8Array(MIN_REFERENCE_BYTES)]);
     const request = await prepareRequest(clusterKeys, group, { signer }, action, 0);
-    const response = await this.gateways.sendRequest(request, { signal }).catch(() => void 0);
+    const response = await this.gateways.sendRequest(request, limits).catch(() => void 0);
     if (response) this.clock.setCorrection(group, response.outcome.timeMs);
   }
   /** Corrects the clock and returns the error, if `outcome` shows that `request` was signed with a wrong clock. */
@@ -1371,6 +1462,7 @@ __export(codec_exports, {
   defer: () => defer,
   defineArray: () => defineArray,
   defineEnum: () => defineEnum,
+  defineFixedArray: () => defineFixedArray,
   defineMap: () => defineMap,
   defineNestedOption: () => defineNestedOption,
   defineOption: () => defineOption,
@@ -1477,6 +1569,16 @@ function defineArray(element) {
   return {
     encode: (values) => values.map((value) => element.encode(value)),
     decode: (item) => anyArray.decode(item).map((value) => element.decode(value))
+  };
+}
+function defineFixedArray(element, length) {
+  const array = defineArray(element);
+  return {
+    encode(values) {
+      if (values.length !== length) throw new TypeError(`expected ${length} elements, found ${values.length}`);
+      return array.encode(values);
+    },
+    decode: (item) => array.decode(item)
   };
 }
 function defineMap(keys, values) {
@@ -1901,6 +2003,7 @@ var Beryl = class {
   }
   /** Sends the pending messages in order. `reportProgress` gets those that remain, and the error of a failed one. */
   async sendMessages(reportProgress) {
+    reportProgress(await this.storage.readValue("pendingMessages") ?? []);
     await navigator.locks.request("beryl-chat", async () => {
       let messages = await this.storage.readValue("pendingMessages") ?? [];
       reportProgress(messages);
@@ -2080,10 +2183,11 @@ var Chat = class {
     try {
       this.channel.postMessage(this.subscription.serviceId);
       this.setServiceId(this.subscription.serviceId);
-      await this.readMessages(await this.readLastSequence());
       for (; ; ) {
+        await this.readMessages(await this.readLastSequence());
         for await (const { value } of this.subscription) {
           this.channel.postMessage("message");
+          await this.readMessages(value.sequence - 1n);
           this.addMessage(await this.beryl.completeMessage(value));
         }
         const { nextIndex: startIndex, serviceId } = this.subscription;
@@ -2205,10 +2309,17 @@ function handleAttemptError(error) {
     showWarning("The gateway sent a reply or an event that the cluster did not certify. It was discarded.");
   }
 }
+var chatErrorChannel = new BroadcastChannel("beryl-chat-errors");
+chatErrorChannel.onmessage = ({ data }) => showChatError(String(data));
+function showChatError(text2) {
+  showFormError("#chat-form", `${findElement("#chat-form output").textContent} ${text2}`.trim());
+}
 function showPendingMessages(messages, error) {
   const createItem = ({ text: text2 }) => Object.assign(document.createElement("li"), { dir: "auto", textContent: text2 });
   findElement("#pending-messages").replaceChildren(...messages.map(createItem));
-  if (error) showFormError("#chat-form", `${findElement("#chat-form output").textContent} ${error.message}`.trim());
+  if (!error) return;
+  showChatError(error.message);
+  chatErrorChannel.postMessage(error.message);
 }
 function showFormError(form, error) {
   Object.assign(findElement(`${form} output`), { className: "is-error", textContent: describeError(error) });

@@ -408,6 +408,17 @@ export class TestServiceCalls {
     };
   }
 
+  /** Opens and drops `count` sleeps in each of `round_count` transactions, and then abandons one that it has polled. */
+  abandonSleeps(roundCount: number, count: number): ssc.Call<"update", null> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "abandon_sleeps",
+      argument: [ssc.codec.u32.encode(roundCount), ssc.codec.u32.encode(count)],
+      reply: ssc.codec.unit,
+    };
+  }
+
   /** Reserves credit for `argument_bytes`, then sends `text`. */
   sendReserved(peer: string, argumentBytes: number, textBytes: number): ssc.Call<"update", ssc.Result<null, Refusal>> {
     return {
