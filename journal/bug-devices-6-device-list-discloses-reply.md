@@ -15,7 +15,7 @@ the update or ends for a cause that is evidently not its device (`has_cause_besi
 
 | Evidence | Why the cause is not the device |
 |---|---|
-| Each read has the value that the update got, or is of an entry that the update has rewritten | Only the update itself has changed an input |
+| A device has sent the update, and each read has the value that the update got, or is of an entry that the update has rewritten | Only the update itself has changed an input |
 | It ends at the last read of the account key, after a read of its own or at an entry that the update has rewritten | That step follows the check |
 | The account key has sent the update, and gets the same error | That signer was admitted |
 
@@ -37,10 +37,11 @@ Withholding there would withhold from the methods on the right, which are ordina
 
 ## Test
 
-`refused_devices::generated` builds 640 methods from maps and lists that allow, deny or flag, with counters, audit writes, awaits and four positions of the check. It leaves
-out the cases above. Before the fix, 736 retries were disclosed and 21 ordinary ones withheld.
+`refused_devices::generated` builds 2,560 methods from maps and lists that allow, deny or flag, with counters, audit writes, awaits and four positions of the check. It leaves
+out the cases above. Before the fix, in the first 640 methods, 736 retries were disclosed and 21 ordinary ones withheld.
 
-**Failed attempt.** The first version looked only for values that had gained the device. The test then disclosed the reply of an allow list inside the balance.
+**Failed attempts.** The first version looked only for values that had gained the device. The test then disclosed the reply of an allow list inside the balance.
+The second also accepted the inputs of an update of the account key, which disclosed it for a null reply.
 
 ## Cost
 

@@ -133,10 +133,10 @@ fn has_cause_beside_device(trial: &Trial, account_trial: &Trial, record: &KeyRec
     let has_later_step = trace.has_same_last_read(&account_trial.trace)
         && (trace.has_additional_read(&account_trial.trace)
             || (names_cause && trace.ends_at_rewritten_entry(&first_reads)));
-    trace.has_device_entries(&first_reads)
-        && (has_admitted_signer
-            || has_later_step
-            || trace.has_first_inputs(&first_reads, is_first_signer || names_cause))
+    // The inputs of the account key do not show whether a device is admitted.
+    let has_first_inputs =
+        record.binding.device.is_some() && trace.has_first_inputs(&first_reads, is_first_signer || names_cause);
+    trace.has_device_entries(&first_reads) && (has_admitted_signer || has_later_step || has_first_inputs)
 }
 
 /// Returns whether a waiting retry, which [`may_receive_outcome`] has admitted, loses the outcome by a later check.

@@ -231,7 +231,7 @@ impl Method {
 #[test]
 fn generated_method_gives_its_outcome_to_no_refused_device_and_if_ordinary_to_each_admitted_one() {
     let mut violations = String::new();
-    for seed in read_seeds(16) {
+    for seed in read_seeds(64) {
         let (mut cluster, mut random) = (Cluster::new(1, build_limits()), StdRng::seed_from_u64(seed));
         let methods = Vec::from_iter((1..=METHOD_COUNT).map(|index| Method::generate_method(index, &mut random)));
         let source = format!("(module {PRELUDE} {})", String::from_iter(methods.iter().map(Method::build_source)));
