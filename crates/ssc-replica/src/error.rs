@@ -73,6 +73,9 @@ pub enum PeerError {
     /// A message for members came from another group, or a stream message came from a member.
     #[error("replica {0} may not send this kind of message")]
     WrongSender(ReplicaId),
+    /// A member has restarted the comparison of histories too often.
+    #[error("replica {0} restarts the exchange of history tips faster than its budget allows")]
+    TipExchangeRate(ReplicaId),
     /// A batch is invalid.
     #[error("invalid batch: {0}")]
     Batch(#[from] BatchError),

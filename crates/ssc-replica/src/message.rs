@@ -77,7 +77,7 @@ pub enum PeerMessage {
     ShareContribution(ShareContribution),
     /// The sender has verified the batches with these digests.
     Attestation(Vec<Digest>),
-    /// The first message of a connection within a group. On an open one, it starts the exchange of tips again.
+    /// The first message of a connection within a group. It also answers a [`Self::TipRequest`], and is never answered itself.
     HistoryTip(HistoryTip),
     /// The [`Self::HistoryTip`] of the recipient is not on the certified chain of the sender.
     Forked,
@@ -89,16 +89,16 @@ pub enum PeerMessage {
     ViewStart(BlockId),
     /// The recipient starts from another genesis than the sender.
     OtherGenesis,
+    /// A [`Self::HistoryTip`] that starts the exchange of tips again on an open connection.
+    TipRequest(HistoryTip),
 }
 
 impl PeerMessage {
     /// Returns whether a joining member needs the message to follow the group and to generate the next key.
     pub(crate) fn is_open_to_joining_member(&self) -> bool {
         matches!(self, Self::GetBatches { .. } | Self::GetBlocks { .. } | Self::SyncRequest(_) | Self::KeyGeneration(_))
-            || matches!(
-                self,
-                Self::HistoryTip(_) | Self::Forked | Self::TipUpdate(_) | Self::ViewStart(_) | Self::OtherGenesis
-            )
+            || matches!(self, Self::HistoryTip(_) | Self::TipUpdate(_) | Self::TipRequest(_) | Self::ViewStart(_))
+            || matches!(self, Self::Forked | Self::OtherGenesis)
     }
 
     /// Batches share the priority of consensus, because a vote waits for them, and a proposal that overtook the

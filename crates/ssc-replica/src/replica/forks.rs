@@ -31,8 +31,15 @@ use ssc_types::{
 };
 
 use super::Replica;
-use crate::error::ReplicaError;
+use crate::error::{PeerError, ReplicaError};
 use crate::message::PeerMessage;
+use crate::serve_budget::ServeBudget;
+
+/// The cost of a repeated exchange of tips. It allows a burst of 16, and 64 per second.
+const TIP_EXCHANGE_COST_BYTES: usize = 1 << 20;
+
+/// [`PeerMessage::HistoryTip`] or [`PeerMessage::TipRequest`].
+type TipMessageBuilder = fn(HistoryTip) -> PeerMessage;
 
 /// The newest blocks of a member.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -114,6 +121,8 @@ pub(super) struct ForkGuard {
     /// The tip of the last [`PeerMessage::TipUpdate`].
     announced_tip: HistoryTip,
     genesis_digest: OnceCell<Digest>,
+    /// Each outlives its connection. An honest member may exhaust its budget for requests, so that one cannot be used.
+    exchange_budgets: BTreeMap<MemberIndex, ServeBudget>,
 }
 
 impl ForkGuard {
@@ -161,13 +170,19 @@ impl Replica {
     }
 
     /// Starts a new connection to `member`, or ends a deferral.
-    pub(super) fn send_history_tip(&mut self, member: MemberIndex) -> HistoryTip {
+    fn send_history_tip(&mut self, member: MemberIndex, build_message: TipMessageBuilder) -> HistoryTip {
         if let Some(start) = self.log.view_starts.get_newest_start() {
             self.outbox.send_member(member, &PeerMessage::ViewStart(start));
         }
         let tip = self.build_history_tip();
-        self.outbox.send_member(member, &PeerMessage::HistoryTip(tip));
+        self.outbox.send_member(member, &build_message(tip));
         tip
+    }
+
+    /// Ignores the messages of `member` until its tip arrives.
+    pub(super) fn start_tip_exchange(&mut self, member: MemberIndex, build_message: TipMessageBuilder) {
+        let sent_tip = self.send_history_tip(member, build_message);
+        self.membership.fork_guard.add_member(member, sent_tip);
     }
 
     /// Sends the tip to all peers if it has changed by other means than the proposals of a leader.
@@ -191,11 +206,17 @@ impl Replica {
         }
     }
 
+    /// The answer is no request, so the exchange ends. Two requests that cross answer each other.
+    pub(super) fn handle_tip_request(&mut self, now: Now, peer: ReplicaId, tip: HistoryTip) -> Result<(), PeerError> {
+        if self.membership.fork_guard.open_members.contains_key(&peer.member) {
+            self.repeat_tip_exchange(now, peer, PeerMessage::HistoryTip)?;
+        }
+        self.handle_history_tip(now, peer, tip);
+        Ok(())
+    }
+
     /// Both sides decide on a deferral from the same two tips.
     pub(super) fn handle_history_tip(&mut self, now: Now, peer: ReplicaId, tip: HistoryTip) {
-        if self.membership.fork_guard.open_members.contains_key(&peer.member) {
-            self.repeat_tip_exchange(now, peer);
-        }
         let guard = &mut self.membership.fork_guard;
         if guard.deferring_members.remove(&peer.member) {
             return self.check_history_tip(now, peer, tip, false);
@@ -215,21 +236,39 @@ impl Replica {
     }
 
     /// Each side discards the messages before the tip of the other one, and sends them again as on a new connection.
-    fn repeat_tip_exchange(&mut self, now: Now, peer: ReplicaId) {
+    ///
+    /// Above the budget of `peer`, the error closes the connection. A dropped tip would leave `peer` waiting for the answer.
+    fn repeat_tip_exchange(
+        &mut self,
+        now: Now,
+        peer: ReplicaId,
+        build_message: TipMessageBuilder,
+    ) -> Result<(), PeerError> {
+        let budget = self.membership.fork_guard.exchange_budgets.entry(peer.member).or_default();
+        if !budget.admit_request(now.monotonic) {
+            return Err(PeerError::TipExchangeRate(peer));
+        }
+        budget.charge_item(now.monotonic, TIP_EXCHANGE_COST_BYTES);
         self.handle_peer_disconnected(now, peer);
-        self.handle_peer_connected(now, peer);
+        self.start_tip_exchange(peer.member, build_message);
+        Ok(())
     }
 
     /// Records the tip that `message` of `peer` shows, and applies the rules of a new connection before its dispatch.
-    pub(super) fn check_open_connection(&mut self, now: Now, peer: ReplicaId, message: &PeerMessage) {
+    pub(super) fn check_open_connection(
+        &mut self,
+        now: Now,
+        peer: ReplicaId,
+        message: &PeerMessage,
+    ) -> Result<(), PeerError> {
         let parent = match message {
             PeerMessage::Blocks { blocks, .. } => blocks.first().map(|block| block.get_parent_id()),
             PeerMessage::TipUpdate(_) | PeerMessage::Certificate(_) | PeerMessage::Consensus(_) => None,
-            _ => return,
+            _ => return Ok(()),
         };
         let (own_tip, guard) = (self.build_history_tip(), &mut self.membership.fork_guard);
         guard.deferred_members.entry(peer.member).and_modify(|tip| *tip = tip.apply_message(message));
-        let Some(connection) = guard.open_members.get_mut(&peer.member) else { return };
+        let Some(connection) = guard.open_members.get_mut(&peer.member) else { return Ok(()) };
         let tip = connection.tip.apply_message(message);
         let old_tip = std::mem::replace(&mut connection.tip, tip);
         connection.is_confirmed &= own_tip.defers_tip(&tip);
@@ -241,8 +280,9 @@ impl Replica {
         } else if let Some(parent) = parent.filter(|parent| self.has_conflicting_block(*parent)) {
             self.report_conflict(now, peer, Some(parent));
         } else if is_deferral_due {
-            self.repeat_tip_exchange(now, peer);
+            self.repeat_tip_exchange(now, peer, PeerMessage::TipRequest)?;
         }
+        Ok(())
     }
 
     pub(super) fn end_deferrals(&mut self, now: Now) {
@@ -258,7 +298,7 @@ impl Replica {
                 || tip.certified.is_some_and(|(block, _)| block.rank.height <= height)
         };
         for (member, tip) in Vec::from_iter(self.membership.fork_guard.deferred_members.extract_if(.., is_ended)) {
-            self.send_history_tip(member);
+            self.send_history_tip(member, PeerMessage::HistoryTip);
             self.check_history_tip(now, ReplicaId { member, ..self.config.id }, tip, is_confirmed);
         }
     }
@@ -310,6 +350,9 @@ impl Replica {
     }
 
     pub(super) fn handle_other_genesis(&mut self, now: Now, peer: ReplicaId) {
+        if self.membership.fork_guard.other_genesis_members.contains(&peer.member) {
+            return;
+        }
         tracing::warn!(%peer, "a member has another cluster file; its messages are ignored");
         self.handle_peer_disconnected(now, peer);
         self.membership.fork_guard.forked_members.insert(peer.member);
@@ -318,6 +361,9 @@ impl Replica {
     }
 
     pub(super) fn handle_fork(&mut self, now: Now, peer: ReplicaId) {
+        if self.membership.fork_guard.forked_members.contains(&peer.member) {
+            return;
+        }
         tracing::warn!(%peer, "a member has certified blocks that conflict with the own ones; its messages are ignored");
         self.handle_peer_disconnected(now, peer);
         self.membership.fork_guard.forked_members.insert(peer.member);

@@ -14,8 +14,7 @@ impl Replica {
             return;
         }
         if peer.group == self.config.id.group {
-            let sent_tip = self.send_history_tip(peer.member);
-            self.membership.fork_guard.add_member(peer.member, sent_tip);
+            self.start_tip_exchange(peer.member, PeerMessage::HistoryTip);
         } else {
             self.exchange.handle_peer_connected(now, peer);
         }
@@ -70,7 +69,7 @@ impl Replica {
         if peer.group != self.config.id.group {
             return self.dispatch_peer_message(now, peer, message);
         }
-        self.check_open_connection(now, peer, &message);
+        self.check_open_connection(now, peer, &message)?;
         let result = self.dispatch_peer_message(now, peer, message);
         self.announce_adopted_tip();
         result
@@ -86,6 +85,7 @@ impl Replica {
             message if member >= JOINING_MEMBER_OFFSET && !message.is_open_to_joining_member() => {}
             _ if peer == self.config.id => {}
             PeerMessage::HistoryTip(tip) => self.handle_history_tip(now, peer, tip),
+            PeerMessage::TipRequest(tip) => self.handle_tip_request(now, peer, tip)?,
             PeerMessage::Forked => self.handle_fork(now, peer),
             PeerMessage::OtherGenesis => self.handle_other_genesis(now, peer),
             PeerMessage::TipUpdate(_) => {}

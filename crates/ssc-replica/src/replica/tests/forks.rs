@@ -363,3 +363,39 @@ fn members_that_miss_a_clock_correction_on_open_connections_catch_up() {
     }
     assert!(deferral_count > 0);
 }
+
+#[test]
+fn a_flood_of_tip_requests_closes_only_the_connection_of_its_sender() {
+    let mut network = Network::create(4, 0);
+    network.start_members(0..4, 0);
+    network.commit_blocks(0..4, 2);
+    let message = Bytes::from(codec::encode(&PeerMessage::TipRequest(Default::default())));
+    let count_accepted_tips = |network: &mut Network| {
+        let (now, replica) = (network.get_now(), network.replicas.get_mut(&0).unwrap());
+        (0..1000).take_while(|_| replica.handle_peer_message(now, build_id(3), message.clone()).is_ok()).count()
+    };
+    // A new connection starts with one tip, and does not renew the budget.
+    for expected_count in [16, 1] {
+        assert_eq!(count_accepted_tips(&mut network), expected_count);
+        network.stop_members([3]);
+        network.start_members([3], 0);
+    }
+    network.commit_blocks(0..3, 2);
+    network.stop_members([2]);
+    network.commit_blocks(0..2, 2);
+}
+
+#[test]
+fn an_unexpected_tip_starts_no_endless_exchange() {
+    for message in [PeerMessage::HistoryTip, PeerMessage::TipRequest].map(|build| build(Default::default())) {
+        let mut network = Network::create(4, 0);
+        network.start_members(0..3, 0);
+        network.commit_blocks(0..3, 2);
+        let (now, replica) = (network.get_now(), network.replicas.get_mut(&0).unwrap());
+        replica.handle_peer_message(now, build_id(1), codec::encode(&message)).unwrap();
+        network.commit_blocks(0..3, 2);
+        let is_tip = |(_, message): &(_, Bytes)| matches!(codec::decode(message), Ok(PeerMessage::HistoryTip(_)));
+        let has_tip = |network: &Network| network.connections.values().flat_map(|link| &link.messages).any(is_tip);
+        assert!(!network.run_until(SECOND, has_tip), "{message:?}");
+    }
+}
