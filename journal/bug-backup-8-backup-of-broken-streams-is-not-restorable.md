@@ -10,4 +10,4 @@
 
 **Test.** `backup_is_refused_if_f_plus_one_members_report_a_broken_stream`.
 
-**Cost.** No backup until `ssc stream repair`. A break that no group has noticed by the end of the cut is found only by `verify`.
+**Cost.** No backup until `ssc stream repair`. [vault-4](bug-vault-4-backup-of-undetected-rollback.md) covers a break that no group has noticed.

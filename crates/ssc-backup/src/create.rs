@@ -14,7 +14,7 @@ use crate::cut::select_cut;
 use crate::file_copy::FileCopy;
 use crate::index::{GroupIndex, GroupKeys, Index, find_added_genesis_header};
 use crate::log_copy::LogCopy;
-use crate::source::{GroupSource, SourceFailure};
+use crate::source::{BrokenStreams, GroupSource, SourceFailure};
 use crate::store::build_file_name;
 use crate::{Backup, BackupStore, ClusterAccess, Progress};
 
@@ -194,6 +194,26 @@ async fn has_started<C: ClusterAccess>(sources: &[GroupSource<'_, C>], peer: Gro
     Ok(try_join_all(answers).await?.contains(&true))
 }
 
+/// Has each group check the heads of its incoming streams, as it would check a slice. This finds a rollback that no group
+/// has detected, because no slice has passed between them since.
+async fn compare_stream_heads<C: ClusterAccess>(sources: &[GroupSource<'_, C>]) -> Result<()> {
+    let requests = iter_started_sources(sources).map(|source| source.cluster.list_stream_heads(source.group));
+    let mut incoming_heads = BTreeMap::<GroupId, Vec<_>>::new();
+    for (source, heads) in iter_started_sources(sources).zip(try_join_all(requests).await?) {
+        for (destination, head) in heads {
+            incoming_heads.entry(destination).or_default().push((source.group, head));
+        }
+    }
+    let checks =
+        iter_started_sources(sources).filter_map(|source| Some((source, incoming_heads.remove(&source.group)?)));
+    let checks =
+        checks.map(async |(source, heads)| match source.cluster.find_broken_stream(source.group, heads).await? {
+            Some(peer) => Err(anyhow::Error::new(BrokenStreams(source.group, peer))),
+            None => Ok(()),
+        });
+    try_join_all(checks).await.map(drop)
+}
+
 async fn pin_checkpoint(source: &GroupSource<'_, impl ClusterAccess>, mut rotation: usize) -> Result<Pin> {
     if let Some(header) = &source.genesis_header {
         return Ok(Pin { checkpoint: header.checkpoint, rotation });
@@ -217,8 +237,10 @@ async fn copy_groups(
     let mut logs = Vec::from_iter(
         sources.iter().zip(pins).map(|(source, pin)| LogCopy::new(source, destination, pin.rotation, pin.checkpoint)),
     );
-    let check_streams =
-        async || collect_results(join_all(iter_started_sources(sources).map(GroupSource::check_streams)).await);
+    let check_streams = async || {
+        collect_results(join_all(iter_started_sources(sources).map(GroupSource::check_streams)).await)?;
+        Ok::<_, Failures>(compare_stream_heads(sources).await?)
+    };
     // A repair during the cut hides a break from the second check, and a rollback hides it from the first.
     check_streams().await?;
     let cut = copy_logs(sources, &mut logs).await?;

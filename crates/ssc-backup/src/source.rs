@@ -36,6 +36,12 @@ pub trait ClusterAccess {
         Ok(true)
     }
 
+    /// Returns the certified answer of `group` to [`ssc_types::Inspection::ListStreamHeads`].
+    async fn list_stream_heads(&self, group: GroupId) -> Result<Vec<(GroupId, Bytes)>>;
+
+    /// Returns the certified answer of `group` to [`ssc_types::Inspection::FindBrokenStream`] for `heads`.
+    async fn find_broken_stream(&self, group: GroupId, heads: Vec<(GroupId, Bytes)>) -> Result<Option<GroupId>>;
+
     /// Returns the unverified answer of `replica`, or an error after a timeout.
     async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes>;
 }
@@ -44,6 +50,12 @@ pub trait ClusterAccess {
 #[derive(Debug, thiserror::Error)]
 #[error("no member of group {0} serves its data")]
 pub(crate) struct SourceFailure(pub GroupId);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the streams between groups {0} and {1} are broken, so a backup would not restore; run `ssc stream repair` first"
+)]
+pub(crate) struct BrokenStreams(pub GroupId, pub GroupId);
 
 pub(crate) struct GroupSource<'a, C> {
     pub cluster: &'a C,
@@ -89,10 +101,7 @@ impl<'a, C: ClusterAccess> GroupSource<'a, C> {
                 Ok([]) => intact_count += 1,
                 Ok([BrokenStream { peer, .. }, ..]) => {
                     broken_count += 1;
-                    ensure!(
-                        broken_count < witness_count,
-                        "the streams between groups {group} and {peer} are broken, so a backup would not restore; run `ssc stream repair` first"
-                    );
+                    ensure!(broken_count < witness_count, BrokenStreams(group, *peer));
                 }
                 Err(_) => {}
             }

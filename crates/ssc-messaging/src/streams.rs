@@ -136,6 +136,12 @@ impl Pair {
         self.segments.get(self.acknowledged_segment_count)
     }
 
+    /// Checks that `head` proves no rollback of either group, given the end index of the own stream in the previous block.
+    fn check_peer_head(&self, own_end_index: StreamIndex, head: &StreamHead) -> Result<(), SliceError> {
+        let fault = self.incoming.find_fault(own_end_index, head);
+        fault.map_or_else(|| self.check_inducted_head(head), |fault| Err(SliceError::Broken(fault)))
+    }
+
     /// Checks that the own stream has had the head that `head` acknowledges, which does not lie beyond its end.
     fn check_inducted_head(&self, head: &StreamHead) -> Result<(), SliceError> {
         let (end_index, deleted_heads) = (head.get_inducted_end_index(), &self.incoming.history.acknowledged_heads);
@@ -337,9 +343,7 @@ impl Streams {
         if let Some(fault) = fault {
             return Err(SliceError::Broken(fault));
         }
-        let fault = pair.incoming.find_fault(self.snapshot.get_head(source).end_index, head);
-        if let Err(error) = fault.map_or_else(|| pair.check_inducted_head(head), |fault| Err(SliceError::Broken(fault)))
-        {
+        if let Err(error) = pair.check_peer_head(self.snapshot.get_head(source).end_index, head) {
             if let SliceError::Broken(fault) = error {
                 Arc::make_mut(&mut self.mark_changed(source).outgoing).continuity.fault = Some(fault);
             }
@@ -360,6 +364,14 @@ impl Streams {
             head: head.get_id(),
             frontier,
         }))
+    }
+
+    /// Returns whether a slice of `source` with `head` would find the streams broken. A head of another generation proves nothing.
+    pub fn is_broken_by(&self, source: GroupId, head: &StreamHead) -> bool {
+        let Some(pair) = self.pairs.get(source.to_index()) else { return false };
+        let result = pair.check_peer_head(self.snapshot.get_head(source).end_index, head);
+        head.continuity.generation == pair.outgoing.continuity.generation
+            && matches!(result, Err(SliceError::Broken(_)))
     }
 
     /// Inducts the first `message_count` messages of `induction`, which is the last one that has begun for its source. The

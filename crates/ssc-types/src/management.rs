@@ -343,6 +343,11 @@ pub enum Inspection {
     MeasureSlots(Option<ServiceName>),
     /// Returns to any key whether the group has inducted a message or an acknowledgement of this group, or may have.
     HasReceivedFrom(crate::GroupId),
+    /// Returns to any key the encoded heads of the streams of the group, with their destinations. It omits unused streams.
+    ListStreamHeads,
+    /// Takes results of [`Self::ListStreamHeads`] for this group, with their sources. Returns to any key the first source
+    /// whose head proves a rollback of either group, or null.
+    FindBrokenStream(Vec<(crate::GroupId, Bytes)>),
 }
 
 impl Inspection {
@@ -359,7 +364,9 @@ impl Inspection {
             | Self::GetFirstGroupKey(_)
             | Self::ListMoves
             | Self::MeasureSlots(_)
-            | Self::HasReceivedFrom(_) => None,
+            | Self::HasReceivedFrom(_)
+            | Self::ListStreamHeads
+            | Self::FindBrokenStream(_) => None,
         }
     }
 }

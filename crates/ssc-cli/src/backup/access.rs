@@ -70,6 +70,15 @@ impl ClusterAccess for ClientAccess {
         Ok(self.public_client.run_inspection(&SigningKey::generate(), group, Inspection::HasReceivedFrom(peer)).await?)
     }
 
+    async fn list_stream_heads(&self, group: GroupId) -> Result<Vec<(GroupId, Bytes)>> {
+        Ok(self.public_client.run_inspection(&SigningKey::generate(), group, Inspection::ListStreamHeads).await?)
+    }
+
+    async fn find_broken_stream(&self, group: GroupId, heads: Vec<(GroupId, Bytes)>) -> Result<Option<GroupId>> {
+        let inspection = Inspection::FindBrokenStream(heads);
+        Ok(self.public_client.run_inspection(&SigningKey::generate(), group, inspection).await?)
+    }
+
     async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes> {
         Ok(self.backup_client.run_backup_command(replica, command).await?)
     }

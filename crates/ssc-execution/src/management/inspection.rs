@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use ssc_messaging::StreamHead;
 use ssc_types::{
-    CallOutcome, Caller, Digest, GroupId, Inspection, ModuleDescription, PublicKey, RejectionReason,
-    ServiceDescription, ServiceName, ServicePage,
+    Bytes, CallOutcome, Caller, Digest, GroupId, Inspection, ModuleDescription, PublicKey, RejectionReason,
+    ServiceDescription, ServiceName, ServicePage, codec,
 };
 
 use super::access::{is_valid_controller, read_metadata};
@@ -79,6 +80,8 @@ fn evaluate_inspection(context: &mut BlockContext, sender: &PublicKey, inspectio
         Inspection::ListMoves => build_reply(&list_moves(context)),
         Inspection::MeasureSlots(start) => build_reply(&measure_slots(context, sender, start.as_ref())?),
         Inspection::HasReceivedFrom(peer) => build_reply(&has_received_from(context, *peer)),
+        Inspection::ListStreamHeads => build_reply(&list_stream_heads(context)),
+        Inspection::FindBrokenStream(heads) => build_reply(&find_broken_stream(context, heads)),
         Inspection::ListModules(after) => build_reply(&list_modules(context, sender, after.as_ref())?),
     })
 }
@@ -90,6 +93,26 @@ fn has_received_from(context: &BlockContext, peer: GroupId) -> bool {
         && (snapshot.get_inducted_index(peer) > 0
             || snapshot.get_acknowledged_index(peer) > 0
             || streams.get_generation(peer) > 0)
+}
+
+/// Returns the heads of the previous block. They are certified whenever the reply of this block is.
+fn list_stream_heads(context: &mut BlockContext) -> Vec<(GroupId, Bytes)> {
+    context.output.statistics.query_fuel_used += context.registry.groups.len() as u64 * STATE_ENTRY_FUEL;
+    let snapshot = context.state.streams.get_snapshot();
+    let peers = context.registry.iter_groups().map(|(peer, _)| peer).filter(|peer| snapshot.has_group(*peer));
+    let heads = peers.map(|peer| snapshot.get_head(peer));
+    let is_used =
+        |head: &&StreamHead| head.end_index > 0 || head.ack_index > 0 || head.continuity != Default::default();
+    heads.filter(is_used).map(|head| (head.destination, codec::encode(head))).collect()
+}
+
+/// A malformed head counts as a broken stream.
+fn find_broken_stream(context: &mut BlockContext, heads: &[(GroupId, Bytes)]) -> Option<GroupId> {
+    context.output.statistics.query_fuel_used += heads.len() as u64 * STATE_ENTRY_FUEL;
+    let is_broken = |(source, head): &&(GroupId, Bytes)| {
+        codec::decode(head).ok().is_none_or(|head| context.state.streams.is_broken_by(*source, &head))
+    };
+    heads.iter().find(is_broken).map(|(source, _)| *source)
 }
 
 /// Visits only names that `sender` may manage, so that the cursor reveals no other. The names of its namespaces are

@@ -198,6 +198,59 @@ impl RandomRun {
     }
 }
 
+/// Runs `inspection` in a block of `group` that has no slices.
+fn run_inspection<T: serde::de::DeserializeOwned>(cluster: &mut Cluster, group: u16, inspection: Inspection) -> T {
+    let request = cluster.build_request(Some(USER), Action::Inspect(inspection));
+    let id = cluster.submit_request(GroupId(group), &request);
+    let requests = std::mem::take(&mut cluster.groups[usize::from(group)].payload).requests;
+    cluster.run_block(group.into(), Some(ssc_execution::Payload { requests, ..Default::default() }));
+    decode_reply(&cluster.outcomes[&id][0])
+}
+
+/// Returns the head that each of two groups has from the other one.
+fn list_incoming_heads(cluster: &mut Cluster) -> [Vec<(GroupId, Bytes)>; 2] {
+    [1, 0].map(|source| {
+        let heads: Vec<(GroupId, Bytes)> = run_inspection(cluster, source, Inspection::ListStreamHeads);
+        heads.into_iter().map(|(_, head)| (GroupId(source), head)).collect()
+    })
+}
+
+fn has_broken_stream(cluster: &mut Cluster, incoming_heads: [Vec<(GroupId, Bytes)>; 2]) -> bool {
+    (0..).zip(incoming_heads).any(|(group, heads)| {
+        run_inspection::<Option<GroupId>>(cluster, group, Inspection::FindBrokenStream(heads)).is_some()
+    })
+}
+
+#[test]
+fn comparison_of_heads_finds_a_rollback_before_any_slice_does() {
+    // With new calls, the group reuses the indices of its lost messages.
+    for (group, new_call_count) in [(0, 0), (1, 0), (0, 1), (0, 5), (1, 5)] {
+        let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1]);
+        let height = get_height(&cluster, group);
+        call_echo(&mut cluster, &services[0], &services[1], "lost").unwrap().unwrap_err();
+        cluster.drain_work();
+        cluster.restore_group(group, height);
+        cluster.groups[1 - group].is_down = true;
+        for _ in 0..new_call_count {
+            submit_echo(&mut cluster, &services[group], &services[1 - group], "new");
+            cluster.run_rounds(1);
+        }
+        let heads = list_incoming_heads(&mut cluster);
+        assert!(has_broken_stream(&mut cluster, heads), "group {group}, {new_call_count} new calls");
+        assert_eq!(list_faults(&cluster), []);
+    }
+}
+
+#[test]
+fn comparison_of_outdated_heads_finds_no_rollback() {
+    let mut run = RandomRun::new(0);
+    for round_count in (0..8).cycle().take(64) {
+        let heads = list_incoming_heads(&mut run.cluster);
+        (0..round_count).for_each(|_| run.run_round());
+        assert!(!has_broken_stream(&mut run.cluster, heads));
+    }
+}
+
 #[test]
 fn replayed_slices_break_no_stream() {
     for seed in 0..4 {

@@ -108,6 +108,15 @@ impl ClusterAccess for SimulatedAccess {
         Ok(codec::decode(&self.run_call(Call::ListBrokenStreams(replica), COMMAND_TIMEOUT).await?)?)
     }
 
+    /// The simulated clients send no inspections, so a simulated backup compares no heads.
+    async fn list_stream_heads(&self, _group: GroupId) -> Result<Vec<(GroupId, Bytes)>> {
+        Ok(Vec::new())
+    }
+
+    async fn find_broken_stream(&self, _group: GroupId, _heads: Vec<(GroupId, Bytes)>) -> Result<Option<GroupId>> {
+        unreachable!("`list_stream_heads` returns no head")
+    }
+
     async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes> {
         self.run_call(Call::Command(replica, command), COMMAND_TIMEOUT).await
     }
@@ -225,6 +234,8 @@ mod tests {
         is_forked: bool,
         /// The members below this index report a broken stream.
         broken_count: u8,
+        /// The head of a stream to group 0 proves a rollback.
+        has_conflicting_head: bool,
     }
 
     impl ClusterAccess for AlteredAccess<'_> {
@@ -255,12 +266,20 @@ mod tests {
             Ok(Vec::from_iter((replica.member < self.broken_count).then_some(stream)))
         }
 
+        async fn list_stream_heads(&self, _group: GroupId) -> Result<Vec<(GroupId, Bytes)>> {
+            Ok(vec![(GroupId(0), Bytes::new())])
+        }
+
+        async fn find_broken_stream(&self, _group: GroupId, heads: Vec<(GroupId, Bytes)>) -> Result<Option<GroupId>> {
+            Ok(heads.last().map(|(source, _)| *source).filter(|_| self.has_conflicting_head))
+        }
+
         async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes> {
             self.access.run_command(replica, command).await
         }
     }
 
-    fn run_backup(is_forked: bool, broken_count: u8) -> Result<(), String> {
+    fn run_backup(is_forked: bool, broken_count: u8, has_conflicting_head: bool) -> Result<(), String> {
         let has_tolerance =
             |simulation: &Simulation| simulation.scenario.registry.groups.iter().all(|group| group.members.len() == 4);
         let mut simulation = (0..).map(Simulation::new).find(has_tolerance).unwrap();
@@ -270,7 +289,7 @@ mod tests {
         let (key, max_bytes_per_s) = (simulation.scenario.user_key.clone(), std::num::NonZeroU64::MAX);
         let settings = BackupSettings { key, max_bytes_per_s, is_full: false };
         let result = simulation.run_backup_client(Duration::MAX, async |access| {
-            let access = AlteredAccess { access, is_forked, broken_count };
+            let access = AlteredAccess { access, is_forked, broken_count, has_conflicting_head };
             create_backup(&access, &store, &settings, &Progress::default(), |_| ()).await
         });
         result.unwrap().unwrap().map(drop).map_err(|error| format!("{error:#}"))
@@ -278,12 +297,17 @@ mod tests {
 
     #[test]
     fn backup_copies_no_other_history_than_that_of_the_fresh_block() {
-        assert!(run_backup(true, 0).unwrap_err().contains("is not the one that the group has just certified"));
+        assert!(run_backup(true, 0, false).unwrap_err().contains("is not the one that the group has just certified"));
     }
 
     #[test]
     fn backup_is_refused_if_f_plus_one_members_report_a_broken_stream() {
-        assert_eq!(run_backup(false, 1), Ok(()));
-        assert!(run_backup(false, 3).unwrap_err().contains("run `ssc stream repair` first"));
+        assert_eq!(run_backup(false, 1, false), Ok(()));
+        assert!(run_backup(false, 3, false).unwrap_err().contains("run `ssc stream repair` first"));
+    }
+
+    #[test]
+    fn backup_is_refused_if_a_head_proves_a_rollback_that_no_member_reports() {
+        assert!(run_backup(false, 0, true).unwrap_err().contains("run `ssc stream repair` first"));
     }
 }
