@@ -12,8 +12,8 @@ use ssc_types::{
     MethodName, PublicKey, Request, RequestOutcome, ServiceName, StateError, Timestamp, UnacknowledgedCall, codec,
 };
 
-use crate::clock::GroupClock;
 use crate::context::BlockContext;
+use crate::group_state::GroupState;
 use crate::invocation::{HandleSlot, Invocation, SlotState};
 use crate::invocation_table::read_invocation;
 use crate::keys::{Key, Table, build_record_error, read_key_number, read_required, scan_records};
@@ -251,7 +251,7 @@ fn report_invocation(
         await_count: frame.await_count,
         wait_count: awaited_slots.clone().count() as u32,
         waits: awaited_slots
-            .filter_map(|slot| describe_wait(slot, &context.state.clock))
+            .filter_map(|slot| describe_wait(slot, context.state))
             .take(MAX_REPORTED_WAIT_COUNT)
             .collect(),
     };
@@ -307,17 +307,15 @@ fn name_unacknowledged_calls(context: &BlockContext, reports: &mut [InvocationRe
     Ok(visited_bytes)
 }
 
-fn describe_wait(slot: &HandleSlot, clock: &GroupClock) -> Option<InvocationWait> {
+fn describe_wait(slot: &HandleSlot, state: &GroupState) -> Option<InvocationWait> {
     match slot.state {
         SlotState::Call { callee, .. } => {
             Some(InvocationWait::Call { handle: slot.handle, group: callee.group, unacknowledged: None })
         }
-        SlotState::Sleep(timer) => {
-            Some(InvocationWait::Sleep { due_time: clock.convert_to_block_time(timer.due_time) })
-        }
+        SlotState::Sleep(timer) => Some(InvocationWait::Sleep { due_time: state.compute_due_block_time(timer) }),
         SlotState::CreditWait(wait) => Some(InvocationWait::Credit {
             group: wait.callee.group,
-            deadline: clock.convert_to_block_time(wait.deadline),
+            deadline: state.clock.convert_to_block_time(wait.deadline),
         }),
         _ => None,
     }

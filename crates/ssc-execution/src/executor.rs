@@ -351,6 +351,7 @@ impl Executor {
         let Self { group, tree, modules, speculator, state, .. } = self;
         let state = state.as_mut().expect("the state is loaded before a block");
         let (group, time) = (*group, clock.block_time);
+        state.timer_jumps.begin_block(&state.clock, &clock, state.counters.last_sequence);
         state.clock = clock;
         state.outbox.begin_block(&input.block_digest);
         state.apply_registry_records(tree, input.payloads)?;

@@ -21,6 +21,7 @@ use crate::host::CallLedgers;
 use crate::invocation_table::InvocationTable;
 use crate::keys::{Table, build_record_error, decode_record};
 use crate::modules::ResidentModules;
+use crate::postponement::TimerJumps;
 use crate::scheduler::Scheduler;
 use crate::service_state::ServiceStates;
 use crate::services::ServiceTable;
@@ -85,6 +86,7 @@ pub struct GroupState {
     pub counters: Counters,
     pub earlier_limits: EarlierLimits,
     pub clock: GroupClock,
+    pub timer_jumps: TimerJumps,
     pub disk: DiskState,
     pub requests: crate::requests::RequestLedger,
     pub services: ServiceTable,
@@ -124,6 +126,7 @@ impl GroupState {
             history,
             key_generations: crate::key_generation::KeyGenerations::load(tree)?,
             clock: GroupClock::load(tree, counters.block_time)?,
+            timer_jumps: TimerJumps::load(tree)?,
             counters,
             earlier_limits: EarlierLimits::load(tree)?,
             disk: DiskState::load(tree)?,
@@ -162,6 +165,7 @@ impl GroupState {
         self.invocations.finish_block(tree);
         self.services.finish_block(tree);
         self.clock.write_record(tree);
+        self.timer_jumps.write_record(tree);
         // It is the activated version, so that installing a newer build changes no write.
         let version = self.history.get_registry().get_protocol_version();
         tree.put_record(&Table::Counters.build_key(&[]), &(version, &self.counters), false);
@@ -186,6 +190,11 @@ impl GroupState {
         }
     }
 
+    /// Returns the block time at which the timer `key` fires.
+    pub fn compute_due_block_time(&self, key: TimerKey) -> Timestamp {
+        self.clock.convert_to_block_time(self.timer_jumps.compute_due_time(&self.clock, key))
+    }
+
     /// Returns the timer time at which a block without batches has work.
     pub fn compute_next_work_time(&self, registry: &Registry, own_group: GroupId) -> Option<Timestamp> {
         let (counters, limits) = (&self.counters, &registry.limits);
@@ -207,7 +216,7 @@ impl GroupState {
             self.scheduler.get_next_deadline().map(|time| self.clock.convert_to_timer_time(time.add_ms(1)));
         [
             awaits_acknowledgement.then(|| counters.block_time.add_ms(limits.acknowledgement_timeout_ms.div_ceil(3))),
-            counters.first_timer.map(|timer| timer.due_time),
+            self.timer_jumps.find_next_due_time(&self.clock, counters.first_timer.filter(|_| counters.timer_count > 0)),
             self.waiters.get_next_deadline(),
             expiry_time.filter(|time| time.get_ms_since(counters.block_time) <= limits.max_timer_delay_ms),
             self.streams.get_next_ack_deadline(),

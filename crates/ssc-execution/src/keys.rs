@@ -39,7 +39,7 @@ pub enum Table {
     KeyGeneration = 0x70,
     /// Nothing → the limits that were lowered. Invocation ID → the sequence of its timer, if that has earlier limits.
     EarlierLimits = 0x77,
-    /// The times of the group.
+    /// Nothing → the times of the group. 1 → the jumps of its timer time.
     Clock = 0x71,
     /// What limits the writes of accepted work on full disks.
     DiskPressure = 0x79,

@@ -63,6 +63,7 @@ mod management;
 mod modules;
 mod moving;
 mod phases;
+mod postponement;
 mod prefetch;
 mod preload;
 mod query_cache;

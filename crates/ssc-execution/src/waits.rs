@@ -8,12 +8,15 @@ use ssc_types::{Refusal, ServiceName, StateError, StateWrite, Timestamp, codec};
 use crate::context::BlockContext;
 use crate::cost::WAITER_FUEL;
 use crate::error_reports::ErrorKind;
+use crate::group_state::GroupState;
 use crate::invocation::SlotState;
 use crate::keys::{Key, Table, build_record_error, decode_record, read_key_number, scan_records};
 use crate::task::{InvocationKey, Task};
 
 /// The number of timers after which a block fires no more.
 const MAX_FIRED_TIMER_COUNT: usize = 2048;
+/// The number of postponed timers after which a block stops its search for the due timers of one range.
+const MAX_SKIPPED_TIMER_COUNT: usize = 2048;
 /// The queue of each service with work is in memory. While this many services have work, a block fires only one timer,
 /// so due timers wait in the state tree instead of adding queues faster than blocks empty them.
 const MAX_BACKLOGGED_SERVICE_COUNT: u64 = 16_384;
@@ -52,26 +55,49 @@ impl BlockContext<'_> {
         self.state.counters.timer_count += 1;
         let first_timer = &mut self.state.counters.first_timer;
         *first_timer = Some(first_timer.map_or(key, |first| first.min(key)));
+        self.state.timer_jumps.insert_timer(key);
     }
 
     /// Turns due timers into tasks. A timer never fires in the block that sets it.
     pub fn fire_timers(&mut self) -> Result<(), StateError> {
-        let timer_time = self.state.clock.timer_time;
-        let Some(first) = self.state.counters.first_timer.take_if(|first| first.due_time <= timer_time) else {
-            return Ok(());
-        };
-        let mut timers = Vec::new();
-        let max_count = compute_fired_timer_limit(self.state.scheduler.get_active_count());
+        let mut max_count = compute_fired_timer_limit(self.state.scheduler.get_active_count());
+        for range_index in 0..self.state.timer_jumps.count_ranges() {
+            let timers = self.take_due_timers(range_index, max_count)?;
+            max_count -= timers.len();
+            self.queue_timers(timers)?;
+        }
+        Ok(())
+    }
+
+    /// Returns up to `max_count` due timers of the range `range_index`, and advances its first timer past them.
+    fn take_due_timers(&mut self, range_index: usize, max_count: usize) -> Result<Vec<(TimerKey, Timer)>, StateError> {
+        let GroupState { clock, counters, timer_jumps, .. } = &mut *self.state;
+        let range = timer_jumps.get_range(clock, counters.first_timer, range_index);
+        let is_due = |key: &TimerKey| key.due_time.add_ms(range.postponement_ms) <= clock.timer_time;
+        let Some(first) = range.first_timer.filter(is_due) else { return Ok(Vec::new()) };
+        let (mut timers, mut skipped_count, mut next_timer) = (Vec::new(), 0, None);
         scan_records(self.tree, &first.build_key(), &Table::Timer.get_end_key(), |key, value| {
             let timer_key =
                 TimerKey { due_time: Timestamp(read_key_number(key, 0)), sequence: read_key_number(key, 1) };
-            if timer_key.due_time > timer_time || timers.len() == max_count {
-                self.state.counters.first_timer = Some(timer_key);
+            if !is_due(&timer_key) || timers.len() == max_count || skipped_count == MAX_SKIPPED_TIMER_COUNT {
+                next_timer = Some(timer_key);
                 return Ok(false);
             }
-            timers.push((timer_key, decode_record(key, value)?));
+            if timer_key.sequence < range.first_sequence {
+                skipped_count += 1;
+            } else {
+                timers.push((timer_key, decode_record(key, value)?));
+            }
             Ok(true)
         })?;
+        match range_index {
+            0 => counters.first_timer = next_timer,
+            _ => timer_jumps.set_first_timer(range_index, next_timer),
+        }
+        Ok(timers)
+    }
+
+    fn queue_timers(&mut self, timers: Vec<(TimerKey, Timer)>) -> Result<(), StateError> {
         for (timer_key, timer) in timers {
             self.tree.delete(&timer_key.build_key());
             match timer {

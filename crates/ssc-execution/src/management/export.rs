@@ -25,6 +25,7 @@ use crate::keys::{
 use crate::moving::count_queued_calls;
 use crate::services::Service;
 use crate::timers::MethodTimer;
+use crate::waits::TimerKey;
 
 /// A snapshot lasts this long, and 1 ms longer per [`BYTES_PER_LIFETIME_MS`] of state.
 const MIN_LIFETIME_MS: u64 = 600_000;
@@ -197,7 +198,8 @@ pub(super) fn read_snapshot(
             } else if read_key_number(&key, 2) < id {
                 // The snapshot ID and the sequence numbers of timers come from one counter.
                 let MethodTimer { method, argument, name } = MethodTimer::decode(&key, &value)?;
-                let due_time = context.state.clock.convert_to_block_time(Timestamp(read_key_number(&key, 1)));
+                let (due_time, sequence) = (Timestamp(read_key_number(&key, 1)), read_key_number(&key, 2));
+                let due_time = context.state.compute_due_block_time(TimerKey { due_time, sequence });
                 entries.push(match name.is_empty() {
                     true => StateEntry::Timer { due_time, method, argument },
                     false => StateEntry::NamedTimer { due_time, method, argument, name },

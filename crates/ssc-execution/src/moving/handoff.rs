@@ -243,6 +243,12 @@ fn detach_service(
         detach_slots(context, InvocationKey { service_id, invocation_id: invocation.id }, invocation, destination)?;
         detach_origin(context, invocation, destination)?;
     }
+    // The destination does not know the jumps of this group.
+    let slots = moved.invocations.iter_mut().flat_map(|moved| &mut moved.invocation.slots.entries);
+    let sleeps = slots.filter_map(|slot| if let SlotState::Sleep(key) = &mut slot.state { Some(key) } else { None });
+    for key in moved.timers.iter_mut().map(|(key, _)| key).chain(sleeps) {
+        key.due_time = context.state.timer_jumps.compute_due_time(&context.state.clock, *key);
+    }
     remove_service(context, &moved.name, &moved.service)
 }
 

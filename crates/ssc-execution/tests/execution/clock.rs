@@ -1,5 +1,8 @@
 //! Steps of the wall clocks, and outages.
 
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use ssc_execution::{Payload, TimeQuality};
 use ssc_types::*;
 
@@ -21,7 +24,11 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let mut cluster = Cluster::new(1, build_limits());
+        Self::with_limits(build_limits())
+    }
+
+    fn with_limits(limits: Limits) -> Self {
+        let mut cluster = Cluster::new(1, limits);
         cluster.time = Timestamp(1_800_000_000_000);
         cluster.groups[0].replica.time_quality = TimeQuality::Plausible;
         let service = cluster.find_name(0, "dev/clock");
@@ -240,4 +247,94 @@ fn block_time_converges_to_a_permanent_step_without_accepting_a_forgotten_reques
         assert_eq!(fixture.get_clock_status().block_time_offset_ms, 0);
         fixture.assert_single_execution_of_key();
     }
+}
+
+/// The bounds on the time at which a timer or a sleep appends `line`.
+struct ExpectedTimer {
+    line: String,
+    real_due_ms: i64,
+    /// Whether the clocks have reached `real_due_ms`, rightly or wrongly.
+    may_fire: bool,
+    /// It must fire when the clocks reach `service_due_ms`, or when the group has served for `served_due_ms`.
+    service_due_ms: i64,
+    served_due_ms: i64,
+}
+
+#[test]
+fn timers_fire_neither_early_nor_late_across_random_outages_wrong_restarts_and_corrections() {
+    for seed in read_seeds(16) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut fixture = Fixture::with_limits(Limits { max_wait_ms: 1 << 40, ..build_limits() });
+        let (mut timers, mut error_ms, mut served_ms) = (Vec::<ExpectedTimer>::new(), 0, 0);
+        let unit_ms = *[MINUTE_MS, 10 * MINUTE_MS, DAY_MS].choose(&mut random).unwrap();
+        for step in 0..70 {
+            let duration_ms = random.random_range(1..8) * unit_ms;
+            match random.random_range(0..10) {
+                0..3 => {
+                    let duration_ms = 3 * duration_ms;
+                    let real_due_ms = fixture.cluster.time.0 as i64 - error_ms + duration_ms;
+                    let line = if random.random() {
+                        fixture.set_timer(duration_ms);
+                        "timer".to_owned()
+                    } else {
+                        let line = format!("sleep {step}");
+                        fixture.cluster.submit_update(&fixture.service, "append_after_sleep", (&line, duration_ms));
+                        fixture.cluster.run_rounds(1);
+                        line
+                    };
+                    let service_due_ms = fixture.read_service_time_ms() as i64 + duration_ms;
+                    let served_due_ms = served_ms + duration_ms * 16 / 15 + 1;
+                    timers.push(ExpectedTimer { line, real_due_ms, may_fire: false, service_due_ms, served_due_ms });
+                }
+                3 => fixture.step_clock(duration_ms, TimeQuality::Plausible),
+                4 => {
+                    error_ms += duration_ms;
+                    fixture.step_clock(duration_ms, TimeQuality::Plausible);
+                }
+                5 | 6 => fixture.step_clock(-std::mem::take(&mut error_ms), TimeQuality::Plausible),
+                _ => {
+                    // Wrong clocks are corrected before their time is confirmed.
+                    let serving_ms = if error_ms == 0 { duration_ms } else { MINUTE_MS };
+                    fixture.step_clock(serving_ms, TimeQuality::Exact);
+                    served_ms += serving_ms;
+                }
+            }
+            let start_ms = fixture.cluster.time.0 as i64;
+            fixture.cluster.run_rounds(3);
+            let (lines, end_ms) = (fixture.cluster.list_lines(&fixture.service), fixture.cluster.time.0 as i64);
+            timers.iter_mut().for_each(|timer| timer.may_fire |= end_ms >= timer.real_due_ms);
+            for ExpectedTimer { line, .. } in &timers {
+                let same_timers = timers.iter().filter(|timer| timer.line == *line);
+                let is_due =
+                    |timer: &&ExpectedTimer| start_ms >= timer.service_due_ms || served_ms >= timer.served_due_ms;
+                let expected =
+                    same_timers.clone().filter(is_due).count()..=same_timers.filter(|timer| timer.may_fire).count();
+                let count = lines.iter().filter(|other| *other == line).count();
+                assert!(expected.contains(&count), "seed {seed}, step {step}: {count} of `{line}`, not {expected:?}");
+            }
+        }
+        fixture.cluster.verify_replay(seed);
+    }
+}
+
+#[test]
+fn postponed_timers_do_not_block_later_ones_and_fire_on_time_after_many_gaps() {
+    let mut fixture = Fixture::new();
+    (0..1500).for_each(|_| _ = fixture.cluster.submit_update(&fixture.service, "set_timers", (3 * DAY_MS, false)));
+    fixture.cluster.run_rounds(50);
+    (0..100).for_each(|_| fixture.step_clock(MINUTE_MS, TimeQuality::Plausible));
+    for step_ms in [2 * DAY_MS, -2 * DAY_MS - 100 * MINUTE_MS] {
+        fixture.step_clock(step_ms, TimeQuality::Plausible);
+    }
+    // It is due just after the 3,000 postponed timers in the order of their keys.
+    fixture.set_timer(DAY_MS - 99 * MINUTE_MS);
+    fixture.step_clock(DAY_MS, TimeQuality::Exact);
+    fixture.cluster.run_rounds(5);
+    assert_eq!(fixture.count_lines("timer"), 1);
+    fixture.step_clock(2 * DAY_MS - MINUTE_MS, TimeQuality::Exact);
+    assert_eq!(fixture.count_lines("timer"), 1);
+    fixture.serve_for(MINUTE_MS);
+    fixture.cluster.run_rounds(50);
+    assert_eq!(fixture.count_lines("timer"), 1501);
+    fixture.cluster.finish_test();
 }

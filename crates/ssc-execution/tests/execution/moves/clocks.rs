@@ -37,6 +37,23 @@ fn timers_keep_their_delay_in_a_group_whose_timer_time_is_ahead() {
 }
 
 #[test]
+fn postponed_timers_keep_their_real_due_time_in_a_move() {
+    let limits = Limits { max_wait_ms: 3 * DAY_MS, ..build_limits() };
+    let (mut cluster, services) = Cluster::with_services(limits, [0, 1]);
+    cluster.submit_update(&services[0], "append_after_sleep", ("slept", 3 * DAY_MS));
+    cluster.call_update::<serde::de::IgnoredAny>(&services[0], "set_timers", (3 * DAY_MS, false));
+    (0..2).for_each(|group| cluster.step_clocks_and_return(group, 2 * DAY_MS));
+    cluster.move_service(&services[0], 1);
+    for (delay_ms, expected_count) in [(3 * DAY_MS - 60_000, 3), (DAY_MS / 4, 0)] {
+        cluster.time = cluster.time.add_ms(delay_ms);
+        cluster.groups[1].replica.time_quality = TimeQuality::Exact;
+        cluster.run_rounds(5);
+        assert_eq!(cluster.describe_moved_service(&services[0]).timer_count, expected_count);
+    }
+    cluster.finish_move_test(&services);
+}
+
+#[test]
 fn time_of_a_service_does_not_decrease_in_a_group_whose_clocks_are_behind() {
     let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1]);
     cluster.step_clocks_and_return(0, DAY_MS + 8_000);
