@@ -1,10 +1,13 @@
 # earlier-2: A service cannot see that a call which it dropped was refused
 
-**Status.** Open. No fix has been tried. [dropped_refusal_not_counted.py](../known-bugs/repro/dropped_refusal_not_counted.py) is expected to fail.
+**Found by** a model, as the tester "repro".
 
-**Found by** a model, as the tester "repro". This is its report; the cause comes from reading the code of that time.
+**Symptom.** A service dropped a `Call` while the group of the callee was down. The call never ran, and `get_one_way_failure_count()` stayed 0.
 
-- **Kind:** other (minor). **Promise:** S38 holds as written; docs/sdk.md lists only rejected and failed calls for this counter.
-- **Steps:** Drop a `Call` while the group of the callee is down.
-- **Expected:** `get_one_way_failure_count()` is 1. **Got:** 0, and the call never runs. `discarded_refusal_count` is 1.
-- **Cause:** Only responses increment `one_way_failure_count` (`ssc-execution/src/induction.rs:161`, `transaction.rs:273`).
+**Cause.** Only responses incremented the count, and a refused call has none.
+
+**Fix.** A transaction that commits adds the refusals that it has dropped unread. The SDK also reported dropped refusals of sleeps and waits for credit, and no longer does.
+
+**Test.** `dropped_refused_calls_count_as_one_way_failures_but_dropped_refused_sleeps_do_not`.
+
+**Cost.** A module that was built with the SDK of version 2 also counts a refused sleep or wait that it drops without a poll, until it is rebuilt.

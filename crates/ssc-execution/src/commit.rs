@@ -38,6 +38,7 @@ impl BlockContext<'_> {
         self.commit_events(name, &mut service, effects.events);
         self.add_cancelled_tasks(service.id, effects.timers.count_cancelled_tasks() as i64)?;
         self.commit_timers(name, service.id, effects.timers);
+        service.one_way_failure_count += effects.refusals.discarded_count;
         self.report_refusals(name, service.id, &effects.refusals);
         for NewCall { service: callee_name, callee, handle, is_one_way, payload } in effects.calls {
             self.charge_fuel(CALL_FUEL);

@@ -373,9 +373,9 @@ impl BlockContext<'_> {
         }
     }
 
-    /// Checks that, with `bytes` more, the suspended invocations of a service are not larger than the unused part of
-    /// `max_suspended_bytes`. For an invocation that has committed, that limit is an eighth higher. For a new one, the
-    /// reservations of incoming moves are used too.
+    /// Checks that a service may suspend `bytes` more. For a new invocation, its suspended invocations must not exceed the part
+    /// of `max_suspended_bytes` that is neither used nor reserved for incoming moves. An invocation that has committed may use
+    /// half of a limit that is an eighth higher, so that the new invocations of other services cannot fail it.
     fn check_suspension(
         &self,
         limits: &WorkLimits,
@@ -387,7 +387,12 @@ impl BlockContext<'_> {
         let total_bytes = self.state.invocations.get_total_suspended_bytes() + reserved_bytes;
         let service_bytes = self.state.invocations.get_suspended_bytes(service_id);
         let max_bytes = limits.max_suspended_bytes;
-        if total_bytes + service_bytes + 2 * bytes <= max_bytes + if has_committed { max_bytes / 8 } else { 0 } {
+        let is_within_limit = if has_committed {
+            (total_bytes + bytes).max(2 * (service_bytes + bytes)) <= max_bytes + max_bytes / 8
+        } else {
+            total_bytes + service_bytes + 2 * bytes <= max_bytes
+        };
+        if is_within_limit {
             return Ok(());
         }
         Err(format!(

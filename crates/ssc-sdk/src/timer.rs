@@ -16,7 +16,10 @@ pub struct Wait(Handle);
 
 impl Wait {
     pub(crate) fn from_status(status: i32) -> Self {
-        Self(Handle::from_status(status))
+        let handle = Handle::from_status(status);
+        // Reading the refusal keeps it from being reported as a dropped call.
+        handle.get_refusal();
+        Self(handle)
     }
 }
 

@@ -30,6 +30,21 @@ fn excess_calls_are_refused_at_the_sender() {
 }
 
 #[test]
+fn dropped_refused_calls_count_as_one_way_failures_but_dropped_refused_sleeps_do_not() {
+    let (mut cluster, [caller, callee]) = Cluster::with_services(build_limits(), [0, 1]);
+    cluster.groups[1].is_down = true;
+    cluster.call_update::<Result<(), Refusal>>(&caller, "send_one_way", (&callee, "record_caller")).unwrap();
+    cluster.run_rounds(2 * cluster.registry.limits.acknowledgement_timeout_ms / BLOCK_INTERVAL_MS);
+    cluster.call_update::<Result<(), Refusal>>(&caller, "sleep_with_result", (&callee, "list_lines", 0)).unwrap();
+    assert_eq!(cluster.call_query::<u64>(&caller, "get_one_way_failure_count", ()), 1);
+    // The method reads the refusal of its call, and drops a sleep that is refused for its duration.
+    assert_eq!(cluster.call_update::<Option<u64>>(&caller, "call_with_timeout", (&callee, 0, u64::MAX)), None);
+    assert_eq!(cluster.call_query::<u64>(&caller, "get_one_way_failure_count", ()), 1);
+    cluster.groups[1].is_down = false;
+    cluster.finish_test();
+}
+
+#[test]
 fn one_way_failures_are_counted_for_the_caller() {
     let (mut cluster, [caller, local, remote]) = Cluster::with_services(build_limits(), [0, 0, 1]);
     for callee in [&local, &remote] {
@@ -189,6 +204,28 @@ fn suspended_invocations_and_their_untaken_results_are_bounded_per_service() {
     assert_eq!(expect_failure(&outcome), (FailureReason::LimitExceeded, false));
     assert_eq!(cluster.wait_for_reply::<Result<(), Refusal>>(id), Ok(()));
     cluster.call_update::<u64>(&sleeper, "append_after_sleep", ("", 0));
+    cluster.finish_test();
+}
+
+#[test]
+fn new_invocations_of_other_services_fail_no_started_invocation() {
+    let limits = Limits { max_suspended_bytes: 200_000, ..build_limits() };
+    let (mut cluster, [first, second, third, callee]) = Cluster::with_services(limits, [0, 0, 0, 1]);
+    cluster.groups[1].is_down = true;
+    let ids = [(); 500].map(|()| cluster.submit_update(&first, "join_with_timeout", (&callee, 1, 1000)));
+    cluster.run_rounds(5);
+    for name in [&second, &third] {
+        let ids = [(); 500].map(|()| cluster.submit_update(name, "append_after_sleep", ("", 5000)));
+        assert_eq!(expect_failure(&cluster.wait_for_outcome(ids[499])), (FailureReason::LimitExceeded, false));
+    }
+    assert!(!cluster.wait_for_reply::<bool>(ids[0]));
+    for &id in &ids[1..] {
+        let outcome = cluster.wait_for_outcome(id);
+        if matches!(outcome, RequestOutcome::Completed(CallOutcome::Failed(_))) {
+            assert_eq!(expect_failure(&outcome), (FailureReason::LimitExceeded, false));
+        }
+    }
+    cluster.groups[1].is_down = false;
     cluster.finish_test();
 }
 
