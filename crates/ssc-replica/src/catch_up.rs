@@ -31,8 +31,10 @@ const LATENCY_PER_WINDOW_BLOCK: Duration = Duration::from_micros(400);
 const MIN_WINDOW_BYTES: u64 = 4 << 20;
 /// The limits of the size of the requested blocks at which no further one is requested.
 const REQUESTED_BYTES: (u64, u64) = (256 << 10, 16 << 20);
-/// That size grows while batches arrive within this latency, and shrinks otherwise.
+/// That size grows while batches arrive within this latency plus the base latency, and shrinks otherwise.
 const TARGET_LATENCY: Duration = Duration::from_secs(1);
+/// With it, the target stays well below the longest latency that is measured.
+const MAX_BASE_LATENCY: Duration = Duration::from_secs(4);
 /// How long a replica without progress believes fewer than f + 1 peers that their log is trimmed.
 const TRIMMED_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -60,6 +62,10 @@ pub(crate) struct CatchUp {
     batch_latency: ResponseLatency,
     /// The limit of the requested size beyond its minimum.
     extra_requested_bytes: u64,
+    /// When a batch last arrived while that limit was above its minimum.
+    last_extra_time: MonotonicTime,
+    /// The part of the latency of batches that remains at the minimum limit, such as the round trip of a long link.
+    base_latency: Duration,
     pub lag_monitor: LagMonitor,
 }
 
@@ -82,8 +88,14 @@ impl CatchUp {
         fault_tolerance: usize,
     ) {
         self.batch_latency.add_sample(now, peer, request_time, fault_tolerance);
+        let latency = self.get_batch_latency(now);
+        if self.extra_requested_bytes > 0 {
+            self.last_extra_time = now;
+        }
+        let is_queue_drained = now > self.last_extra_time + 2 * latency;
+        self.base_latency = latency.min(if is_queue_drained { MAX_BASE_LATENCY } else { self.base_latency });
         // Each batch changes the limit by half of its size, so a round trip lengthens the queue by less than the timeout.
-        self.extra_requested_bytes = if self.get_batch_latency(now) < TARGET_LATENCY {
+        self.extra_requested_bytes = if latency < self.base_latency + TARGET_LATENCY {
             (self.extra_requested_bytes + size / 2).min(REQUESTED_BYTES.1 - REQUESTED_BYTES.0)
         } else {
             self.extra_requested_bytes.saturating_sub(size / 2)

@@ -294,3 +294,12 @@ fn a_leader_with_a_slow_disk_resigns_unless_a_peer_is_as_slow() {
         );
     }
 }
+
+#[test]
+fn a_member_catches_up_over_a_round_trip_above_the_target_latency() {
+    let load = Load { interval: Duration::from_millis(125), argument_bytes: 100_000 };
+    for round_trip_ms in [1100, 2000] {
+        let round_trip = Duration::from_millis(round_trip_ms);
+        assert_catch_up(load, 5 * SECOND, u64::MAX, round_trip, 30 * round_trip);
+    }
+}
