@@ -7,7 +7,7 @@
 **Cause.** The command waited for the version, and did not check the epoch.
 
 **Fix.** A cancellation, also a submitted proposal, waits until its own group has applied it, and exits with 1 if that group has left the
-epoch. Without a pending replacement the command says so.
+epoch. Without a pending replacement the command says so; see [replicas-3](bug-replicas-3-cancellation-after-handover.md).
 
 **Test.** `a_cancellation_after_the_handover_fails_and_the_new_member_runs` in `ssc-cli` failed before.
 

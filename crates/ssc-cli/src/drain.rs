@@ -59,6 +59,9 @@ pub async fn run_drain(arguments: DrainArguments, printer: Printer) -> Result<Ex
     let mut running_replicas = Vec::new();
     for (id, client) in &targets.clients {
         match client.get_status(*id).await {
+            Ok(status) if matches!(status.phase, ReplicaPhase::Diverged | ReplicaPhase::DiskFull) => {
+                results.insert(id.to_string(), "halted");
+            }
             Ok(_) => running_replicas.push(*id),
             Err(error) => {
                 print_diagnostic(error);
@@ -92,7 +95,11 @@ impl Targets {
         loop {
             let mut cause = self.find_quorum_loss().await;
             if cause.is_none() {
-                self.send_step(replicas, DrainStep::Hold).await?;
+                if let Err(error) = self.send_step(replicas, DrainStep::Hold).await {
+                    // The replica that has failed usually fails the release too.
+                    let _ = self.send_step(replicas, DrainStep::Release).await;
+                    return Err(error);
+                }
                 cause = self.find_quorum_loss().await;
                 if cause.is_some() {
                     self.send_step(replicas, DrainStep::Release).await?;
@@ -115,15 +122,15 @@ impl Targets {
         self.send_command(replicas, AdminCommand::Drain { holder: self.holder, step }).await
     }
 
-    /// Returns whether all `replicas` are ready to stop.
+    /// Returns whether all `replicas` are ready to stop. Each gets `command`, also after an error of another one.
     async fn send_command(&self, replicas: &[ReplicaId], command: AdminCommand) -> Result<bool> {
-        let mut are_ready = true;
+        let mut replies = Vec::new();
         for id in replicas {
             let reply = self.clients[id].run_admin_command(*id, command.clone()).await;
-            are_ready &= reply.with_context(|| format!("cannot change the drain state of replica {id}"))?
-                == AdminReply::Progress { is_finished: true };
+            replies.push(reply.with_context(|| format!("cannot change the drain state of replica {id}")));
         }
-        Ok(are_ready)
+        let replies = replies.into_iter().collect::<Result<Vec<_>>>()?;
+        Ok(replies.iter().all(|reply| *reply == AdminReply::Progress { is_finished: true }))
     }
 
     async fn find_quorum_loss(&self) -> Option<String> {

@@ -94,7 +94,8 @@ impl UpdateOptions {
         self.run_handover(printer, |registry| Ok((build_changes(registry)?, Vec::new()))).await
     }
 
-    /// Cancels the replacement in `group`. Without one, it waits until an earlier cancellation is final.
+    /// Cancels the replacement in `group`. Without one, it waits until an earlier cancellation is final, or fails
+    /// if the last replacement has ended with a handover.
     pub async fn run_cancellation(self, group: GroupId, printer: Printer) -> Result<ExitStatus> {
         let mut session = Session::connect(&self.submit.cluster).await?;
         let registry = session.get_registry();
@@ -102,8 +103,13 @@ impl UpdateOptions {
         if next_members.is_none() {
             printer.print_text(format_args!("group {group} is in epoch {epoch}, and has no pending replacement"));
         }
-        session.expect_cancellation(group, epoch);
-        let change = next_members.as_ref().map(|_| RegistryChange::CancelReplacement { group, epoch });
+        let cancellation = RegistryChange::CancelReplacement { group, epoch };
+        let is_cancelled = session.client.get_history().get_records().iter().any(
+            |record| matches!(&**record, RegistryRecord::Update(signed) if signed.update.changes.contains(&cancellation)),
+        );
+        let has_handed_over = next_members.is_none() && !is_cancelled && epoch > 0;
+        session.expect_cancellation(group, if has_handed_over { epoch - 1 } else { epoch });
+        let change = next_members.is_some().then_some(cancellation);
         self.run_plan(session, &registry, Vec::from_iter(change), Vec::new(), printer).await
     }
 

@@ -139,3 +139,19 @@ fn a_member_whose_clock_prevents_its_votes_does_not_count_for_a_drain() {
     });
     hosts.run_on_host(3, &["node", "drain"]).parse_json(0);
 }
+
+#[test]
+fn a_drain_and_its_cancellation_skip_a_halted_replica() {
+    let hosts = Hosts::create();
+    let mut processes = hosts.start_all_hosts();
+    processes[3].take().unwrap().stop(Signal::TERM);
+    fs::write(hosts.cluster.get_path(".ssc/hosts/h3/data/0.3/diverged"), "").unwrap();
+    let _process = hosts.start_host(3);
+    wait_until("replica 0.3 has halted, and replica 1.3 serves", || {
+        [0, 1].map(|group| hosts.cluster.fetch_statuses(group)[3]["phase"].take()) == ["diverged", "serving"]
+    });
+    for (arguments, expected) in [(&["node", "drain"][..], "drained"), (&["node", "drain", "--cancel"], "resumed")] {
+        let report = hosts.run_on_host(3, arguments).parse_json(0);
+        assert_eq!(report["replicas"], json!({ "0.3": "halted", "1.3": expected }));
+    }
+}

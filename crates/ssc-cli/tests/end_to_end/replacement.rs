@@ -259,7 +259,9 @@ fn a_cancellation_after_the_handover_fails_and_the_new_member_runs() {
     let machine = start_machine(&cluster, "new", "0.3", &addresses[0]);
     cluster.run_line(&format!("node replace {member}")).parse_json(0);
     machine.process.stop(Signal::KILL);
-    cluster.run_line("registry submit cancel.toml").assert_error(1, "the cancellation is too late");
+    for command in ["registry cancel-replacement 0", "registry submit cancel.toml"] {
+        cluster.run_line(command).assert_error(1, "the cancellation is too late");
+    }
 
     // The new member has learned of the cancellation, and not of the handover.
     tokio::runtime::Builder::new_current_thread()
@@ -279,6 +281,17 @@ fn a_cancellation_after_the_handover_fails_and_the_new_member_runs() {
         assert!(!log.contains("error: "), "{log}");
         cluster.fetch_statuses(0)[3]["phase"] == "serving"
     });
+}
+
+#[test]
+fn a_cancellation_in_a_later_epoch_can_be_repeated() {
+    let cluster = Cluster::start(1, 4);
+    cluster.run_line("registry rotate-key 0").parse_json(0);
+    cluster.kill_replicas(3..4);
+    cluster.run_line("registry rotate-key 0 --timeout-s 1").assert_error(6, "repeat the command");
+    for _ in 0..2 {
+        cluster.run_line("registry cancel-replacement 0").parse_json(0);
+    }
 }
 
 #[test]
