@@ -8,6 +8,6 @@
 
 **Fix.** An address whose labels are all numbers must be four decimal numbers without leading zeros.
 
-**Test.** `a_numeric_address_must_have_four_decimal_numbers` in `ssc-cluster`.
+**Test.** `a_numeric_address_must_have_four_decimal_numbers` in `ssc-cluster` fails without the check.
 
 **Cost.** Short forms such as 127.1 are refused too.

@@ -9,6 +9,6 @@
 **Fix.** The temporary name of a secret file begins with the name of its target, and each creation first deletes such files. The name keeps
 a random part, so concurrent creations cannot rename each other's incomplete file.
 
-**Test.** `a_secret_file_deletes_only_the_temporary_files_of_its_interrupted_creations` in `ssc-client`.
+**Test.** `a_secret_file_deletes_only_the_temporary_files_of_its_interrupted_creations` in `ssc-client` fails without the deletion.
 
 **Cost.** One listing of the directory per secret file.

@@ -11,6 +11,7 @@ peers nor fetch their state, and the first certificate needed its vote.
 **Fix.** Until that certificate, a member names its checkpoint on each connection. A recovering member fetches the one that f + 1 members
 name, and then accepts its block as a lock. The same holds after a migration.
 
-**Test.** `a_restored_group_that_loses_two_disks_before_its_first_certificate_restarts` in `ssc-cli` failed before.
+**Test.** `a_restored_group_that_loses_two_disks_before_its_first_certificate_restarts` in `ssc-cli` fails if no member names its
+checkpoint. It has no migration; that case has only the script of admin-4.
 
 **Cost.** A new message. With at most f survivors, nobody can vouch for the state; the backup is then restored again, which loses nothing.

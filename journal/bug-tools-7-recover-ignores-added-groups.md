@@ -8,6 +8,7 @@
 
 **Fix.** The command fetches the registry first, and verifies the streams with all groups that it knows after the restart.
 
-**Test.** `dealt_groups_are_added` in `ssc-cli` now recovers a group while the added one is down.
+**Test.** `dealt_groups_are_added` in `ssc-cli` now recovers a group while the added one is down. With the stored registry it fails, because
+the report omits that group.
 
 **Cost.** None.
