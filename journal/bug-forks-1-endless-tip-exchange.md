@@ -6,7 +6,7 @@
 
 **Cause.** One message was both the request to repeat the exchange and the answer. Each side took the answer for a new request.
 
-**Fix.** Only a `TipRequest` restarts the exchange, and its answer is a `HistoryTip`. Each member has a budget of 64 restarts per second,
+**Fix.** Only a `TipRequest` restarts the exchange, and each side then sends one `HistoryTip`. Each member has a budget of 64 restarts per second,
 with a burst of 16, which outlives its connections. Above it the connection closes. A repeated report of a fork has no effect.
 
 **Test.** `an_unexpected_tip_starts_no_endless_exchange` and `a_flood_of_tip_requests_closes_only_the_connection_of_its_sender` in

@@ -14,7 +14,9 @@ certificate or a lock. A conflict is a fork, on either side. If a deferral is du
 parent conflicts with the own chain show a fork too.
 
 **Test.** `a_lagging_member_does_not_relay_a_lost_history` in `ssc-replica` varies the lengths, the views and the delays by seed, and
-panicked before. `SSC_FORK_SEED_COUNT=300` passes. The simulator still fails any seed in which an honest replica counts as forked.
+panicked before. `SSC_FORK_SEED_COUNT=300` passes. The simulator rolls a quorum back in
+`blocks_that_a_rollback_has_lost_never_replace_the_new_history`, which fails without the comparison on open connections, and found
+[forks-2](bug-forks-2-lagging-member-stays-forked.md) and [forks-3](bug-forks-3-sync-overwrites-lost-blocks.md).
 
 **Cost.** A member that catches up sends each peer one small message per adopted tip, and each consensus message takes a few lookups. If the
 lost history has later times than the new one, and is trimmed, it can still win. No attempt failed.

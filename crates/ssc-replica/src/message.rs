@@ -89,15 +89,15 @@ pub enum PeerMessage {
     ViewStart(BlockId),
     /// The recipient starts from another genesis than the sender.
     OtherGenesis,
-    /// A [`Self::HistoryTip`] that starts the exchange of tips again on an open connection.
-    TipRequest(HistoryTip),
+    /// Starts the exchange of tips again on a connection that is open or forked. The tip of the sender follows.
+    TipRequest,
 }
 
 impl PeerMessage {
     /// Returns whether a joining member needs the message to follow the group and to generate the next key.
     pub(crate) fn is_open_to_joining_member(&self) -> bool {
         matches!(self, Self::GetBatches { .. } | Self::GetBlocks { .. } | Self::SyncRequest(_) | Self::KeyGeneration(_))
-            || matches!(self, Self::HistoryTip(_) | Self::TipUpdate(_) | Self::TipRequest(_) | Self::ViewStart(_))
+            || matches!(self, Self::HistoryTip(_) | Self::TipUpdate(_) | Self::TipRequest | Self::ViewStart(_))
             || matches!(self, Self::Forked | Self::OtherGenesis)
     }
 

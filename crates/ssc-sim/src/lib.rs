@@ -16,6 +16,7 @@ mod disk_cases;
 mod event;
 mod export;
 mod fault;
+mod group_rollback;
 mod growth;
 mod guest;
 mod membership;
@@ -99,6 +100,11 @@ pub fn run_recovery_seed(seed: u64) -> SeedReport {
         (scenario.membership_change_count, scenario.outage_group) = (3, None);
         simulation.run_scenario()
     })
+}
+
+/// Rolls a quorum of one group back, and lets a member return with the lost blocks.
+pub fn run_group_rollback_seed(seed: u64) -> SeedReport {
+    run_simulation(seed, Simulation::run_group_rollback)
 }
 
 fn run_simulation(seed: u64, run: impl FnOnce(&mut Simulation) -> Result<(), Violation>) -> SeedReport {

@@ -83,6 +83,10 @@ pub struct Process {
     pub disk_damage: DiskDamage,
     /// Whether it has lost its disk while it held a key share, and has sent no rejoin since.
     pub needs_rejoin: bool,
+    /// Whether it may apply and sign blocks that a rollback of its group has lost.
+    pub may_hold_lost_blocks: bool,
+    /// Whether it has given up such blocks.
+    pub has_abandoned_history: bool,
     /// The contents to which the disk can be rolled back.
     pub backup: Option<MemorySnapshot>,
     /// Whether an injected disk fault may stop the replica with an error.
@@ -124,6 +128,8 @@ impl Process {
             cpu: Cpu::default(),
             disk_damage: DiskDamage::None,
             needs_rejoin: false,
+            may_hold_lost_blocks: false,
+            has_abandoned_history: false,
             backup: None,
             is_disk_failing: false,
             armed_fault: None,
@@ -251,6 +257,11 @@ impl Simulation {
     fn handle_replica_error(&mut self, index: ProcessIndex, error: &ReplicaError) -> Result<(), Violation> {
         let process = &self.processes[index];
         tracing::info!(%error, "the replica stops");
+        if process.may_hold_lost_blocks && matches!(error, ReplicaError::AbandonedHistory(_)) {
+            self.stop_process(index);
+            self.archive_history(index);
+            return self.start_process(index);
+        }
         let is_disk_faulty = process.is_disk_failing || process.disk_damage == DiskDamage::Altered;
         let is_disk_error = is_disk_faulty && matches!(error, ReplicaError::Store(_) | ReplicaError::Execution(_));
         // An adversary that forges its newest block gets the true answer that no peer has that block.
@@ -488,12 +499,13 @@ impl Simulation {
         require!(encoded.len() <= MAX_FRAME_BYTES, Property::Backpressure, "a message has {} bytes", encoded.len());
         let message: PeerMessage = codec::decode(&encoded).expect("a replica encodes valid messages");
         tracing::trace!(%peer, "sends {:.400}", format!("{message:?}"));
-        if process.is_correct() {
+        if process.is_correct() && !process.may_hold_lost_blocks {
             self.replica_checker.check_message(process.config.id, process.get_epoch(), &message)?;
         }
         if let (PeerMessage::Forked, Some(connection)) = (&message, connection) {
             let recipient = &self.processes[self.network.get_peer(connection, index).0];
-            let is_expected = process.adversary.is_some() || recipient.adversary.is_some();
+            let is_expected =
+                [process, recipient].iter().any(|end| end.adversary.is_some() || end.may_hold_lost_blocks);
             require!(
                 is_expected,
                 Property::Recovery,
@@ -520,7 +532,7 @@ impl Simulation {
             self.handle_key_generation_step(index, &running.replica);
         }
         let process = &mut self.processes[index];
-        if let Some(header) = running.replica.get_applied_header() {
+        if let Some(header) = running.replica.get_applied_header().filter(|_| !process.may_hold_lost_blocks) {
             self.replica_checker.check_header(process.config.id, header, self.queue.get_wall_time())?;
         }
         let phase = running.replica.get_status(now).phase;

@@ -30,6 +30,8 @@ impl Replica {
         }
         self.run_consensus(now)?;
         self.end_deferrals(now);
+        self.recheck_forked_members(now);
+        self.check_abandonment();
         self.follow_opened_state(now);
         self.follow_epoch(now)?;
         self.accept_proved_batches(now);

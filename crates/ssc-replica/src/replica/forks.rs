@@ -17,8 +17,11 @@
 //! recipient compares the last tip of a member with its own one before each message that can carry a certificate or a lock. If a
 //! deferral is due, both sides repeat the exchange of tips, as on a new connection.
 //!
+//! Such a member can also leave a lost history again, if it has adopted only a certificate of it. So a replica that has adopted a tip
+//! repeats the exchange with each forked member, once it has applied that height.
+//!
 //! No claim needs a proof: a faulty member can only end its own connections. A replica gives up its history once 2f + 1
-//! members have another one, because it can then never be part of a quorum.
+//! members have another one, because it can then never be part of a quorum, or f + 1 if it needs a state sync.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,16 +33,13 @@ use ssc_types::{
     Certificate, Digest, Epoch, Header, Height, JOINING_MEMBER_OFFSET, MemberIndex, Now, ReplicaId, Timestamp,
 };
 
-use super::Replica;
+use super::{Replica, State};
 use crate::error::{PeerError, ReplicaError};
 use crate::message::PeerMessage;
 use crate::serve_budget::ServeBudget;
 
 /// The cost of a repeated exchange of tips. It allows a burst of 16, and 64 per second.
 const TIP_EXCHANGE_COST_BYTES: usize = 1 << 20;
-
-/// [`PeerMessage::HistoryTip`] or [`PeerMessage::TipRequest`].
-type TipMessageBuilder = fn(HistoryTip) -> PeerMessage;
 
 /// The newest blocks of a member.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -118,6 +118,8 @@ pub(super) struct ForkGuard {
     /// The forked members that start from another genesis.
     other_genesis_members: BTreeSet<MemberIndex>,
     open_members: BTreeMap<MemberIndex, OpenConnection>,
+    /// By member, the height of the first tip that this replica has adopted since their last exchange began.
+    adopted_heights: BTreeMap<MemberIndex, Height>,
     /// The tip of the last [`PeerMessage::TipUpdate`].
     announced_tip: HistoryTip,
     genesis_digest: OnceCell<Digest>,
@@ -135,7 +137,18 @@ impl ForkGuard {
 
     pub fn add_member(&mut self, member: MemberIndex, sent_tip: HistoryTip) {
         self.remove_member(member);
+        self.adopted_heights.remove(&member);
         self.unchecked_members.insert(member, sent_tip);
+    }
+
+    /// Charges an exchange that `peer` causes. The error closes the connection, because `peer` may wait for a tip.
+    fn charge_exchange(&mut self, now: Now, peer: ReplicaId) -> Result<(), PeerError> {
+        let budget = self.exchange_budgets.entry(peer.member).or_default();
+        if !budget.admit_request(now.monotonic) {
+            return Err(PeerError::TipExchangeRate(peer));
+        }
+        budget.charge_item(now.monotonic, TIP_EXCHANGE_COST_BYTES);
+        Ok(())
     }
 
     pub fn remove_member(&mut self, member: MemberIndex) {
@@ -170,19 +183,13 @@ impl Replica {
     }
 
     /// Starts a new connection to `member`, or ends a deferral.
-    fn send_history_tip(&mut self, member: MemberIndex, build_message: TipMessageBuilder) -> HistoryTip {
+    pub(super) fn send_history_tip(&mut self, member: MemberIndex) -> HistoryTip {
         if let Some(start) = self.log.view_starts.get_newest_start() {
             self.outbox.send_member(member, &PeerMessage::ViewStart(start));
         }
         let tip = self.build_history_tip();
-        self.outbox.send_member(member, &build_message(tip));
+        self.outbox.send_member(member, &PeerMessage::HistoryTip(tip));
         tip
-    }
-
-    /// Ignores the messages of `member` until its tip arrives.
-    pub(super) fn start_tip_exchange(&mut self, member: MemberIndex, build_message: TipMessageBuilder) {
-        let sent_tip = self.send_history_tip(member, build_message);
-        self.membership.fork_guard.add_member(member, sent_tip);
     }
 
     /// Sends the tip to all peers if it has changed by other means than the proposals of a leader.
@@ -194,7 +201,10 @@ impl Replica {
         if std::mem::replace(&mut guard.announced_tip, tip) != tip {
             // The peer of an unchecked connection gets the update after the first tip.
             let peers = guard.open_members.keys().chain(guard.unchecked_members.keys()).chain(&guard.deferring_members);
-            peers.for_each(|peer| self.outbox.send_member(*peer, &PeerMessage::TipUpdate(tip)));
+            peers.clone().for_each(|peer| self.outbox.send_member(*peer, &PeerMessage::TipUpdate(tip)));
+            for peer in peers.chain(&guard.forked_members) {
+                guard.adopted_heights.entry(*peer).or_insert(tip.get_height());
+            }
         }
     }
 
@@ -207,11 +217,12 @@ impl Replica {
     }
 
     /// The answer is no request, so the exchange ends. Two requests that cross answer each other.
-    pub(super) fn handle_tip_request(&mut self, now: Now, peer: ReplicaId, tip: HistoryTip) -> Result<(), PeerError> {
-        if self.membership.fork_guard.open_members.contains_key(&peer.member) {
-            self.repeat_tip_exchange(now, peer, PeerMessage::HistoryTip)?;
+    pub(super) fn handle_tip_request(&mut self, now: Now, peer: ReplicaId) -> Result<(), PeerError> {
+        let guard = &mut self.membership.fork_guard;
+        if guard.open_members.contains_key(&peer.member) || guard.forked_members.contains(&peer.member) {
+            guard.charge_exchange(now, peer)?;
+            self.repeat_tip_exchange(now, peer);
         }
-        self.handle_history_tip(now, peer, tip);
         Ok(())
     }
 
@@ -236,22 +247,24 @@ impl Replica {
     }
 
     /// Each side discards the messages before the tip of the other one, and sends them again as on a new connection.
-    ///
-    /// Above the budget of `peer`, the error closes the connection. A dropped tip would leave `peer` waiting for the answer.
-    fn repeat_tip_exchange(
-        &mut self,
-        now: Now,
-        peer: ReplicaId,
-        build_message: TipMessageBuilder,
-    ) -> Result<(), PeerError> {
-        let budget = self.membership.fork_guard.exchange_budgets.entry(peer.member).or_default();
-        if !budget.admit_request(now.monotonic) {
-            return Err(PeerError::TipExchangeRate(peer));
-        }
-        budget.charge_item(now.monotonic, TIP_EXCHANGE_COST_BYTES);
+    fn repeat_tip_exchange(&mut self, now: Now, peer: ReplicaId) {
         self.handle_peer_disconnected(now, peer);
-        self.start_tip_exchange(peer.member, build_message);
-        Ok(())
+        self.handle_peer_connected(now, peer);
+    }
+
+    fn request_tip_exchange(&mut self, now: Now, peer: ReplicaId) {
+        self.outbox.send_member(peer.member, &PeerMessage::TipRequest);
+        self.repeat_tip_exchange(now, peer);
+    }
+
+    /// Compares the histories again where a fork may concern a certificate that this replica has replaced without applying its block.
+    pub(super) fn recheck_forked_members(&mut self, now: Now) {
+        let (height, guard) = (self.get_applied_header().map(|header| header.height), &self.membership.fork_guard);
+        let is_due = |member: &&MemberIndex| guard.adopted_heights.get(member).is_some_and(|due| Some(*due) <= height);
+        let members = guard.forked_members.difference(&guard.other_genesis_members).filter(is_due);
+        for member in Vec::from_iter(members.copied()) {
+            self.request_tip_exchange(now, ReplicaId { member, ..self.config.id });
+        }
     }
 
     /// Records the tip that `message` of `peer` shows, and applies the rules of a new connection before its dispatch.
@@ -280,7 +293,8 @@ impl Replica {
         } else if let Some(parent) = parent.filter(|parent| self.has_conflicting_block(*parent)) {
             self.report_conflict(now, peer, Some(parent));
         } else if is_deferral_due {
-            self.repeat_tip_exchange(now, peer, PeerMessage::TipRequest)?;
+            self.membership.fork_guard.charge_exchange(now, peer)?;
+            self.request_tip_exchange(now, peer);
         }
         Ok(())
     }
@@ -298,7 +312,7 @@ impl Replica {
                 || tip.certified.is_some_and(|(block, _)| block.rank.height <= height)
         };
         for (member, tip) in Vec::from_iter(self.membership.fork_guard.deferred_members.extract_if(.., is_ended)) {
-            self.send_history_tip(member, PeerMessage::HistoryTip);
+            self.send_history_tip(member);
             self.check_history_tip(now, ReplicaId { member, ..self.config.id }, tip, is_confirmed);
         }
     }
@@ -371,13 +385,17 @@ impl Replica {
     }
 
     /// With at most f faults, any 2f + 1 members include a signer of the own tip, which neither has forked nor defers it.
-    fn check_abandonment(&mut self) {
+    ///
+    /// A state sync would overwrite the lost blocks, so f + 1 forked members then suffice. One of them is honest.
+    pub(super) fn check_abandonment(&mut self) {
         let ForkGuard { forked_members, deferring_members, other_genesis_members, .. } = &self.membership.fork_guard;
-        if count_members(forked_members.iter().chain(deferring_members)) < self.config.get_group().get_quorum_size() {
+        let (group, is_syncing) = (self.config.get_group(), matches!(self.state, State::Syncing(_)));
+        let lacks_quorum = count_members(forked_members.iter().chain(deferring_members)) >= group.get_quorum_size();
+        if !(lacks_quorum || (is_syncing && count_members(forked_members) > group.get_fault_tolerance())) {
             return;
         }
         // The data of a replica with a wrong cluster file is intact, and stays in place.
-        let error = if count_members(other_genesis_members) > self.config.get_group().get_fault_tolerance() {
+        let error = if count_members(other_genesis_members) > group.get_fault_tolerance() {
             ReplicaError::OtherGenesis
         } else {
             ReplicaError::AbandonedHistory(self.log.get_certified_height())

@@ -14,7 +14,8 @@ impl Replica {
             return;
         }
         if peer.group == self.config.id.group {
-            self.start_tip_exchange(peer.member, PeerMessage::HistoryTip);
+            let sent_tip = self.send_history_tip(peer.member);
+            self.membership.fork_guard.add_member(peer.member, sent_tip);
         } else {
             self.exchange.handle_peer_connected(now, peer);
         }
@@ -85,7 +86,7 @@ impl Replica {
             message if member >= JOINING_MEMBER_OFFSET && !message.is_open_to_joining_member() => {}
             _ if peer == self.config.id => {}
             PeerMessage::HistoryTip(tip) => self.handle_history_tip(now, peer, tip),
-            PeerMessage::TipRequest(tip) => self.handle_tip_request(now, peer, tip)?,
+            PeerMessage::TipRequest => self.handle_tip_request(now, peer)?,
             PeerMessage::Forked => self.handle_fork(now, peer),
             PeerMessage::OtherGenesis => self.handle_other_genesis(now, peer),
             PeerMessage::TipUpdate(_) => {}

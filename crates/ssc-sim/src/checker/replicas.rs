@@ -12,7 +12,7 @@ use super::{Property, Violation, require};
 const MAX_BLOCK_TIME_LEAD_MS: u64 = 10_000;
 
 /// What one replica has signed in one epoch, over all its restarts.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct SignedHistory {
     highest_vote: BlockId,
     /// The view and the lock of its highest timeout.
@@ -27,7 +27,7 @@ struct SignedHistory {
     highest_share: Rank,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ReplicaChecker {
     /// The applied headers, by group.
     headers: Vec<BTreeMap<Height, Header>>,

@@ -369,14 +369,16 @@ fn a_flood_of_tip_requests_closes_only_the_connection_of_its_sender() {
     let mut network = Network::create(4, 0);
     network.start_members(0..4, 0);
     network.commit_blocks(0..4, 2);
-    let message = Bytes::from(codec::encode(&PeerMessage::TipRequest(Default::default())));
-    let count_accepted_tips = |network: &mut Network| {
+    let messages =
+        [PeerMessage::TipRequest, PeerMessage::HistoryTip(Default::default())].map(|message| codec::encode(&message));
+    let count_exchanges = |network: &mut Network| {
         let (now, replica) = (network.get_now(), network.replicas.get_mut(&0).unwrap());
-        (0..1000).take_while(|_| replica.handle_peer_message(now, build_id(3), message.clone()).is_ok()).count()
+        let mut is_accepted = |message: &Bytes| replica.handle_peer_message(now, build_id(3), message.clone()).is_ok();
+        (0..1000).take_while(|_| messages.iter().all(&mut is_accepted)).count()
     };
-    // A new connection starts with one tip, and does not renew the budget.
+    // A new connection starts with one exchange, and does not renew the budget.
     for expected_count in [16, 1] {
-        assert_eq!(count_accepted_tips(&mut network), expected_count);
+        assert_eq!(count_exchanges(&mut network), expected_count);
         network.stop_members([3]);
         network.start_members([3], 0);
     }
@@ -387,15 +389,53 @@ fn a_flood_of_tip_requests_closes_only_the_connection_of_its_sender() {
 
 #[test]
 fn an_unexpected_tip_starts_no_endless_exchange() {
-    for message in [PeerMessage::HistoryTip, PeerMessage::TipRequest].map(|build| build(Default::default())) {
+    for request in [None, Some(PeerMessage::TipRequest)] {
         let mut network = Network::create(4, 0);
         network.start_members(0..3, 0);
         network.commit_blocks(0..3, 2);
         let (now, replica) = (network.get_now(), network.replicas.get_mut(&0).unwrap());
-        replica.handle_peer_message(now, build_id(1), codec::encode(&message)).unwrap();
+        for message in request.iter().chain([&PeerMessage::HistoryTip(Default::default())]) {
+            replica.handle_peer_message(now, build_id(1), codec::encode(message)).unwrap();
+        }
         network.commit_blocks(0..3, 2);
         let is_tip = |(_, message): &(_, Bytes)| matches!(codec::decode(message), Ok(PeerMessage::HistoryTip(_)));
         let has_tip = |network: &Network| network.connections.values().flat_map(|link| &link.messages).any(is_tip);
-        assert!(!network.run_until(SECOND, has_tip), "{message:?}");
+        assert!(!network.run_until(SECOND, has_tip), "{request:?}");
+    }
+}
+
+#[test]
+fn a_member_that_has_adopted_and_applied_another_tip_compares_the_histories_again() {
+    let mut network = Network::create(4, 0);
+    network.start_members(0..3, 0);
+    network.commit_blocks(0..3, 10);
+    network.start_members([3], 0);
+    assert!(network.run_until(SECOND, |network| network.replicas[&3].availability.is_serving));
+    let now = network.get_now();
+    for (index, peer_index) in [(1, 3), (3, 1)] {
+        network.replicas.get_mut(&index).unwrap().handle_fork(now, build_id(peer_index));
+    }
+    network.stop_members([2]);
+    network.run_until(SECOND, |_| false);
+    for (index, peer) in [(1, 3), (3, 1)] {
+        assert!(!network.replicas[&index].membership.fork_guard.is_ignored(peer), "member {index}");
+    }
+}
+
+#[test]
+fn a_member_that_f_plus_one_members_count_as_forked_abandons_its_history_instead_of_syncing() {
+    for (forked_count, is_syncing, expected) in [(2, true, false), (3, false, false), (3, true, true)] {
+        let mut network = Network::create(7, 0);
+        network.start_members([6], 0);
+        let (now, replica) = (network.get_now(), network.replicas.get_mut(&6).unwrap());
+        (0..forked_count).for_each(|index| replica.handle_fork(now, build_id(index)));
+        if is_syncing {
+            let (disk, limits) = (replica.file_system.clone(), &replica.config.registry.limits);
+            let target = ssc_types::CheckpointId { height: 1, root: ssc_types::Digest([1; 32]) };
+            replica.state =
+                State::Syncing(Box::new(ssc_store::StateSync::new(disk, target, Default::default(), limits)));
+        }
+        network.run_step();
+        assert_eq!(network.list_abandoning_members().contains(&6), expected, "{forked_count} {is_syncing}");
     }
 }
