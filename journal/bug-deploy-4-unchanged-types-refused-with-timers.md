@@ -12,5 +12,6 @@
 
 **Cost.** The scan can take 10 billion fuel in one block.
 
-**Limit.** [rollout-9](bug-rollout-9-timer-scan-stalls-group.md) skips most opaque arguments. Beyond that fuel, opaque parameters and those of a module with the SDK of version 2 are still refused. Nothing
+**Limit.** The scan delays the group ([rollout-9](bug-rollout-9-timer-scan-stalls-group.md)).
+Beyond that fuel, opaque parameters and those of a module with the SDK of version 2 are still refused. Nothing
 proves them unchanged, a pass would restore known-3, and an unbounded scan would stop the group.

@@ -8,7 +8,7 @@ address of order 1. Two swapped tuples exchanged their unknown variants.
 **Cause.** The check for a move compared only structs, and by their outer Rust type.
 
 **Fix.** Each changed container with unknown data must leave one copy less of its old content in the value, and one more of its new
-content, whatever their types (`merge/moves.rs`). The same holds for each struct whose fields a tagged or flattened wrapper has.
+content, whatever their types (`merge/moves.rs`). The same holds for a variant without its tag, and for each struct whose fields a flattened one has.
 
 **Test.** `item_that_moves_into_an_occupied_field_is_refused`, `swapped_containers_with_unknown_variants_are_refused`, and two more
 operations in `merge/properties.rs`.

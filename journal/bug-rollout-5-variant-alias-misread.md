@@ -14,6 +14,6 @@ it also covers an earlier module with the SDK of version 2. A new variant still 
 
 **Test.** `resumed_transaction_fails_exactly_if_it_decodes_a_renamed_variant`.
 
-**Cost.** A deployed module with the SDK of version 2 shows no groups, so each of its new variants counts as renamed.
+**Cost.** A deployed module with the SDK of version 2 shows no groups, so it is probed ([schema-6](bug-schema-6-new-variant-aborts-version-2-module.md)).
 
 **Rejected.** Refusing the upgrade: a format does not show which name is written, so an added alias would be refused too.

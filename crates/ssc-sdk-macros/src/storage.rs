@@ -29,9 +29,7 @@ pub fn expand_storage(arguments: TokenStream, mut item: ItemStruct) -> Result<To
         "ssc_query___schema",
         quote! {
             ::ssc_sdk::macro_support::begin_invocation();
-            let mut schema = ::ssc_sdk::schema::Schema { service_type: #service_type.into(), fields: ::std::vec::Vec::new() };
-            describe_fields(&mut schema);
-            ::ssc_sdk::macro_support::send_reply(schema, false);
+            ::ssc_sdk::schema::describe_storage(#service_type, describe_fields);
         },
     );
     let check_export = wrap_export(

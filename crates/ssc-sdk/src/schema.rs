@@ -6,7 +6,7 @@ use crate::macro_support::{read_parameters, send_reply};
 use crate::storage::Value;
 use crate::storage::value_check::visit_field;
 #[doc(hidden)]
-pub use crate::storage::value_check::{check_parameter_values, reencode_argument};
+pub use crate::storage::value_check::{check_parameter_values, describe_storage, reencode_argument};
 use crate::{Cell, Key, Log, Map};
 
 /// Implemented by each type of storage field. One that consists of other fields describes each of them.

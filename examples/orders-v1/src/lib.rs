@@ -5,9 +5,9 @@ mod transfers;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use ssc_sdk::{CallError, Cell, Log, Map, ModuleDigest, Refusal, ServiceName};
+use ssc_sdk::{Bytes, CallError, Cell, Log, Map, ModuleDigest, Refusal, ServiceName};
 
-use self::transfers::{Audience, Payee, Status, Transfer};
+use self::transfers::{Audience, Payee, Priority, Status, Transfer};
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type")]
@@ -63,6 +63,7 @@ pub struct Orders {
     audiences: Map<u64, Audience>,
     payees: Map<u64, Payee>,
     statuses: Map<u64, Vec<Status>>,
+    documents: Map<u64, (Status, Priority, Bytes)>,
 }
 
 #[ssc_sdk::service]
@@ -160,9 +161,29 @@ impl Orders {
         self.transfers.overwrite(&target_id, &transfer.expect("the transfer exists"));
     }
 
+    /// Decodes and removes a transfer after an await.
+    #[update]
+    async fn remove_transfer(&mut self, id: u64) {
+        ssc_sdk::sleep(10_000).await.expect("the sleep is accepted");
+        self.transfers.get(&id).expect("the transfer exists");
+        self.transfers.remove(&id);
+    }
+
     #[update]
     fn set_statuses(&mut self, id: u64, statuses: Vec<Status>) {
         self.statuses.overwrite(&id, &statuses);
+    }
+
+    #[update]
+    fn set_document(&mut self, id: u64, status: Status, priority: Priority, byte_count: usize) {
+        self.documents.overwrite(&id, &(status, priority, Bytes(vec![0; byte_count])));
+    }
+
+    /// Decodes all documents after an await.
+    #[update]
+    async fn sum_document_bytes(&self) -> usize {
+        ssc_sdk::sleep(10_000).await.expect("the sleep is accepted");
+        self.documents.iter().map(|(_, (_, _, content))| content.len()).sum()
     }
 
     /// After an await, tests each of `tested_ids` for presence and decodes the entries of each scan: its direction and count.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Deserializer, Serialize};
 
 static VERSION: [u8; 23] = *b"transfer type version 1";
+static NAME_RULE: [u8; 17] = *b"payee name rule 1";
 
 /// Has the format and the encoding of the type that [`VERSION`] selects.
 #[derive(Serialize)]
@@ -25,6 +26,7 @@ impl<'de, Old: Deserialize<'de>, New: Deserialize<'de>> Deserialize<'de> for Ver
 
 pub type Transfer = Versioned<OldTransfer, NewTransfer>;
 pub type Status = Versioned<OldStatus, NewStatus>;
+pub type Priority = Versioned<OldPriority, NewPriority>;
 pub type Payee = Versioned<OldPayee, NewPayee>;
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +50,19 @@ pub enum OldTransfer {
         amount: u64,
         #[serde(flatten)]
         extra: BTreeMap<String, u64>,
+    },
+    Note {
+        shares: BTreeMap<String, u64>,
+    },
+    Invoice {
+        #[serde(flatten)]
+        price: Option<OldPrice>,
+    },
+    Sale {
+        offer: Offer<OldPrice>,
+    },
+    Card {
+        cents: u64,
     },
     Tip {
         #[serde(flatten)]
@@ -77,12 +92,59 @@ pub enum NewTransfer {
         #[serde(flatten)]
         extra: BTreeMap<String, u64>,
     },
+    Note {
+        shares: BTreeMap<String, u64>,
+    },
+    Invoice {
+        #[serde(flatten)]
+        price: Option<NewPrice>,
+    },
+    Sale {
+        offer: Offer<NewPrice>,
+    },
+    Card {
+        cents: u64,
+        fee: u64,
+    },
     Tip {
         #[serde(skip_serializing_if = "Option::is_none")]
         rank: Option<u64>,
         #[serde(flatten)]
         extra: BTreeMap<String, u64>,
     },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct OldPrice {
+    amount: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NewPrice {
+    #[serde(alias = "amount")]
+    cents: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Offer<Price> {
+    Priced(Price),
+    Free {},
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum OldPriority {
+    Low,
+    #[serde(other)]
+    Unknown,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum NewPriority {
+    Low,
+    High,
+    #[serde(other)]
+    Unknown,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -128,7 +190,8 @@ pub struct NewItem {
     comment: Option<String>,
 }
 
-/// It rejects every sample of the tracer, so both versions of [`Payee`] have one format.
+/// It rejects every sample of the tracer, so both versions of [`Payee`] have one format. With [`NAME_RULE`] 2, it rejects
+/// only the empty text. With rule 3, it panics on a short one.
 #[derive(Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct PayeeName(String);
@@ -137,7 +200,12 @@ impl TryFrom<String> for PayeeName {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
-        if text.starts_with("payee") { Ok(Self(text)) } else { Err("the name lacks its prefix") }
+        let is_valid = match std::hint::black_box(&NAME_RULE).last() {
+            Some(b'1') => text.starts_with("payee"),
+            Some(b'2') => !text.is_empty(),
+            _ => !text.is_empty() && &text[..5] == "payee",
+        };
+        if is_valid { Ok(Self(text)) } else { Err("the name is invalid") }
     }
 }
 

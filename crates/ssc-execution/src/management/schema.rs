@@ -218,13 +218,24 @@ pub(super) fn load_schema(
         return Ok(schema);
     }
     let load_fuel = context.make_module_resident(module_id)?;
-    let method = SCHEMA_METHOD.parse().expect("it is a method name");
-    let call = MethodCall { service: name.clone(), method, argument: Bytes::from_static(&[0x80]) };
-    // No service has the ID 0, so the query sees no storage.
-    let (caller, service) = (Caller::Service(name.clone()), Service { module_id, ..Service::default() });
-    let result = run_resident_query(context, &call, &caller, service, SCHEMA_QUERY_FUEL)?;
-    context.charge_fuel(load_fuel + result.fuel);
-    let schema = parse_schema(result.outcome).map_err(|cause| {
+    context.charge_fuel(load_fuel);
+    let mut query_schema = |argument: Vec<u8>| {
+        let method = SCHEMA_METHOD.parse().expect("it is a method name");
+        let call = MethodCall { service: name.clone(), method, argument: argument.into() };
+        // No service has the ID 0, so the query sees no storage.
+        let (caller, service) = (Caller::Service(name.clone()), Service { module_id, ..Service::default() });
+        let result = run_resident_query(context, &call, &caller, service, SCHEMA_QUERY_FUEL)?;
+        context.charge_fuel(result.fuel);
+        CommandResult::Ok(result.outcome)
+    };
+    let mut outcome = query_schema(vec![0x80])?;
+    // The code of a type may panic on a sample that the service would never store.
+    if matches!(outcome, CallOutcome::Failed(_))
+        && let reply @ CallOutcome::Replied(_) = query_schema(cbor::encode(&(true,)))?
+    {
+        outcome = reply;
+    }
+    let schema = parse_schema(outcome).map_err(|cause| {
         build_command_error(
             RejectionReason::InvalidModule,
             format!("the query {SCHEMA_METHOD} of the module failed: {cause}"),
@@ -298,10 +309,11 @@ fn add_format(
         recorded.filter_map(|format| Some((format, decode_format(format)?))).unzip();
     let deployed_index = recorded.into_iter().position(|format| Some(format) == deployed);
     let mut reader = decode_format(new).filter(|_| !writers.is_empty() && deployed != Some(new));
-    // A format without `default_fields` would seem to remove those defaults.
-    if reader.is_some() && has_complete_formats(context, change.module_id)? {
-        for format in writers.iter_mut().chain(&mut reader) {
-            apply_defaults(&mut format.nodes, &format.default_fields);
+    if let Some(reader) = &mut reader {
+        apply_defaults(&mut reader.nodes, &reader.default_fields);
+        // A format with incomplete `default_fields` would seem to remove those defaults.
+        if !reader.may_omit_default && has_complete_formats(context, change.module_id)? {
+            writers.iter_mut().for_each(|writer| apply_defaults(&mut writer.nodes, &writer.default_fields));
         }
     }
     while let Some(reader) = &mut reader

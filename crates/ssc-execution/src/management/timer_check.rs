@@ -1,16 +1,13 @@
 //! Finds the pending timers and queued calls that the current module of a service can start and a new module may not.
 //!
-//! Each argument is decoded, unless the parameter types prove that the new module reads it, or they show no change and
-//! earlier arguments [cover](coverage) it. If the fuel for that is used up, the upgrade is refused.
-
-mod coverage;
+//! Each argument is decoded, unless the parameter types prove that the new module reads it. If the fuel for that is used
+//! up, the upgrade is refused.
 
 use std::collections::BTreeMap;
 
 use ssc_runtime::MethodKind;
 use ssc_types::{Bytes, MethodName};
 
-use self::coverage::Coverage;
 use super::CommandResult;
 use super::deployment_checks::{ModuleChange, find_method, list_methods, read_module_code, read_value_page};
 use super::schema::TypeChange;
@@ -31,8 +28,6 @@ const ARGUMENT_FUEL: u64 = 200_000;
 const ARGUMENT_BYTE_FUEL: u64 = 10_000;
 /// The maximum sum of these additions, which bounds the duration of the block.
 const MAX_ADDED_FUEL: u64 = 10_000_000_000;
-/// The fuel for adding one item of an argument to the [`Coverage`].
-const COVERAGE_ITEM_FUEL: u64 = 100;
 const MAX_REPORTED_METHOD_COUNT: usize = 8;
 
 struct ArgumentScan<'a> {
@@ -41,10 +36,8 @@ struct ArgumentScan<'a> {
     max_fuel: u64,
     /// The unused part of [`MAX_ADDED_FUEL`].
     reserve_fuel: u64,
-    /// The remaining fuel for the arguments that only a validation can refuse.
+    /// The remaining fuel for the arguments of compatible types.
     validation_fuel: i64,
-    /// The arguments of opaque types.
-    coverage: Coverage,
     /// The argument of each method that was decoded last.
     last_arguments: BTreeMap<MethodName, Bytes>,
     objections: BTreeMap<MethodName, String>,
@@ -61,7 +54,6 @@ pub(super) fn list_timer_objections(context: &mut BlockContext, change: &ModuleC
         max_fuel: context.output.statistics.fuel_used + SCAN_FUEL,
         reserve_fuel: MAX_ADDED_FUEL,
         validation_fuel: SCAN_FUEL as i64,
-        coverage: Coverage::default(),
         last_arguments: BTreeMap::new(),
         objections: BTreeMap::new(),
     };
@@ -122,25 +114,15 @@ impl ArgumentScan<'_> {
         let cause = match self.comparison.compare_method(context, &method)? {
             MethodChange::Unchanged => None,
             MethodChange::Incompatible(cause) => Some(cause),
+            MethodChange::Parameters(TypeChange::Compatible) if self.validation_fuel <= 0 => None,
             MethodChange::Parameters(change) => {
-                let is_proven = match change {
-                    TypeChange::Compatible => true,
-                    TypeChange::Opaque => {
-                        let (is_new, item_count) = self.coverage.add_argument(method.as_str(), &argument);
-                        context.charge_fuel(item_count * COVERAGE_ITEM_FUEL);
-                        self.validation_fuel -= (item_count * COVERAGE_ITEM_FUEL) as i64;
-                        !is_new
-                    }
-                    TypeChange::Changed => false,
-                };
-                if is_proven && self.validation_fuel <= 0 {
-                    return Ok(true);
-                }
                 let start_fuel = context.output.statistics.fuel_used;
                 let cause = self.comparison.find_argument_error(context, &method, &argument, change)?;
-                let fuel = context.output.statistics.fuel_used - start_fuel;
-                self.max_fuel += if is_proven { fuel } else { 0 };
-                self.validation_fuel -= if change == TypeChange::Changed { 0 } else { fuel as i64 };
+                if change == TypeChange::Compatible {
+                    let fuel = context.output.statistics.fuel_used - start_fuel;
+                    self.max_fuel += fuel;
+                    self.validation_fuel -= fuel as i64;
+                }
                 self.last_arguments.insert(method.clone(), argument);
                 cause
             }

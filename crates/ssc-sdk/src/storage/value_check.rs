@@ -1,7 +1,7 @@
 //! The query [`CHECK_VALUES_METHOD`](crate::schema::CHECK_VALUES_METHOD), with which a group tests before an upgrade
 //! whether this module reads the stored values, and its counterpart for the arguments of timers and queued calls.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use serde::de::DeserializeOwned;
 
@@ -9,11 +9,13 @@ use super::Value;
 use super::reencode_stored;
 use crate::cbor::{self, Encodable, Error, Head, Reader, hash_bytes, sort_hashes};
 use crate::macro_support::{ArgumentReader, get_argument, send_reply};
-use crate::schema::{LossMetric, ROUND_TRIP_MODE, Schema, UNDECODABLE_VALUE};
+use crate::schema::{LossMetric, ROUND_TRIP_CHECK_MODE, ROUND_TRIP_MODE, Schema, UNDECODABLE_VALUE};
 use crate::{Bytes, host};
 
 const INDEFINITE_MAP: u8 = 0xbf;
 const BREAK: u8 = 0xff;
+/// `{true: [false]}`, which the type of a field is assumed to refuse.
+const INVALID_ITEM: &[u8] = &[0xa1, 0xf5, 0x81, 0xf4];
 
 /// Returns the encoding of what a type reads of an item.
 type Reencode = fn(&[u8]) -> Result<Vec<u8>, Error>;
@@ -21,12 +23,25 @@ type Reencode = fn(&[u8]) -> Result<Vec<u8>, Error>;
 thread_local! {
     /// The prefix and the codec of each visited field, while [`check_values`] runs.
     static FIELDS: RefCell<Option<Vec<(String, Reencode)>>> = const { RefCell::new(None) };
+    /// The parameter of [`describe_storage`].
+    static SKIPS_SAMPLES: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Answers [`SCHEMA_METHOD`](crate::schema::SCHEMA_METHOD) for the service whose fields `describe_fields` visits.
+pub fn describe_storage(service_type: &str, describe_fields: fn(&mut Schema)) {
+    let mut buffer = host::InputBuffer::uninit();
+    let argument = get_argument(&mut buffer);
+    let skips_samples = ArgumentReader::new(&argument, &["skips_samples"]).read_parameter::<Option<bool>>(|_| None);
+    SKIPS_SAMPLES.set(skips_samples.unwrap_or_default());
+    let mut schema = Schema { service_type: service_type.into(), fields: Vec::new() };
+    describe_fields(&mut schema);
+    send_reply(schema, false);
 }
 
 /// Adds a field to `schema`, or to [`FIELDS`] during a check, which needs no format.
 pub fn visit_field<T: Value>(schema: &mut Schema, prefix: &str, key_layout: String, key_names: Vec<(String, usize)>) {
     if !register_field(prefix, reencode_stored::<T>) {
-        schema.add_stored_field::<T>(prefix, key_layout, key_names);
+        schema.add_stored_field::<T>(prefix, key_layout, key_names, SKIPS_SAMPLES.get());
     }
 }
 
@@ -57,7 +72,13 @@ pub fn check_values(describe_fields: fn(&mut Schema)) {
     };
     if metric == ROUND_TRIP_MODE {
         let reencode_value = |value: &Bytes| reencode(value).ok().filter(|read| !cbor::are_bytes_equal(read, value));
-        return send_reply(Vec::from_iter(values.iter().filter_map(reencode_value).map(Bytes)), false);
+        let round_trips = values.iter().map(|value| Bytes(reencode_value(value).unwrap_or_default()));
+        return send_reply(Vec::from_iter(round_trips), false);
+    }
+    if metric == ROUND_TRIP_CHECK_MODE {
+        let mut counter = LossCounter::new(reencode, LossMetric::Misread);
+        let has_rename = values.as_chunks().0.iter().any(|[value, read]| counter.shows_rename(value, read));
+        return send_reply(has_rename, false);
     }
     let mut counter = LossCounter::new(reencode, get_metric(metric));
     send_reply(Vec::from_iter(values.iter().map(|value| counter.measure_loss(value))), false);
@@ -85,17 +106,35 @@ struct LossCounter<'a> {
     value: &'a [u8],
     /// The results of [`Self::is_alias`], by the hash of the depth and both keys.
     aliases: Vec<(u64, bool)>,
+    /// Whether a skipped field counts if its absence selects a fallback.
+    counts_fallbacks: bool,
+    /// The results of [`Self::selects_fallback`], by the hash of the depth, the key and the other keys of its map.
+    fallbacks: Vec<(u64, bool)>,
 }
 
 impl<'a> LossCounter<'a> {
     fn new(reencode: Reencode, metric: LossMetric) -> Self {
-        Self { reencode, metric, value: &[], aliases: Vec::new() }
+        Self { reencode, metric, value: &[], aliases: Vec::new(), counts_fallbacks: false, fallbacks: Vec::new() }
     }
 
     #[inline(never)]
     fn measure_loss(&mut self, value: &'a [u8]) -> u32 {
         self.value = value;
         (self.reencode)(value).map_or(UNDECODABLE_VALUE, |read| self.count_lost_parts(value, &read, 0))
+    }
+
+    /// Returns whether `read`, the round trip of `value` in another module, shows that it has a field under another name.
+    fn shows_rename(&mut self, value: &'a [u8], read: &[u8]) -> bool {
+        // A flattened map keeps the new name of a field beside the default under its old name, which is a duplicate.
+        if let Err(error) = (self.reencode)(read)
+            && !(has_text(&error.into_message(), "missing field") && cbor::is_contained(read, value))
+        {
+            return (self.reencode)(value).is_ok();
+        }
+        (self.value, self.counts_fallbacks) = (value, true);
+        let count = self.count_lost_parts(value, read, 0);
+        self.counts_fallbacks = false;
+        count > 0 && count > self.count_lost_parts(value, read, 0)
     }
 
     /// Returns the number of parts of `stored`, an item within the value, that `read` lacks or has changed. The elements
@@ -144,7 +183,7 @@ impl<'a> LossCounter<'a> {
         }
         let mut ignored_count = removed.len() as u32;
         if self.metric != LossMetric::LostOrRenamed {
-            for [key, value] in removed {
+            for [key, value] in &removed {
                 let mut is_renamed = |other: &mut &Entry| {
                     self.count_lost_parts(value, other[1], depth) == 0 && self.is_alias(map, stored, key, other, depth)
                 };
@@ -152,7 +191,37 @@ impl<'a> LossCounter<'a> {
             }
         }
         let is_only_skipped = self.metric == LossMetric::Misread && added.iter().all(Option::is_none);
+        if is_only_skipped && self.counts_fallbacks {
+            count += u32::from(removed.iter().any(|[key, _]| self.selects_fallback(map, stored, key, depth)));
+        }
         if is_only_skipped { count } else { count + ignored_count }
+    }
+
+    /// Returns whether `map`, which has `entries`, decodes as a later untagged variant or a flattened `None` without `key`.
+    /// Unlike a default, such a fallback also replaces an invalid value.
+    fn selects_fallback(&mut self, map: &[u8], entries: &[Entry], key: &[u8], depth: u64) -> bool {
+        let hash = entries.iter().fold(hash_bytes(depth, key), |hash, [key, _]| hash_bytes(hash, key));
+        if let Some((_, is_fallback)) = self.fallbacks.iter().find(|known| known.0 == hash) {
+            return *is_fallback;
+        }
+        let others = Vec::from_iter(entries.iter().filter(|entry| entry[0] != key).copied());
+        let hash_result = |result: Result<Vec<u8>, Error>| cbor::compute_digest(&result.ok()?).ok();
+        let is_fallback = hash_result(self.reencode_edited(map, &others, &[key, INVALID_ITEM])).is_some_and(|digest| {
+            Some(digest) == hash_result(self.reencode_edited(map, &others, &[]))
+                && Some(digest) != hash_result((self.reencode)(self.value))
+        });
+        self.fallbacks.push((hash, is_fallback));
+        is_fallback
+    }
+
+    /// Returns the round trip of the value, with `entries` and `added_items` as the content of its item `map`.
+    fn reencode_edited(&self, map: &[u8], entries: &[Entry], added_items: &[&[u8]]) -> Result<Vec<u8>, Error> {
+        let start = map.as_ptr().addr() - self.value.as_ptr().addr();
+        let mut parts = vec![&self.value[..start], &[INDEFINITE_MAP]];
+        parts.extend_from_slice(entries.as_flattened());
+        parts.extend_from_slice(added_items);
+        parts.extend_from_slice(&[&[BREAK], &self.value[start + map.len()..]]);
+        (self.reencode)(&parts.concat())
     }
 
     /// Returns whether `key` of `map`, which has `entries`, names the same field or variant as the key of `other`. A
@@ -163,23 +232,22 @@ impl<'a> LossCounter<'a> {
         if let Some((_, is_alias)) = self.aliases.iter().find(|known| known.0 == hash) {
             return *is_alias;
         }
-        let start = map.as_ptr().addr() - self.value.as_ptr().addr();
-        let mut parts = vec![&self.value[..start], &[INDEFINITE_MAP]];
-        parts.extend_from_slice(entries.as_flattened());
-        parts.extend_from_slice(&[other[0], other[1], &[BREAK], &self.value[start + map.len()..]]);
-        let is_alias = match (self.reencode)(&parts.concat()) {
+        let is_alias = match self.reencode_edited(map, entries, other) {
             Ok(probed) => (self.reencode)(self.value).is_ok_and(|read| {
                 !cbor::is_contained(&read, &probed) && cbor::compute_digest(&read) != cbor::compute_digest(&probed)
             }),
             Err(error) => {
                 let message = error.into_message();
-                let has_text = |text: &[u8]| message.as_bytes().windows(text.len()).any(|window| window == text);
-                entries.len() == 1 || has_text(b"duplicate field") || has_text(b"untagged enum")
+                entries.len() == 1 || has_text(&message, "duplicate field") || has_text(&message, "untagged enum")
             }
         };
         self.aliases.push((hash, is_alias));
         is_alias
     }
+}
+
+fn has_text(message: &str, text: &str) -> bool {
+    message.as_bytes().windows(text.len()).any(|window| window == text.as_bytes())
 }
 
 /// Returns whether `read` is a float with exactly the value of the number `stored`.
@@ -369,6 +437,33 @@ mod tests {
             let value = encode(&BTreeMap::from([("item", 1), (name, value)]));
             assert_eq!(LossCounter::new(reencode_stored::<Order>, LossMetric::Lost).measure_loss(&value), expected);
         }
+    }
+
+    #[test]
+    fn skipped_field_shows_a_rename_only_if_its_absence_selects_a_fallback() {
+        #[derive(Serialize, Deserialize)]
+        #[serde(untagged)]
+        enum Order {
+            Priced {
+                item: u8,
+                cents: u8,
+                #[serde(skip_serializing_if = "Option::is_none")]
+                note: Option<u8>,
+            },
+            Free {
+                item: u8,
+            },
+        }
+        let shows_rename = |orders: [&[&[&str]]; 2]| {
+            let build_order = |keys: &&[&str]| BTreeMap::from_iter(keys.iter().map(|key| (key.to_string(), 1)));
+            let [value, read] = orders.map(|orders| encode(&Vec::from_iter(orders.iter().map(build_order))));
+            LossCounter::new(reencode_stored::<Vec<Order>>, LossMetric::Misread).shows_rename(&value, &read)
+        };
+        let (free, priced) = (&["item"][..], &["item", "cents"][..]);
+        assert!(shows_rename([&[free, priced], &[free, free]]));
+        assert!(!shows_rename([&[free, priced], &[priced, free]]));
+        assert!(!shows_rename([&[&["item", "cents", "note"]], &[priced]]));
+        assert!(!shows_rename([&[&["item", "cents", "removed"]], &[priced]]));
     }
 
     #[test]

@@ -12,14 +12,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::cbor::{self, Fingerprint};
 
-/// The query that returns the [`Schema`] of a module.
+/// The query that returns the [`Schema`] of a module. With the parameter `true`, it encodes no sample and searches for none.
 pub const SCHEMA_METHOD: &str = "__schema";
 /// The query that takes the prefix of a storage field and a list of its values as byte strings. For each value, it
 /// returns how many parts are lost by decoding and encoding it with the type of the field, or [`UNDECODABLE_VALUE`].
 /// An optional third parameter is the number of a [`LossMetric`].
 pub const CHECK_VALUES_METHOD: &str = "__check_values";
-/// With this third parameter, [`CHECK_VALUES_METHOD`] instead returns the encodings that differ from their values.
+/// With this third parameter, [`CHECK_VALUES_METHOD`] instead returns the encoding of what the type reads of each value. It is
+/// empty if it equals the value, or if that does not decode.
 pub const ROUND_TRIP_MODE: u8 = 3;
+/// With this third parameter, each value is followed by its round trip in another module. [`CHECK_VALUES_METHOD`] then
+/// returns whether one of those shows a renamed field.
+pub const ROUND_TRIP_CHECK_MODE: u8 = 4;
 /// Like [`CHECK_VALUES_METHOD`], for the name of a method and one value per parameter. A type without `Serialize` has the
 /// result [`UNDECODABLE_VALUE`].
 pub const CHECK_ARGUMENT_METHOD: &str = "__check_argument";
@@ -72,6 +76,9 @@ pub struct FieldSchema {
     /// The node and the index of each field with a default that `nodes` calls required, as the SDK of version 2 does.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub default_fields: Vec<(NodeIndex, usize)>,
+    /// Whether a struct refuses all samples, so that `default_fields` may be incomplete.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_omit_default: bool,
     /// Whether a struct field has an alias, and no sample has shown which of its names is written.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_write_alias: bool,
@@ -135,16 +142,19 @@ impl Schema {
         self.fields.push((prefix.into(), FieldSchema { key_layout, key_names, ..values }));
     }
 
-    /// Like [`Self::add_field`], and also finds the defaults beside a validated field and the names that `T` writes.
+    /// Like [`Self::add_field`], and also finds the defaults beside a validated field and the names that `T` writes,
+    /// unless `skips_samples` is set.
     pub fn add_stored_field<T: Serialize + DeserializeOwned>(
         &mut self,
         prefix: &str,
         key_layout: String,
         key_names: Vec<(String, usize)>,
+        skips_samples: bool,
     ) {
         let values = tracer::trace_stored_type(
             |probe| drop(T::deserialize(probe)),
             |sample| Fingerprint::with_annotations(&cbor::decode::<T>(sample)?, true),
+            skips_samples,
         );
         self.fields.push((prefix.into(), FieldSchema { key_layout, key_names, ..values }));
     }

@@ -50,11 +50,16 @@ pub fn trace_type(deserialize: fn(Probe)) -> FieldSchema {
 }
 
 /// Like [`trace_type`], with `default_fields` and the written names. `reencode` decodes a value, and annotates its encoding.
-pub fn trace_stored_type(deserialize: fn(Probe), reencode: fn(&[u8]) -> Result<Fingerprint, Error>) -> FieldSchema {
+pub fn trace_stored_type(
+    deserialize: fn(Probe),
+    reencode: fn(&[u8]) -> Result<Fingerprint, Error>,
+    skips_samples: bool,
+) -> FieldSchema {
     let mut tracer = Tracer::trace_root(deserialize, false);
     // The nodes of an unchanged type must stay those of the SDK of version 2, which tries one sample.
-    let searched = tracer.has_invalid_sample.then(|| Tracer::trace_root(deserialize, true));
+    let searched = (tracer.has_invalid_sample && !skips_samples).then(|| Tracer::trace_root(deserialize, true));
     let searched = searched.filter(|searched| searched.nodes.len() == tracer.nodes.len());
+    let may_omit_default = searched.as_ref().unwrap_or(&tracer).has_invalid_sample;
     let (mut default_fields, mut may_write_alias) = (Vec::new(), false);
     for index in 0..tracer.nodes.len() {
         let (sampler, Node::Struct(fields, _)) = (searched.as_ref().unwrap_or(&tracer), &tracer.nodes[index]) else {
@@ -69,11 +74,11 @@ pub fn trace_stored_type(deserialize: fn(Probe), reencode: fn(&[u8]) -> Result<F
         }
         if fields.iter().any(|field| field.names.len() > 1) {
             let sample = sampler.build_enclosing_sample(0, index, &mut vec![false; tracer.nodes.len()]);
-            let sample = sample.and_then(|sample| reencode(&sample).ok());
+            let sample = sample.filter(|_| !skips_samples).and_then(|sample| reencode(&sample).ok());
             may_write_alias |= !sample.is_some_and(|sample| order_names(&mut tracer.nodes[index], &sample));
         }
     }
-    FieldSchema { default_fields, may_write_alias, ..tracer.into_schema() }
+    FieldSchema { default_fields, may_omit_default, may_write_alias, ..tracer.into_schema() }
 }
 
 fn start_item(major_type: u8, length: usize) -> Vec<u8> {

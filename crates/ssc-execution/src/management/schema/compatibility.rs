@@ -211,25 +211,29 @@ pub fn find_concurrent_conflict(new: &FieldSchema, old: &FieldSchema, budget: &m
     })
 }
 
-/// Returns the variant names of `new` that `old` lacks although it may have that variant under another name, or `None` if
+/// Returns each variant name of `new` that `old` lacks, with each name under which `old` may have that variant, or `None` if
 /// `budget` is used up. `has_aliases` tells whether `new` shows which names belong to one variant.
 pub fn list_renamed_variants<'a>(
     new: &'a FieldSchema,
     old: &'a FieldSchema,
     has_aliases: bool,
     budget: &mut Budget,
-) -> Option<BTreeSet<&'a String>> {
-    let mut renamed = BTreeSet::new();
+) -> Option<BTreeMap<&'a String, BTreeSet<&'a String>>> {
+    let mut renamed = BTreeMap::<_, BTreeSet<_>>::new();
     for Position { reader, writers, .. } in list_positions(new, slice::from_ref(old), budget)? {
         for old_variants in writers.iter().map(Part::index_variants).filter(|variants| !variants.is_empty()) {
-            let is_known = |name: &String| old_variants.contains_key(name);
-            if !has_aliases {
-                renamed.extend(reader.index_variants().into_keys().filter(|name| !is_known(name)));
-            }
-            for (index, names) in &new.variant_aliases {
-                budget.take_steps(names.len()).then_some(())?;
-                if *index == reader.index && names.iter().any(is_known) {
-                    renamed.extend(names.iter().filter(|name| !is_known(name)));
+            budget.take_steps(new.variant_aliases.len()).then_some(())?;
+            let aliases = new.variant_aliases.iter().filter(|(index, _)| *index == reader.index);
+            let groups = match has_aliases {
+                true => aliases.map(|(_, names)| Vec::from_iter(names)).collect(),
+                false => vec![Vec::from_iter(reader.index_variants().into_keys())],
+            };
+            for names in groups {
+                let (old_names, new_names): (Vec<_>, Vec<_>) =
+                    names.into_iter().partition(|name| old_variants.contains_key(name));
+                budget.take_steps((1 + old_names.len()) * (1 + new_names.len())).then_some(())?;
+                for name in new_names.into_iter().filter(|_| !old_names.is_empty()) {
+                    renamed.entry(name).or_default().extend(&old_names);
                 }
             }
         }

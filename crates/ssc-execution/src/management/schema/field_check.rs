@@ -10,7 +10,8 @@ use ssc_runtime::End;
 use ssc_types::{Bytes, Caller, FailureReason, FieldFormat, ServiceName};
 use ssc_value::cbor;
 use ssc_value::schema::{
-    CHECK_VALUES_METHOD, FieldSchema, LOG_KEY_LAYOUT, LossMetric, Node, ROUND_TRIP_MODE, UNDECODABLE_VALUE,
+    CHECK_VALUES_METHOD, FieldSchema, LOG_KEY_LAYOUT, LossMetric, Node, ROUND_TRIP_CHECK_MODE, ROUND_TRIP_MODE,
+    UNDECODABLE_VALUE,
 };
 
 use super::compatibility::{Mismatch, find_concurrent_conflict, find_renamed_field, list_renamed_variants};
@@ -210,7 +211,7 @@ pub(in crate::management) fn find_unsafe_access(
         if access == Access::Read {
             let old = old_formats.get(&format.prefix).filter(|old| **old != format).and_then(|old| decode_format(old));
             if let Some(old) = &old
-                && check.has_renamed_variant(context, [old, &reader], &values)?
+                && check.has_renamed_variant(context, [old, &reader], &values, max_fuel)?
             {
                 return Ok(describe_cause(VALUE_MISREAD));
             }
@@ -326,27 +327,67 @@ impl<'a> FieldCheck<'a> {
         Ok((budget.0 == 0).then_some("has a struct that is too large to check for a removed default"))
     }
 
-    /// Returns whether one of `values` names a variant that the `old` format has under another name.
+    /// Returns whether one of `values` may name a variant that the `old` format has under another name. That includes a
+    /// value that is undecided when the block has used `max_fuel`.
     fn has_renamed_variant(
         &self,
         context: &mut BlockContext,
         [old, new]: [&FieldSchema; 2],
         values: &[Bytes],
+        max_fuel: u64,
     ) -> CommandResult<bool> {
         let has_aliases = has_complete_formats(context, self.module_ids[1])?;
         let budget = &mut Budget(CHECK_FUEL);
-        let names = list_renamed_variants(new, old, has_aliases, budget);
-        let is_misread = |value: &Bytes| {
-            let mut has_name = |name: &&String| {
-                let name = cbor::encode(name);
-                !budget.take_fuel(value.len() as u64) || value.windows(name.len()).any(|window| window == name)
-            };
-            names.as_ref().is_none_or(|names| names.iter().any(&mut has_name))
-                && check_value(&old.nodes, &Mismatch::default(), value, budget).is_none()
-        };
-        let has_misread_value = values.iter().any(is_misread);
+        let renamed = list_renamed_variants(new, old, has_aliases, budget);
         context.charge_fuel(CHECK_FUEL - budget.0);
-        Ok(has_misread_value)
+        if renamed.as_ref().is_some_and(BTreeMap::is_empty) {
+            return Ok(false);
+        }
+        for value in values {
+            let fuel = max_fuel.saturating_sub(context.output.statistics.fuel_used);
+            let budget = &mut Budget(fuel);
+            let has_old_format = check_value(&old.nodes, &Mismatch::default(), value, budget).is_some();
+            context.charge_fuel(fuel - budget.0);
+            if has_old_format {
+                continue;
+            }
+            let Some(renamed) = &renamed else { return Ok(true) };
+            for (name, old_names) in renamed {
+                context.charge_fuel(value.len() as u64);
+                if context.output.statistics.fuel_used >= max_fuel {
+                    return Ok(true);
+                }
+                let name = cbor::encode(name);
+                if value.windows(name.len()).any(|window| window == name)
+                    && (has_aliases || self.may_have_alias(context, value, &name, old_names, max_fuel)?)
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether the new module may write one of `old_names` differently, when it replaces the encoded `name` in `value`.
+    fn may_have_alias(
+        &self,
+        context: &mut BlockContext,
+        value: &Bytes,
+        name: &[u8],
+        old_names: &BTreeSet<&String>,
+        max_fuel: u64,
+    ) -> CommandResult<bool> {
+        for old_name in old_names {
+            let values = [value.clone(), replace_bytes(value, name, &cbor::encode(old_name))];
+            context.charge_fuel(value.len() as u64 * SCHEMA_STEP_FUEL);
+            let losses =
+                measure_losses(context, self.name, self.module_ids[1], self.prefix, &values, LossMetric::Lost)?;
+            let is_unchanged = losses.is_ok_and(|losses| losses[1] <= losses[0] || losses[1] == UNDECODABLE_VALUE);
+            if !is_unchanged || context.output.statistics.fuel_used >= max_fuel {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Describes one of `values` of which the old module misreads more than the new one. A module that lacks
@@ -355,22 +396,19 @@ impl<'a> FieldCheck<'a> {
         let (&Self { name, prefix, .. }, [old_id, new_id]) = (self, self.module_ids);
         let round_trips = query_values(context, name, old_id, &cbor::encode(&(prefix, values, ROUND_TRIP_MODE)))?;
         let round_trips = round_trips.ok().and_then(|reply| cbor::decode::<Vec<Bytes>>(&reply).ok());
-        if round_trips.as_ref().is_some_and(Vec::is_empty) {
-            return Ok(None);
-        }
-        let mut count_losses =
-            |module_id, values: &[Bytes], metric| measure_losses(context, name, module_id, prefix, values, metric);
-        // A flattened map keeps the new name of a field beside the default under its old name, so no part is lost.
         if let Some(round_trips) = round_trips {
-            let mut count_undecodable = |values: &[Bytes]| {
-                let losses = count_losses(new_id, values, LossMetric::Lost)?.unwrap_or_default();
-                CommandResult::Ok(losses.into_iter().filter(|loss| *loss == UNDECODABLE_VALUE).count())
-            };
-            let undecodable_count = count_undecodable(&round_trips)?;
-            if undecodable_count > 0 && undecodable_count > count_undecodable(values)? {
+            let pairs = values.iter().zip(&round_trips).filter(|(_, read)| !read.is_empty());
+            let pairs = Vec::from_iter(pairs.flat_map(|(value, read)| [value, read]));
+            if pairs.is_empty() {
+                return Ok(None);
+            }
+            let reply = query_values(context, name, new_id, &cbor::encode(&(prefix, pairs, ROUND_TRIP_CHECK_MODE)))?;
+            if has_complete_formats(context, new_id)? && !reply.is_ok_and(|reply| cbor::decode(&reply) == Ok(false)) {
                 return Ok(Some(VALUE_MISREAD));
             }
         }
+        let mut count_losses =
+            |module_id, values: &[Bytes], metric| measure_losses(context, name, module_id, prefix, values, metric);
         let counts = match count_losses(old_id, values, LossMetric::Misread)? {
             Ok(counts) if counts.iter().any(|count| *count > 0) => counts,
             _ => return Ok(None),
@@ -440,6 +478,16 @@ impl<'a> FieldCheck<'a> {
             _ => "a value of which the module ignores or changes a part",
         }))
     }
+}
+
+fn replace_bytes(mut value: &[u8], old: &[u8], new: &[u8]) -> Bytes {
+    let mut output = Vec::new();
+    while let Some(offset) = value.windows(old.len()).position(|window| window == old) {
+        output.extend(value[..offset].iter().chain(new));
+        value = &value[offset + old.len()..];
+    }
+    output.extend_from_slice(value);
+    output.into()
 }
 
 /// Returns the reply of [`CHECK_VALUES_METHOD`].

@@ -8,7 +8,7 @@ use super::*;
 const DELAY_MS: u64 = 3_600_000;
 
 /// Returns `wasm` without the queries `__parameters` and `__check_argument`, as the SDK of version 2 builds it.
-fn remove_parameter_types(wasm: &[u8]) -> Vec<u8> {
+pub fn remove_parameter_types(wasm: &[u8]) -> Vec<u8> {
     let mut wasm = wasm.to_vec();
     for name in [&b"___parameters"[..], b"___check_argument"] {
         let offset = wasm.windows(name.len()).position(|window| window == name).unwrap();
@@ -84,6 +84,8 @@ fn arguments_beyond_the_fuel_are_accepted_only_if_their_types_prove_it() {
     let (mut cluster, _) = start_orders();
     cluster.is_recording = false;
     (0..1000).for_each(|_| cluster.call_update(SERVICE, "schedule_refunds", (2, 50_000)));
+    let without_types = cluster.upload_module(remove_parameter_types(ORDERS_V1).leak());
+    assert_conflict(cluster.run_deploy(SERVICE, without_types), "too large to decode each");
     let (mut wasm, name) = (ORDERS_V1.to_vec(), br#""name":"refund""#);
     let offset = wasm.windows(name.len()).position(|window| window == name).unwrap();
     wasm[offset..][..name.len()].copy_from_slice(br#""name":"credit""#);

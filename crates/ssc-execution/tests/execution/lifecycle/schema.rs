@@ -284,8 +284,10 @@ impl<const REQUIRED: char> TryFrom<String> for Validated<REQUIRED> {
     }
 }
 
+type Deployment = fn(&mut Cluster, &str) -> Result<(), String>;
+
 /// Deploys each of `modules` while an invocation is suspended, so that no stored value can decide. Returns the last result.
-fn deploy_during_suspension(modules: &[fn(&mut Cluster, &str) -> Result<(), String>]) -> Result<(), String> {
+fn deploy_during_suspension(modules: &[Deployment]) -> Result<(), String> {
     let (cluster, (last, others)) = (&mut Cluster::new(1, build_limits()), modules.split_last().unwrap());
     others.iter().for_each(|deploy| deploy(cluster, "dev/a").unwrap());
     cluster.submit_update("dev/a", "sleep", ());
@@ -350,6 +352,8 @@ fn default_beside_a_validated_field_is_added_but_not_removed_without_a_scan() {
         assert_refused(deploy_during_suspension(&[post, required]), "has the new field `count`");
         assert_refused(deploy_during_suspension(&[defaulted, required]), "requires the field `count`");
     }
+    let stricter = deploy_field::<Cell<Defaulted<Validated<'%'>>>>;
+    deploy_during_suspension(&[deploy_field::<Cell<Defaulted<Validated<'a'>>>>, stricter]).unwrap();
     check_type::<Validated<'a'>>();
     check_type::<Post<Validated<'@'>>>();
     check_type::<(u8, Validated<'/'>)>();

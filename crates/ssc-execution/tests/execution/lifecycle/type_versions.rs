@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use ssc_sdk::schema::{FieldSchema, Node, Schema, StructField};
 
 use super::deployment_checks::assert_conflict;
+use super::pending_work::remove_parameter_types;
 use super::schema::upload_schema;
 use super::*;
 
@@ -311,14 +312,20 @@ fn alias_that_a_serializer_has_written_cannot_be_removed() {
 /// The patches that give [`ORDERS_V1`] the second version of its types, and another parameter name.
 const TYPE_PATCH: [&[u8]; 2] = [b"transfer type version 1", b"transfer type version 2"];
 const NAME_PATCH: [&[u8]; 2] = [b"transfer_index", b"transfer_count"];
+/// The patch after which the SDK finds a valid sample for the name of a payee.
+const NAME_RULE_PATCH: [&[u8]; 2] = [b"payee name rule 1", b"payee name rule 2"];
 
-fn upload_patched_module(cluster: &mut Cluster, [old, new]: [&[u8]; 2]) -> Digest {
-    let mut wasm = ORDERS_V1.to_vec();
-    for offset in (0..wasm.len()).filter(|offset| ORDERS_V1[*offset..].starts_with(old)) {
+fn patch_module(original: &[u8], [old, new]: [&[u8]; 2]) -> &'static [u8] {
+    let mut wasm = original.to_vec();
+    for offset in (0..wasm.len()).filter(|offset| original[*offset..].starts_with(old)) {
         wasm[offset..][..new.len()].copy_from_slice(new);
     }
-    assert!(wasm != ORDERS_V1);
-    cluster.upload_module(wasm.leak())
+    assert!(wasm != original);
+    wasm.leak()
+}
+
+fn upload_patched_module(cluster: &mut Cluster, patch: [&[u8]; 2]) -> Digest {
+    cluster.upload_module(patch_module(ORDERS_V1, patch))
 }
 
 fn start_transfers() -> Cluster {
@@ -462,45 +469,124 @@ fn optional_field_is_added_to_thousands_of_structs_in_one_opaque_value() {
 #[test]
 fn removed_default_beside_a_validated_field_needs_every_value_to_decode() {
     for (page_count, audience_count) in [(1, 0), (100, 0), (100, 1), (100, 40)] {
-        let mut cluster = start_transfers();
-        cluster.is_recording = false;
-        (0..audience_count).for_each(|id| cluster.call_update(SERVICE, "set_audience", (id, 100_000)));
-        let payee = json!({"name": "payee", "account_ids": vec![1; 1000]});
-        for page in 0..page_count {
-            cluster.call_update::<()>(SERVICE, "set_payees", (page * 50, (page + 1) * 50, &payee));
-        }
-        if page_count > 1 {
-            cluster.call_update::<()>(SERVICE, "set_payees", (9000, 9001, json!({"name": "payee"})));
-        }
-        let [unchanged, changed] = [NAME_PATCH, TYPE_PATCH].map(|patch| upload_patched_module(&mut cluster, patch));
-        decode_reply::<()>(&cluster.run_deploy(SERVICE, unchanged));
-        match cluster.run_deploy(SERVICE, changed) {
-            outcome if page_count > 1 => assert_conflict(outcome, "loses its default"),
-            outcome => decode_reply(&outcome),
+        let with_sample = patch_module(ORDERS_V1, NAME_RULE_PATCH);
+        for (wasm, expected) in [(ORDERS_V1, "loses its default"), (with_sample, "requires the field `account_ids`")] {
+            let mut cluster = Cluster::new(1, Limits { reclaim_delay_ms: 86_400_000, ..build_limits() });
+            cluster.deploy_services(&[SERVICE.into()], wasm, ());
+            cluster.is_recording = false;
+            (0..audience_count).for_each(|id| cluster.call_update(SERVICE, "set_audience", (id, 100_000)));
+            let payee = json!({"name": "payee", "account_ids": vec![1; 1000]});
+            for page in 0..page_count {
+                cluster.call_update::<()>(SERVICE, "set_payees", (page * 50, (page + 1) * 50, &payee));
+            }
+            if page_count > 1 {
+                cluster.call_update::<()>(SERVICE, "set_payees", (9000, 9001, json!({"name": "payee"})));
+            }
+            let [unchanged, changed] =
+                [NAME_PATCH, TYPE_PATCH].map(|patch| cluster.upload_module(patch_module(wasm, patch)));
+            decode_reply::<()>(&cluster.run_deploy(SERVICE, unchanged));
+            match cluster.run_deploy(SERVICE, changed) {
+                outcome if page_count == 1 => decode_reply(&outcome),
+                outcome if wasm == ORDERS_V1 => assert_conflict(outcome, expected),
+                outcome => assert!(format!("{outcome:?}").contains(expected), "{outcome:?}"),
+            }
         }
     }
 }
 
 #[test]
-fn many_opaque_timers_take_bounded_fuel_and_each_structure_is_decoded() {
+fn module_that_panics_on_a_sample_is_deployed() {
+    let mut cluster = start_transfers();
+    cluster.call_update::<()>(SERVICE, "set_payees", (0, 1, json!({"name": "payee"})));
+    let module = upload_patched_module(&mut cluster, [NAME_RULE_PATCH[0], b"payee name rule 3"]);
+    decode_reply::<()>(&cluster.run_deploy(SERVICE, module));
+}
+
+#[test]
+fn last_of_many_opaque_timers_is_decoded() {
     for seed in 0..6 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut cluster = start_transfers();
         cluster.is_recording = false;
-        for page in 0..200 {
-            let batch = build_batch(page * 20..(page + 1) * 20);
-            cluster.call_update::<()>(SERVICE, "schedule_transfers", (page * 30, (page + 1) * 30, batch));
+        for page in 0..100 {
+            let shares = BTreeMap::from_iter((page * 40..(page + 1) * 40).map(|id| (format!("user{id}"), 1)));
+            let note = json!({"type": "Note", "shares": shares});
+            cluster.call_update::<()>(SERVICE, "schedule_transfers", (page * 30, (page + 1) * 30, note));
         }
+        let build_split = |currency: &str| Some(json!({"type": "Split", "shares": {currency: 100}}));
+        cluster.call_update::<()>(SERVICE, "schedule_transfers", (5, 6, build_split("Euro")));
         let mut transfers = std::iter::repeat_with(|| generate_transfer(random, 100));
-        let [transfer, read] = transfers.find(|transfer| transfer[1].is_some() == (seed % 3 == 0)).unwrap();
+        let [transfer, read] = match seed {
+            1 => [build_split("Pound"), None],
+            _ => transfers.find(|transfer| transfer[1].is_some() == (seed % 3 == 0)).unwrap(),
+        };
         cluster.call_update::<()>(SERVICE, "schedule_transfers", (5, 6, transfer));
         let module = upload_patched_module(&mut cluster, TYPE_PATCH);
-        let start_fuel = cluster.groups[0].statistics.fuel_used;
         match cluster.run_deploy(SERVICE, module) {
             outcome if read.is_some() => decode_reply(&outcome),
             outcome => assert_conflict(outcome, "would read its argument as another value"),
         }
-        let fuel = cluster.groups[0].statistics.fuel_used - start_fuel;
-        assert!((1..1_000_000_000).contains(&fuel), "seed {seed}: {fuel}");
+    }
+}
+
+/// Suspends `method` on `wasm`, upgrades its types and runs `store_values`. Returns whether it is aborted for a misread.
+fn is_resumption_aborted(
+    wasm: &'static [u8],
+    (method, argument): (&str, Vec<u64>),
+    store_values: impl FnOnce(&mut Cluster),
+) -> bool {
+    let mut cluster = Cluster::new(1, Limits { max_transaction_fuel: 1 << 30, ..build_limits() });
+    cluster.is_recording = false;
+    cluster.deploy_services(&[SERVICE.into()], wasm, ());
+    let suspended = cluster.submit_update(SERVICE, method, argument);
+    let module = cluster.upload_module(patch_module(wasm, TYPE_PATCH));
+    decode_reply::<()>(&cluster.run_deploy(SERVICE, module));
+    store_values(&mut cluster);
+    cluster.time = cluster.time.add_ms(10_000);
+    match cluster.wait_for_outcome(suspended) {
+        RequestOutcome::Completed(CallOutcome::Replied(_)) => false,
+        outcome => {
+            assert!(format!("{outcome:?}").contains("misreads"), "{outcome:?}");
+            true
+        }
+    }
+}
+
+fn is_transfer_misread(transfer: Value) -> bool {
+    let store_values = |cluster: &mut Cluster| cluster.call_update(SERVICE, "set_transfer", (1, transfer));
+    is_resumption_aborted(ORDERS_V1, ("remove_transfer", vec![1]), store_values)
+}
+
+#[test]
+fn resumed_transaction_fails_if_a_renamed_field_selects_a_fallback() {
+    assert!(is_transfer_misread(json!({"type": "Sale", "offer": {"cents": 500}})));
+    assert!(is_transfer_misread(json!({"type": "Invoice", "cents": 500})));
+    assert!(!is_transfer_misread(json!({"type": "Sale", "offer": {}})));
+    assert!(!is_transfer_misread(json!({"type": "Invoice"})));
+}
+
+#[test]
+fn resumed_transaction_may_skip_a_new_required_field() {
+    assert!(!is_transfer_misread(json!({"type": "Card", "cents": 500, "fee": 1})));
+}
+
+#[test]
+fn renamed_variant_is_found_exactly_in_a_large_read() {
+    for (last_status, expected) in [("Paid", false), ("Unpaid", true)] {
+        let store_values = |cluster: &mut Cluster| {
+            (0..45).for_each(|id| cluster.call_update(SERVICE, "set_document", (id, "Paid", "Low", 500_000)));
+            cluster.call_update(SERVICE, "set_document", (45, last_status, "Low", 0))
+        };
+        assert_eq!(is_resumption_aborted(ORDERS_V1, ("sum_document_bytes", vec![]), store_values), expected);
+    }
+}
+
+#[test]
+fn new_variant_differs_from_a_renamed_one_with_the_sdk_of_version_2() {
+    let wasm = &*remove_parameter_types(ORDERS_V1).leak();
+    for (status, priority, expected) in [("Paid", "High", false), ("Unpaid", "Low", true), ("Unpaid", "High", true)] {
+        let store_values =
+            |cluster: &mut Cluster| cluster.call_update(SERVICE, "set_document", (0, status, priority, 1));
+        assert_eq!(is_resumption_aborted(wasm, ("sum_document_bytes", vec![]), store_values), expected, "{status}");
     }
 }

@@ -4,7 +4,7 @@
 
 use super::loss::hash_keys;
 use super::tree::{Index, Node};
-use crate::cbor::{ItemKind, hash_integer, sort_hashes};
+use crate::cbor::{ItemKind, hash_bytes, hash_integer, sort_hashes};
 
 /// Returns the content by which an item is identified, if it has one.
 type HashContent<'a> = &'a dyn Fn(&Node) -> Option<u64>;
@@ -23,39 +23,47 @@ pub struct Changes<'a> {
 impl Changes<'_> {
     #[inline(never)]
     pub fn may_have_move(&self, known: &Node, new: &Node) -> bool {
-        let (mut structs, mut has_wrapper) = (Vec::new(), false);
-        for root in [known, new] {
-            root.visit_nodes(&mut |node| {
-                structs.extend((node.kind == ItemKind::Struct).then_some(node));
-                has_wrapper |= is_wrapper(node);
-            });
-        }
-        let is_embedded_struct_moved = || {
-            let hash_fields =
-                |node: &&Node| iter_fields(node).fold(0, |digest, [key, _]| hash_integer(digest, key.digest));
-            let mut field_lists = sort_hashes(structs.iter().map(hash_fields).collect());
-            field_lists.dedup_by_key(|entry| entry.0);
-            field_lists.iter().any(|(_, index)| {
-                let hash_content = &|node: &Node| hash_embedded_struct(node, structs[*index]);
-                self.is_changed_item_moved(known, new, hash_content) || self.is_removed_content_added(hash_content)
-            })
+        let is_moved = |hash_content: HashContent| {
+            self.is_changed_item_moved(known, new, hash_content) || self.is_removed_content_added(hash_content)
+        };
+        let is_flattened_struct_moved = || {
+            let mut structs = Vec::new();
+            for root in [known, new] {
+                root.visit_nodes(&mut |node| structs.extend((node.kind == ItemKind::Struct).then_some(node)));
+            }
+            structs.iter().any(|node| node.is_flattened()) && {
+                let hash_names =
+                    |node: &&Node| iter_fields(node).fold(0, |digest, [key, _]| hash_integer(digest, key.digest));
+                let mut field_lists = sort_hashes(structs.iter().map(hash_names).collect());
+                field_lists.dedup_by_key(|entry| entry.0);
+                field_lists.iter().any(|(_, index)| is_moved(&|node| hash_embedded_struct(node, structs[*index])))
+            }
         };
         self.is_removed_item_added()
             || self.is_changed_item_moved(known, new, &|node| (!node.children.is_empty()).then_some(node.digest))
-            || (has_wrapper && is_embedded_struct_moved())
+            || is_moved(&hash_untagged_struct)
+            || is_flattened_struct_moved()
     }
 
     /// A change in place leaves one copy less of the known content, and one more of the new content.
     #[inline(never)]
     fn is_changed_item_moved(&self, known: &Node, new: &Node, hash_content: HashContent) -> bool {
         let contents = self.changed_items.iter().map(|items| items.map(hash_content));
-        let mut contents = contents.filter(|[known, new]| known != new).peekable();
-        contents.peek().is_some() && {
-            let [known, new] = [known, new].map(|root| index_contents(&[root], hash_content));
-            let compare_counts = |digest| new.find_entries(digest).len().cmp(&known.find_entries(digest).len());
-            contents.any(|[known, new]| {
-                known.is_some_and(|known| compare_counts(known).is_ge())
-                    || new.is_some_and(|new| compare_counts(new).is_le())
+        let contents = Vec::from_iter(contents.filter(|[known, new]| known != new));
+        let index = Index::new(contents.iter().flatten().flatten().copied().collect());
+        let find_index = |digest| index.find_entries(digest).first().map(|entry| entry.1);
+        !contents.is_empty() && {
+            let mut count_changes = vec![0; 2 * contents.len()];
+            for (root, change) in [(known, -1), (new, 1)] {
+                root.visit_nodes(&mut |node| {
+                    if let Some(index) = hash_content(node).and_then(find_index) {
+                        count_changes[index] += change;
+                    }
+                });
+            }
+            let get_change = |digest: &Option<u64>| digest.and_then(find_index).map(|index| count_changes[index]);
+            contents.iter().any(|[known, new]| {
+                get_change(known).is_some_and(|change| change >= 0) || get_change(new).is_some_and(|change| change <= 0)
             })
         }
     }
@@ -99,10 +107,20 @@ impl Changes<'_> {
     }
 }
 
-/// Returns whether `node` is a tagged variant or a flattened struct, which may hold the fields of another struct.
-fn is_wrapper(node: &Node) -> bool {
-    node.kind == ItemKind::Struct
-        && (node.is_flattened() || node.get_entries().iter().any(|[_, value]| value.kind == ItemKind::Tag))
+/// Returns the digest of a struct without its tag. If all its fields are omitted, their names identify it.
+fn hash_untagged_struct(node: &Node) -> Option<u64> {
+    if node.kind != ItemKind::Struct {
+        return None;
+    }
+    let tag_count = node.get_entries().iter().filter(|[_, value]| value.kind == ItemKind::Tag).count();
+    match (tag_count, node.get_entries().len() - tag_count) {
+        (1.., 0) if node.skipped_fields.is_empty() => None,
+        (_, 0) => Some(node.skipped_fields.iter().fold(0, |digest, name| hash_bytes(digest, name.as_bytes()))),
+        (0, _) => Some(node.digest),
+        _ => Some(node.hash_children(&mut |index| {
+            (node.children[index | 1].kind != ItemKind::Tag).then_some(node.children[index].digest)
+        })),
+    }
 }
 
 /// Iterates over the entries of a struct, without its tag and without those of a flattened map.
@@ -112,7 +130,7 @@ fn iter_fields<'a>(node: &'a Node<'a>) -> impl Iterator<Item = &'a [Node<'a>; 2]
     node.get_entries().iter().filter(is_field)
 }
 
-/// Returns the digest of a struct with the field names of `fields`, if `node` is or wraps one.
+/// Returns the digest of a struct with the field names of `fields`, if `node` is one or may have flattened one.
 #[inline(never)]
 fn hash_embedded_struct(node: &Node, fields: &Node) -> Option<u64> {
     let (mut sum, mut count) = (0u64, 0);
@@ -120,7 +138,7 @@ fn hash_embedded_struct(node: &Node, fields: &Node) -> Option<u64> {
         let [key, value] = iter_fields(node).find(|[key, _]| key.digest == name.digest)?;
         (sum, count) = (sum.wrapping_add(hash_integer(key.digest, value.digest)), count + 1);
     }
-    (count > 0 && node.kind == ItemKind::Struct && (2 * count == node.children.len() || is_wrapper(node)))
+    (count > 0 && node.kind == ItemKind::Struct && (node.is_flattened() || count == iter_fields(node).count()))
         .then_some(sum)
 }
 

@@ -270,6 +270,42 @@ fn item_that_moves_into_an_occupied_field_is_refused() {
 }
 
 #[test]
+fn move_of_a_struct_whose_known_fields_are_omitted_is_refused() {
+    derive_traits! {
+        struct Delivery { #[serde(skip_serializing_if = "Option::is_none")] note: Option<u8>, address: Option<u8> }
+        struct OldDelivery { #[serde(skip_serializing_if = "Option::is_none")] note: Option<u8> }
+        #[serde(tag = "type")]
+        enum Tagged<T> { Done(T) }
+    }
+    fn check_move<S: super::Value + Debug + PartialEq, T: super::Value>(wrap_old: fn(OldDelivery) -> T) {
+        let stored = (Delivery { note: None, address: Some(7) }, Vec::<S>::new());
+        assert_refusal(rewrite(&stored, |(current, history): &mut (OldDelivery, Vec<T>)| {
+            history.push(wrap_old(std::mem::replace(current, OldDelivery { note: Some(1) })))
+        }));
+        let edited = rewrite(&stored, |(current, _): &mut (OldDelivery, Vec<T>)| current.note = Some(1));
+        assert_eq!(edited, Ok((Delivery { note: Some(1), address: Some(7) }, vec![])));
+    }
+    check_move::<Delivery, _>(|delivery| delivery);
+    check_move::<Tagged<Delivery>, _>(Tagged::Done);
+}
+
+#[test]
+fn struct_with_some_fields_of_a_tagged_variant_is_no_copy_of_it() {
+    derive_traits! {
+        #[serde(tag = "type")]
+        enum Account { Open { count: u8, history: Vec<OldOrder>, address: u8 } }
+        #[serde(tag = "type")]
+        enum OldAccount { Open { count: u8, history: Vec<OldOrder> } }
+    }
+    let stored = Account::Open { count: 10, history: vec![], address: 7 };
+    let rewritten = rewrite(&stored, |OldAccount::Open { count, history }: &mut OldAccount| {
+        history.push(OldOrder { count: *count });
+        *count += 5;
+    });
+    assert_eq!(rewritten, Ok(Account::Open { count: 15, history: vec![OldOrder { count: 10 }], address: 7 }));
+}
+
+#[test]
 fn swapped_containers_with_unknown_variants_are_refused() {
     fn check_swap<S: super::Value + Debug, T: super::Value>(pair: (S, S)) {
         assert_refusal(rewrite(&pair, |pair: &mut (T, T)| std::mem::swap(&mut pair.0, &mut pair.1)));
