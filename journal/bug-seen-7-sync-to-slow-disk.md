@@ -12,3 +12,5 @@
 - **Still open:** the script expects the member to serve. It stores 8.0 MB/s, and each member must write 8.8 MB/s. Headers name the hashes of
   the state files, so it cannot write less than its peers. Using its disk more fully would only move the threshold. Below that, it could
   serve only if the group slowed down to the slowest disk, and then one faulty member could throttle all.
+- **Measured again:** on a loaded host, the member stored 8.6 MB/s, and each member wrote 10.1 MB/s, which exceeds the disk. The lag then
+  grows by only about 5 blocks per second, and not in every window. One run named the rates after 75 s, and another not at its end after 85 s.
