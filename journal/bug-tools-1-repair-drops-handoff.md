@@ -24,7 +24,7 @@ installed the batch and never will. The source then installs the retained handof
 **Test.** `repairs_of_healthy_streams_at_any_step_keep_the_service_in_one_group` in `ssc-execution` applies two repairs from each round of a move on, at different
 times in the two groups. `source_keeps_the_service_if_a_rollback_of_the_destination_has_lost_its_copy` rolls the destination back by 1 to all blocks of the move.
 
-**Cost.** The source writes the handoff and the writes after the last page twice, keeps at most 2 MiB of the latter, and frees its storage one round trip later. The destination keeps 17 bytes
+**Cost.** The source writes the handoff and the writes after the last page twice, keeps at most 2 MiB of the latter, and frees its storage one round trip later. The destination keeps about 40 bytes
 per installed batch for ever. There are three new stream messages and three new tables.
 
 **Limit.** A rollback of the destination after the source has got its confirmation still loses the service, like any other data of the lost blocks.

@@ -102,7 +102,7 @@ refused, so they are paced like the writes below. The source bounds what it keep
 At first the source kept all segments from its oldest uncopied message on, and counted them against the share of the stream. In seed 17 of the random test, it
 then refused calls to other services for as long as it copied. It now keeps only the segments with declined calls, and counts those as deferred.
 
-A declined call crosses the network twice, and waits at least two more round trips. Its callee gets at most 1 MiB, or one call, per round trip. Deferred calls do not count in
+A declined call crosses the network twice, and waits at least two more round trips. Its callee gets at most 1 MiB, or one call, per round trip, and 4 MiB once the disks have space for all calls. Deferred calls do not count in
 `queued_call_count`, and an upgrade does not check them, like all calls in transit.
 
 ## Writes that are never refused

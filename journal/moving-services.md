@@ -56,12 +56,12 @@ for the response, and sends a redirect to the source. A group changes a route on
 along the old route, and takes as its new route the host that answers. A fence is forwarded and held like a call. The destination of a
 move does the same for the calls that it had passed to the source: it holds all calls except those from the source until its fence has returned.
 
-**Calls from a moved service.** The handoff lists the callees of the open calls. The source sends a fence to them, and their hosts answer to the
+**Calls from a moved service.** The handoff lists the callees of the open calls, and of those that a repair has ended. The source sends a fence to them, and their hosts answer to the
 destination. Until then, the destination holds new calls of the moved services to those callees. Each open call leaves a relay record in both groups.
 
 **Lanes.** A host that answers a fence *seals* the lanes of the queues in its range. Sealed lanes run before all later calls.
 
-**Repeated moves.** Names do not move on while a hold of their last move exists.
+**Repeated moves.** Names do not move on while a hold has calls to them. A hold of their own calls [does not delay them](bug-flow-3-move-waits-for-paused-callee.md).
 
 **Requests.** A group answers a request for a name that it does not host with the certified outcome `Moved`, which has the route. For an update it
 records that outcome like any other, so the request cannot run even if the service returns before its expiry. Only on that outcome does a client

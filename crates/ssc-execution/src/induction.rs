@@ -2,7 +2,7 @@
 
 use ssc_messaging::{Callee, Slice, SliceError};
 use ssc_runtime::Handle;
-use ssc_types::{CallOutcome, GroupId, RejectionReason, StateError};
+use ssc_types::{CallOutcome, FailureReason, GroupId, RejectionReason, StateError};
 
 use crate::call_deferral::{DEFERRAL_MESSAGE_TAG, DeclinedCalls, accept_call, decline_calls, induct_deferral_message};
 use crate::context::BlockContext;
@@ -11,8 +11,8 @@ use crate::error_reports::{ErrorKind, describe_error, truncate_outcome};
 use crate::idempotency::complete_idempotency_key;
 use crate::invocation::SlotState;
 use crate::moving::{
-    MOVE_MESSAGE_TAG, dispatch_call, has_move_message_space, induct_move_message, may_send_call, relay_response,
-    take_foreign_request,
+    MOVE_MESSAGE_TAG, dispatch_call, has_move_message_space, induct_move_message, may_send_call, record_ended_call,
+    relay_response, take_foreign_request,
 };
 use crate::requests::{build_rejection, measure_outcome};
 use crate::task::{CallOrigin, InvocationKey, Origin, RequestOrigin, Task, compute_task_bytes};
@@ -165,6 +165,9 @@ impl BlockContext<'_> {
         if callee.group != source {
             return Ok(None);
         }
+        let is_unknown =
+            matches!(&outcome, CallOutcome::Failed(failure) if failure.reason == FailureReason::OutcomeUnknown);
+        let ended_caller = is_unknown.then(|| invocation.service.clone());
         if !slot.is_dropped {
             outcome = self.limit_response(outcome, self.state.invocations.get_suspended_bytes(key.service_id));
         } else if let Some(cause) = describe_error(&outcome) {
@@ -177,6 +180,9 @@ impl BlockContext<'_> {
                     self.state.services.set_service(&name, Some(service));
                 }
             }
+        }
+        if let Some(caller) = ended_caller {
+            record_ended_call(self, &caller, callee.name_hash);
         }
         self.state.credits.release_credit(callee, key.service_id, bytes);
         self.complete_found_slot(key, handle, outcome.into());

@@ -127,7 +127,7 @@ pub enum Table {
     ForeignRequest = 0x64,
     /// The groups to which each group moves names.
     Trust = 0x65,
-    /// Group, sequence → a part of an incomplete message of a move.
+    /// Group, sequence → a part of an incomplete message of a move. `u64::MAX`, group, index → the same of a repaired stream.
     Fragment = 0x66,
     /// First and last name hash → nothing, while those names may move to this group.
     MovePermit = 0x67,
@@ -142,7 +142,7 @@ pub enum Table {
     IncomingBatch = 0x4b,
     /// Source, batch ID, service ID in the source → the ID and the size of what is staged for that service.
     StagedService = 0x4c,
-    /// Service ID → the next idempotency key of a moved service whose retention has yet to resume.
+    /// Service ID → the next idempotency key of a moved service whose retention has yet to stop or to resume.
     StagedKeyCursor = 0x4d,
     /// Name hash, name → the number of calls that were queued at the handoff and have yet to arrive.
     ArrivingCalls = 0x4e,
@@ -150,9 +150,12 @@ pub enum Table {
     RetainedMessage = 0x4f,
     /// Source, batch ID → the conditions that this group has accepted for that batch.
     IncomingConditions = 0x47,
-    /// Destination, batch ID → the state of a batch that was handed off, until its installation is confirmed.
+    /// Destination, batch ID → the state of a batch that was handed off, until its installation is confirmed. Service ID →
+    /// the served time of that handoff.
     RetainedBatch = 0x46,
-    /// Source, batch ID → nothing, for each batch that this group has installed.
+    /// Hash of a caller, hash of a callee → nothing, if a call has ended with an unknown outcome since the last move of the caller.
+    EndedCall = 0x6d,
+    /// Source, batch ID → the names of each batch that this group has installed. Source → the unanswered batches of its last repair.
     InstalledBatch = 0x6e,
     /// Name hash → nothing, for a name that was moved to this group singly, before the slots around it.
     SingleName = 0x6f,

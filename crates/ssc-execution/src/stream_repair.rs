@@ -13,7 +13,7 @@ use crate::context::BlockContext;
 use crate::cost::SLOT_FUEL;
 use crate::invocation::SlotState;
 use crate::invocation_table::InvocationTable;
-use crate::moving::repair_moves;
+use crate::moving::{repair_moves, retain_migrated_handoffs};
 use crate::service_log::LogBuffer;
 use crate::transaction::build_failure;
 
@@ -26,6 +26,7 @@ pub fn repair_streams(context: &mut BlockContext, payloads: &[&Payload]) -> Resu
     let mut peers = BTreeSet::new();
     for (peer, generation) in collect_generations(context) {
         if generation > context.state.streams.get_generation(peer) {
+            retain_migrated_handoffs(context, peer)?;
             context.state.streams.start_generation(context.tree, peer, generation);
             peers.insert(peer);
         }

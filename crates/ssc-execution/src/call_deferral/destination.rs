@@ -28,7 +28,7 @@ pub(super) struct DeclinedCallee {
 enum Phase {
     /// The source has yet to stop sending calls.
     Declining,
-    /// It waits for space. `sequence` orders the requests.
+    /// It waits for space. `backlog` includes a margin for later calls, and `sequence` orders the requests.
     Waiting { backlog: DeferredBacklog, sequence: u64 },
     /// The calls up to the next status are inducted.
     Requested { max_bytes: u64, received_bytes: u64 },
@@ -124,7 +124,11 @@ pub(super) fn handle_status(
         }
     }
     let fences = Vec::from_iter(record.fences.extract_if(.., |(_, bytes)| backlog.is_none() || *bytes == Some(0)));
-    if let Some(backlog) = backlog {
+    if let Some(mut backlog) = backlog {
+        // Calls join the FIFO during each round trip. The requests grow until one covers those too.
+        if let Phase::Requested { max_bytes, .. } = record.phase {
+            backlog.total_bytes = backlog.total_bytes.saturating_add(2 * max_bytes);
+        }
         record.phase = Phase::Waiting { backlog, sequence: context.state.counters.allocate_sequence() };
         store_record(context, (source, hash), record);
     } else {
@@ -149,13 +153,14 @@ pub fn request_declined_calls(context: &mut BlockContext) {
     candidates.sort_unstable_by_key(|(sequence, ..)| *sequence);
     context.reset_call_admission();
     let lane_bytes = context.compute_lane_minimum_bytes();
+    let max_request_bytes = lane_bytes * if context.has_space_for_all_calls() { MAX_REQUESTED_LANE_COUNT } else { 1 };
     for (_, key @ (source, callee_hash), backlog) in candidates {
         let requested_bytes = requested_sizes.entry(source).or_default();
         if *requested_bytes >= MAX_REQUESTED_LANE_COUNT * lane_bytes {
             continue;
         }
         let first_call_bytes = backlog.first_call_bytes.min(compute_task_bytes(ssc_types::MAX_PAYLOAD_BYTES));
-        let max_bytes = backlog.total_bytes.min(lane_bytes).max(first_call_bytes.into());
+        let max_bytes = backlog.total_bytes.min(max_request_bytes).max(first_call_bytes.into());
         let name = context.state.call_deferrals.declined_callees[&key].name.clone();
         if context.admit_calls(source, &name, max_bytes, true) {
             *requested_bytes += max_bytes;

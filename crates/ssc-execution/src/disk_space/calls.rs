@@ -4,7 +4,7 @@
 //! a pause or for an acknowledgement have shares of their own, and so have the first calls of each queue. A callee that can
 //! run therefore gets its calls, whatever waits for other callees.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ssc_messaging::{Callee, DiskLimits, MAX_MESSAGE_BYTES};
 use ssc_types::{GroupId, HashRange, ServiceName};
@@ -22,6 +22,8 @@ const LANE_MINIMUM_DIVISOR: u64 = 8;
 const MAX_LANE_MINIMUM_BYTES: u64 = 1 << 20;
 /// The calls of one block leave this fraction of the space for growth that their stream has left.
 const BURST_MARGIN_DIVISOR: u64 = 8;
+/// Once the deferred calls have used their share, a stream to a group that declines calls takes this fraction of the remaining space.
+const DECLINING_WINDOW_DIVISOR: u64 = 16;
 
 /// The sizes that the admission of calls has measured in the current phase of a block, plus what it has admitted since.
 #[derive(Debug, Default)]
@@ -140,22 +142,28 @@ impl BlockContext<'_> {
         }
         let (free_bytes, allowance_bytes) =
             (self.compute_growth_space_bytes(), self.state.disk.compute_allowance_bytes());
+        let (deferrals, deferred_bytes) = (&self.state.call_deferrals, self.measure_deferred_calls());
+        let has_deferral_space = self.has_temporary_space(deferred_bytes, 0);
+        let refused_callees = Vec::from_iter(deferrals.iter_deferred_callees().filter(|_| !has_deferral_space));
+        let declining_groups = BTreeSet::from_iter(refused_callees.iter().map(|callee| callee.group));
         let compute_max_open_bytes = |(group, _)| {
             if group == self.group {
                 return u64::MAX;
             }
             let stored_bytes = self.measure_streamed_calls(group);
+            if declining_groups.contains(&group) {
+                // The calls to any further callee may become deferred too, so each window is a fraction of what remains.
+                let remaining_bytes = free_bytes + (2 * allowance_bytes).saturating_sub(deferred_bytes);
+                let window_bytes = (remaining_bytes / DECLINING_WINDOW_DIVISOR).max(SMALL_STEP_BYTES);
+                return self.state.credits.get_open_bytes(group) + window_bytes.saturating_sub(stored_bytes);
+            }
             let share_bytes = free_bytes.saturating_sub(stored_bytes);
             let added_bytes = share_bytes - share_bytes / BURST_MARGIN_DIVISOR;
             self.state.credits.get_open_bytes(group) + added_bytes.max(allowance_bytes.saturating_sub(stored_bytes))
         };
-        let deferrals = &self.state.call_deferrals;
         let mut refused_ranges =
             Vec::from_iter(self.state.moves.iter_refused_callees(self.state.clock.timer_time, allowance_bytes));
-        if !self.has_temporary_space(self.measure_deferred_calls(), 0) {
-            refused_ranges
-                .extend(deferrals.iter_deferred_callees().map(|callee| HashRange::from_hash(callee.name_hash)));
-        }
+        refused_ranges.extend(refused_callees.iter().map(|callee| HashRange::from_hash(callee.name_hash)));
         let limits = DiskLimits {
             max_open_bytes: self.registry.iter_groups().map(compute_max_open_bytes).collect(),
             refused_callees: refused_ranges.into(),

@@ -11,11 +11,13 @@ use ssc_types::{GroupId, HashRange, HashRanges, StateError, StateRead, StateWrit
 use super::arriving_calls::{clear_arriving_calls, set_arriving_count};
 use super::conditions::{Conditions, accept_conditions};
 use super::copy::{CopiedEntry, CopiedTable};
+use super::ended_calls::install_ended_calls;
 use super::former_states::install_former_states;
 use super::holds::{find_unfinished_hold, refresh_routes};
 use super::installation::install_batch;
 use super::key_expiry::STAGING_TIME;
 use super::messages::{DestinationMessage, MoveMessage, SourceMessage, send_move_message};
+use super::migrated_handoff::complete_message;
 use super::orders::{has_permit, write_permit};
 use super::read_records;
 use super::relays::end_moved_calls;
@@ -118,7 +120,7 @@ pub(super) fn handle_source_message(
             return close_batch(context, batch);
         }
         _ if batch.confirmed_bytes == 0 => {}
-        SourceMessage::Offer(_) => {}
+        SourceMessage::Offer(_) | SourceMessage::Suffix(_) => {}
         SourceMessage::Module(..) | SourceMessage::Entries(_) if batch.is_abort_certain() => {}
         SourceMessage::Module(source_id, module) => match store_moved_module(context, module)? {
             Ok(module_id) => {
@@ -170,6 +172,7 @@ pub(super) fn handle_source_message(
                 }
             }
         }
+        SourceMessage::EndedCalls(calls) => install_ended_calls(context, &batch.offer.names, calls),
         SourceMessage::FormerStates(states) => install_former_states(context, &batch, states)?,
         SourceMessage::QueueLengths(lengths) => {
             for (name, call_count) in
@@ -191,7 +194,7 @@ pub(super) fn handle_source_message(
             clock.advance_timer_time(timer_time);
             install_batch(context, &batch, services, timer_offset_ms)?;
             write_permit(context, batch.offer.range);
-            record_installation(context, source, id);
+            record_installation(context, source, id, &batch.offer.names);
             send_to_source(context, &batch, DestinationMessage::Installed);
             return close_batch(context, batch);
         }
@@ -208,9 +211,15 @@ pub(super) fn handle_retransmission(
     message: SourceMessage,
     message_bytes: u64,
 ) -> Result<(), StateError> {
-    if context.state.moves.incoming.get(&key).is_none_or(|batch| batch.receipt.bytes != offset) {
+    let Some(received_bytes) = context.state.moves.incoming.get(&key).map(|batch| batch.receipt.bytes) else {
         return Ok(());
-    }
+    };
+    let next_message = match (message, offset.checked_sub(received_bytes)) {
+        (SourceMessage::Suffix(suffix), Some(prefix_bytes)) => complete_message(context, key, prefix_bytes, &suffix)?,
+        (message, Some(0)) => Some((message, message_bytes)),
+        _ => None,
+    };
+    let Some((message, message_bytes)) = next_message else { return Ok(()) };
     let is_handoff = matches!(message, SourceMessage::Handoff { .. });
     handle_source_message(context, source, id, message, message_bytes)?;
     if is_handoff { end_moved_calls(context, source) } else { Ok(()) }

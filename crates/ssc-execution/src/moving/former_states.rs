@@ -81,14 +81,32 @@ pub(super) fn install_former_states(
     mut states: Vec<MovedFormerState>,
 ) -> Result<(), StateError> {
     states.retain(|state| batch.offer.names.contains_hash(state.name.compute_hash()));
-    for MovedFormerState { name, service_id, key_totals } in states {
-        context.charge_fuel(8 * STATE_ENTRY_FUEL);
-        let staged_key = batch.build_staged_key(service_id);
+    for state in states {
+        let staged_key = batch.build_staged_key(state.service_id);
         let staged = read_staged_service(context, &staged_key)?;
         context.tree.put_record(&staged_key, &staged, false);
-        open_key_store(context).install_key_totals(staged.id, key_totals)?;
-        open_key_store(context).insert_former_state(&name, staged.id)?;
-        schedule_key_expiries(context, staged.id);
+        install_former_state(context, staged.id, state)?;
     }
+    Ok(())
+}
+
+/// Renews the records of `states` in the source that has retained their keys. Those records may have expired.
+pub(super) fn reinstall_former_states(
+    context: &mut BlockContext,
+    states: Vec<MovedFormerState>,
+) -> Result<(), StateError> {
+    states.into_iter().try_for_each(|state| install_former_state(context, state.service_id, state))
+}
+
+/// `service_id` is the ID of the keys of `state` in this group.
+fn install_former_state(
+    context: &mut BlockContext,
+    service_id: u64,
+    state: MovedFormerState,
+) -> Result<(), StateError> {
+    context.charge_fuel(8 * STATE_ENTRY_FUEL);
+    open_key_store(context).install_key_totals(service_id, state.key_totals)?;
+    open_key_store(context).insert_former_state(&state.name, service_id)?;
+    schedule_key_expiries(context, service_id);
     Ok(())
 }

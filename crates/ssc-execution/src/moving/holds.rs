@@ -3,6 +3,9 @@
 //! A *hold* keeps calls in the state tree while a *fence* travels along their previous path. The fence is forwarded and
 //! held like a call, so its answer proves that all earlier calls are in the queues of their callees. The host seals
 //! those queues first, so no later call overtakes them in another lane.
+//!
+//! A caller may move again while a hold has its calls. A handoff raises the sequence numbers of its destination, so the IDs of the
+//! holds of a caller increase. Each keeps only the calls that were made after its start, and the fences of later ones.
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{GroupId, HashRanges, StateError, StateWrite, Timestamp};
@@ -10,12 +13,12 @@ use ssc_types::{GroupId, HashRanges, StateError, StateWrite, Timestamp};
 use super::arriving_calls::clear_arriving_calls;
 use super::build_prefix_end;
 use super::messages::{MoveMessage, send_move_message};
-use super::routes::{MAX_HOP_COUNT, RoutedCall, dispatch_call, set_routes};
+use super::routes::{MAX_HOP_COUNT, RoutedCall, dispatch_routed_call, set_routes};
 use super::trust::{exchange_successors, may_speak_for};
 use crate::call_deferral::delay_fence;
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
-use crate::keys::{Key, Table, decode_record, scan_records};
+use crate::keys::{Key, Table, decode_record, read_key_number, scan_records};
 
 /// Only a stream repair loses a fence. It is repeated after this time, and then at doubling intervals.
 const FENCE_INTERVAL_MS: u64 = 5_000;
@@ -93,11 +96,22 @@ impl Hold {
         self.holds_source(source) && self.callees.contains_hash(callee_hash)
     }
 
-    fn holds_call(&self, callee_hash: u64, routed: &RoutedCall) -> bool {
+    /// `is_later` tells whether `fence` belongs to a hold with a higher ID.
+    fn holds_fence(&self, source: GroupId, fence: &Fence, is_later: bool) -> bool {
+        match &self.kind {
+            HoldKind::Callers(callers) => is_later && fence.hop_count == 0 && callers.has_overlap(&fence.callers),
+            _ => self.holds_source(source),
+        }
+    }
+
+    /// `is_later` tells whether `routed` was first dispatched after the start of this hold.
+    fn holds_call(&self, callee_hash: u64, routed: &RoutedCall, is_later: bool) -> bool {
         self.callees.contains_hash(callee_hash)
             && match &self.kind {
                 HoldKind::Callers(callers) => {
-                    routed.expected_group.is_some() && callers.contains_hash(routed.call.caller.compute_hash())
+                    is_later
+                        && routed.expected_group.is_some()
+                        && callers.contains_hash(routed.call.caller.compute_hash())
                 }
                 _ => self.holds_source(routed.call.origin.group),
             }
@@ -158,24 +172,27 @@ pub(super) fn refresh_routes(context: &mut BlockContext, peer: GroupId, names: &
     start_hold(context, HoldKind::Refresh, peer, callees);
 }
 
-/// Returns the group for which a change of the path from or to one of `names` waits.
+/// Returns the group for which a change of the path to one of `names` waits.
 pub(super) fn find_unfinished_hold(context: &BlockContext, names: &HashRanges) -> Option<GroupId> {
-    let is_affected = |hold: &&Hold| match &hold.kind {
-        HoldKind::Callers(callers) => callers.has_overlap(names),
-        _ => hold.callees.has_overlap(names),
-    };
+    let is_affected = |hold: &&Hold| !matches!(hold.kind, HoldKind::Callers(_)) && hold.callees.has_overlap(names);
     context.state.moves.holds.values().find(is_affected).map(|hold| hold.peer)
 }
 
-/// Stores the call if a hold applies to it, and otherwise returns it.
+/// Stores the call if a hold applies to it, and otherwise returns it. A call that was held before keeps its `sequence`.
 #[inline]
-pub(super) fn hold_call(context: &mut BlockContext, callee_hash: u64, routed: RoutedCall) -> Option<RoutedCall> {
-    if !context.state.moves.holds.values().any(|hold| hold.holds_call(callee_hash, &routed)) {
+pub(super) fn hold_call(
+    context: &mut BlockContext,
+    callee_hash: u64,
+    routed: RoutedCall,
+    sequence: Option<u64>,
+) -> Option<RoutedCall> {
+    let is_later = |hold_id: u64| sequence.is_none_or(|sequence| sequence > hold_id);
+    if !context.state.moves.holds.iter().any(|(id, hold)| hold.holds_call(callee_hash, &routed, is_later(*id))) {
         return Some(routed);
     }
     context.charge_fuel(STATE_ENTRY_FUEL);
-    let key = Table::HeldCall.build_key(&[callee_hash, context.state.counters.allocate_sequence()]);
-    context.tree.put_record(&key, &routed, true);
+    let number = sequence.unwrap_or_else(|| context.state.counters.allocate_sequence());
+    context.tree.put_record(&Table::HeldCall.build_key(&[callee_hash, number]), &routed, sequence.is_none());
     context.state.moves.held_bytes += routed.measure_size();
     None
 }
@@ -195,7 +212,10 @@ pub(super) fn handle_fence(context: &mut BlockContext, source: GroupId, mut fenc
 
 /// Holds, forwards or answers a fence that follows the calls from `source`.
 pub fn dispatch_fence(context: &mut BlockContext, source: GroupId, mut fence: Fence) -> Result<(), StateError> {
-    for (id, hold) in context.state.moves.holds.iter_mut().filter(|(_, hold)| hold.holds_source(source)) {
+    for (id, hold) in context.state.moves.holds.iter_mut() {
+        if !hold.holds_fence(source, &fence, fence.hold_id > *id) {
+            continue;
+        }
         let callees = fence.callees.take_intersection(&hold.callees);
         let part = fence.with_callees(callees);
         if !part.callees.is_empty() && !hold.fences.contains(&part) {
@@ -227,15 +247,29 @@ pub(super) fn handle_fence_answer(context: &mut BlockContext, host: GroupId, fen
     if !is_expected {
         return Ok(());
     }
-    let mut hold = context.state.moves.holds.remove(&fence.hold_id).expect("the hold exists");
-    let callees = hold.callees.take_intersection(&fence.callees);
+    release_hold(context, fence.hold_id, host, &fence.callees)
+}
+
+/// Ends the refreshes of `names`, whose routes a rollback has made cyclic and now lead to `host`. Such a refresh holds its own fence.
+pub(super) fn end_refreshes(context: &mut BlockContext, names: &HashRanges, host: GroupId) -> Result<(), StateError> {
+    let is_selected = |(_, hold): &(&u64, &Hold)| hold.kind == HoldKind::Refresh && hold.callees.has_overlap(names);
+    while let Some((&hold_id, _)) = context.state.moves.holds.iter().find(is_selected) {
+        release_hold(context, hold_id, host, names)?;
+    }
+    Ok(())
+}
+
+/// Ends the hold `hold_id` for `names`, which `host` hosts.
+fn release_hold(context: &mut BlockContext, hold_id: u64, host: GroupId, names: &HashRanges) -> Result<(), StateError> {
+    let mut hold = context.state.moves.holds.remove(&hold_id).expect("the hold exists");
+    let callees = hold.callees.take_intersection(names);
     if hold.kind == HoldKind::Refresh && host != context.group {
         set_routes(context, &callees, host);
     } else if hold.kind == HoldKind::Arrival {
         clear_arriving_calls(context, &callees)?;
     }
     let fences = std::mem::take(&mut hold.fences);
-    store_hold(context, fence.hold_id, hold);
+    store_hold(context, hold_id, hold);
     release_calls(context, &callees)?;
     fences.into_iter().try_for_each(|fence| dispatch_fence(context, context.group, fence))
 }
@@ -254,9 +288,9 @@ fn release_calls(context: &mut BlockContext, callees: &HashRanges) -> Result<(),
     let released_bytes = calls.iter().map(|(_, routed)| routed.measure_size()).sum();
     context.state.moves.held_bytes -= released_bytes;
     context.add_write_debt(released_bytes, context.compute_write_budget_bytes());
-    for (key, RoutedCall { callee, call, expected_group }) in calls {
+    for (key, routed) in calls {
         context.tree.delete(&key);
-        dispatch_call(context, callee, call, expected_group)?;
+        dispatch_routed_call(context, routed, Some(read_key_number(&key, 1)))?;
     }
     Ok(())
 }

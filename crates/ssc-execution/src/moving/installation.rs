@@ -4,6 +4,7 @@ use ssc_messaging::Callee;
 use ssc_types::{HashRange, StateError, StateWrite, Timestamp};
 
 use super::destination::{IncomingBatch, read_staged_service};
+use super::ended_calls::take_ended_calls;
 use super::handoff::{MovedInvocation, MovedService};
 use super::holds::{HoldKind, start_hold};
 use super::key_expiry::schedule_key_expiries;
@@ -38,6 +39,8 @@ pub(super) fn install_batch(
             install_service(context, batch, moved, &mut open_callees)?;
         }
     }
+    let ended_calls = take_ended_calls(context, names)?;
+    open_callees.extend(ended_calls.into_iter().map(|[_, callee_hash]| HashRange::from_hash(callee_hash)));
     record_single_names(context, names);
     set_routes(context, names, context.group);
     start_hold(context, HoldKind::Arrival, batch.source, names.clone());

@@ -1,6 +1,6 @@
 //! The stream messages of moves. Each follows all calls and responses that its group has sent before.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, GroupId, HashRanges, MAX_PAYLOAD_BYTES, ServiceName, StateError, StateWrite, Timestamp, codec};
@@ -8,10 +8,11 @@ use ssc_types::{Bytes, GroupId, HashRanges, MAX_PAYLOAD_BYTES, ServiceName, Stat
 use super::conditions::Conditions;
 use super::copy::CopiedEntry;
 use super::destination::{Offer, Receipt, handle_retransmission, handle_source_message};
+use super::ended_calls::EndedCall;
 use super::former_states::MovedFormerState;
 use super::handoff::MovedService;
 use super::holds::{Fence, handle_fence, handle_fence_answer, refresh_routes};
-use super::retransmission::finish_repair;
+use super::retransmission::{answer_repairs, finish_repair};
 use super::source::handle_destination_message;
 use super::space::MAX_UNRESERVED_HANDOFF_BYTES;
 use super::trust::{Announcement, handle_announcement};
@@ -26,11 +27,11 @@ use crate::management::MovedModule;
 pub const MOVE_MESSAGE_TAG: u8 = 0x7f;
 
 /// The flags in the second byte. A large message is split into fragments.
-const HAS_EARLIER_FRAGMENT: u8 = 1;
-const HAS_LATER_FRAGMENT: u8 = 2;
+pub(super) const HAS_EARLIER_FRAGMENT: u8 = 1;
+pub(super) const HAS_LATER_FRAGMENT: u8 = 2;
 
 /// The first bytes of [`MoveMessage::Source`], [`MoveMessage::Retransmission`] and [`SourceMessage::Handoff`].
-const SOURCE_TAG: u8 = 4;
+pub(super) const SOURCE_TAG: u8 = 4;
 const RETRANSMISSION_TAG: u8 = 6;
 const HANDOFF_TAG: u8 = 3;
 
@@ -53,8 +54,9 @@ pub enum MoveMessage {
         bytes: u64,
         message: SourceMessage,
     },
-    /// Follows the retransmissions of a repaired stream, with the batches whose handoffs are unconfirmed. All others have ended.
-    Repair(BTreeSet<u64>),
+    /// Follows the retransmissions of a repaired stream, with the IDs and the retained names of the batches whose handoffs are
+    /// unconfirmed. All others have ended.
+    Repair(BTreeMap<u64, HashRanges>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,6 +86,10 @@ pub enum SourceMessage {
     KeyUsages(Vec<(u64, MovedKeyUsage)>),
     /// Precedes the handoff, with the schema of each module ID in the source. A module has none before its first deployment.
     Schemas(Vec<(u64, Bytes)>),
+    /// Only in a retransmission: the unacknowledged fragments of a message of protocol version 2.
+    Suffix(Bytes),
+    /// Precedes the handoff, with the calls of its names that may run although they have ended.
+    EndedCalls(Vec<EndedCall>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -157,7 +163,10 @@ pub fn induct_move_message(context: &mut BlockContext, peer: GroupId, message: &
     encoding.extend_from_slice(fragment);
     context.state.disk.add_written_bytes(encoding.len() as u64);
     match codec::decode(&encoding) {
-        Ok(MoveMessage::Announcement(announcement)) => handle_announcement(context, peer, announcement),
+        Ok(MoveMessage::Announcement(announcement)) => {
+            handle_announcement(context, peer, announcement);
+            answer_repairs(context)?
+        }
         Ok(MoveMessage::Redirect(names)) => refresh_routes(context, peer, &names),
         Ok(MoveMessage::Fence(fence)) => handle_fence(context, peer, fence)?,
         Ok(MoveMessage::FenceAnswer(fence)) => handle_fence_answer(context, peer, fence)?,
@@ -168,7 +177,7 @@ pub fn induct_move_message(context: &mut BlockContext, peer: GroupId, message: &
         Ok(MoveMessage::Retransmission { batch_id, offset, bytes, message }) => {
             handle_retransmission(context, (peer, batch_id), offset, message, bytes.min(encoding.len() as u64))?
         }
-        Ok(MoveMessage::Repair(batch_ids)) => finish_repair(context, peer, batch_ids)?,
+        Ok(MoveMessage::Repair(batches)) => finish_repair(context, peer, batches)?,
         Err(_) => {}
     }
     Ok(())

@@ -11,12 +11,14 @@ mod arriving_calls;
 mod conditions;
 mod copy;
 mod destination;
+mod ended_calls;
 mod former_states;
 mod handoff;
 mod holds;
 mod installation;
 mod key_expiry;
 mod messages;
+mod migrated_handoff;
 mod orders;
 mod relays;
 mod retained_batch;
@@ -37,10 +39,13 @@ use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, StateError,
 pub use self::arriving_calls::{count_arriving_calls, count_queued_calls};
 pub use self::copy::mirror_writes;
 use self::destination::{IncomingBatch, answer_sources, discard_batches};
+pub use self::ended_calls::record_ended_call;
 use self::holds::Hold;
 pub use self::holds::{Fence, dispatch_fence};
 use self::messages::take_fragments;
 pub use self::messages::{MOVE_MESSAGE_TAG, has_move_message_space, induct_move_message};
+pub use self::migrated_handoff::retain_migrated_handoffs;
+use self::migrated_handoff::retain_prefix;
 pub use self::orders::{find_move_status, list_moves, list_routes, run_move_action};
 use self::relays::end_relays;
 pub use self::relays::{relay_response, take_foreign_request};
@@ -170,7 +175,8 @@ pub fn answer_move_peers(context: &mut BlockContext) {
 
 /// Ends all that relied on the streams with `peer`, which a repair has just discarded, and repeats the handoffs.
 pub fn repair_moves(context: &mut BlockContext, peer: GroupId) -> Result<(), StateError> {
-    take_fragments(context, peer)?;
+    let prefix = take_fragments(context, peer)?;
+    retain_prefix(context, peer, &prefix)?;
     reset_trust(context, peer);
     fail_moves_to(context, peer)?;
     retransmit_messages(context, peer)?;

@@ -9,8 +9,12 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{GroupId, HashRange, HashRanges, ServiceName, StateError, StateWrite, Timestamp};
 
 use super::destination::{IncomingBatch, Offer};
+use super::ended_calls::install_ended_calls;
+use super::former_states::reinstall_former_states;
 use super::handoff::MovedService;
+use super::holds::end_refreshes;
 use super::installation::install_batch;
+use super::key_expiry::{cancel_key_staging, schedule_key_staging};
 use super::messages::SourceMessage;
 use super::relays::end_moved_calls;
 use super::retransmission::{read_retained_messages, release_messages};
@@ -36,6 +40,12 @@ struct RetainedBatch {
     module_ids: BTreeSet<u64>,
 }
 
+impl RetainedBatch {
+    fn iter_service_ids(&self) -> impl Iterator<Item = u64> {
+        self.services.iter().map(|service| service.id).chain(self.former_states.iter().map(|(_, id)| *id))
+    }
+}
+
 fn build_batch_key(destination: GroupId, batch_id: u64) -> Key {
     Table::RetainedBatch.build_key(&[destination.0.into(), batch_id])
 }
@@ -55,8 +65,19 @@ pub(super) fn retain_batch(
     let module_ids = BTreeSet::from_iter(moved_services.iter().flat_map(MovedService::iter_module_ids));
     module_ids.iter().try_for_each(|id| acquire_module(context, *id))?;
     let former_states = open_key_store(context).list_former_states(names.get_ranges(), usize::MAX)?;
-    context.tree.put_record(&key, &RetainedBatch { names, services, former_states, module_ids }, false);
+    let retained = RetainedBatch { names, services, former_states, module_ids };
+    retained.iter_service_ids().for_each(|id| schedule_key_staging(context, id));
+    context.tree.put_record(&key, &retained, false);
     Ok(())
+}
+
+/// Returns the names of a batch, unless it is not retained.
+pub(super) fn find_retained_names(
+    context: &BlockContext,
+    destination: GroupId,
+    batch_id: u64,
+) -> Result<Option<HashRanges>, StateError> {
+    Ok(read_record::<RetainedBatch>(context.tree, &build_batch_key(destination, batch_id))?.map(|batch| batch.names))
 }
 
 /// Erases the batch if `destination` has installed it, and otherwise makes this group its host again. Returns whether the batch
@@ -68,8 +89,11 @@ pub(super) fn release_batch(
     is_installed: bool,
 ) -> Result<bool, StateError> {
     let key = build_batch_key(destination, batch_id);
-    let Some(retained) = read_record::<RetainedBatch>(context.tree, &key)? else { return Ok(false) };
+    let Some(retained) = read_record::<RetainedBatch>(context.tree, &key)? else {
+        return release_messages(context, destination, batch_id, u64::MAX).map(|()| false);
+    };
     context.tree.delete(&key);
+    retained.iter_service_ids().for_each(|id| cancel_key_staging(context, id));
     if is_installed {
         retained.services.iter().for_each(|service| start_reclaiming(context, service));
         for (name, service_id) in &retained.former_states {
@@ -78,8 +102,13 @@ pub(super) fn release_batch(
         }
     } else {
         for (_, message) in read_retained_messages(context, &[destination.0.into(), batch_id])?.into_values() {
-            if let SourceMessage::Handoff { services, .. } = message {
-                reinstall_services(context, destination, &retained, services)?;
+            match message {
+                SourceMessage::EndedCalls(calls) => install_ended_calls(context, &retained.names, calls),
+                SourceMessage::FormerStates(states) => reinstall_former_states(context, states)?,
+                SourceMessage::Handoff { services, .. } => {
+                    reinstall_services(context, destination, &retained, services)?
+                }
+                _ => {}
             }
         }
     }
@@ -106,5 +135,6 @@ fn reinstall_services(
         context.add_cancelled_tasks(service.id, i64::MIN)?;
     }
     install_batch(context, &batch, services, 0)?;
+    end_refreshes(context, &retained.names, context.group)?;
     end_moved_calls(context, peer)
 }

@@ -6,14 +6,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ssc_types::{Bytes, GroupId, MAX_PAYLOAD_BYTES, StateError, StateRead, StateWrite, codec};
+use ssc_types::{Bytes, GroupId, HashRanges, MAX_PAYLOAD_BYTES, StateError, StateWrite, codec};
 
 use super::destination::discard_batches;
+use super::holds::end_refreshes;
 use super::messages::{DestinationMessage, MoveMessage, SourceMessage, send_move_message};
+use super::migrated_handoff::take_prefix;
 use super::read_records;
+use super::retained_batch::find_retained_names;
+use super::routes::set_routes;
 use super::source::Stage;
+use super::trust::may_speak_for;
 use crate::context::BlockContext;
-use crate::keys::{Key, Table, decode_record, read_key_number, scan_records};
+use crate::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};
 
 /// Stores `encoding`, the message that starts at `offset` in the batch `batch_id`.
 pub(super) fn retain_message(
@@ -67,7 +72,9 @@ pub(super) fn read_retained_messages(
 
 /// Starts the repaired stream to `peer`. All moves to `peer` before their handoffs must have ended.
 pub(super) fn retransmit_messages(context: &mut BlockContext, peer: GroupId) -> Result<(), StateError> {
-    // A handoff of protocol version 2 has no retained message.
+    // The repaired stream from `peer` starts with another repair.
+    context.tree.delete(&build_repair_key(peer));
+    // A handoff of protocol version 2 may have no retained message.
     let moves = context.state.moves.outgoing.values();
     let handed_off = moves.filter(|other| (other.status.destination, other.batch.stage) == (peer, Stage::HandedOff));
     let mut batch_ids = BTreeSet::from_iter(handed_off.map(|outgoing| outgoing.batch.id));
@@ -75,7 +82,9 @@ pub(super) fn retransmit_messages(context: &mut BlockContext, peer: GroupId) -> 
         batch_ids.insert(batch_id);
         send_move_message(context, peer, &MoveMessage::Retransmission { batch_id, offset, bytes, message });
     }
-    send_move_message(context, peer, &MoveMessage::Repair(batch_ids));
+    let batches = batch_ids.into_iter().map(|id| Ok((id, find_retained_names(context, peer, id)?.unwrap_or_default())));
+    let repair = MoveMessage::Repair(batches.collect::<Result<_, StateError>>()?);
+    send_move_message(context, peer, &repair);
     Ok(())
 }
 
@@ -85,21 +94,68 @@ fn build_installation_key(source: GroupId, batch_id: u64) -> Key {
 
 /// Records an installation, whose confirmation a repair may discard. The record never expires, because without it the source
 /// would host the names too.
-pub(super) fn record_installation(context: &mut BlockContext, source: GroupId, batch_id: u64) {
-    context.tree.put(&build_installation_key(source, batch_id), Bytes::new());
+pub(super) fn record_installation(context: &mut BlockContext, source: GroupId, batch_id: u64, names: &HashRanges) {
+    context.tree.put_record(&build_installation_key(source, batch_id), names, false);
 }
 
-/// Discards the batches from `source` that its retransmissions have not completed, and reports the result for `batch_ids`.
+/// The key of the batches in the last [`MoveMessage::Repair`] from `source`, while that is unanswered.
+fn build_repair_key(source: GroupId) -> Key {
+    Table::InstalledBatch.build_key(&[source.0.into()])
+}
+
+/// Discards the batches from `source` that its retransmissions have not completed, and reports the result for `batches`.
 pub(super) fn finish_repair(
     context: &mut BlockContext,
     source: GroupId,
-    batch_ids: BTreeSet<u64>,
+    batches: BTreeMap<u64, HashRanges>,
 ) -> Result<(), StateError> {
     discard_batches(context, |batch| batch.source == source)?;
-    for batch_id in batch_ids {
-        let is_installed = context.tree.get(&build_installation_key(source, batch_id))?.is_some();
-        let message = if is_installed { DestinationMessage::Installed } else { DestinationMessage::UnknownBatch };
-        send_move_message(context, source, &MoveMessage::Destination(batch_id, message));
+    take_prefix(context, source)?;
+    report_batches(context, source, batches)
+}
+
+/// Reports the batches that have waited for an announcement.
+pub(super) fn answer_repairs(context: &mut BlockContext) -> Result<(), StateError> {
+    for (source, _) in context.registry.iter_groups() {
+        if let Some(batches) = read_record(context.tree, &build_repair_key(source))? {
+            report_batches(context, source, batches)?;
+        }
+    }
+    Ok(())
+}
+
+/// Tells `source` whether this group has installed each of `batches`.
+///
+/// `source` hosts the names of the others again, and routes of other groups may lead here, so the routes of this group must lead
+/// to `source`. If the rollback has also lost an announcement that permits this, the report waits for its repetition.
+fn report_batches(
+    context: &mut BlockContext,
+    source: GroupId,
+    batches: BTreeMap<u64, HashRanges>,
+) -> Result<(), StateError> {
+    let mut waiting_batches = BTreeMap::new();
+    for (batch_id, mut names) in batches {
+        // A source reuses IDs after its rollback. A batch of protocol version 2 has no retained names.
+        let installed_names = read_record::<HashRanges>(context.tree, &build_installation_key(source, batch_id))?;
+        if installed_names.is_some_and(|installed_names| names.is_empty() || installed_names.has_overlap(&names)) {
+            send_move_message(context, source, &MoveMessage::Destination(batch_id, DestinationMessage::Installed));
+            continue;
+        }
+        names.take_intersection(&context.state.moves.routes.select_hashes(&names, context.group));
+        if !names.is_empty() && !may_speak_for(context, source, names.get_ranges()) {
+            // A group without a changed route would reject the calls to these names instead of forwarding them.
+            set_routes(context, &HashRanges::default(), source);
+            waiting_batches.insert(batch_id, names);
+            continue;
+        }
+        // The report precedes the released calls.
+        send_move_message(context, source, &MoveMessage::Destination(batch_id, DestinationMessage::UnknownBatch));
+        set_routes(context, &names, source);
+        end_refreshes(context, &names, source)?;
+    }
+    match waiting_batches.is_empty() {
+        true => context.tree.delete(&build_repair_key(source)),
+        false => context.tree.put_record(&build_repair_key(source), &waiting_batches, false),
     }
     Ok(())
 }

@@ -51,8 +51,18 @@ pub fn dispatch_call(
     call: QueuedCall,
     expected_group: Option<GroupId>,
 ) -> Result<(), StateError> {
-    let hash = callee.compute_hash();
-    let Some(routed) = hold_call(context, hash, RoutedCall { callee, call, expected_group }) else { return Ok(()) };
+    dispatch_routed_call(context, RoutedCall { callee, call, expected_group }, None)
+}
+
+/// As [`dispatch_call`]. A released call has the `sequence` with which it was held.
+#[inline]
+pub(super) fn dispatch_routed_call(
+    context: &mut BlockContext,
+    routed: RoutedCall,
+    sequence: Option<u64>,
+) -> Result<(), StateError> {
+    let hash = routed.callee.compute_hash();
+    let Some(routed) = hold_call(context, hash, routed, sequence) else { return Ok(()) };
     let hop_count = count_hops(routed.call.origin);
     route_call(context, hash, routed, hop_count)
 }

@@ -176,3 +176,62 @@ fn blocked_calls_delay_no_call_from_another_group_on_full_disks() {
     cluster.count_runs(&callee);
     cluster.finish_test();
 }
+
+#[test]
+fn calls_to_many_paused_services_leave_their_source_space_for_growth() {
+    let (mut cluster, services) = start_cluster([0, 0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1], &[0, 1]);
+    let [caller, neighbour, running_callee, paused_callees @ ..] = &services;
+    cluster.fill_storage(running_callee);
+    let parameters = Parameters { call_count: 40, padding_bytes: 50_000, is_one_way: true, ..Default::default() };
+    for callee in paused_callees {
+        cluster.call_command::<()>(callee, Command::Pause);
+        for _ in 0..3 {
+            cluster.run_guest_update(caller, "send_calls", Parameters { callee, ..parameters });
+            cluster.run_checked_rounds(40);
+        }
+    }
+    assert!((0..5).all(|key| cluster.write_value(neighbour, key)));
+    let parameters = Parameters { callee: running_callee, call_count: 1, ..Default::default() };
+    let id = cluster.submit_guest_update(caller, "send_calls", parameters);
+    cluster.expect_all_replies(id, 1);
+    paused_callees.iter().for_each(|callee| cluster.call_command::<()>(callee, Command::Resume));
+    cluster.drain_work();
+    paused_callees.iter().for_each(|callee| _ = cluster.count_runs(callee));
+}
+
+#[test]
+fn deferral_ends_while_its_callee_gets_a_call_in_each_block() {
+    let (mut cluster, [callee, caller]) = start_cluster([0, 1], &[0]);
+    let expected_count = cluster.count_runs(&callee) + cluster.fill_paused_queue(&caller, &callee);
+    let parameters = Parameters { callee: &callee, call_count: 1, is_one_way: true, ..Default::default() };
+    let mut ids = Vec::new();
+    for round in 0..800 {
+        ids.push(cluster.submit_guest_update(&caller, "send_calls", parameters));
+        if round == 0 {
+            cluster.call_command::<()>(&callee, Command::Resume);
+        }
+        cluster.run_checked_rounds(1);
+    }
+    assert_eq!(cluster.groups[0].count_queue_entries("declined_callees"), 0);
+    let outcomes = Vec::from_iter(ids.into_iter().map(|id| cluster.wait_for_checked_outcome(id)));
+    let accepted_count: u32 = outcomes.iter().map(|outcome| CallCounts::from_outcome(outcome).accepted).sum();
+    cluster.drain_work();
+    assert_eq!(cluster.count_runs(&callee), expected_count + accepted_count);
+    cluster.finish_test();
+}
+
+#[test]
+fn caller_moves_repeatedly_while_its_calls_to_a_paused_service_are_deferred() {
+    let (mut cluster, [callee, caller, _]) = start_cluster([0, 1, 2], &[0]);
+    let mut expected_count = cluster.count_runs(&callee) + cluster.fill_paused_queue(&caller, &callee);
+    let parameters = Parameters { callee: &callee, call_count: 3, is_one_way: true, ..Default::default() };
+    for destination in [2, 1, 2, 0, 1] {
+        cluster.move_service(&caller, destination);
+        expected_count +=
+            CallCounts::from_outcome(&cluster.run_guest_update(&caller, "send_calls", parameters)).accepted;
+    }
+    cluster.call_command::<()>(&callee, Command::Resume);
+    cluster.drain_work();
+    assert_eq!(cluster.count_runs(&callee), expected_count);
+    cluster.finish_test();
+}

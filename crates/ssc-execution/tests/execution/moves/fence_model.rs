@@ -14,6 +14,8 @@ enum Rule {
     CallerFenceFollowsLocalCalls,
     NoRefreshAfterAcceptance,
     SealLanes,
+    CallerHoldKeepsLaterFences,
+    CallerHoldPassesEarlierCalls,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -26,7 +28,8 @@ enum Violation {
 enum HoldKind {
     Refresh,
     Arrival,
-    Callers,
+    /// With the number of moves of the caller so far, which orders these holds like their IDs.
+    Callers(u8),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -62,8 +65,8 @@ struct Group {
     /// That of the callee.
     route: u8,
     holds: Vec<Hold>,
-    /// The source and the index of each.
-    held_calls: Vec<(u8, u8)>,
+    /// The source and the index of each, and for a call of this group the number of earlier moves of the caller.
+    held_calls: Vec<(u8, u8, Option<u8>)>,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -77,6 +80,7 @@ struct State {
     /// The source of the queued calls that are not sealed.
     open_lane: Option<u8>,
     move_count: u8,
+    caller_move_count: u8,
 }
 
 struct Step {
@@ -99,11 +103,16 @@ impl Step {
         self.send_message(owner, peer, Message::Fence(Fence { owner, kind, is_forwarded: false }));
     }
 
-    fn dispatch_call(&mut self, group: u8, source: u8, index: u8) -> Result<(), Violation> {
+    fn dispatch_call(&mut self, group: u8, source: u8, index: u8, move_count: Option<u8>) -> Result<(), Violation> {
+        let holds_earlier_calls = self.removed_rule == Some(Rule::CallerHoldPassesEarlierCalls);
+        let holds_call = |hold: &Hold| match hold.kind {
+            HoldKind::Callers(id) => move_count.is_some_and(|count| count >= id || holds_earlier_calls),
+            _ => hold.holds_source(source),
+        };
         let Group { route, holds, held_calls } = self.get_group(group);
         let route = *route;
-        if holds.iter().any(|hold| hold.holds_source(source) || (hold.kind == HoldKind::Callers && source == group)) {
-            held_calls.push((source, index));
+        if holds.iter().any(holds_call) {
+            held_calls.push((source, index, move_count));
         } else if route != group {
             self.send_message(group, route, Message::Call(index));
         } else if index == self.state.queued_count && *self.state.open_lane.get_or_insert(source) == source {
@@ -116,10 +125,15 @@ impl Step {
 
     fn dispatch_fence(&mut self, group: u8, source: u8, fence: Fence) -> Result<(), Violation> {
         let route = self.get_group(group).route;
-        if let Some(hold) = self.get_group(group).holds.iter_mut().find(|hold| hold.holds_source(source)) {
+        let follows_callers = !fence.is_forwarded && self.removed_rule != Some(Rule::CallerHoldKeepsLaterFences);
+        let holds_fence = |hold: &&mut Hold| match (hold.kind, fence.kind) {
+            (HoldKind::Callers(id), HoldKind::Callers(fence_id)) => follows_callers && fence_id > id,
+            _ => hold.holds_source(source),
+        };
+        if let Some(hold) = self.get_group(group).holds.iter_mut().find(holds_fence) {
             hold.fences.push(fence);
         } else if route != group {
-            self.send_message(group, route, Message::Fence(fence));
+            self.send_message(group, route, Message::Fence(Fence { is_forwarded: true, ..fence }));
         } else {
             self.state.open_lane = self.state.open_lane.filter(|_| self.removed_rule == Some(Rule::SealLanes));
             if fence.owner == group {
@@ -138,12 +152,13 @@ impl Step {
         }
         std::mem::take(held_calls)
             .into_iter()
-            .try_for_each(|(source, index)| self.dispatch_call(group, source, index))?;
+            .try_for_each(|(source, index, move_count)| self.dispatch_call(group, source, index, move_count))?;
         hold.fences.into_iter().try_for_each(|fence| self.dispatch_fence(group, group, fence))
     }
 
     fn hand_off(&mut self, source: u8, destination: u8, has_caller: bool, has_callee: bool) {
         self.state.move_count += 1;
+        self.state.caller_move_count += u8::from(has_caller);
         self.state.caller_host = self.state.caller_host.filter(|_| !has_caller);
         self.send_message(source, destination, Message::Handoff { has_caller, has_callee });
         if has_callee {
@@ -157,12 +172,12 @@ impl Step {
     fn deliver_message(&mut self, index: usize) -> Result<(), Violation> {
         let (source, group, message) = self.state.messages.remove(index);
         match message {
-            Message::Call(index) => self.dispatch_call(group, source, index),
+            Message::Call(index) => self.dispatch_call(group, source, index, None),
             Message::Fence(fence) => {
-                let is_local = fence.kind == HoldKind::Callers
+                let is_local = matches!(fence.kind, HoldKind::Callers(_))
                     && !fence.is_forwarded
                     && self.removed_rule != Some(Rule::CallerFenceFollowsLocalCalls);
-                self.dispatch_fence(group, if is_local { group } else { source }, Fence { is_forwarded: true, ..fence })
+                self.dispatch_fence(group, if is_local { group } else { source }, fence)
             }
             Message::FenceAnswer(kind) => self.handle_fence_answer(group, source, kind),
             Message::Handoff { has_caller, has_callee } => {
@@ -171,7 +186,7 @@ impl Step {
                     self.start_hold(group, HoldKind::Arrival, source);
                 }
                 if has_caller && self.state.sent_count > 0 {
-                    self.start_hold(group, HoldKind::Callers, source);
+                    self.start_hold(group, HoldKind::Callers(self.state.caller_move_count), source);
                 }
                 self.state.caller_host = self.state.caller_host.or(has_caller.then_some(group));
                 Ok(())
@@ -198,9 +213,9 @@ impl Search {
         if let Some(host) = state.caller_host.filter(|_| state.sent_count < self.max_call_count) {
             let step = steps.push_mut(create_step());
             step.state.sent_count += 1;
-            step.dispatch_call(host, host, state.sent_count)?;
+            step.dispatch_call(host, host, state.sent_count, Some(state.caller_move_count))?;
         }
-        let holds_callee = |group: &Group| group.holds.iter().any(|hold| hold.kind != HoldKind::Callers);
+        let holds_callee = |group: &Group| group.holds.iter().any(|hold| !matches!(hold.kind, HoldKind::Callers(_)));
         for (id, group) in (0..).zip(&state.groups) {
             let has_accepted = state.messages.iter().any(|(_, destination, message)| {
                 *destination == id && matches!(message, Message::Handoff { has_callee: true, .. })
@@ -212,8 +227,7 @@ impl Search {
             let peers =
                 (0..).zip(&state.groups).filter(|(peer, _)| *peer != id && state.move_count < self.max_move_count);
             for (peer, peer_group) in peers {
-                let may_move_caller =
-                    state.caller_host == Some(id) && group.holds.iter().all(|hold| hold.kind != HoldKind::Callers);
+                let may_move_caller = state.caller_host == Some(id);
                 let may_move_callee = [group, peer_group].iter().all(|group| group.route == id && !holds_callee(group));
                 for (has_caller, has_callee) in [(true, false), (false, true), (true, true)] {
                     if (may_move_caller || !has_caller) && (may_move_callee || !has_callee) {
@@ -255,6 +269,8 @@ fn removing_any_one_rule_reorders_or_strands_a_call() {
         (Rule::CallerFenceFollowsLocalCalls, Violation::Order),
         (Rule::NoRefreshAfterAcceptance, Violation::Deadlock),
         (Rule::SealLanes, Violation::Order),
+        (Rule::CallerHoldKeepsLaterFences, Violation::Order),
+        (Rule::CallerHoldPassesEarlierCalls, Violation::Order),
     ] {
         let search = Search { max_call_count: 2, max_move_count: 3, removed_rule: Some(rule) };
         assert_eq!(search.count_states(), Err(expected));

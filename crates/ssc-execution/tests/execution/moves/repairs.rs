@@ -158,3 +158,154 @@ fn source_keeps_the_service_if_a_rollback_of_the_destination_has_lost_its_copy()
         cluster.finish_move_test(&services);
     }
 }
+
+impl Cluster {
+    /// Rolls `group` back to `height`, and returns the repair of its streams.
+    fn roll_back_group(&mut self, group: u16, height: Height) -> RegistryRecord {
+        self.restore_group(group.into(), height);
+        let peers = (0..3).filter(|peer| *peer != group).map(GroupId).collect();
+        let registry = self.groups[(usize::from(group) + 1) % 3].replica.executor.get_registry();
+        sign_change(registry, RegistryChange::RepairStreams { group: GroupId(group), peers })
+    }
+
+    fn find_next_group(&self, group: usize, service: &str) -> GroupId {
+        self.groups[group].replica.executor.get_routes().unwrap().route_service(&service.parse().unwrap())
+    }
+}
+
+#[test]
+fn all_groups_reach_a_service_that_its_source_has_reinstalled() {
+    for (delayed_group, has_earlier_move) in (0..3).flat_map(|group| [(group, false), (group, true)]) {
+        let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 0, 1, 2]);
+        let [service, callers @ ..] = &services;
+        if has_earlier_move {
+            cluster.move_service(&callers[1], 0);
+            cluster.drain_work();
+        }
+        let height = cluster.groups[2].replica.executor.get_header().height;
+        cluster.move_service(service, 1);
+        let status = cluster.start_move(GroupId(1), build_order(build_scope(service), 2));
+        cluster.wait_for_handoff(service);
+        // Group 0 learns the route to group 2, whose confirmation group 1 does not get.
+        for _ in 0..20 {
+            cluster.start_round();
+            for group in 0..3 {
+                let mut payload = std::mem::take(&mut cluster.groups[group].payload);
+                payload.slices.retain(|slice| (group, slice.get_source()) != (1, GroupId(2)));
+                cluster.run_block(group, Some(payload));
+            }
+        }
+        assert_eq!(cluster.find_next_group(0, service), GroupId(2));
+        let repair = cluster.roll_back_group(2, height);
+        (0..3).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
+        // The calls of the other groups start holds while the routes form a cycle.
+        cluster.groups[delayed_group].is_down = true;
+        let submit_calls = |cluster: &mut Cluster| {
+            callers.each_ref().map(|caller| {
+                cluster.submit_update(caller, "forward", (service, "append_and_fail", ("call", true, false)))
+            })
+        };
+        let early_ids = submit_calls(&mut cluster);
+        cluster.run_rounds(20);
+        cluster.groups[delayed_group].is_down = false;
+
+        expect_failed_move(&mut cluster, &status, "its services stay");
+        cluster.drain_work();
+        // A group that remembers no move rejects the calls that precede the repair message of the source.
+        let early_ids = early_ids.into_iter().filter(|_| has_earlier_move || delayed_group == 0);
+        for id in early_ids.chain(submit_calls(&mut cluster)) {
+            let result = cluster.wait_for_reply::<Result<Result<(), String>, CallError>>(id);
+            assert!(result.is_ok(), "group {delayed_group} was delayed: {result:?}");
+        }
+        assert_eq!([0, 1, 2].map(|group| cluster.find_next_group(group, service)), [GroupId(1); 3]);
+        cluster.move_service(service, 2);
+        cluster.finish_move_test(&services);
+    }
+}
+
+#[test]
+fn retention_of_keys_stops_until_the_source_has_reinstalled_their_service() {
+    const RETENTION_MS: u64 = 20_000;
+    let limits = Limits { idempotency_retention_ms: RETENTION_MS, ..build_limits() };
+    let (mut cluster, services) = Cluster::with_services(limits, [0, 0, 1, 2]);
+    let [service, neighbour, ..] = &services;
+    let (height, keyed_call) =
+        (cluster.groups[1].replica.executor.get_header().height, build_call(service, "append", ("keyed",)));
+    let run_keyed_call = |cluster: &mut Cluster, key: &str| {
+        let id = cluster.submit_with_key(&keyed_call, key);
+        cluster.wait_for_outcome(id)
+    };
+    let serve_updates = |cluster: &mut Cluster, duration_ms: u64| {
+        for _ in 0..duration_ms / 500 {
+            cluster.time = cluster.time.add_ms(500);
+            cluster.call_update::<u64>(neighbour, "append", ("update",));
+        }
+    };
+    run_keyed_call(&mut cluster, "former");
+    let id = cluster.submit_delete(service);
+    cluster.wait_for_reply::<()>(id);
+    cluster.deploy_services(&services[..1], TEST_SERVICE, ());
+    let first_outcome = run_keyed_call(&mut cluster, "current");
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(service), 1));
+    cluster.wait_for_handoff(service);
+    cluster.groups[1].is_down = true;
+    serve_updates(&mut cluster, 3 * RETENTION_MS);
+    cluster.groups[1].is_down = false;
+    let repair = cluster.roll_back_group(1, height);
+    (0..3).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
+    expect_failed_move(&mut cluster, &status, "its services stay");
+
+    assert_eq!(run_keyed_call(&mut cluster, "current"), first_outcome);
+    assert_eq!(expect_failure(&run_keyed_call(&mut cluster, "former")), (FailureReason::Aborted, true));
+    serve_updates(&mut cluster, RETENTION_MS);
+    ["current", "former"].into_iter().for_each(|key| _ = run_keyed_call(&mut cluster, key));
+    assert_eq!(cluster.list_lines(service), ["keyed"; 3]);
+    cluster.finish_move_test(&services);
+}
+
+#[test]
+fn moved_caller_does_not_overtake_the_calls_that_a_repair_has_ended() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1, 2]);
+    let [caller, callee, _] = &services;
+    let submit_call = |cluster: &mut Cluster, index: u32| {
+        cluster.submit_update(caller, "forward", (callee, "append_and_fail", (format!("{index}"), true, false)))
+    };
+    cluster.call_command::<()>(callee, Command::Pause);
+    let ended_ids = Vec::from_iter((0..5).map(|index| submit_call(&mut cluster, index)));
+    cluster.run_rounds(10);
+    let repair = cluster.sign_next_repair();
+    (0..2).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
+    for id in ended_ids {
+        assert!(cluster.wait_for_reply::<Result<Result<(), String>, CallError>>(id).is_err());
+    }
+    cluster.move_service(caller, 2);
+    let id = submit_call(&mut cluster, 5);
+    cluster.run_rounds(20);
+    cluster.call_command::<()>(callee, Command::Resume);
+    cluster.wait_for_outcome(id);
+    cluster.drain_work();
+    let (mut lines, mut known_lines) = (cluster.list_lines(callee), std::collections::BTreeSet::new());
+    lines.retain(|line| known_lines.insert(line.clone()));
+    assert_eq!(lines, ["0", "1", "2", "3", "4", "5"]);
+    assert!((0..3).all(|group| cluster.count_keys(group, 0x6d..0x6e) == 0));
+    cluster.finish_move_test(&services);
+}
+
+#[test]
+fn installation_of_another_batch_with_the_same_id_confirms_no_handoff() {
+    let (mut cluster, [first_service, second_service, ..]) = Cluster::with_services(build_limits(), [0, 0, 1, 2]);
+    let get_height = |cluster: &Cluster, group: usize| cluster.groups[group].replica.executor.get_header().height;
+    let source_height = get_height(&cluster, 0);
+    cluster.move_service(&first_service, 1);
+    cluster.drain_work();
+    let repair = cluster.roll_back_group(0, source_height);
+    (0..3).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
+    cluster.run_rounds(10);
+    let destination_height = get_height(&cluster, 1);
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(&second_service), 1));
+    cluster.wait_for_handoff(&second_service);
+    let repair = cluster.roll_back_group(1, destination_height);
+    (0..3).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
+    expect_failed_move(&mut cluster, &status, "its services stay");
+    assert_eq!(cluster.find_host(&second_service), Some(GroupId(0)));
+}
