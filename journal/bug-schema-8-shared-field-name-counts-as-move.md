@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [fields-4](bug-fields-4-moved-item-inherits-data.md) took each subset of the fields of a variant for an embedded struct.
 
-**Fix.** A tagged variant is one item: its fields without the tag. The check also counts the changed contents in one pass, instead of sorting
-all contents per struct type, which had exhausted the fuel of a write at 800 tagged events.
+**Fix.** A tagged variant is one item: its fields without the tag. The check also lists the containers once instead of sorting all items
+per struct type. A merge of tagged events thus again fits into the default fuel up to 830 events, as before the fix of fields-4.
 
 **Test.** `struct_with_some_fields_of_a_tagged_variant_is_no_copy_of_it`.
 

@@ -23,14 +23,16 @@ pub struct Changes<'a> {
 impl Changes<'_> {
     #[inline(never)]
     pub fn may_have_move(&self, known: &Node, new: &Node) -> bool {
+        let [known, new] = &[known, new].map(|root| {
+            let mut containers = Vec::new();
+            append_containers(root, &mut containers);
+            containers
+        });
         let is_moved = |hash_content: HashContent| {
             self.is_changed_item_moved(known, new, hash_content) || self.is_removed_content_added(hash_content)
         };
         let is_flattened_struct_moved = || {
-            let mut structs = Vec::new();
-            for root in [known, new] {
-                root.visit_nodes(&mut |node| structs.extend((node.kind == ItemKind::Struct).then_some(node)));
-            }
+            let structs = Vec::from_iter(known.iter().chain(new).copied().filter(|node| node.kind == ItemKind::Struct));
             structs.iter().any(|node| node.is_flattened()) && {
                 let hash_names =
                     |node: &&Node| iter_fields(node).fold(0, |digest, [key, _]| hash_integer(digest, key.digest));
@@ -45,21 +47,20 @@ impl Changes<'_> {
             || is_flattened_struct_moved()
     }
 
-    /// A change in place leaves one copy less of the known content, and one more of the new content.
+    /// A change in place leaves one copy less of the known content, and one more of the new content. `known` and `new`
+    /// are the containers of both values.
     #[inline(never)]
-    fn is_changed_item_moved(&self, known: &Node, new: &Node, hash_content: HashContent) -> bool {
+    fn is_changed_item_moved(&self, known: &[&Node], new: &[&Node], hash_content: HashContent) -> bool {
         let contents = self.changed_items.iter().map(|items| items.map(hash_content));
         let contents = Vec::from_iter(contents.filter(|[known, new]| known != new));
         let index = Index::new(contents.iter().flatten().flatten().copied().collect());
         let find_index = |digest| index.find_entries(digest).first().map(|entry| entry.1);
         !contents.is_empty() && {
             let mut count_changes = vec![0; 2 * contents.len()];
-            for (root, change) in [(known, -1), (new, 1)] {
-                root.visit_nodes(&mut |node| {
-                    if let Some(index) = hash_content(node).and_then(find_index) {
-                        count_changes[index] += change;
-                    }
-                });
+            for (containers, change) in [(known, -1), (new, 1)] {
+                for index in containers.iter().filter_map(|node| find_index(hash_content(node)?)) {
+                    count_changes[index] += change;
+                }
             }
             let get_change = |digest: &Option<u64>| digest.and_then(find_index).map(|index| count_changes[index]);
             contents.iter().any(|[known, new]| {
@@ -104,6 +105,14 @@ impl Changes<'_> {
             });
         }
         has_move
+    }
+}
+
+/// Appends `node` and each container within it.
+fn append_containers<'a>(node: &'a Node<'a>, containers: &mut Vec<&'a Node<'a>>) {
+    containers.push(node);
+    for child in node.children.iter().filter(|child| child.is_container()) {
+        append_containers(child, containers);
     }
 }
 
