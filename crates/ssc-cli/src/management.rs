@@ -14,13 +14,14 @@ use crate::output::{ExitStatus, Printer, print_error};
 
 /// Returns the exit code that `docs/cli.md` gives to the request which caused `error`.
 fn get_exit_status(error: &ManagementError) -> ExitStatus {
-    use ssc_client::ClientError::{Expired, Moved, Unavailable, Unknown};
+    use ssc_client::ClientError::{ClockSkew, Expired, Moved, Unavailable, Unknown};
     match error {
-        ManagementError::Reply(ReplyError::Rejected(_)) | ManagementError::Client(Expired { .. } | Moved { .. }) => {
+        ManagementError::Reply(ReplyError::Rejected(_))
+        | ManagementError::Client(Expired { .. } | Moved { .. } | ClockSkew { has_expired: true, .. }) => {
             ExitStatus::NotExecuted
         }
         ManagementError::Reply(ReplyError::Failed(_)) => ExitStatus::Failed,
-        ManagementError::Client(Unknown { .. } | Unavailable { .. }) => ExitStatus::Unknown,
+        ManagementError::Client(Unknown { .. } | Unavailable { .. } | ClockSkew { .. }) => ExitStatus::Unknown,
         _ => ExitStatus::Error,
     }
 }
@@ -46,5 +47,31 @@ fn print_table<const N: usize>(printer: Printer, titles: [&str; N], rows: impl I
     for row in &rows {
         let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
         printer.print_text(String::from_iter(cells).trim_end());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ssc_client::ClientError;
+    use ssc_types::{GroupId, RequestReference, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn clock_skew_has_the_exit_status_of_what_it_proves() {
+        let get_status = |has_expired| {
+            get_exit_status(&ManagementError::Client(ClientError::ClockSkew {
+                group: GroupId(0),
+                reference: RequestReference {
+                    nonce: Default::default(),
+                    expiry: Timestamp(1),
+                    action_digest: Default::default(),
+                },
+                group_time: Timestamp(2),
+                local_time: Timestamp(1),
+                has_expired,
+            }))
+        };
+        assert!(matches!([false, true].map(get_status), [ExitStatus::Unknown, ExitStatus::NotExecuted]));
     }
 }

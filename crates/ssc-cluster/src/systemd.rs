@@ -134,7 +134,9 @@ UMask=0077
 ProtectSystem=strict
 ReadWritePaths={paths}
 ProtectHome=read-only
-PrivateDevices=yes
+# This device shows a resumed memory snapshot, and a private /dev would hide it.
+DevicePolicy=closed
+DeviceAllow=/dev/vmclock0 r
 PrivateTmp=yes
 ProtectClock=yes
 ProtectControlGroups=yes

@@ -45,6 +45,13 @@ fn list_files(path: &Path) -> Result<Vec<String>> {
     Ok(names)
 }
 
+/// Returns whether a replica or a migration of any version writes a file with `name`. No step removes another file.
+fn is_replica_file(name: &str) -> bool {
+    let prefixes = [BLOB_PREFIX, PARTIAL_BLOB_PREFIX, LOG_PREFIX, "spare-", "temporary-", "protocol-", ".tmp"];
+    [POINTER_NAME, MIGRATION_BLOCK_NAME, "syncing", "diverged"].contains(&name)
+        || prefixes.iter().any(|prefix| name.starts_with(prefix))
+}
+
 /// Durably links the files of `source` whose names pass `is_included` into `target`. It follows symbolic links.
 pub fn link_files(source: &Path, target: &Path, is_included: impl Fn(&str) -> bool) -> Result<()> {
     fs::create_dir_all(target)?;
@@ -163,7 +170,7 @@ impl DataDirectory {
             // The old version may have run since an earlier backup.
             remove_directory(&self.get_backup_path())?;
             remove_directory(&staged_path)?;
-            link_files(&self.path, &staged_path, |_| true)?;
+            link_files(&self.path, &staged_path, is_replica_file)?;
             // A killed replica leaves records that are readable and not yet durable.
             list_files(&staged_path)?.iter().try_for_each(|name| File::open(staged_path.join(name))?.sync_all())?;
             self.sync_names()?;
@@ -176,14 +183,15 @@ impl DataDirectory {
         self.sync_names()
     }
 
-    /// Replaces all files with those of `source`. The frozen pointer is replaced last, which commits the change.
+    /// Replaces the files of the replica with those of `source`. The frozen pointer is replaced last, which commits the change.
     fn replace_files(&self, source: &Path, is_current_version: bool) -> Result<()> {
         self.save_votes()?;
         self.write_frozen_pointer()?;
-        for name in list_files(&self.path)?.iter().filter(|name| *name != POINTER_NAME) {
+        for name in list_files(&self.path)?.iter().filter(|name| is_replica_file(name) && *name != POINTER_NAME) {
             fs::remove_file(self.path.join(name))?;
         }
-        link_files(source, &self.path, |name| name != POINTER_NAME)?;
+        // A backup that version 2 has made also has foreign files.
+        link_files(source, &self.path, |name| !self.path.join(name).exists())?;
         if is_current_version {
             write_version_marker(&self.file_system)?;
         }
@@ -211,7 +219,7 @@ impl DataDirectory {
     fn read_new_log(&self) -> Result<(Vec<Bytes>, bool)> {
         let work = self.create_work_directory()?;
         let (source, copy) = (work.path().join("source"), work.path().join("copy"));
-        link_files(&self.path, &source, |name| !is_blob(name))?;
+        link_files(&self.path, &source, |name| is_replica_file(name) && !is_blob(name))?;
         read_log(Arc::new(ScratchFileSystem::create(&source, &copy)?))
     }
 
@@ -267,7 +275,11 @@ impl DataDirectory {
             && !self.path.join(POINTER_NAME).try_exists()?
             && self.read_new_log()?.0.iter().all(is_recovering);
         if is_unused {
-            list_files(&self.path)?.iter().try_for_each(|name| fs::remove_file(self.path.join(name)))?;
+            let names = list_files(&self.path)?;
+            names
+                .iter()
+                .filter(|name| is_replica_file(name))
+                .try_for_each(|name| fs::remove_file(self.path.join(name)))?;
         }
         Ok(is_unused)
     }
@@ -278,5 +290,29 @@ impl DataDirectory {
             self.replace_files(&self.get_backup_path(), false)?;
         }
         remove_directory(&self.get_backup_path())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn migration_and_its_cancellation_keep_foreign_files() {
+        let [data, converted] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let read_file = |name: &str| fs::read_to_string(data.path().join(name)).ok();
+        for (name, content) in [(POINTER_NAME, "\x01\0\0\0"), ("state-old", "old"), ("0.1.key", "key")] {
+            fs::write(data.path().join(name), content).unwrap();
+        }
+        fs::write(converted.path().join("state-new"), "new").unwrap();
+        let directory = DataDirectory::open(data.path().into(), None).unwrap();
+        directory.freeze_files().unwrap();
+        directory.install_files(converted.path()).unwrap();
+        let names = ["state-old", "state-new", "0.1.key", "notes.txt"];
+        assert_eq!(names.map(read_file), [None, Some("new".into()), Some("key".into()), None]);
+
+        fs::write(data.path().join("notes.txt"), "notes").unwrap();
+        directory.restore_backup().unwrap();
+        assert_eq!(names.map(read_file), [Some("old".into()), None, Some("key".into()), Some("notes".into())]);
     }
 }

@@ -27,7 +27,11 @@ pub struct RepairArguments {
 
 pub async fn run_stream_repair(arguments: RepairArguments, printer: Printer) -> Result<ExitStatus> {
     let ends = if let [group, peer] = arguments.between[..] {
-        vec![(GroupId(group), GroupId(peer))]
+        let (session, pair) = (Session::connect(&arguments.options.submit.cluster).await?, [group, peer].map(GroupId));
+        // A second repair would end the calls that a group has accepted since it applied the first one.
+        let applied_version = pair.iter().map(|group| session.find_applied_version(*group).unwrap_or(0)).min();
+        let is_pending = has_repair_after(&session.client.get_history(), pair, applied_version.unwrap_or(0));
+        Vec::from_iter((!is_pending).then_some(pair.into()))
     } else {
         list_unrepaired_pairs(&arguments.options, printer).await?
     };
@@ -62,8 +66,13 @@ async fn list_unrepaired_pairs(options: &UpdateOptions, printer: Printer) -> Res
 
 /// Returns whether `history` has a repair that the group that reports `pair` has yet to apply.
 fn has_pending_repair(history: &RegistryHistory, pair: &BrokenPair) -> bool {
+    has_repair_after(history, [pair.rolled_back_group, pair.peer], pair.generation)
+}
+
+/// Returns whether an update in `history` above `version` repairs the streams between `group` and `peer`.
+fn has_repair_after(history: &RegistryHistory, [group, peer]: [GroupId; 2], version: u64) -> bool {
     history.get_records().iter().any(|record| {
-        matches!(&**record, RegistryRecord::Update(signed) if signed.update.version > pair.generation
-            && signed.update.iter_repaired_peers(pair.rolled_back_group).any(|peer| peer == pair.peer))
+        matches!(&**record, RegistryRecord::Update(signed) if signed.update.version > version
+            && signed.update.iter_repaired_peers(group).any(|repaired_peer| repaired_peer == peer))
     })
 }

@@ -285,3 +285,33 @@ fn a_member_with_a_key_file_from_before_a_handover_recovers_its_share() {
         start_hosts(&hosts, &mut processes, &[0]);
     }
 }
+
+#[test]
+fn repeated_repair_between_two_groups_waits_for_the_pending_one() {
+    let hosts = Hosts::create();
+    let cluster = &hosts.cluster;
+    (0..3).for_each(|host| drop(hosts.run_on_host(host, &["node", "init"]).parse_json(0)));
+    let start_group = |group: usize| {
+        let processes = [0, 1, 2].map(|host| {
+            let arguments = format!("node run --cluster .ssc/hosts/h{host}/cluster.toml --replica {group}.{host}");
+            let log_file = fs::File::create(cluster.get_path(&format!("{group}.{host}.log"))).unwrap();
+            Process::spawn(cluster.build_command().args(arguments.split(' ')).stderr(log_file))
+        });
+        wait_until("the group serves", || {
+            cluster.fetch_statuses(group).iter().filter(|status| status["phase"] == "serving").count() == 3
+        });
+        processes
+    };
+    let repair_streams = |pair: &str| cluster.run_line(&format!("stream repair --between {pair}")).parse_json(0);
+    let _first_group = start_group(0);
+    for pair in ["0 1", "0 1", "1 0"] {
+        assert_eq!(repair_streams(pair)["version"], 2);
+    }
+    let _second_group = start_group(1);
+    wait_until("both groups apply the repair", || {
+        let statuses = (0..2).flat_map(|group| cluster.fetch_statuses(group));
+        statuses.filter(|status| status["registry_version"] == 2).count() == 6
+    });
+    // A member that answers too late makes the command wait for version 2 again.
+    wait_until("a new repair is signed", || repair_streams("0 1")["version"] == 3);
+}

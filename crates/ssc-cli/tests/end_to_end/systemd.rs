@@ -32,6 +32,10 @@ fn units_are_valid_and_their_commands_run_the_cluster() {
         let names = read_values("ssc.target", "Wants=");
         assert_eq!(names, [0, 1].map(|group| format!("ssc-{group}.{host}.service")));
         for name in &names {
+            // A private `/dev` would hide the device that shows a resumed memory snapshot.
+            let device_settings =
+                ["PrivateDevices=", "DevicePolicy=", "DeviceAllow="].map(|key| read_values(name, key));
+            assert_eq!(device_settings, [&[][..], &["closed"], &["/dev/vmclock0 r"]]);
             let command = read_values(name, "ExecStart=").remove(0);
             assert!(command.contains("100%% data") && command.ends_with(" --cache-bytes=9000000"), "{command}");
             let script = format!("exec {} 2>/dev/null", command.replace("%%", "%"));

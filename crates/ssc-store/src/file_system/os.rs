@@ -1,8 +1,8 @@
 //! The file system of the operating system.
 
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -26,7 +26,7 @@ pub struct OsFileSystem {
 }
 
 impl OsFileSystem {
-    /// Creates the directory `path` if needed, and locks it.
+    /// Creates the directory `path` with mode 0700 if needed, and locks it.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let add_path = |error: io::Error| {
@@ -68,7 +68,7 @@ pub(super) fn lock_directory(path: &Path) -> io::Result<LockedFile> {
 fn create_directory_durably(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_directory_durably(parent)?;
-    fs::create_dir_all(path)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     fs::File::open(parent)?.sync_all()
 }
 
@@ -178,6 +178,14 @@ mod tests {
         let mut buffer = [0; 4];
         assert!(file.try_read_at(3, &mut buffer) != Some(true) || buffer == *b"tent");
         assert_ne!(file.try_read_at(4, &mut buffer), Some(true));
+    }
+
+    #[test]
+    fn created_directory_is_private() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("data/0.1");
+        OsFileSystem::open(&path).unwrap();
+        assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o700);
     }
 
     #[test]
