@@ -82,6 +82,7 @@ impl Consensus {
         }
         self.tree.set_root(root.into());
         self.tree.cancel_requests();
+        self.recovery.handle_skipped_blocks();
         self.applied_height = applied_height;
         self.evicted_height = 0;
         self.executed_tip = None;

@@ -37,7 +37,7 @@ pub(super) struct Recovery {
     first_vote: Option<BlockId>,
     /// Whether the replica recovers because of a late proof (R4).
     has_late_proof: bool,
-    /// The peers that have sent a rejoin which no block has ordered since.
+    /// The peers that have sent a rejoin which no block has ordered since, and no state sync has followed.
     recovering_peers: BTreeSet<MemberIndex>,
 }
 
@@ -61,6 +61,11 @@ impl Recovery {
 
     pub fn record_own_vote(&mut self, block: BlockId) {
         self.first_vote.get_or_insert(block);
+    }
+
+    /// The skipped blocks may have ordered any rejoin. A peer that still recovers repeats its own for the next probe.
+    pub fn handle_skipped_blocks(&mut self) {
+        self.recovering_peers.clear();
     }
 
     pub fn handle_view_change(&mut self) {
@@ -182,6 +187,7 @@ impl Consensus {
         if self.consume_response_budget(from) {
             let vote = self.peers[usize::from(from)].highest_vote;
             self.send(Recipient::Member(from), Message::ProbeResponse { nonce, progress: self.build_progress(), vote });
+            self.send_rejoin(Recipient::Member(from));
         }
         Ok(())
     }
@@ -236,7 +242,7 @@ impl Consensus {
             self.recovery.has_late_proof = is_superseded;
             self.safety.is_recovering = true;
             self.is_safety_dirty = true;
-            // The probe only serves to make the flag durable at once.
+            // The probe makes the flag durable at once, and asks the recovering peers for their rejoins.
             self.send_after_persist(Recipient::AllPeers, Message::Probe { nonce: self.recovery.probe_nonce });
         }
     }

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use ssc_consensus::{Action, BlockId, Lock, Message, Phase, Progress, Rank, Recipient, Vote, build_vote_statement};
+use ssc_consensus::{
+    Action, BlockId, Lock, Message, Phase, Progress, Rank, Recipient, Rejoin, Vote, build_rejoin_statement,
+    build_vote_statement,
+};
 use ssc_types::{Digest, GroupId, MemberIndex};
 
 use crate::cluster::Cluster;
@@ -88,4 +91,33 @@ fn late_proofs_at_different_times_do_not_halt_a_group_of_seven() {
         }
         commit_blocks(&mut cluster, 3, TIMEOUT);
     }
+}
+
+#[test]
+fn rejoin_from_before_a_state_sync_does_not_end_a_recovery() {
+    let mut cluster = restart_members(4, &[1]);
+    let (now, nonce, height) = (cluster.get_now(1), [7; 16], 1);
+    let statement = build_rejoin_statement(&cluster.registry.get_scope(GroupId(0)), &nonce, height);
+    let rejoin = Rejoin { member: 2, nonce, height, signature: cluster.keys[2].identity.sign(&statement) };
+    let consensus = &mut cluster.nodes[1].process.as_mut().unwrap().consensus;
+    consensus.handle_message(now, 2, Message::Rejoin(rejoin)).unwrap();
+    // The sync skips the block that has ordered the rejoin.
+    let root = consensus.get_highest_certificate().unwrap().header.clone();
+    consensus.reset_root(now, &root);
+    prove_rollbacks(&mut cluster, &[1]);
+    assert_eq!(cluster.get_status(1).unwrap().phase, Phase::Recovering);
+}
+
+#[test]
+fn recovering_member_repeats_its_rejoin_for_a_probe() {
+    let mut cluster = prove_rollbacks_late(&[1]);
+    let now = cluster.get_now(1);
+    let consensus = &mut cluster.nodes[1].process.as_mut().unwrap().consensus;
+    while consensus.poll_action().is_some() {}
+    consensus.handle_message(now, 2, Message::Probe { nonce: [7; 16] }).unwrap();
+    let mut actions = std::iter::from_fn(|| consensus.poll_action());
+    assert!(
+        actions
+            .any(|action| matches!(action, Action::Send { to: Recipient::Member(2), message: Message::Rejoin(_), .. }))
+    );
 }
