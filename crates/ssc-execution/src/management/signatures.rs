@@ -80,6 +80,14 @@ enum Decoding {
     OutOfFuel,
 }
 
+enum Losses {
+    /// One count per parameter.
+    Counts(Vec<u32>),
+    OutOfFuel,
+    /// The module lacks [`CHECK_ARGUMENT_METHOD`], or that query fails for another reason.
+    Unknown,
+}
+
 /// The methods of one module of a service.
 struct ModuleMethods<'a> {
     name: &'a ServiceName,
@@ -138,23 +146,27 @@ impl<'a> ModuleMethods<'a> {
         reader.is_at_end().then(|| (0..parameters.map_or(values.len(), Vec::len)).map(copy_value).collect())
     }
 
-    /// Returns the reply of [`CHECK_ARGUMENT_METHOD`], or `None` if the module lacks that query or it fails.
+    /// Returns the reply of [`CHECK_ARGUMENT_METHOD`].
     fn measure_losses(
         &self,
         context: &mut BlockContext,
         method: &MethodName,
         argument: &[u8],
         metric: LossMetric,
-    ) -> CommandResult<Option<Vec<u32>>> {
-        let Some(query) = find_method(context, self.module_id, CHECK_ARGUMENT_METHOD)? else { return Ok(None) };
-        let Some(values) = self.split_argument(method, argument) else { return Ok(None) };
+    ) -> CommandResult<Losses> {
+        let Some(query) = find_method(context, self.module_id, CHECK_ARGUMENT_METHOD)? else {
+            return Ok(Losses::Unknown);
+        };
+        let Some(values) = self.split_argument(method, argument) else { return Ok(Losses::Unknown) };
         let argument = cbor::encode(&(method.as_str(), &values, metric as u8));
         let fuel_limit = context.limits.max_transaction_fuel.saturating_mul(PROBE_FUEL_FACTOR);
         Ok(match self.run_method(context, &Caller::Service(self.name.clone()), query, &argument, fuel_limit)? {
             End::Replied { value, .. } => {
-                cbor::decode::<Vec<u32>>(&value).ok().filter(|losses| losses.len() == values.len())
+                let losses = cbor::decode::<Vec<u32>>(&value).ok().filter(|losses| losses.len() == values.len());
+                losses.map_or(Losses::Unknown, Losses::Counts)
             }
-            _ => None,
+            End::Failed { reason: FailureReason::OutOfFuel, .. } => Losses::OutOfFuel,
+            _ => Losses::Unknown,
         })
     }
 
@@ -291,20 +303,31 @@ impl<'a> MethodComparison<'a> {
         Ok(MethodChange::Parameters(change))
     }
 
-    /// Returns whether the new module, if it decodes `argument`, reads it as another value than the old one does.
-    fn is_converted(&self, context: &mut BlockContext, method: &MethodName, argument: &[u8]) -> CommandResult<bool> {
+    /// Returns whether the new module, if it decodes `argument`, reads it as another value than the old one does, or `None`
+    /// if its round trip runs out of fuel.
+    fn is_converted(
+        &self,
+        context: &mut BlockContext,
+        method: &MethodName,
+        argument: &[u8],
+    ) -> CommandResult<Option<bool>> {
         let new_types = self.new_types.get(method).map_or(&[][..], Vec::as_slice);
         if let Some(old) = self.changed_types.get(method)
             && let Some(values) = self.old.split_argument(method, argument)
             && !has_parameter_structure(context, new_types, &values)
             && has_parameter_structure(context, old, &values)
         {
-            return Ok(true);
+            return Ok(Some(true));
         }
-        let Some(counts) = self.new.measure_losses(context, method, argument, LossMetric::Misread)? else {
-            return Ok(false);
+        let counts = match self.new.measure_losses(context, method, argument, LossMetric::Misread)? {
+            Losses::Counts(counts) => counts,
+            Losses::OutOfFuel => return Ok(None),
+            Losses::Unknown => return Ok(Some(false)),
         };
-        let old_counts = self.old.measure_losses(context, method, argument, LossMetric::Misread)?;
+        let old_counts = match self.old.measure_losses(context, method, argument, LossMetric::Misread)? {
+            Losses::Counts(counts) => counts,
+            Losses::OutOfFuel | Losses::Unknown => vec![0; counts.len()],
+        };
         let values = self.new.split_argument(method, argument).unwrap_or_default();
         // A round trip also replaces the alias of a variant, so a format that describes the whole value takes precedence.
         let mut is_described = |index: usize| {
@@ -312,9 +335,10 @@ impl<'a> MethodComparison<'a> {
                 !types[0].nodes.contains(&Node::Any) && has_parameter_structure(context, types, values)
             })
         };
-        let mut pairs = old_counts.unwrap_or_else(|| vec![0; counts.len()]).into_iter().zip(counts).enumerate();
-        Ok(pairs
-            .any(|(index, (old_count, count))| count > old_count && count != UNDECODABLE_VALUE && !is_described(index)))
+        let mut pairs = old_counts.into_iter().zip(counts).enumerate();
+        Ok(Some(pairs.any(|(index, (old_count, count))| {
+            count > old_count && count != UNDECODABLE_VALUE && !is_described(index)
+        })))
     }
 
     /// Returns why the new module may not read `argument` as the old one does. `change` is that of the parameters.
@@ -328,12 +352,12 @@ impl<'a> MethodComparison<'a> {
         // Compatible types skip no further field, so only their validation remains to be checked.
         let is_strict = change != TypeChange::Compatible;
         if is_strict
-            && let Some(losses) = self.new.measure_losses(context, method, argument, LossMetric::Lost)?
+            && let Losses::Counts(losses) = self.new.measure_losses(context, method, argument, LossMetric::Lost)?
             && losses.iter().all(|loss| *loss == 0)
         {
             return Ok(None);
         }
-        let is_converted = is_strict && self.is_converted(context, method, argument)?;
+        let is_converted = if is_strict { self.is_converted(context, method, argument)? } else { Some(false) };
         let mut decode =
             |module: &ModuleMethods, is_strict| module.decode_argument(context, method, argument, is_strict);
         let result = decode(&self.new, is_strict)?;
@@ -341,7 +365,9 @@ impl<'a> MethodComparison<'a> {
             Decoding::Rejected(message) => message.clone(),
             Decoding::OutOfFuel if is_strict => ARGUMENT_TOO_LARGE.into(),
             Decoding::Accepted | Decoding::OutOfFuel => {
-                return Ok(is_converted.then(|| ARGUMENT_CONVERTED.into()));
+                let cause = is_converted
+                    .map_or(Some(ARGUMENT_TOO_LARGE), |is_converted| is_converted.then_some(ARGUMENT_CONVERTED));
+                return Ok(cause.map(String::from));
             }
         };
         let is_lost_anyway = matches!(decode(&self.old, false)?, Decoding::Rejected(_));

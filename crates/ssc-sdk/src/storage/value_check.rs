@@ -9,7 +9,9 @@ use super::Value;
 use super::reencode_stored;
 use crate::cbor::{self, Encodable, Error, Head, Reader, hash_bytes, sort_hashes};
 use crate::macro_support::{ArgumentReader, get_argument, send_reply};
-use crate::schema::{LossMetric, ROUND_TRIP_CHECK_MODE, ROUND_TRIP_MODE, Schema, UNDECODABLE_VALUE};
+use crate::schema::{
+    DROPPED_DUPLICATES, LossMetric, ROUND_TRIP_CHECK_MODE, ROUND_TRIP_MODE, Schema, UNDECODABLE_VALUE,
+};
 use crate::{Bytes, host};
 
 const INDEFINITE_MAP: u8 = 0xbf;
@@ -163,9 +165,10 @@ impl<'a> LossCounter<'a> {
                 index.iter_candidates(element).any(|position| is_read(read[position]))
                     || (total_count == 0 && read.iter().any(|other| is_read(other)))
             };
-            total_count += if has_moved { 0 } else { count };
+            total_count = add_losses(total_count, if has_moved { 0 } else { count });
         }
-        total_count
+        let has_duplicates = total_count == 0 && read.len() < stored.len() && self.metric != LossMetric::Misread;
+        if has_duplicates { DROPPED_DUPLICATES } else { total_count }
     }
 
     /// `stored` has the entries of the item `map`.
@@ -176,7 +179,7 @@ impl<'a> LossCounter<'a> {
             match index.find_item(key) {
                 Some(position) => {
                     added[position] = None;
-                    count += self.count_lost_parts(value, read[position][1], depth);
+                    count = add_losses(count, self.count_lost_parts(value, read[position][1], depth));
                 }
                 None => removed.push(entry),
             }
@@ -194,7 +197,7 @@ impl<'a> LossCounter<'a> {
         if is_only_skipped && self.counts_fallbacks {
             count += u32::from(removed.iter().any(|[key, _]| self.selects_fallback(map, stored, key, depth)));
         }
-        if is_only_skipped { count } else { count + ignored_count }
+        if is_only_skipped { count } else { add_losses(count, ignored_count) }
     }
 
     /// Returns whether `map`, which has `entries`, decodes as a later untagged variant or a flattened `None` without `key`.
@@ -248,6 +251,11 @@ impl<'a> LossCounter<'a> {
 
 fn has_text(message: &str, text: &str) -> bool {
     message.as_bytes().windows(text.len()).any(|window| window == text.as_bytes())
+}
+
+/// Returns the sum of two loss counts, which saturates at [`DROPPED_DUPLICATES`].
+fn add_losses(left: u32, right: u32) -> u32 {
+    left.saturating_add(right).min(DROPPED_DUPLICATES)
 }
 
 /// Returns whether `read` is a float with exactly the value of the number `stored`.
@@ -386,6 +394,16 @@ mod tests {
     fn count_lost_parts(stored: &[u8], read: &[u8]) -> u32 {
         let counter = LossCounter::new(reencode_stored::<BTreeMap<String, Vec<u32>>>, LossMetric::Lost);
         LossCounter { value: stored, ..counter }.count_lost_parts(stored, read, 0)
+    }
+
+    #[test]
+    fn set_reports_the_duplicates_that_it_drops() {
+        type Sets = BTreeMap<String, Vec<std::collections::BTreeSet<u8>>>;
+        let measure_loss = |list: &[u8]| {
+            let value = encode(&BTreeMap::from([("a", [list, list]), ("b", [list, &[]])]));
+            LossCounter::new(reencode_stored::<Sets>, LossMetric::Lost).measure_loss(&value)
+        };
+        assert_eq!([&[2, 1][..], &[1, 1], &[2, 1, 2]].map(measure_loss), [0, DROPPED_DUPLICATES, DROPPED_DUPLICATES]);
     }
 
     #[test]

@@ -31,6 +31,8 @@ pub const CHECK_ARGUMENT_METHOD: &str = "__check_argument";
 pub const PARAMETERS_METHOD: &str = "__parameters";
 /// The result of [`CHECK_VALUES_METHOD`] for a value that does not decode.
 pub const UNDECODABLE_VALUE: u32 = u32::MAX;
+/// The result of [`CHECK_VALUES_METHOD`] for a value with a list of which the type keeps each distinct element only once.
+pub const DROPPED_DUPLICATES: u32 = UNDECODABLE_VALUE - 1;
 /// The [`FieldSchema::key_layout`] of a `Log`, which also stores its length under the empty key.
 pub const LOG_KEY_LAYOUT: &str = "log index";
 

@@ -10,8 +10,8 @@ use ssc_runtime::End;
 use ssc_types::{Bytes, Caller, FailureReason, FieldFormat, ServiceName};
 use ssc_value::cbor;
 use ssc_value::schema::{
-    CHECK_VALUES_METHOD, FieldSchema, LOG_KEY_LAYOUT, LossMetric, Node, ROUND_TRIP_CHECK_MODE, ROUND_TRIP_MODE,
-    UNDECODABLE_VALUE,
+    CHECK_VALUES_METHOD, DROPPED_DUPLICATES, FieldSchema, LOG_KEY_LAYOUT, LossMetric, Node, ROUND_TRIP_CHECK_MODE,
+    ROUND_TRIP_MODE, UNDECODABLE_VALUE,
 };
 
 use super::compatibility::{Mismatch, find_concurrent_conflict, find_renamed_field, list_renamed_variants};
@@ -460,7 +460,7 @@ impl<'a> FieldCheck<'a> {
                 return Ok(is_new.then_some("a value on which the module panics"));
             }
         };
-        let min_loss = if is_opaque { 1 } else { UNDECODABLE_VALUE };
+        let min_loss = if is_opaque { 1 } else { DROPPED_DUPLICATES };
         if losses.iter().all(|loss| *loss < min_loss) {
             return Ok(None);
         }
@@ -471,6 +471,7 @@ impl<'a> FieldCheck<'a> {
         let pairs = losses.into_iter().zip(old_losses.unwrap_or_else(|_| vec![0; values.len()]));
         Ok(pairs.filter(|(loss, old_loss)| *loss >= min_loss && loss > old_loss).max().map(|(loss, _)| match loss {
             UNDECODABLE_VALUE => "a value that the module cannot decode",
+            DROPPED_DUPLICATES => "a list with duplicates that the module would drop",
             _ if metric == LossMetric::LostOrRenamed => {
                 "a value of which the module ignores, changes or renames a part (for a rename, pause the service until \
                  suspended_bytes is 0)"

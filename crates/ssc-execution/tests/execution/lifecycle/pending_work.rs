@@ -202,6 +202,51 @@ fn rounded_argument_and_exhausted_fuel_refuse_the_upgrade() {
 }
 
 #[test]
+fn round_trip_that_runs_out_of_fuel_refuses_the_upgrade() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let old = upload_method::<u64>(&mut cluster, "");
+    cluster.force_deploy(SERVICE, old);
+    cluster.call_update::<()>(SERVICE, "schedule", (1,));
+    let functions = r#"(func (export "ssc_query___check_argument") (loop (br 0)))"#;
+    let new = upload_method_with_functions::<serde_json::Value>(&mut cluster, "", functions);
+    assert_conflict(cluster.run_deploy(SERVICE, new), "has run out of fuel");
+}
+
+#[test]
+fn upgrade_is_refused_if_a_set_would_drop_stored_duplicates() {
+    let mut schema = ssc_sdk::schema::Schema::default();
+    schema.add_field::<Vec<u8>>("list/", String::new(), Vec::new());
+    let escape_bytes = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("\\{byte:02x}")));
+    let schema = encode_cbor(&schema);
+    let mut cluster = Cluster::new(1, build_limits());
+    // The modules stand for a list, a list without a struct field, and a set.
+    let [old, lossy, set] = [0, 1, ssc_sdk::schema::DROPPED_DUPLICATES].map(|loss| {
+        let losses = encode_cbor(&[loss]);
+        let text = format!(
+            r#"(module
+                 (import "ssc" "storage_put" (func $put (param i32 i32 i32 i32)))
+                 (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+                 (memory (export "memory") 1) (data (i32.const 0) "list/\82\01\01\f6")
+                 (data (i32.const 16) "{}") (data (i32.const 32) "{}")
+                 (func (export "ssc_query___check_values") (call $reply (i32.const 16) (i32.const {}) (i32.const 0)))
+                 (func (export "ssc_query___schema") (call $reply (i32.const 32) (i32.const {}) (i32.const 0)))
+                 (func (export "ssc_update_store")
+                   (call $put (i32.const 0) (i32.const 5) (i32.const 5) (i32.const 3))
+                   (call $reply (i32.const 8) (i32.const 1) (i32.const 0))))"#,
+            escape_bytes(&losses),
+            escape_bytes(&schema),
+            losses.len(),
+            schema.len()
+        );
+        cluster.upload_module(wat::parse_str(text).unwrap().leak())
+    });
+    cluster.force_deploy(SERVICE, old);
+    cluster.call_update::<()>(SERVICE, "store", ());
+    assert_conflict(cluster.run_deploy(SERVICE, set), "duplicates");
+    decode_reply::<()>(&cluster.run_deploy(SERVICE, lossy));
+}
+
+#[test]
 fn pending_timer_may_use_a_variant_alias_but_no_fallback_variant() {
     #[derive(serde::Deserialize)]
     enum Channel {
