@@ -6,13 +6,15 @@ use ssc_replica::ReplicaSettings;
 use ssc_types::{CallOutcome, FailureReason, GroupId, Limits, ReplicaDetails, RequestOutcome};
 
 use crate::checker::{Property, Violation, check_history, require};
-use crate::guest::{Invocation, ServiceIndex};
+use crate::guest::{Delivery, EntryKind, Invocation, ServiceIndex};
 use crate::simulation::Simulation;
 use crate::workload::Operation;
 
 const GROUP_SIZE: usize = 4;
 const SCALE_DIVISOR: u64 = 256;
 const DISK_BYTES: u64 = (600 << 20) / SCALE_DIVISOR;
+/// Its share for deferred calls is smaller than the part of the backlog that the destination declines.
+const SENDER_DISK_BYTES: u64 = 3 * DISK_BYTES;
 const SLOW_DISK_BYTES_PER_S: u64 = 25_000_000 / SCALE_DIVISOR;
 /// The services before these transfer money. These store rows, 64 each.
 const ROW_SERVICES: std::ops::Range<ServiceIndex> = 2..8;
@@ -37,6 +39,8 @@ pub enum DiskCase {
     Slow,
     /// Another group sends more calls than fit, to a service that is slow and at first paused.
     CallBacklog,
+    /// The same with one-way calls, and with a sender whose disk cannot keep them either.
+    FullSender,
 }
 
 impl Simulation {
@@ -54,9 +58,16 @@ impl Simulation {
             DiskCase::Full | DiskCase::FalseReport => self.fill_disks(case)?,
             DiskCase::Slow => self.load_slow_disks()?,
             DiskCase::CallBacklog => self.send_call_backlog()?,
+            DiskCase::FullSender => self.fill_sender()?,
         }
         self.wait_for_convergence()?;
-        check_history(&self.collect_history()?)
+        let history = self.collect_history()?;
+        require!(
+            case != DiskCase::FullSender || history.journals[1].iter().any(|entry| entry.kind == EntryKind::Refused),
+            Property::Backpressure,
+            "the sender has refused none of {BACKLOG_CALL_COUNT} calls"
+        );
+        check_history(&history)
     }
 
     fn configure_disks(&mut self, case: DiskCase) {
@@ -73,18 +84,22 @@ impl Simulation {
         }
         settings.log.min_segment_bytes = settings.log.max_segment_bytes;
         settings.batch_cost_us /= SCALE_DIVISOR;
-        if case == DiskCase::CallBacklog {
+        if matches!(case, DiskCase::CallBacklog | DiskCase::FullSender) {
             limits.max_block_fuel = 1;
             settings.exchange.max_slice_bytes = limits.max_block_bytes as usize;
             self.replace_cluster(&[GROUP_SIZE, 1], 1, limits, &settings);
         } else {
             self.replace_cluster(&[GROUP_SIZE], ROW_SERVICES.end, limits, &settings);
         }
+        if case == DiskCase::FullSender {
+            self.processes[GROUP_SIZE].disk.set_capacity(Some(SENDER_DISK_BYTES));
+            self.processes[GROUP_SIZE].disk.set_reported_size(Some(SENDER_DISK_BYTES));
+        }
         self.scenario.permanent_service_count = ROW_SERVICES.start;
         let faulty_index = self.random.draw_index(GROUP_SIZE);
         for (index, process) in self.processes.iter_mut().enumerate().take(GROUP_SIZE) {
             match case {
-                DiskCase::Full | DiskCase::CallBacklog => {
+                DiskCase::Full | DiskCase::CallBacklog | DiskCase::FullSender => {
                     process.disk.set_capacity(Some(DISK_BYTES));
                     process.disk.set_reported_size((index != faulty_index).then_some(DISK_BYTES));
                 }
@@ -150,11 +165,38 @@ impl Simulation {
             self.schedule_operation(Duration::ZERO, Operation::Update { invocation, must_run: true });
         }
         self.wait_until(Property::Backpressure, "the deferral of calls in their source", |simulation| {
-            let mut queues = simulation.get_details(GROUP_SIZE).into_iter().flat_map(|details| details.queues);
-            queues.any(|queue| queue.name == "deferred_calls" && queue.bytes > Some(0))
+            simulation.has_sender_queue("deferred_calls")
         })?;
         self.count_occurrence("calls_deferred");
         self.wait_for_operations("the deferred calls")
+    }
+
+    /// Sends the updates in small batches, because queued updates would fill the disk of the sender before their calls do.
+    fn fill_sender(&mut self) -> Result<(), Violation> {
+        self.schedule_operation(Duration::ZERO, Operation::Pause(0));
+        for index in 0..BACKLOG_CALL_COUNT / 6 {
+            let call = Invocation { delivery: Delivery::OneWay, padding_bytes: ROW_BYTES, ..Invocation::default() };
+            let calls =
+                (0..6).map(|_| Invocation { id: self.workload.create_invocation(0).id, ..call.clone() }).collect();
+            let invocation = Invocation { calls, ..self.workload.create_invocation(1) };
+            self.schedule_operation(Duration::ZERO, Operation::Update { invocation, must_run: true });
+            if index % 10 == 9 {
+                self.run_for(POLL_INTERVAL)?;
+                // The transfer and the pause are still open.
+                self.wait_until(Property::Liveness, "a batch of updates", |simulation| {
+                    simulation.clients.iter_unanswered().count() <= 2
+                })?;
+                if self.has_sender_queue("deferred_calls") {
+                    self.count_occurrence("calls_deferred");
+                }
+            }
+        }
+        self.wait_for_operations("the updates")
+    }
+
+    fn has_sender_queue(&self, name: &str) -> bool {
+        let mut queues = self.get_details(GROUP_SIZE).into_iter().flat_map(|details| details.queues);
+        queues.any(|queue| queue.name == name && queue.bytes > Some(0))
     }
 
     fn load_slow_disks(&mut self) -> Result<(), Violation> {

@@ -30,3 +30,8 @@ fn slow_disks_throttle_blocks_and_change_no_view() {
 fn calls_beyond_the_disks_wait_in_their_source_and_all_run() {
     check_case(DiskCase::CallBacklog, "calls_deferred", true);
 }
+
+#[test]
+fn sender_refuses_calls_before_deferred_calls_fill_its_disk() {
+    check_case(DiskCase::FullSender, "calls_deferred", true);
+}

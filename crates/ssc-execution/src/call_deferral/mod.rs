@@ -88,6 +88,8 @@ enum DeferralMessage {
         callee_hash: u64,
         max_bytes: u64,
     },
+    /// Only needs an acknowledgement, whose timeout shows that the destination of deferred calls is unavailable.
+    Heartbeat,
 }
 
 /// The calls of one message that its destination has not inducted.
@@ -195,7 +197,7 @@ pub fn induct_deferral_message(context: &mut BlockContext, peer: GroupId, encodi
         Ok(DeferralMessage::Request { callee_hash, max_bytes }) => {
             handle_request(context, Callee { group: peer, name_hash: callee_hash }, max_bytes);
         }
-        Err(_) => {}
+        Ok(DeferralMessage::Heartbeat) | Err(_) => {}
     }
     Ok(())
 }

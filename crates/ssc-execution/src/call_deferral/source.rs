@@ -71,6 +71,9 @@ pub fn send_call(context: &mut BlockContext, callee: Callee, name: &ServiceName,
         let position = [StreamIndex::MAX, context.state.counters.allocate_sequence()];
         let bytes = compute_task_bytes(call.payload.argument.len());
         insert_call(context, callee, position, &DeferredCall { callee: name.clone(), call, bytes, argument_id: None });
+        if context.state.streams.get_unacknowledged_bytes(callee.group) == 0 {
+            send_deferral_message(context, callee.group, &DeferralMessage::Heartbeat);
+        }
     } else {
         context.state.outbox.push_call(&mut context.state.streams, callee.group, name, call);
     }

@@ -171,7 +171,8 @@ fn remove_extensions(group: &mut TestGroup) {
             0x12 => take_base::<([u64; 4], &[u8], &[u8])>(value),
             0x13 => take_base::<(u64, u64)>(value),
             // A migrated state retains no acknowledged segment.
-            _ => return ControlFlow::Continue(()),
+            0x14 => return ControlFlow::Continue(()),
+            prefix => panic!("the key prefix {prefix:#x} has no known base value"),
         };
         group.state.put(key, base);
         ControlFlow::Continue(())

@@ -1,6 +1,7 @@
 //! No workload makes the state outgrow small disks, and none makes a group drop an accepted call.
 
 mod deferral;
+mod isolation;
 mod random;
 mod scenarios;
 mod timers;

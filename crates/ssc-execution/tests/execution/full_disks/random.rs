@@ -10,6 +10,8 @@ use crate::moves::{build_order, build_scope};
 
 const GROUP_COUNT: usize = 3;
 const STEP_COUNT: usize = 120;
+/// A probe follows the earlier messages of two streams, whose slices may have only 256 KiB.
+const MAX_PROBE_ROUND_COUNT: usize = 200;
 
 /// A `send_calls` that was submitted.
 struct FanOut {
@@ -25,6 +27,51 @@ struct Workload {
     random: ChaCha8Rng,
     fan_outs: Vec<FanOut>,
     deletion_ids: Vec<RequestId>,
+}
+
+impl Cluster {
+    /// Runs until all streams are acknowledged and, if `includes_queues`, no service has a backlog.
+    fn wait_until_drained(&mut self, includes_queues: bool) {
+        let is_drained = (0..5000).any(|_| {
+            self.run_checked_rounds(1);
+            self.groups.iter().all(|group| {
+                group.replica.executor.get_stream_snapshot().count_unacknowledged_messages() == 0
+                    && !(includes_queues && group.statistics.backlogged_service_count > 0)
+            })
+        });
+        assert!(is_drained, "a stream or a queue has stopped");
+    }
+
+    /// Sends one call between each pair of `probes`, and returns the number of replies. If `has_backlog`, a call may be
+    /// refused while its own stream has unacknowledged messages, because a fan-out can take the share of that stream.
+    fn run_probes(&mut self, probes: &[String], has_backlog: bool) -> u32 {
+        let mut reply_count = 0;
+        for (caller, callee) in probes.iter().flat_map(|caller| probes.iter().map(move |callee| (caller, callee))) {
+            let (source, destination) = (self.route_name(caller).to_index(), self.route_name(callee));
+            let is_stream_busy = |cluster: &Self| {
+                let streams = cluster.groups[source].replica.executor.get_stream_snapshot();
+                streams.get_acknowledged_index(destination) < streams.get_head(destination).end_index
+            };
+            let id = self.submit_guest_update(caller, "send_calls", Parameters { callee, ..Default::default() });
+            let mut was_stream_busy = false;
+            let round_count = (1..=MAX_PROBE_ROUND_COUNT).find(|_| {
+                was_stream_busy = is_stream_busy(self);
+                self.run_checked_rounds(1);
+                self.outcomes.contains_key(&id)
+            });
+            assert!(round_count.is_some(), "the call from {caller} to {callee} waits");
+            let outcome = self.wait_for_checked_outcome(id);
+            if !is_replied(&outcome) {
+                assert_eq!(expect_failure(&outcome), (FailureReason::StorageFull, false));
+                continue;
+            }
+            let CallCounts { accepted, replied, .. } = CallCounts::from_outcome(&outcome);
+            let may_refuse = has_backlog && (was_stream_busy || is_stream_busy(self));
+            assert_eq!(replied, if may_refuse { accepted } else { 1 }, "{caller} calls {callee}");
+            reply_count += replied;
+        }
+        reply_count
+    }
 }
 
 impl Workload {
@@ -84,31 +131,16 @@ impl Workload {
         self.cluster.run_checked_rounds(round_count);
     }
 
-    /// Ends the outages, and checks that the pauses then stop no stream and no call between the `probes`. Returns the
-    /// number of those calls.
+    /// Ends the outages, and checks that the pauses then stop no stream and no call between the `probes`, before, while and
+    /// after the backlogs drain. Returns the number of the calls after that.
     fn check_isolation(&mut self, probes: &[String]) -> u32 {
         let cluster = &mut self.cluster;
         cluster.groups.iter_mut().for_each(|group| group.is_down = false);
-        let is_drained = (0..5000).any(|_| {
-            cluster.run_checked_rounds(1);
-            // A queued fan-out would take the share of its stream until the next acknowledgement.
-            cluster.groups.iter().all(|group| {
-                group.replica.executor.get_stream_snapshot().count_unacknowledged_messages() == 0
-                    && group.statistics.backlogged_service_count == 0
-            })
-        });
-        assert!(is_drained, "a stream or a queue has stopped");
-        let mut call_count = 0;
-        for (caller, callee) in probes.iter().flat_map(|caller| probes.iter().map(move |callee| (caller, callee))) {
-            let outcome = cluster.run_guest_update(caller, "send_calls", Parameters { callee, ..Default::default() });
-            if is_replied(&outcome) {
-                assert_eq!(CallCounts::from_outcome(&outcome).replied, 1, "{caller} calls {callee}");
-                call_count += 1;
-            } else {
-                assert_eq!(expect_failure(&outcome), (FailureReason::StorageFull, false));
-            }
-        }
-        call_count
+        cluster.run_probes(probes, true);
+        cluster.wait_until_drained(false);
+        cluster.run_probes(probes, true);
+        cluster.wait_until_drained(true);
+        cluster.run_probes(probes, false)
     }
 
     /// Ends the outages and the pauses.
