@@ -102,8 +102,8 @@ refused, so they are paced like the writes below. The source bounds what it keep
 At first the source kept all segments from its oldest uncopied message on, and counted them against the share of the stream. In seed 17 of the random test, it
 then refused calls to other services for as long as it copied. It now keeps only the segments with declined calls, and counts those as deferred.
 
-A declined call crosses the network twice, and waits at least two more round trips. Its callee gets at most 1 MiB, or one call, per round trip, and 4 MiB once the disks have space for all calls. Deferred calls do not count in
-`queued_call_count`, and an upgrade does not check them, like all calls in transit.
+A declined call crosses the network twice, and waits at least two more round trips. Its callee gets at most 1 MiB, or one call, per round trip, and 4 MiB once the disks have space for all calls. The deferred calls of one source count as one in
+`queued_call_count`, so they prevent an unforced deletion. Like all calls in transit, an upgrade does not check them, and after a forced deletion they can reach a later service of the name.
 
 ## Writes that are never refused
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use ssc_messaging::StreamIndex;
 use ssc_types::{GroupId, HashRange, HashRanges, ServiceName, StateError, StateWrite};
 
-use super::{DeclinedCalls, DeferralMessage, DeferredBacklog, Section, send_deferral_message};
+use super::{CallDeferrals, DeclinedCalls, DeferralMessage, DeferredBacklog, Section, send_deferral_message};
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
 use crate::moving::{Fence, dispatch_fence};
@@ -39,6 +39,13 @@ impl DeclinedCallee {
     pub fn get_requested_bytes(&self) -> Option<u64> {
         let Phase::Requested { max_bytes, received_bytes } = self.phase else { return None };
         Some(max_bytes - received_bytes)
+    }
+}
+
+impl CallDeferrals {
+    /// Returns the number of sources that keep calls to `callee`.
+    pub fn count_declined_sources(&self, callee: &ServiceName) -> u64 {
+        self.declined_callees.values().filter(|record| record.name == *callee).count() as u64
     }
 }
 

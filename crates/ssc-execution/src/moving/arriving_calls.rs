@@ -18,9 +18,11 @@ pub fn count_arriving_calls(context: &BlockContext, name: &ServiceName) -> Resul
     Ok(read_record(context.tree, &build_count_key(name))?.unwrap_or(0))
 }
 
-/// Returns the number of all queued calls of `name`, which this group hosts.
+/// Returns the number of all queued calls of `name`, which this group hosts. The declined calls of one source count as one.
 pub fn count_queued_calls(context: &BlockContext, name: &ServiceName) -> Result<u64, StateError> {
-    Ok(context.state.scheduler.get_call_count(name).saturating_add(count_arriving_calls(context, name)?))
+    let call_count =
+        context.state.scheduler.get_call_count(name) + context.state.call_deferrals.count_declined_sources(name);
+    Ok(call_count.saturating_add(count_arriving_calls(context, name)?))
 }
 
 pub(super) fn set_arriving_count(context: &mut BlockContext, name: &ServiceName, call_count: u64) {

@@ -235,3 +235,31 @@ fn caller_moves_repeatedly_while_its_calls_to_a_paused_service_are_deferred() {
     assert_eq!(cluster.count_runs(&callee), expected_count);
     cluster.finish_test();
 }
+
+#[test]
+fn declined_call_prevents_an_unforced_deletion_of_its_callee() {
+    let (mut cluster, [callee, neighbour, caller]) = start_cluster([0, 0, 1], &[0]);
+    let previous_count = cluster.count_runs(&callee);
+    cluster.fill_storage(&neighbour);
+    cluster.fill_paused_queue(&caller, &neighbour);
+    cluster.call_command::<()>(&callee, Command::Pause);
+    let parameters = Parameters {
+        callee: &callee,
+        call_count: 1,
+        padding_bytes: VALUE_BYTES,
+        is_one_way: true,
+        ..Default::default()
+    };
+    assert_eq!(CallCounts::from_outcome(&cluster.run_guest_update(&caller, "send_calls", parameters)).accepted, 1);
+    cluster.run_checked_rounds(20);
+    assert_eq!(cluster.groups[0].count_queue_entries("declined_callees"), 2);
+    let id = cluster.submit_action(GroupId(0), Some(OWNER), Action::Delete(callee.parse().unwrap()));
+    let outcome = cluster.wait_for_checked_outcome(id);
+    assert!(!is_replied(&outcome), "the service was deleted");
+    assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict);
+    [&callee, &neighbour].into_iter().for_each(|service| cluster.call_command::<()>(service, Command::Resume));
+    cluster.drain_work();
+    assert_eq!(cluster.count_runs(&callee), previous_count + 1);
+    let id = cluster.submit_action(GroupId(0), Some(OWNER), Action::Delete(callee.parse().unwrap()));
+    cluster.wait_for_reply::<()>(id);
+}
