@@ -9,4 +9,4 @@
   stop the start and change nothing: a transient error on all members must not cut all logs.
 - **Test:** `unreadable_sector_cuts_the_log_and_is_damage_if_it_may_hide_a_record` and `many_unreadable_sectors_stop_the_start_and_change_nothing`
   in `crates/ssc-store/tests/log.rs`.
-- **Cost:** none for a readable log.
+- **Cost:** none for a readable log. The cut needs a serving quorum since [forks-4](bug-forks-4-transient-read-error-cuts-logs.md).

@@ -24,7 +24,12 @@ const COPY_STALE_RECORDS: u8 = 5;
 const CORRUPT_RESPONSE: u8 = 6;
 const KIND_COUNT: u8 = 7;
 
-const LOG_SETTINGS: LogSettings = LogSettings { min_segment_bytes: 1 << 10, max_segment_bytes: 2 << 10, seed: [5; 32] };
+const LOG_SETTINGS: LogSettings = LogSettings {
+    min_segment_bytes: 1 << 10,
+    max_segment_bytes: 2 << 10,
+    seed: [5; 32],
+    may_erase_unreadable_pages: false,
+};
 
 type Entries = Vec<(Vec<u8>, Vec<u8>)>;
 

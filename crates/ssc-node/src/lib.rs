@@ -28,6 +28,7 @@ mod replay;
 mod resource_limits;
 mod snapshot_detector;
 mod threads;
+mod unreadable_log;
 
 pub use arguments::{HostArguments, NodeArguments, parse_replica_id};
 pub use data_directory::{

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use ssc_client::{FileError, RegistryHistory, load_secret_file};
-use ssc_replica::{MemberKeys, Replica, ReplicaConfig, ReplicaSettings};
+use ssc_replica::{MemberKeys, Replica, ReplicaConfig, ReplicaError, ReplicaSettings};
 use ssc_transport::{Endpoint, EndpointSettings};
 use ssc_types::{Registry, ReplicaId};
 
@@ -146,7 +146,7 @@ fn run_replica(
     let (mut space_waiter, mut details_requests, mut is_listening) = (SpaceWaiter::default(), None, false);
     let mut history = history.clone();
     loop {
-        let replica = match open_replica(arguments, config.clone(), &data_path, clock) {
+        let replica = match open_replica(arguments, config.clone(), &history, &data_path, clock) {
             Ok(mut replica) => {
                 replica.merge_history(clock.read_time(), &history);
                 history = replica.get_history().clone();
@@ -190,6 +190,7 @@ fn run_replica(
 fn open_replica(
     arguments: &NodeArguments,
     mut config: ReplicaConfig,
+    history: &RegistryHistory,
     data_path: &Path,
     clock: Clock,
 ) -> Result<Replica, NodeError> {
@@ -199,9 +200,20 @@ fn open_replica(
     // The process that held the directory may have stored a secret or a share since the key file was first read.
     config.keys =
         load_replica_keys(&config.registry, &arguments.cluster, config.id, &arguments.get_key_path(config.id))?;
-    let random_source = ssc_crypto::RandomSource::OperatingSystem(crate::snapshot_detector::get_memory_generation);
-    Replica::open(config, Arc::new(file_system), random_source, clock.read_time())
-        .map_err(|error| NodeError::from_replica(error, |error| FileError::new(data_path, error).into()))
+    let file_system = Arc::new(file_system);
+    let open_with_config = |config| {
+        let random_source = ssc_crypto::RandomSource::OperatingSystem(crate::snapshot_detector::get_memory_generation);
+        Replica::open(config, file_system.clone(), random_source, clock.read_time())
+    };
+    let mut result = open_with_config(config.clone());
+    if matches!(result, Err(ReplicaError::Store(ssc_store::StoreError::UnreadableSegment(_))))
+        && crate::unreadable_log::has_serving_quorum(history, config.id)
+            .map_err(|cause| NodeError::from_system("ask whether the group serves", cause))?
+    {
+        config.settings.log.may_erase_unreadable_pages = true;
+        result = open_with_config(config);
+    }
+    result.map_err(|error| NodeError::from_replica(error, |error| FileError::new(data_path, error).into()))
 }
 
 /// Accepts replicas and clients, starts the monitoring server if there is one, and returns its requests.

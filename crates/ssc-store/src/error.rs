@@ -27,6 +27,11 @@ pub enum StoreError {
         /// The format version of the file.
         version: u32,
     },
+    /// The log segment with this name has an unreadable page, and `may_erase_unreadable_pages` is not set.
+    #[error(
+        "{0} has an unreadable page; it may be the last copy, so it is repaired only while 2f + 1 other members serve"
+    )]
+    UnreadableSegment(String),
     /// The log holds no intact record at this position.
     #[error("the log record at {0} is corrupt")]
     CorruptRecord(LogPosition),

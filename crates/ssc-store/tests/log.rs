@@ -133,10 +133,11 @@ fn damage_is_reported_until_a_new_record_is_synced() {
     assert_eq!(open_log(&file_system).unwrap().1, LogRecovery::Damaged);
 }
 
-/// Opens a log with the default segment size, and returns the number of its records.
+/// Opens a log with the default segment size that may erase unreadable pages, and returns the number of its records.
 fn open_default_log(file_system: &MemoryFileSystem) -> Result<(Log, LogRecovery, usize), StoreError> {
     let mut record_count = 0;
-    let (log, recovery) = Log::open(Arc::new(file_system.clone()), LogSettings::default(), |_, _| record_count += 1)?;
+    let settings = LogSettings { may_erase_unreadable_pages: true, ..LogSettings::default() };
+    let (log, recovery) = Log::open(Arc::new(file_system.clone()), settings, |_, _| record_count += 1)?;
     Ok((log, recovery, record_count))
 }
 
@@ -163,6 +164,20 @@ fn unreadable_sector_cuts_the_log_and_is_damage_if_it_may_hide_a_record() {
             assert_eq!((recovery, record_count), (expected_recovery, expected_count.min(20)), "offset {offset}");
             file_system.lose_power(offset as u64);
         }
+    }
+}
+
+#[test]
+fn an_unreadable_sector_changes_nothing_by_default() {
+    for offset in (0..32 << 10).step_by(4096) {
+        let file_system = create_default_log();
+        file_system.make_sector_unreadable(FIRST_SEGMENT, offset).unwrap();
+        let (names, written_bytes) = (file_system.list_files().unwrap(), file_system.get_written_bytes());
+        assert!(
+            Log::open(Arc::new(file_system.clone()), LogSettings::default(), |_, _| {}).is_err(),
+            "offset {offset}"
+        );
+        assert_eq!((file_system.list_files().unwrap(), file_system.get_written_bytes()), (names, written_bytes));
     }
 }
 

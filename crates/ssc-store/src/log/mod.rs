@@ -59,11 +59,18 @@ pub struct LogSettings {
     pub max_segment_bytes: u64,
     /// Salts the checksums of new segments. It must be secret, or a client could forge a record inside a payload.
     pub seed: [u8; 32],
+    /// Whether recovery cuts the log at an unreadable page instead of failing. Set it only if other copies are known to exist.
+    pub may_erase_unreadable_pages: bool,
 }
 
 impl Default for LogSettings {
     fn default() -> Self {
-        Self { min_segment_bytes: 256 << 10, max_segment_bytes: 8 << 20, seed: [0; 32] }
+        Self {
+            min_segment_bytes: 256 << 10,
+            max_segment_bytes: 8 << 20,
+            seed: [0; 32],
+            may_erase_unreadable_pages: false,
+        }
     }
 }
 
