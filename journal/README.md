@@ -84,4 +84,4 @@ Each file `bug-ID-TITLE.md` records one bug, and [measurements-version-3](measur
 | [history-checker](history-checker.md) | Checking every benchmark run |
 | [audit](audit.md) | A black-box check that shares no code with the benchmark |
 | [leads](leads.md) | Suspected bugs that have no test |
-| Reviews of [consensus](review-consensus.md), [membership](review-membership.md), [messaging](review-messaging.md), [operations](review-operations.md), [services](review-services.md), [storage](review-storage.md) and [version 2](review-version-2.md) | What reviews by a model found |
+| Reviews of [consensus](review-consensus.md), [membership](review-membership.md), [messaging](review-messaging.md), [operations](review-operations.md), [services](review-services.md), [storage](review-storage.md), [promises](review-promises.md) and [version 2](review-version-2.md) | What reviews by a model found |

@@ -1,6 +1,6 @@
 # wires-3: queries of any key erase the log of a service
 
-**Status.** Open. No fix has been built.
+**Status.** Open. No fix has been built. [stranger_overwrites_log.mjs](../known-bugs/wires/stranger_overwrites_log.mjs) is expected to fail.
 
 Found by a model, as the tester "wires". A read-only device of a new key sent 512 queries with an unknown parameter. `ssc logs` then no longer named the key that had aborted an invocation.
 

@@ -1,6 +1,6 @@
 # wires-5: bindings misdescribe a type without a warning, and do not check the length of an array
 
-**Status.** Open. Two of its three cases are fixed.
+**Status.** Open. Two of its three cases are fixed. [bindings_misdescribe_types.mjs](../known-bugs/wires/bindings_misdescribe_types.mjs) is expected to fail.
 
 Found by a model, as the tester "wires". Each case ended in an error of the client or the service, and none in a wrong value.
 

@@ -151,7 +151,8 @@ fn lost_quorum_shows_in_metrics_status_and_streams() {
     let [caller, callee] = [0, 1].map(|group| cluster.deploy("service", group, TEST_MODULE));
     assert_eq!(caller.call("count_hops", json!([[callee.name]])), json!({ "Ok": 1 }));
     caller.call("set_timers", json!([3_600_000, false]));
-    assert_eq!(node.find_value("ssc_queue_entries", "timers"), Some(2.0));
+    // While a block executes, the figures of the executor are those of an earlier request.
+    wait_until("the metrics have both timers", || node.find_value("ssc_queue_entries", "timers") == Some(2.0));
     for name in ["request", "execution", "log_write", "event_loop"] {
         assert!(node.find_value(&format!("ssc_{name}_duration_seconds_bucket"), "+Inf") >= Some(3.0), "{name}");
     }
@@ -179,8 +180,10 @@ fn lost_quorum_shows_in_metrics_status_and_streams() {
         assert!(status.exit_code == Some(1) && status.stdout.contains(expected_text), "{status:#?}");
     }
     cluster.run(&["stream", "list", "--group=2"]).assert_error(1, "the cluster has no group 2; expected 0 to 1");
+    wait_until("the metrics have the lag", || {
+        node.find_value("ssc_stream_lag_seconds", r#"destination="1""#) >= Some(1.5)
+    });
     assert_eq!(node.find_value("ssc_stream_backlog_messages", r#"destination="1""#), Some(1.0));
-    assert!(node.find_value("ssc_stream_lag_seconds", r#"destination="1""#) >= Some(1.5));
     assert_eq!(node.find_value("ssc_queue_entries", "suspended_invocations"), Some(1.0));
     verify_metric_names(&node.fetch_metrics());
     assert!(node.list_log_messages().contains(&"availability changed".into()));
