@@ -52,7 +52,7 @@ fn message_layouts_are_unchanged() {
         };
         layouts[&name].visit(&mut visit_format).unwrap();
     }
-    assert_eq!(list_owners, ["Command", "DiagnosticQuery", "Upgrade", "ImportPlan"]);
+    assert_eq!(list_owners, ["Command", "Inspection", "DiagnosticQuery", "Upgrade", "ImportPlan"]);
     let lines = layouts.iter().map(|(name, layout)| format!("{name} {}\n", serde_json::to_string(layout).unwrap()));
     expect_test::expect_file!["wire_formats.txt"].assert_eq(&String::from_iter(lines));
 }

@@ -347,7 +347,7 @@ pub enum Inspection {
     ListStreamHeads,
     /// Takes results of [`Self::ListStreamHeads`] for this group, with their sources. Returns to any key the first source
     /// whose head proves a rollback of either group, or null.
-    FindBrokenStream(Vec<(crate::GroupId, Bytes)>),
+    FindBrokenStream(#[serde(deserialize_with = "crate::deserialize_list")] Vec<(crate::GroupId, Bytes)>),
 }
 
 impl Inspection {

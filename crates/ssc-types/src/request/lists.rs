@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
-use crate::{Action, Command, DiagnosticQuery, Request, codec};
+use crate::{Action, Command, DiagnosticQuery, Inspection, Request, codec};
 
 /// A request with a longer list does not decode, which bounds the memory that it takes before it is counted.
 pub const MAX_LIST_LENGTH: usize = 1 << 16;
@@ -73,6 +73,7 @@ impl Request {
         match &self.action {
             Action::Manage { command, .. } => command.measure_list_bytes(),
             Action::Diagnose(DiagnosticQuery::Trace { origins, .. }) => ELEMENT_BYTES * origins.len(),
+            Action::Inspect(Inspection::FindBrokenStream(heads)) => ELEMENT_BYTES * heads.len(),
             _ => 0,
         }
     }
