@@ -51,9 +51,19 @@ fn migrated_state_records_its_last_request_and_the_namespaces_of_its_modules() {
     tree.put(b"\x02shop/a", codec::encode(&(5u64, 2u64)));
     let controllers = vec![(ssc_types::Caller::Service("shop/b".parse().unwrap()), None::<u8>)];
     tree.put(&build_key(0x50, 5, &[]), codec::encode(&(controllers, Some(1u64))));
+    let digest = Digest::default();
+    let plan = ssc_types::ImportPlan {
+        module: digest,
+        formats: Vec::new(),
+        initial_checksum: digest,
+        checksum: digest,
+        may_replace: false,
+    };
+    tree.put(b"\x56dev/staged", codec::encode(&(plan, 6u64, 3u64)));
     convert_state(&mut tree, &registry, Release::Second).unwrap();
     let entries = tree.read_entries(&[0x59], &[0x5e], usize::MAX).unwrap();
-    let expected_keys = [build_key(0x59, 1, b"shop"), build_key(0x59, 2, b"shop"), vec![0x5d]];
+    let expected_keys =
+        [build_key(0x59, 1, b"shop"), build_key(0x59, 2, b"shop"), build_key(0x59, 3, b"dev"), vec![0x5d]];
     assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.key.to_vec())), expected_keys);
-    assert_eq!(entries[2].value, codec::encode(&Timestamp(2047)));
+    assert_eq!(entries[3].value, codec::encode(&Timestamp(2047)));
 }
