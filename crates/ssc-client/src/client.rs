@@ -103,6 +103,7 @@ impl Client {
     }
 
     /// Stores the module `wasm` in `group`, under the digest that [`Self::compute_module_digest`] returns.
+    /// Every namespace that `key` owns may then use it.
     pub async fn upload_module(
         &self,
         key: &SigningKey,
@@ -367,7 +368,7 @@ impl Client {
 
 fn validate_request(request: &PreparedRequest) -> Result<(), String> {
     let (subject, limit) = match &request.get_request().action {
-        Action::UploadModule(_) => ("module", MAX_MODULE_BYTES),
+        Action::UploadModule(_) | Action::UploadNamespaceModule { .. } => ("module", MAX_MODULE_BYTES),
         Action::Manage { command, .. } => {
             let (subject, _, limit) = command.measure_size();
             (subject, limit)

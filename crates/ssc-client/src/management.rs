@@ -163,7 +163,8 @@ impl Client {
     pub async fn pin_module(&self, key: &SigningKey, namespace: &str, wasm: Bytes) -> Result<Digest, ManagementError> {
         let module = Self::compute_module_digest(&wasm);
         let pin_in_group = async |group| {
-            self.upload_module(key, group, wasm.clone()).await?.get_reply()?;
+            let upload = Action::UploadNamespaceModule { namespace: namespace.into(), wasm: wasm.clone() };
+            self.run_action(key, group, upload).await?.get_reply()?;
             let action = Action::PinModule { module, namespace: namespace.into(), is_pinned: true };
             self.run_action(key, group, action).await?.get_reply()?;
             Ok::<_, ManagementError>(())

@@ -116,7 +116,9 @@ impl PreparedRequest {
         match &self.request.action {
             Action::Update(call) | Action::Query(call) => call.argument.len(),
             Action::Subscribe(subscription) => subscription.authorization.argument.len(),
-            Action::UploadModule(payload) | Action::Deploy { argument: payload, .. } => payload.len(),
+            Action::UploadModule(payload)
+            | Action::UploadNamespaceModule { wasm: payload, .. }
+            | Action::Deploy { argument: payload, .. } => payload.len(),
             Action::Manage { command, .. } => command.measure_size().1,
             Action::Lookup(_)
             | Action::Delete(_)

@@ -133,7 +133,10 @@ fn accept_request(
         }
         Action::Deploy { service, module, argument } => (service, Operation::Deploy(*module), argument.clone()),
         Action::Delete(service) => (service, Operation::Delete, Bytes::new()),
-        Action::UploadModule(wasm) => return accept_upload(context, &origin, sender, wasm),
+        Action::UploadModule(wasm) => return accept_upload(context, &origin, sender, None, wasm),
+        Action::UploadNamespaceModule { namespace, wasm } => {
+            return accept_upload(context, &origin, sender, Some(namespace), wasm);
+        }
         Action::Manage { service, command } => (service, Operation::Manage, codec::encode(command)),
         Action::PinModule { module, namespace, is_pinned } => {
             let outcome = pin_module(context, sender, module, namespace, *is_pinned)?;
@@ -172,20 +175,27 @@ fn accept_request(
     Ok(())
 }
 
-/// Completes an upload in this block, so that it precedes every deployment that is ordered after it.
+/// Completes an upload in this block, so that it precedes every deployment that is ordered after it. Without `namespace`,
+/// it is for all namespaces of `sender`.
 fn accept_upload(
     context: &mut BlockContext,
     origin: &RequestOrigin,
     sender: &PublicKey,
+    namespace: Option<&String>,
     wasm: &[u8],
 ) -> Result<(), StateError> {
-    if !context.owns_any_namespace(sender) {
-        let message = format!("key {sender} owns no namespace");
+    let mut namespaces = list_owned_namespaces(context, &Caller::User(*sender));
+    namespaces.retain(|owned| namespace.is_none_or(|namespace| namespace == owned));
+    if namespaces.is_empty() {
+        let message = match namespace {
+            Some(namespace) => format!("key {sender} does not own the namespace {namespace}"),
+            None => format!("key {sender} owns no namespace"),
+        };
         context.complete_request(origin, build_rejection(RejectionReason::NotAuthorized, message));
     } else if context.output.statistics.fuel_used >= context.limits.max_block_fuel {
         context.withdraw_request(origin);
     } else {
-        let outcome = upload_module(context, wasm, &list_owned_namespaces(context, &Caller::User(*sender)))?;
+        let outcome = upload_module(context, wasm, &namespaces)?;
         context.complete_request(origin, outcome);
     }
     Ok(())

@@ -41,7 +41,12 @@ pub fn validate_request(request: &Request) -> Result<(), RequestError> {
         }
         Action::Deploy { argument, .. } => ("argument", argument.len(), MAX_PAYLOAD_BYTES),
         Action::Diagnose(query) => query.find_oversized_parameter().unwrap_or_default(),
-        Action::UploadModule(wasm) => ("module", wasm.len(), MAX_MODULE_BYTES),
+        Action::UploadNamespaceModule { namespace, .. } if namespace.len() > MAX_SERVICE_NAME_BYTES => {
+            ("namespace", namespace.len(), MAX_SERVICE_NAME_BYTES)
+        }
+        Action::UploadModule(wasm) | Action::UploadNamespaceModule { wasm, .. } => {
+            ("module", wasm.len(), MAX_MODULE_BYTES)
+        }
         Action::Manage { command, .. } => command.measure_size(),
         Action::Inspect(inspection) => ("inspection", codec::compute_encoded_size(inspection), MAX_INSPECTION_BYTES),
         Action::PinModule { namespace, .. } => ("namespace", namespace.len(), MAX_SERVICE_NAME_BYTES),

@@ -92,6 +92,13 @@ pub enum Action {
     PermitMove(MoveScope),
     /// Starts a move that its destination has permitted. The reply is a [`crate::MoveStatus`].
     StartMove(MoveOrder),
+    /// Like [`Self::UploadModule`], which gives every namespace of the sender access to the module, but for one namespace.
+    UploadNamespaceModule {
+        /// A namespace that the sender owns.
+        namespace: String,
+        /// The module.
+        wasm: Bytes,
+    },
 }
 
 impl Action {
@@ -117,6 +124,7 @@ impl Action {
             Self::Diagnose(query) => query.get_service(),
             Self::Lookup(_)
             | Self::UploadModule(_)
+            | Self::UploadNamespaceModule { .. }
             | Self::PinModule { .. }
             | Self::PermitMove(_)
             | Self::StartMove(_) => None,

@@ -320,6 +320,26 @@ fn module_is_usable_only_in_the_namespaces_that_have_uploaded_or_run_it() {
 }
 
 #[test]
+fn upload_for_one_namespace_gives_no_access_to_another_namespace_of_its_sender() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let change = RegistryChange::SetNamespace { namespace: "shop".into(), keys: vec![OWNER, USER] };
+    let record = sign_change(cluster.groups[0].replica.executor.get_registry(), change);
+    cluster.run_block(0, Some(build_payload(&[&record])));
+    let module = Digest::hash_parts(Domain::Module, &[TEST_SERVICE]);
+    let upload = Action::UploadNamespaceModule { namespace: "dev".into(), wasm: TEST_SERVICE.into() };
+    let build_pin = |namespace: &str| Action::PinModule { module, namespace: namespace.into(), is_pinned: true };
+    let actions = [(USER, upload.clone()), (OWNER, upload), (OWNER, build_pin("dev")), (USER, build_pin("shop"))];
+    let [foreign_upload, upload, pin, foreign_pin] = actions.map(|(sender, action)| {
+        let id = cluster.submit_action(GroupId(0), Some(sender), action);
+        cluster.wait_for_outcome(id)
+    });
+    [upload, pin].iter().for_each(decode_reply::<()>);
+    assert_eq!(expect_rejection(&foreign_upload), RejectionReason::NotAuthorized);
+    assert_eq!(expect_rejection(&foreign_pin), RejectionReason::NoSuchModule);
+    cluster.finish_test();
+}
+
+#[test]
 fn continuation_keeps_its_module_when_the_search_takes_several_blocks() {
     let limits = Limits { reclaim_delay_ms: 1, ..build_limits() };
     let mut cluster = Cluster::new(1, limits);
