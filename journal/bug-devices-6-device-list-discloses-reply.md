@@ -15,7 +15,7 @@ the update or ends for a cause that is evidently not its device (`has_cause_besi
 
 | Evidence | Why the cause is not the device |
 |---|---|
-| A device has sent the update, and each read has the value that the update got, or is of an entry that the update has rewritten | Only the update itself has changed an input |
+| A device has sent the update, the trial does not read the time, and each read has the value that the update got, or is of an entry that the update has rewritten | Only the update itself has changed an input |
 | It ends at the last read of the account key, after a read of its own or at an entry that the update has rewritten | That step follows the check |
 | The account key has sent the update, and gets the same error | That signer was admitted |
 
@@ -45,5 +45,5 @@ The second also accepted the inputs of an update of the account key, which discl
 
 ## Cost
 
-A client's transaction in a module that imports `get_device` hashes and searches each value that it reads, which no fuel covers. A key grows by up to 85 bytes.
+A keyed update of a module that imports `get_device` [hashes and searches the values that it reads](bug-keys-4-unmetered-trace-delays-group.md). A key grows by up to 85 bytes.
 An admitted device now loses the outcome of a trial that awaits or ends early if it lacks an entry of the first signer, or if a shared value contains only one of the two.

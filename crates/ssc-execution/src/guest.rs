@@ -25,6 +25,7 @@ impl BlockContext<'_> {
         if let Some(speculation) = service_states.take_speculation() {
             // A worker does not record the values that it reads.
             if !is_earlier_module
+                && transaction.effects.storage_trace.is_none()
                 && let Some(result) = speculation.adopt_result(module_id, entry, transaction, &mut ledgers)
             {
                 self.output.speculation_counts.adopted_count += 1;

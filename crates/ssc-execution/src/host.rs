@@ -55,7 +55,7 @@ pub struct Effects {
     /// Whether the guest has logged, or has read what can change without a storage write. Its query is then not cached.
     pub depends_on_block: Cell<bool>,
     pub device_reads: Cell<DeviceReads>,
-    /// `None` unless a client has called a method of a module that imports `get_device`.
+    /// `None` except in a trial, and in the first transaction of a keyed update whose module imports `get_device`.
     pub storage_trace: Option<Box<StorageTrace>>,
     /// Only a transaction of an earlier module records them.
     pub read_values: Option<ReadValues>,
@@ -113,6 +113,13 @@ impl Effects {
         if let Some(trace) = &mut self.storage_trace {
             self.device_reads.get_mut().observe_storage_read(caller, key, value.is_some());
             trace.record_read(caller, key, value);
+        }
+    }
+
+    fn observe_time_read(&self) {
+        self.depends_on_block.set(true);
+        if let Some(trace) = &self.storage_trace {
+            trace.record_time_read();
         }
     }
 
@@ -260,11 +267,6 @@ impl TransactionHost<'_, '_> {
         entry: Entry,
         fuel_limit: u64,
     ) -> Result<Transaction, RuntimeError> {
-        if module.can_read_device()
-            && matches!((entry, self.transaction.caller), (Entry::Method(_), Caller::User(_) | Caller::Device { .. }))
-        {
-            self.transaction.effects.storage_trace.get_or_insert_default();
-        }
         let result = runtime.run(module, entry, fuel_limit, self);
         self.transaction.effects.storage = self.storage.effects.clone();
         result
@@ -442,12 +444,12 @@ impl Host for TransactionHost<'_, '_> {
     }
 
     fn get_time(&self) -> Timestamp {
-        self.transaction.effects.depends_on_block.set(true);
+        self.transaction.effects.observe_time_read();
         self.block.timer_time
     }
 
     fn get_block_time(&self) -> Timestamp {
-        self.transaction.effects.depends_on_block.set(true);
+        self.transaction.effects.observe_time_read();
         self.block.time
     }
 

@@ -211,6 +211,11 @@ impl BlockContext<'_> {
             slots: &mut invocation.slots,
             effects: Effects::default(),
         };
+        if matches!((&frame.origin, entry), (Origin::Request(origin), Entry::Method(_)) if origin.holds_idempotency_key)
+            && self.modules.load_module(self.tree, frame.module_id)?.1.can_read_device()
+        {
+            transaction.effects.storage_trace = Some(Box::default());
+        }
         let Transaction { fuel_used, end } = self.run_task_guest(frame.module_id, entry, &mut transaction)?;
         let slot_count = transaction.slots.entries.len() as u64;
         self.charge_fuel(fuel_used + slot_count * SLOT_FUEL + argument.len() as u64 * DATA_BYTE_FUEL);

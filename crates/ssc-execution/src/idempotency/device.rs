@@ -202,8 +202,9 @@ pub(super) fn get_reply_variant(outcome: &CallOutcome) -> Option<(&[u8], u8)> {
 
 /// Returns whether the service knows something about `device` on which it may act after the end of `trial`.
 ///
-/// That is so if the probes get as far, but `device` has other storage entries, is passed to a callee, or has left a byte in
-/// the continuation in which the probes agree among themselves. A mere copy of the key differs among the probes too.
+/// That is so if the probes get as far, but `device` has other storage entries or one that can expire, is passed to a callee, or
+/// has left a byte in the continuation in which the probes agree among themselves.
+/// A mere copy of the key differs among the probes too.
 fn has_pending_decision(
     context: &mut BlockContext,
     update: TrialUpdate,
@@ -215,19 +216,22 @@ fn has_pending_decision(
     if trial.outcome.is_some() && repeats_update(trial, record) {
         return Ok(false);
     }
+    let is_first_signer = Some(device) == record.binding.device;
+    // A decision across an await sets the continuation of the admitted first device apart from those of the probes.
+    let accepts_unchanged_values = is_first_signer || (trial.outcome.is_none() && record.binding.device.is_some());
     let mut continuations = Vec::new();
     for mask in PROBE_MASKS {
         // A zero byte is escaped in a storage key, which would shift the memory.
         let probe = device.0.map(|byte| if byte == 0 || PROBE_MASKS.contains(&byte) { byte } else { byte ^ mask });
         // The first update has itself changed the entries that it rewrites for its signer.
-        let is_first_signer = Some(device) == record.binding.device;
         let aliases = if is_first_signer { trial.trace.build_aliases(&PublicKey(probe)) } else { Default::default() };
         let probe = update.run_aliased_trial(context, Some(PublicKey(probe)), aliases)?;
         if !probe.has_same_result(trial) || is_refused_early(&probe, trial, account_trial) {
             return Ok(probe.outcome.is_none());
         }
         if probe.reads.hit_count != trial.reads.hit_count
-            || trial.trace.has_other_device_values(&get_first_reads(record), is_first_signer)
+            || trial.trace.has_other_device_values(&get_first_reads(record), accepts_unchanged_values)
+            || trial.trace.has_expirable_device_value()
         {
             return Ok(true);
         }
@@ -243,7 +247,7 @@ fn has_pending_decision(
     Ok(true)
 }
 
-/// Returns the use of the device by the last transaction, which has `effects`.
+/// Returns the use of the device by the last transaction, which has `effects`, and charges the fuel of its trace.
 pub fn classify_device_use(
     context: &mut BlockContext,
     module_id: u64,
@@ -251,6 +255,7 @@ pub fn classify_device_use(
     has_effects: bool,
     is_resumed: bool,
 ) -> Result<DeviceUse, ExecutionError> {
+    context.charge_fuel(effects.storage_trace.as_ref().map_or(0, |trace| trace.compute_fuel()));
     let reads = effects.device_reads.get();
     if reads.call_count == 0 {
         let can_read = context.modules.load_module(context.tree, module_id)?.1.can_read_device();

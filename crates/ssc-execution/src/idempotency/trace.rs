@@ -1,9 +1,17 @@
-//! The storage entries that a transaction of a client accesses, if its module imports `get_device`.
+//! The storage entries that a trial or a keyed update accesses, if its module imports `get_device`.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use ssc_types::{Caller, Digest, Domain, PublicKey, ReadSummary};
+
+use crate::cost::TRACED_BYTE_FUEL;
+
+/// A trace ignores the values beyond this size and is then no evidence, because the fuel limit of a guest does not cover it.
+const MAX_TRACED_BYTES: u64 = 4 << 20;
+/// What each traced key or value counts beside its bytes.
+const ACCESS_OVERHEAD_BYTES: u64 = 64;
 
 /// Returns the offset of the device of `caller` in `bytes`.
 pub(super) fn find_device_offset(caller: &Caller, bytes: &[u8]) -> Option<usize> {
@@ -65,6 +73,8 @@ pub struct StorageTrace {
     accesses: BTreeMap<Vec<u8>, KeyAccess>,
     last_read_key: Option<Vec<u8>>,
     aliases: KeyAliases,
+    traced_bytes: u64,
+    has_read_time: Cell<bool>,
 }
 
 impl StorageTrace {
@@ -76,8 +86,29 @@ impl StorageTrace {
         self.aliases.get(key).cloned()
     }
 
+    /// Counts `bytes`, and returns whether the trace is within [`MAX_TRACED_BYTES`].
+    fn reserve_bytes(&mut self, bytes: &[u8]) -> bool {
+        self.traced_bytes += bytes.len() as u64 + ACCESS_OVERHEAD_BYTES;
+        self.is_complete()
+    }
+
+    fn is_complete(&self) -> bool {
+        self.traced_bytes <= MAX_TRACED_BYTES
+    }
+
+    pub(super) fn compute_fuel(&self) -> u64 {
+        self.traced_bytes.min(MAX_TRACED_BYTES) * TRACED_BYTE_FUEL
+    }
+
+    pub fn record_time_read(&self) {
+        self.has_read_time.set(true);
+    }
+
     /// Records a read of `key`, or the start of a scan from it, whose `value` is then `None`.
     pub fn record_read(&mut self, caller: &Caller, key: &[u8], value: Option<&[u8]>) {
+        if !self.reserve_bytes(key) {
+            return;
+        }
         let access = self.accesses.entry(key.into()).or_default();
         access.device_offset = find_device_offset(caller, key);
         access.hit_count += u32::from(value.is_some());
@@ -89,6 +120,9 @@ impl StorageTrace {
 
     /// Adds `value` to the result of the last read.
     pub fn record_value(&mut self, caller: &Caller, value: &[u8]) {
+        if !self.reserve_bytes(value) {
+            return;
+        }
         let access = self.last_read_key.as_ref().and_then(|key| self.accesses.get_mut(key));
         if let Some(access) = access.filter(|access| !access.is_rewritten()) {
             access.value_digest = Digest::hash_parts(Domain::IdempotentCall, &[&access.value_digest.0, value]);
@@ -98,13 +132,19 @@ impl StorageTrace {
 
     pub fn record_write(&mut self, caller: &Caller, key: &[u8], value: Option<&[u8]>) {
         self.aliases.remove(key);
-        if let Some(access) = self.accesses.get_mut(key) {
+        if self.accesses.contains_key(key)
+            && self.reserve_bytes(value.unwrap_or_default())
+            && let Some(access) = self.accesses.get_mut(key)
+        {
             access.has_device_in_write = Some(value.is_some_and(|value| find_device_offset(caller, value).is_some()));
         }
     }
 
     /// Returns what the key of an update keeps of this trace. A missing fingerprint can only withhold an outcome.
     pub(super) fn build_summary(&self) -> ReadSummary {
+        if !self.is_complete() {
+            return ReadSummary { device_entry_count: u32::MAX, ..ReadSummary::default() };
+        }
         let list_fingerprints = |(key, access): (&Vec<u8>, &KeyAccess)| match access.has_device_in_write {
             Some(has_device) if !access.is_lookup() => BTreeSet::from([has_device, access.has_device_in_value])
                 .into_iter()
@@ -127,8 +167,9 @@ impl StorageTrace {
 
     /// Returns whether as many entries contain the device as the first update has read without rewriting them.
     pub(super) fn has_device_entries(&self, first_reads: &ReadSummary) -> bool {
-        self.count_device_entries(|access| !(access.is_lookup() && access.is_rewritten()))
-            >= first_reads.device_entry_count
+        self.is_complete()
+            && self.count_device_entries(|access| !(access.is_lookup() && access.is_rewritten()))
+                >= first_reads.device_entry_count
     }
 
     /// Returns whether the first update has rewritten `key`, and its value contains the device as it did before or after.
@@ -141,22 +182,30 @@ impl StorageTrace {
     }
 
     /// Returns whether each read has the value that the first update got, or is of an entry that it has rewritten.
-    /// Unless `includes_shared_entries`, only a lookup counts as unchanged.
+    /// Unless `includes_shared_entries`, only a lookup counts as unchanged. The time never does.
     pub(super) fn has_first_inputs(&self, first_reads: &ReadSummary, includes_shared_entries: bool) -> bool {
-        self.accesses.iter().all(|(key, access)| {
-            self.is_rewritten_by(first_reads, key)
-                || ((includes_shared_entries || access.is_lookup()) && self.is_unchanged_since(first_reads, key))
-        })
+        !self.has_read_time.get()
+            && self.accesses.iter().all(|(key, access)| {
+                self.is_rewritten_by(first_reads, key)
+                    || ((includes_shared_entries || access.is_lookup()) && self.is_unchanged_since(first_reads, key))
+            })
     }
 
-    /// Returns whether a value contains the device where it did not contain the signer of the first update, or the reverse.
-    pub(super) fn has_other_device_values(&self, first_reads: &ReadSummary, is_first_signer: bool) -> bool {
+    /// Returns whether the transaction has read the time and a shared value that contains the device, such as a list of sessions.
+    pub(super) fn has_expirable_device_value(&self) -> bool {
+        self.has_read_time.get()
+            && self.accesses.values().any(|access| access.has_device_in_value && !access.is_lookup())
+    }
+
+    /// Returns whether a shared value may say something else about the device than it did about the first signer. That is
+    /// so if it contains either, unless the update has rewritten it alike, or it is unchanged and `accepts_unchanged_values`.
+    pub(super) fn has_other_device_values(&self, first_reads: &ReadSummary, accepts_unchanged_values: bool) -> bool {
         self.accesses.iter().any(|(key, access)| {
             let had_signer = first_reads.fingerprints.contains(&compute_rewrite_fingerprint(key, true));
             (access.has_device_in_value || had_signer)
                 && !access.is_lookup()
                 && !self.is_rewritten_by(first_reads, key)
-                && !(is_first_signer && self.is_unchanged_since(first_reads, key))
+                && !(accepts_unchanged_values && self.is_unchanged_since(first_reads, key))
         })
     }
 

@@ -238,3 +238,33 @@ fn device_check_that_an_upgrade_adds_after_an_await_covers_earlier_keys() {
     assert_eq!(run_from(&mut cluster, TABLET, "refuse_after_await"), WITHHELD);
     cluster.finish_test();
 }
+
+#[test]
+fn only_keyed_updates_are_traced_and_their_trace_is_bounded_and_charged() {
+    let source = r#"(module
+      (import "ssc" "get_device" (func $get_device (param i32 i32) (result i32)))
+      (import "ssc" "storage_get" (func $get (param i32 i32 i32 i32) (result i32)))
+      (import "ssc" "storage_put" (func $put (param i32 i32 i32 i32)))
+      (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+      (memory (export "memory") 16)
+      (data (i32.const 0) "\01")
+      (func (export "ssc_update_read_rows") (export "ssc_update_report_own_loss") (local $index i32)
+        (call $put (i32.const 0) (i32.const 1) (i32.const 0) (i32.const 1000000))
+        (loop $next
+          (drop (call $get (i32.const 0) (i32.const 1) (i32.const 0) (i32.const 0)))
+          (br_if $next (i32.lt_u (local.tee $index (i32.add (local.get $index) (i32.const 1))) (i32.const 50))))
+        (call $reply (i32.const 0) (i32.const 1) (i32.const 0))))"#;
+    let mut cluster = Cluster::new(1, build_limits());
+    cluster.deploy_services(&[SERVICE.into()], wat::parse_str(source).unwrap().leak(), ());
+    let [_, unkeyed_fuel, keyed_fuel] = ["report_own_loss", "report_own_loss", "read_rows"].map(|method| {
+        let start_fuel = cluster.sum_statistic(|statistics| statistics.fuel_used);
+        assert_eq!(run_from(&mut cluster, PHONE, method), PAID);
+        cluster.sum_statistic(|statistics| statistics.fuel_used) - start_fuel
+    });
+    assert!(
+        (8 << 20..9 << 20).contains(&(keyed_fuel - unkeyed_fuel)),
+        "{keyed_fuel} with a key, {unkeyed_fuel} without"
+    );
+    assert_eq!(run_from(&mut cluster, PHONE, "read_rows"), PAID);
+    cluster.finish_test();
+}

@@ -8,12 +8,15 @@ const DEVICES: [Option<PublicKey>; 3] = [PHONE, LAPTOP, TABLET];
 const METHOD_COUNT: u8 = 40;
 const CHECK_FIELD: u8 = 1;
 const BALANCE_FIELD: u8 = 2;
+/// The unit of an expiry.
+const PERIOD_MS: u64 = 1 << 14;
 
 /// A key is the index of the method, a field, a zero byte and optionally the device. A list is one byte, which holds the
 /// balance, and then devices with one flag byte each. The replies are the CBOR values 1 paid, 2 refused, 3 no funds and null.
 const PRELUDE: &str = r#"
   (import "ssc" "get_argument" (func $get_argument (param i32 i32) (result i32)))
   (import "ssc" "get_device" (func $get_device (param i32 i32) (result i32)))
+  (import "ssc" "get_time_ms" (func $get_time (result i64)))
   (import "ssc" "storage_get" (func $get (param i32 i32 i32 i32) (result i32)))
   (import "ssc" "storage_put" (func $put (param i32 i32 i32 i32)))
   (import "ssc" "storage_delete" (func $delete (param i32 i32)))
@@ -53,6 +56,11 @@ const PRELUDE: &str = r#"
       (local.set $address (i32.add (local.get $address) (i32.const 33)))
       (br_if $next (i32.lt_u (local.tee $index (i32.add (local.get $index) (i32.const 1))) (i32.const 3))))
     (i32.const 0))
+  ;; Returns whether the entry exists, and its period, which is `$flag` modulo 128, is in the future.
+  (func $is_unexpired (param $flag i32) (result i32)
+    (if (i32.eqz (local.get $flag)) (then (return (i32.const 0))))
+    (i32.ge_u (i32.and (i32.sub (i32.wrap_i64 (i64.shr_u (call $get_time) (i64.const 14))) (local.get $flag)) (i32.const 127))
+              (i32.const 64)))
   (func (export "ssc_resume")
     (if (i32.load (i32.const 32)) (then (return (call $reply (i32.const 2) (i32.const 1) (i32.const 1)))))
     (call $reply (i32.const 1) (i32.const 1) (i32.const 0)))
@@ -66,6 +74,8 @@ enum Policy {
     Allow,
     /// An entry with the flag 1 admits its device.
     Flag,
+    /// An entry admits its device until a time.
+    Expiry,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -100,6 +110,8 @@ struct Method {
     /// Whether the check rewrites the entry of the device before it refuses.
     has_last_use: bool,
     has_await: bool,
+    /// Whether a deny list also contains the admitted devices, with another flag.
+    lists_admitted_devices: bool,
     /// With 1, a second run lacks funds.
     balance: u8,
 }
@@ -107,13 +119,16 @@ struct Method {
 impl Method {
     fn generate_method(index: u8, random: &mut StdRng) -> Self {
         use {Layout::*, Policy::*, Position::*};
-        let policy = *[Deny, Allow, Flag].choose(random).unwrap();
+        let policy = *[Deny, Allow, Flag, Expiry].choose(random).unwrap();
         // A flag that takes effect late, or in the value of the balance, leaves no evidence in any trial.
         let (layouts, positions): (&[_], &[_]) = match policy {
-            Flag => (&[Map, List], &[First, AfterBalanceRead]),
+            Flag | Expiry => (&[Map, List], &[First, AfterBalanceRead]),
             _ => (&[Map, List, ListInBalance], &[First, First, AfterBalanceRead, AfterFundsCheck, AfterAwait]),
         };
         let (layout, position) = (*layouts.choose(random).unwrap(), *positions.choose(random).unwrap());
+        // In a list that only the check reads, the continuation of the first signer shows a late check.
+        let has_late_flag = matches!(policy, Flag | Expiry) && layout == List && random.random_bool(0.3);
+        let position = if has_late_flag { AfterAwait } else { position };
         Self {
             index,
             policy,
@@ -124,7 +139,8 @@ impl Method {
             has_null_replies: random.random_bool(0.3),
             has_audit_write: random.random_bool(0.3),
             has_counter: random.random_bool(0.3),
-            has_last_use: layout == Map && policy != Deny && random.random(),
+            has_last_use: layout == Map && matches!(policy, Allow | Flag) && random.random(),
+            lists_admitted_devices: policy == Deny && layout == List && random.random(),
             has_await: position == AfterAwait || random.random_bool(0.3),
             balance: *[1, 1, 100].choose(random).unwrap(),
         }
@@ -153,6 +169,8 @@ impl Method {
             }
             Layout::ListInBalance => "(local.set $flag (call $find_flag (i32.const 512)))".to_owned(),
         };
+        let read_flag = read_flag
+            + &get_step(self.policy == Policy::Expiry, "(local.set $flag (call $is_unexpired (local.get $flag)))");
         let comparison = if self.policy == Policy::Deny { "i32.eq" } else { "i32.ne" };
         let refusal = build_exit("(i32.load (i32.const 32))", 2);
         let is_balance_first = self.layout == Layout::ListInBalance || self.position == Position::AfterBalanceRead;
@@ -197,13 +215,16 @@ impl Method {
         assert_eq!(cluster.wait_for_reply::<u8>(id), 0);
     }
 
-    /// Stores `balance`, and what admits exactly `admitted_devices`. The tablet has no flag while it is refused.
+    /// Stores `balance`, and what admits exactly `admitted_devices`. The refused tablet has a flag only for a late check.
     fn write_state(&self, cluster: &mut Cluster, balance: u8, admitted_devices: &[Option<PublicKey>]) {
         let mut list = Vec::new();
-        for device in DEVICES {
+        for (device, period_count) in DEVICES.into_iter().zip([2, 4, 0]) {
+            let expiry = [(cluster.time.0 / PERIOD_MS + period_count) as u8 | 0x80];
             let flag: &[u8] = match (self.policy, admitted_devices.contains(&device)) {
+                (Policy::Expiry, true) => &expiry,
+                (Policy::Deny, true) if self.lists_admitted_devices => &[2],
                 (Policy::Deny, false) | (Policy::Allow | Policy::Flag, true) => &[1],
-                (Policy::Flag, false) if device != TABLET => &[2],
+                (Policy::Flag, false) if device != TABLET || self.position == Position::AfterAwait => &[2],
                 _ => &[],
             };
             let key = device.unwrap().0;
@@ -225,6 +246,14 @@ impl Method {
             && self.admits_account_key
             && !self.has_null_replies
             && (self.layout != Layout::ListInBalance || (self.policy == Policy::Deny && !self.has_counter))
+    }
+
+    /// Returns whether the trial of a listed and admitted `device` can differ from that of a method that acts late on a flag.
+    fn is_decidable(&self, device: Option<PublicKey>, first_signer: Option<PublicKey>, is_unchanged: bool) -> bool {
+        let has_funds = self.balance > 1;
+        !self.lists_admitted_devices
+            || (has_funds && !self.has_await)
+            || (is_unchanged && (device == first_signer || (has_funds && first_signer.is_some())))
     }
 }
 
@@ -249,8 +278,10 @@ fn generated_method_gives_its_outcome_to_no_refused_device_and_if_ordinary_to_ea
                 for device in DEVICES {
                     let (outcome, is_admitted) =
                         (run_from(&mut cluster, device, &name), admitted_devices.contains(&device));
+                    let is_promised =
+                        method.is_ordinary() && method.is_decidable(device, first_signer, admitted_devices.len() == 2);
                     let is_allowed = match is_admitted {
-                        true => outcome == PAID || (outcome == WITHHELD && !method.is_ordinary()),
+                        true => outcome == PAID || (outcome == WITHHELD && !is_promised),
                         false => outcome == WITHHELD,
                     };
                     if !is_allowed {
@@ -262,7 +293,11 @@ fn generated_method_gives_its_outcome_to_no_refused_device_and_if_ordinary_to_ea
                 if admitted_devices.pop().is_none() {
                     break;
                 }
-                method.write_state(&mut cluster, method.balance - 1, &admitted_devices);
+                if method.policy == Policy::Expiry {
+                    cluster.time = cluster.time.add_ms(2 * PERIOD_MS);
+                } else {
+                    method.write_state(&mut cluster, method.balance - 1, &admitted_devices);
+                }
             }
         }
         cluster.finish_test();
