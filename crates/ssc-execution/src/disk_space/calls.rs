@@ -154,7 +154,7 @@ impl BlockContext<'_> {
             if declining_groups.contains(&group) {
                 // The calls to any further callee may become deferred too, so each window is a fraction of what remains.
                 let remaining_bytes = free_bytes + (2 * allowance_bytes).saturating_sub(deferred_bytes);
-                let window_bytes = (remaining_bytes / DECLINING_WINDOW_DIVISOR).max(SMALL_STEP_BYTES);
+                let window_bytes = (remaining_bytes / DECLINING_WINDOW_DIVISOR).max(MIN_STREAM_BYTES);
                 return self.state.credits.get_open_bytes(group) + window_bytes.saturating_sub(stored_bytes);
             }
             let share_bytes = free_bytes.saturating_sub(stored_bytes);
