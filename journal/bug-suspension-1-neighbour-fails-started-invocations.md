@@ -7,7 +7,8 @@ first failed with `LimitExceeded` and `has_committed`, although they had not gro
 
 **Cause.** A started invocation had to fit into the unused part of a limit that is an eighth higher. Other services can take almost half of the limit from that part.
 
-**Fix.** A started invocation fails only if its group exceeds the higher limit, or its service half of it. In both cases, new invocations of the service already fail.
+**Fix.** Started invocations have a part of the higher limit that new ones cannot use. The first attempt gave each service half of the higher limit, and caused
+[keys-7](bug-keys-7-growing-neighbours-fail-started-invocation.md), which has the present rule.
 
 **Test.** `new_invocations_of_other_services_fail_no_started_invocation`.
 

@@ -142,9 +142,12 @@ impl Slots {
 
     /// Returns what these slots count against `max_suspended_bytes` together with `continuation`.
     pub fn compute_suspended_bytes(&self, continuation: &[u8]) -> u64 {
-        continuation.len() as u64
-            + (1 + u64::from(self.live_count)) * SLOT_OVERHEAD_BYTES
-            + self.measure_untaken_outcomes()
+        self.compute_bytes_without_outcomes(continuation) + self.measure_untaken_outcomes()
+    }
+
+    /// Returns the part of [`Self::compute_suspended_bytes`] that no arriving outcome increases.
+    pub fn compute_bytes_without_outcomes(&self, continuation: &[u8]) -> u64 {
+        continuation.len() as u64 + (1 + u64::from(self.live_count)) * SLOT_OVERHEAD_BYTES
     }
 
     /// Returns the size of the outcomes that the guest has not taken or dropped.

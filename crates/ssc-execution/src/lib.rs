@@ -82,6 +82,7 @@ mod services;
 mod speculation;
 mod storage;
 mod stream_repair;
+mod suspension_limit;
 mod task;
 mod timers;
 mod transaction;

@@ -33,6 +33,7 @@ use crate::management::{Instruction, run_instruction, save_preimages};
 use crate::queued_calls::reject_late_call;
 use crate::requests::build_rejection;
 use crate::services::Service;
+use crate::suspension_limit::SuspendedUsage;
 use crate::task::{InvocationKey, Operation, Origin, QueuedCall, QueuedRequest, RequestOrigin, Task};
 use crate::work_limits::WorkLimits;
 
@@ -200,6 +201,10 @@ impl BlockContext<'_> {
         let Step { name, service, mut frame, entry, argument } = step;
         self.charge_module_load(frame.module_id)?;
         let last_old_handle = invocation.slots.last_handle;
+        let previous_bytes = match entry {
+            Entry::Resume(continuation) => Some(invocation.slots.compute_bytes_without_outcomes(continuation)),
+            _ => None,
+        };
         let mut transaction = TransactionState {
             name,
             service,
@@ -224,7 +229,8 @@ impl BlockContext<'_> {
         transaction.effects.events.revokes_subscriptions |= entry == Entry::PostUpgrade;
         let earlier_sequence = self.find_earlier_sequence(frame.origin, *key)?;
         let limits = self.compute_work_limits(earlier_sequence);
-        let mut verdict = self.compute_verdict(&limits, &mut transaction, entry, frame.await_count, end);
+        let mut verdict =
+            self.compute_verdict(&limits, &mut transaction, entry, frame.await_count, previous_bytes, end);
         if frame.module_id != service.module_id
             && !matches!(verdict, Verdict::Discard(_))
             && let Some(failure) = crate::management::check_resumed_transaction(self, frame.module_id, &transaction)?
@@ -337,6 +343,7 @@ impl BlockContext<'_> {
         transaction: &mut TransactionState,
         entry: Entry,
         await_count: u32,
+        previous_bytes: Option<u64>,
         end: End,
     ) -> Verdict {
         let has_committed = await_count > 0;
@@ -361,7 +368,7 @@ impl BlockContext<'_> {
             End::Suspended { continuation, handles, mode } => match transaction.slots.await_handles(&handles, mode) {
                 Ok(missing_count) => {
                     let bytes = transaction.slots.compute_suspended_bytes(&continuation);
-                    if let Err(message) = self.check_suspension(limits, transaction.service.id, bytes, has_committed) {
+                    if let Err(message) = self.check_suspension(limits, transaction.service.id, bytes, previous_bytes) {
                         return discard(FailureReason::LimitExceeded, message);
                     }
                     Verdict::Suspend { continuation, missing_count, bytes }
@@ -378,26 +385,20 @@ impl BlockContext<'_> {
         }
     }
 
-    /// Checks that a service may suspend `bytes` more. For a new invocation, its suspended invocations must not exceed the part
-    /// of `max_suspended_bytes` that is neither used nor reserved for incoming moves. An invocation that has committed may use
-    /// half of a limit that is an eighth higher, so that the new invocations of other services cannot fail it.
+    /// Applies [`SuspendedUsage::admits_suspension`]. For a new invocation, the reservations of incoming moves count as used.
     fn check_suspension(
         &self,
         limits: &WorkLimits,
         service_id: u64,
         bytes: u64,
-        has_committed: bool,
+        previous_bytes: Option<u64>,
     ) -> Result<(), String> {
-        let reserved_bytes = if has_committed { 0 } else { self.state.moves.compute_reserved_suspended_bytes() };
+        let is_started = previous_bytes.is_some();
+        let reserved_bytes = if is_started { 0 } else { self.state.moves.compute_reserved_suspended_bytes() };
         let total_bytes = self.state.invocations.get_total_suspended_bytes() + reserved_bytes;
         let service_bytes = self.state.invocations.get_suspended_bytes(service_id);
         let max_bytes = limits.max_suspended_bytes;
-        let is_within_limit = if has_committed {
-            (total_bytes + bytes).max(2 * (service_bytes + bytes)) <= max_bytes + max_bytes / 8
-        } else {
-            total_bytes + service_bytes + 2 * bytes <= max_bytes
-        };
-        if is_within_limit {
+        if (SuspendedUsage { total_bytes, service_bytes }).admits_suspension(max_bytes, bytes, previous_bytes) {
             return Ok(());
         }
         Err(format!(
