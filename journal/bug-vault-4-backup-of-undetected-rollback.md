@@ -10,6 +10,7 @@
 compare accumulators too, so they also find a group that has reused the indices of lost messages. An outdated head proves nothing, so load causes no refusal.
 
 **Tests.** `comparison_of_heads_finds_a_rollback_before_any_slice_does`, `comparison_of_outdated_heads_finds_no_rollback` and
-`backup_is_refused_if_a_head_proves_a_rollback_that_no_member_reports`.
+`backup_is_refused_if_a_head_proves_a_rollback_that_no_member_reports`. The first fails if the inspection finds nothing, the second if it demands
+equal indices, and the third if `create` skips the comparison.
 
 **Cost.** Up to four more certified reads per group and backup, and two new inspections.

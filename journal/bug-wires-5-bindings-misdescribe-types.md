@@ -9,6 +9,8 @@ Found by a model, as the tester "wires". Each case ended in an error of the clie
 | An enum derives `serde_repr` | It was described by its variant names | It is described as its integer type | `enum_of_serde_repr_is_described_as_its_integer_type` |
 | Three elements are sent for `[u32; 2]` | The length served only the default | `defineFixedArray` throws a `TypeError` | `described_types.test.ts` |
 
+Each test fails if its fix is disabled.
+
 **What remains.** A derive of `serde_tuple` above `#[describe]`, against the order that the manual gives, yields the bindings of a plain struct. The compiler removes that derive before
 the macro runs, so the macro gets the same input as for serde's own derive above it, or for a handwritten `Serialize`. An error or a warning for all three would break correct services.
 

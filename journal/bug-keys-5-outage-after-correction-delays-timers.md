@@ -1,0 +1,20 @@
+# keys-5: after a correction of the clocks, an outage delays timers by its length
+
+**Status.** Open. Two attempts failed. Version 2 has the bug too.
+
+**Found by** a model, as the tester "keys".
+
+**Symptom.** A group restarted with clocks 1 h ahead, and again with correct ones. It then set a timer of 25 s and was down for 35 s. The timer fired 27 s after the
+restart. The delay is at most the lead of timer time, and no timer is lost or early.
+
+**Cause.** While timer time leads, `GroupClock::compute_next` advances it only by served time, so a gap shortens the lead instead. The group sees the same blocks as
+after a real outage, a backward step and the correction of that step, where the gap is no elapsed time.
+
+| Attempt | Result |
+|---|---|
+| Timer time advances by each gap, also while it leads | The timer is as late, because [known-13](bug-known-13-restart-with-clocks-ahead.md) postpones it by that jump |
+| The same, without postponement | The timer is on time, but three tests of `clock.rs` find early timers, one of them after a corrected backward step |
+
+**Not tried.** A jump could record the lead at which it began, and postpone earlier timers only by the lead that was added since they were set. That needs a range of
+timers per correction. Each corrected backward step and each further wrong start would also add to the lead, which keeps `get_time_ms()` wrong and refuses moves.
+Firing by block time alone is no option, because a sleep must advance `get_time_ms()` by its duration.
