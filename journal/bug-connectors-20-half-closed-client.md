@@ -11,4 +11,5 @@ next write.
 
 **Test.** `half_closed_client_gets_its_response_unless_that_is_a_stream` in `ssc-cli`.
 
-**Cost.** The request of a departed client holds its connection until its outcome or the timeout. A subscriber must not half-close. No attempt failed.
+**Cost.** The request of a departed client holds its connection until its outcome or the timeout, within the bound of
+[links-1](bug-links-1-aborted-requests-hold-connections.md). A subscriber must not half-close. No attempt failed.

@@ -75,6 +75,13 @@ impl Drop for BodyPermit {
 /// Counts one connection until it is dropped.
 pub(crate) struct ConnectionPermit(Arc<ClientTable>, IpAddr);
 
+impl ConnectionPermit {
+    /// Returns the number of connections of the address, including this one.
+    pub(crate) fn get_connection_count(&self) -> u32 {
+        self.0.get_slot(self.1).connection_count.load(Relaxed)
+    }
+}
+
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
         self.0.get_slot(self.1).connection_count.fetch_sub(1, Relaxed);

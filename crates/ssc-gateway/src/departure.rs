@@ -1,37 +1,34 @@
-//! Detects the subscribers that have closed their connection.
+//! Detects the clients that have closed their connection.
 //!
 //! A client that closes only its sending direction still reads its response, and a socket cannot tell it from one that has
-//! left. So the end of the input ends only a response that is a stream, which would otherwise last until its next write.
+//! left. So the server decides when the end of the input ends the connection.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader, ReadBuf};
 
-/// A connection whose flush fails at the end of the input, while `is_streaming` is set.
-pub(crate) struct DepartureDetector<S> {
+/// A connection whose flush fails at the end of the input, while `is_enabled` returns `true`.
+pub(crate) struct DepartureDetector<S, F> {
     /// The buffer keeps the first byte of a pipelined request. Larger reads bypass it.
     stream: BufReader<S>,
-    is_streaming: Arc<AtomicBool>,
+    is_enabled: F,
 }
 
-impl<S: AsyncRead> DepartureDetector<S> {
-    pub(crate) fn new(stream: S, is_streaming: Arc<AtomicBool>) -> Self {
-        Self { stream: BufReader::with_capacity(1, stream), is_streaming }
+impl<S: AsyncRead, F> DepartureDetector<S, F> {
+    pub(crate) fn new(stream: S, is_enabled: F) -> Self {
+        Self { stream: BufReader::with_capacity(1, stream), is_enabled }
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for DepartureDetector<S> {
+impl<S: AsyncRead + Unpin, F: Unpin> AsyncRead for DepartureDetector<S, F> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_read(context, buffer)
     }
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for DepartureDetector<S> {
+impl<S: AsyncRead + AsyncWrite + Unpin, F: Fn() -> bool + Unpin> AsyncWrite for DepartureDetector<S, F> {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.stream).poll_write(context, bytes)
     }
@@ -50,7 +47,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for DepartureDetector<S> {
 
     /// With `half_close`, hyper does not read during a response, but it flushes whenever its connection is polled.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        if self.is_streaming.load(Relaxed)
+        if (self.is_enabled)()
             && let Poll::Ready([]) = Pin::new(&mut self.stream).poll_fill_buf(context)?
         {
             return Poll::Ready(Err(ErrorKind::ConnectionAborted.into()));

@@ -29,6 +29,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tower_http::add_extension::AddExtension;
 
+use crate::admission::ConnectionPermit;
 use crate::departure::DepartureDetector;
 use crate::routes::{Context, PeerAddress, build_router};
 use crate::{GatewayError, GatewaySettings, TlsFiles};
@@ -39,6 +40,10 @@ const MAX_CONNECTION_AGE: Duration = Duration::from_secs(300);
 const MAX_READ_BUFFER_BYTES: usize = 32 << 10;
 /// The delay after `accept` has failed, usually for lack of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// A request outlasts the end of its input only while its address has at most `max_client_connection_count` divided by
+/// this. So aborted requests leave the other connections to the open ones.
+const HALF_CLOSED_DIVISOR: u32 = 4;
 
 /// Subscribers reconnect together after a restart. The kernel may lower this.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -96,11 +101,18 @@ impl Gateway {
             let is_proxy = settings.trusted_proxies.contains(&peer);
             let max_count = if is_proxy { u32::MAX } else { settings.max_client_connection_count };
             let Some(client_permit) = self.context.clients.admit_connection(peer, max_count) else { continue };
-            let connection = Connection { router: router.clone(), peer, timeout: settings.timeout, lease_duration };
+            let connection = Connection {
+                router: router.clone(),
+                peer,
+                timeout: settings.timeout,
+                lease_duration,
+                client_permit,
+                max_half_closed_count: settings.max_client_connection_count / HALF_CLOSED_DIVISOR,
+            };
             let tls_acceptor = self.tls_acceptor.clone();
             tokio::spawn(async move {
                 connection.serve_stream(stream, tls_acceptor).await;
-                drop((permit, client_permit));
+                drop(permit);
             });
         }
     }
@@ -112,6 +124,8 @@ struct Connection {
     peer: IpAddr,
     timeout: Duration,
     lease_duration: Duration,
+    client_permit: ConnectionPermit,
+    max_half_closed_count: u32,
 }
 
 impl Connection {
@@ -128,12 +142,19 @@ impl Connection {
 
     async fn serve_http(self, stream: impl AsyncRead + AsyncWrite + Unpin) {
         let router = TowerToHyperService::new(AddExtension::new(self.router, PeerAddress(self.peer)));
-        let is_streaming = Arc::new(AtomicBool::new(false));
-        let mut stream = DepartureDetector::new(stream, is_streaming.clone());
+        let (is_pending, is_streaming) = (AtomicBool::new(false), AtomicBool::new(false));
+        // The stream of a departed client would last until its next write, and its request until the outcome.
+        let mut stream = DepartureDetector::new(stream, || {
+            is_streaming.load(Relaxed)
+                || (is_pending.load(Relaxed) && self.client_permit.get_connection_count() > self.max_half_closed_count)
+        });
         let service = service_fn(|request| {
             is_streaming.store(false, Relaxed);
-            let response = router.call(request);
-            response.inspect_ok(|response| is_streaming.store(response.body().size_hint().exact().is_none(), Relaxed))
+            is_pending.store(true, Relaxed);
+            router.call(request).inspect_ok(|response| {
+                is_pending.store(false, Relaxed);
+                is_streaming.store(response.body().size_hint().exact().is_none(), Relaxed);
+            })
         });
         let mut builder = http1::Builder::new();
         builder.half_close(true);

@@ -360,3 +360,25 @@ fn half_closed_client_gets_its_response_unless_that_is_a_stream() {
     let response = read_after_shutdown(send_head(&format!("/v1/events/{}", service.name)));
     assert!(!response.contains("\n:\n"), "{response}");
 }
+
+#[test]
+fn aborted_requests_hold_at_most_a_quarter_of_the_connections_of_their_address() {
+    let cluster = Cluster::start(1, 1);
+    let service = cluster.deploy("test", 0, TEST_MODULE);
+    let gateway = Gateway::start(&cluster, &["--max-client-connections=8", "--timeout-s=3600"]);
+    let (client, key) = (cluster.create_client(), cluster.load_key());
+    let call = build_call(&service.name, "append_after_sleep", &("line", 3_600_000)).unwrap();
+    let streams = [(); 8].map(|()| {
+        let body = codec::encode(client.prepare_update(&key, call.clone()).get_request());
+        let head =
+            format!("POST /v1/requests?group=0 HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n", body.len());
+        let mut stream = gateway.connect();
+        stream.write_all(&[head.as_bytes(), &body].concat()).unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        stream.set_nonblocking(true).unwrap();
+        stream
+    });
+    wait_until("the gateway has closed 6 connections", || {
+        streams.iter().filter(|stream| matches!(stream.peek(&mut [0]), Ok(0))).count() >= 6
+    });
+}
