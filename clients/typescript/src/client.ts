@@ -264,25 +264,53 @@ export class Client {
   private async runRead(service: string, action: Uint8Array, options: QueryOptions) {
     const [limits, isSigned] = [this.createLimits(options), !options.isAnonymous && !!this.options.signer];
     const group = await this.routes.routeService(service);
-    // A read on a learned route keeps time for a second request, after a check of that route.
-    if (!this.gateways.failedGroups.has(group) && group !== (await routeService(this.options.clusterKeys, service))) {
-      try {
-        const response = await this.runOperation({ group, action, isSigned }, this.createStepLimits(limits));
-        if (response.outcome.kind !== "moved") return response;
-      } catch (error) {
-        if (!(error instanceof UnknownOutcomeError) || limits.signal?.aborted) throw error;
-      }
+    if (this.gateways.failedGroups.has(group) || group === (await routeService(this.options.clusterKeys, service))) {
+      return this.runOperation({ group: await this.findGroup(service, limits), action, isSigned }, limits);
     }
-    return this.runOperation({ group: await this.findGroup(service, limits), action, isSigned }, limits);
+    // A slow read on a learned route continues while that route is checked. Only another group replaces it.
+    const [operation, readController, checkController] = [
+      { group, action, isSigned },
+      new AbortController(),
+      new AbortController(),
+    ];
+    let nextGroup: number | undefined;
+    const abortStaleRead = async () => {
+      const checkedGroup = operation.group;
+      const host = await this.checkRoute(service, checkedGroup, { ...limits, signal: checkController.signal });
+      if (host === operation.group || host === checkedGroup || checkController.signal.aborted) return;
+      nextGroup = host;
+      readController.abort();
+    };
+    const timer = setTimeout(
+      () => void abortStaleRead().catch((error: unknown) => readController.abort(error)),
+      this.timeoutMs / STEP_TIMEOUT_DIVISOR,
+    );
+    const signal = AbortSignal.any([readController.signal, ...(limits.signal ? [limits.signal] : [])]);
+    try {
+      const response = await this.runOperation(operation, { ...limits, signal });
+      if (nextGroup === undefined) return response;
+      response.exchange.close();
+    } catch (error) {
+      if (nextGroup === undefined) throw error;
+    } finally {
+      clearTimeout(timer);
+      checkController.abort();
+    }
+    return this.runOperation({ group: nextGroup, action, isSigned }, limits);
+  }
+
+  /** Returns the group for `service`, after a check of its route if that group has failed. */
+  private async findGroup(service: string, limits: OperationLimits): Promise<number> {
+    const group = await this.routes.routeService(service);
+    return this.gateways.failedGroups.has(group) ? this.checkRoute(service, group, limits) : group;
   }
 
   /**
-   * Returns the group for `service`. A group that has failed cannot report that the service has left it, so the client then
+   * Returns the group for `service`. A `group` that has failed cannot report that the service has left it, so the client
    * follows the routes from the group to which the name hashes. The learned route stays unless they end at another group.
    */
-  private async findGroup(service: string, operationLimits: OperationLimits): Promise<number> {
-    const [group, keys] = [await this.routes.routeService(service), this.options.clusterKeys];
-    if (!this.gateways.failedGroups.has(group)) return group;
+  private async checkRoute(service: string, group: number, operationLimits: OperationLimits): Promise<number> {
+    const keys = this.options.clusterKeys;
     const action = encodeCall(ActionKind.Query, service, "authorize_subscription", new Uint8Array());
     const limits = this.createStepLimits(operationLimits);
     let host = await routeService(keys, service);

@@ -90,6 +90,29 @@ test("a learned route to a stopped group is replaced only if the original group 
   assert.equal(await client.update(counter.add(1n)), 2n);
 });
 
+test("a slow read of a moved service is sent once", async (context) => {
+  const counter = await deployCounter("dev/slow");
+  const original = await ssc.routeService(clusterKeys, "dev/slow");
+  await cluster.runCommand("service", "move", "dev/slow", `--group=${1 - original}`);
+  let [isSlow, readCount, reportProbe] = [false, 0, () => {}];
+  const probe = new Promise<void>((resolve) => (reportProbe = resolve));
+  const proxy = await startProxy(context, cluster.ready.gateway, async (relayRequest, body) => {
+    const response = new Response(Buffer.from(await relayRequest()));
+    if (body.includes("authorize_subscription")) {
+      reportProbe();
+    } else if (isSlow) {
+      readCount++;
+      await probe;
+    }
+    return response;
+  });
+  const client = createClient({ gateways: [proxy], timeoutMs: 20_000, attemptTimeoutMs: 20_000 });
+  await client.query(counter.getCount());
+  isSlow = true;
+  assert.equal(await client.query(counter.getCount()), 0n);
+  assert.equal(readCount, 1);
+});
+
 test("a stored request for an added group does not need an unrelated group", async (context) => {
   const [counter, client] = [await deployCounter("dev/stored"), createClient()];
   await cluster.runCommand("cluster", "grow", "--groups=3");

@@ -20,8 +20,6 @@ pub struct PreparedRequest {
     id: RequestId,
     action_digest: Digest,
     pub(crate) flow: FlowIndex,
-    /// Whether it was signed elsewhere or earlier, so that it may have run before this client got it.
-    is_stored: bool,
 }
 
 impl PreparedRequest {
@@ -52,7 +50,7 @@ impl PreparedRequest {
             key.map(|key| Authentication { signer: key.get_public_key(), signature: Signature::default(), options });
         let mut request = Request { nonce, expiry, action, authentication };
         request.expiry = request.get_delegation().map_or(expiry, |delegation| expiry.min(delegation.terms.expiry));
-        let mut prepared = Self { is_stored: false, ..Self::from_request(cluster, group, request) };
+        let mut prepared = Self::from_request(cluster, group, request);
         if let Some((key, authentication)) = key.zip(Arc::make_mut(&mut prepared.request).authentication.as_mut()) {
             authentication.signature = key.sign(&prepared.id.build_statement(cluster, group));
         }
@@ -70,7 +68,7 @@ impl PreparedRequest {
     pub fn from_request(cluster: ClusterId, group: GroupId, request: Request) -> Self {
         let reference = request.compute_reference();
         let id = reference.compute_id(cluster, group, request.get_sender());
-        Self { group, request: request.into(), id, action_digest: reference.action_digest, flow: 0, is_stored: true }
+        Self { group, request: request.into(), id, action_digest: reference.action_digest, flow: 0 }
     }
 
     /// Sends the request in `flow`. Only an overload of the default, flow 0, makes the client hold back other requests.
@@ -99,9 +97,13 @@ impl PreparedRequest {
     }
 
     /// Returns the error for this request, which is invalid in the cluster of `registry`. A restore changes the cluster
-    /// ID, so there a stored request that has run is invalid too.
+    /// ID, so there a request that has run is invalid too, unless it is signed for the new ID.
     pub(crate) fn build_invalid_error(&self, registry: &Registry, cause: String) -> ClientError {
-        if !self.is_stored || self.is_read_only() || registry.restored_from.is_none() {
+        let is_signed_for_cluster = || {
+            let mut statements = self.request.iter_signed_statements(registry.cluster, self.group, &self.id);
+            statements.next().is_none_or(|statement| ssc_crypto::verify_signature(&statement))
+        };
+        if self.is_read_only() || registry.restored_from.is_none() || is_signed_for_cluster() {
             return ClientError::Invalid(cause);
         }
         let cause = format!("the request may have run before the cluster was restored, and is invalid now: {cause}");

@@ -46,18 +46,25 @@ async fn lookup_proves_an_absence_only_to_the_account_and_group_of_the_request()
 }
 
 #[tokio::test]
-async fn stored_update_is_never_invalid_in_a_restored_cluster() {
+async fn stored_update_is_invalid_in_a_restored_cluster_only_if_it_is_signed_for_it() {
     let (mut registry, groups) = start_cluster(&[1], BLOCK_INTERVAL);
     registry.restored_from =
         Some(Restoration { backup: Digest([1; 32]), version: 1, max_request_expiry: Timestamp(0) });
     groups[0].lock_script().behaviours.fill(Behaviour::Decline(DeclineReason::Invalid("signature".into())));
     let client = create_client(&registry, ClientSettings::default());
     let request = client.prepare_update(&SigningKey::from_seed([1; 32]), build_echo());
+    let submit_stored_update = async |signed_cluster: ClusterId, group: GroupId| {
+        let Request { action, nonce, expiry, .. } = request.get_request().clone();
+        let key = SigningKey::from_seed([1; 32]);
+        let update = PreparedRequest::new(signed_cluster, group, Some(&key), action, nonce, expiry);
+        client.submit(PreparedRequest::from_request(registry.cluster, group, update.get_request().clone())).await
+    };
     // The group of the request may have been added after the backup.
     for group in [0, 1].map(GroupId) {
-        let stored_request = PreparedRequest::from_request(registry.cluster, group, request.get_request().clone());
-        let result = client.submit(stored_request).await;
+        let result = submit_stored_update(ClusterId(registry.cluster.0.map(|byte| !byte)), group).await;
         assert!(matches!(result, Err(ClientError::Unknown { .. })), "{result:?}");
+        let result = submit_stored_update(registry.cluster, group).await;
+        assert!(matches!(result, Err(ClientError::Invalid(_))), "{result:?}");
     }
     assert_eq!(client.submit(request).await, Err(ClientError::Invalid("signature".into())));
 }
@@ -220,4 +227,20 @@ async fn other_groups_are_asked_for_the_addresses_of_a_silent_or_foreign_group()
             }
         }
     }
+}
+
+#[tokio::test]
+async fn slow_read_of_a_moved_service_is_signed_once() {
+    let (registry, groups) = start_cluster(&[1, 1], BLOCK_INTERVAL);
+    let client = create_client(&registry, ClientSettings { timeout: Duration::from_secs(24), ..Default::default() });
+    let original = client.route_service(&build_echo().service);
+    let host = &groups[1 - original.to_index()];
+    groups[original.to_index()].lock_script().behaviours.fill(build_moved(GroupId(1 - original.0)));
+    client.query(None, build_echo()).await.unwrap();
+    // The route is checked after 6 s.
+    host.lock_script().behaviours.fill(Behaviour::Delay(Duration::from_secs(7)));
+    let (key, mut request_count) = (SigningKey::from_seed([1; 32]), 0);
+    let (group, action) = (client.route_service(&build_echo().service), Action::Query(build_echo()));
+    client.run_observed_action(&key, group, action, |_| request_count += 1).await.unwrap();
+    assert_eq!(request_count, 1);
 }

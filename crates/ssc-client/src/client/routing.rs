@@ -101,6 +101,18 @@ impl Client {
         group
     }
 
+    /// Checks the route of `service` once, after one step. Returns its new group, and stays pending if that is `group`.
+    pub(super) async fn wait_for_route_change(
+        &self,
+        service: &ServiceName,
+        group: GroupId,
+        deadline: Instant,
+    ) -> GroupId {
+        self.wait_for_duration(self.0.settings.timeout / STEP_TIMEOUT_DIVISOR).await;
+        let host = self.check_route(service, group, deadline).await;
+        if host == group { std::future::pending().await } else { host }
+    }
+
     /// Returns the deadline of a step that must leave time for another one before `deadline`.
     pub(super) fn compute_step_deadline(&self, deadline: Instant) -> Instant {
         deadline.min(Instant::now() + self.0.settings.timeout / STEP_TIMEOUT_DIVISOR)

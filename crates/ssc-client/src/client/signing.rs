@@ -177,7 +177,7 @@ impl Client {
         mut on_prepared: impl FnMut(&PreparedRequest),
     ) -> Result<(CertifiedOutcome, Attachments), ClientError> {
         let (deadline, service) = (self.compute_deadline(), action.get_service());
-        // A read on a learned route keeps time for a second request, after a check of that route.
+        // A read on a learned route has that route checked once, if its request is slow or fails.
         let mut may_check_route =
             action.is_read() && service.is_some_and(|service| self.get_registry().route_service(service) != group);
         // The error of the first request, and whether that request can still run.
@@ -201,13 +201,26 @@ impl Client {
                 let (proof_responder, proof) = needs_proof.then(oneshot::channel).unzip();
                 let responders = Responders { proof: proof_responder, lease: lease_responder };
                 let (signer, reference) = (key.filter(|_| action.is_read()), request.get_reference());
-                let deadline = if may_check_route { self.compute_step_deadline(deadline) } else { deadline };
                 let certified = self.run_operation(request, signer, responders, deadline).await?;
                 let lease = lease.and_then(|mut lease| lease.try_recv().ok());
                 let proof = proof.and_then(|mut proof| proof.try_recv().ok());
                 Ok((self.require_completion(certified, || reference)?, Attachments { lease, proof }))
             };
-            let error = match result.await {
+            let route_change = async {
+                match service.filter(|_| may_check_route) {
+                    Some(service) => Box::pin(self.wait_for_route_change(service, group, deadline)).await,
+                    None => std::future::pending().await,
+                }
+            };
+            let result = tokio::select! {
+                biased;
+                result = result => result,
+                next_group = route_change => {
+                    (group, may_check_route) = (next_group, false);
+                    continue;
+                }
+            };
+            let error = match result {
                 Ok(success) => {
                     return match first_failure {
                         Some((first_error, true)) if leaves_key_free(&success.0.outcome) => Err(first_error),
@@ -218,6 +231,7 @@ impl Client {
             };
             if std::mem::take(&mut may_check_route)
                 && matches!(error, ClientError::Unknown { .. } | ClientError::Unavailable { .. })
+                && Instant::now() < deadline
             {
                 continue;
             }
