@@ -12,8 +12,8 @@ pub use plan::{Read, ReadPlan, plan_reads};
 use smallvec::SmallVec;
 use ssc_runtime::{End, Entry, Method, MethodKind, Module};
 use ssc_types::{
-    Action, CallOutcome, Caller, Digest, FailureReason, MethodCall, RejectionReason, Request, RequestOutcome,
-    StateError, SubscriptionRequest, UnknownReason, prefetch_value,
+    Action, CallOutcome, Caller, Digest, FailureReason, Inspection, MethodCall, RejectionReason, Request,
+    RequestOutcome, StateError, SubscriptionRequest, UnknownReason, prefetch_value,
 };
 
 use crate::ExecutionError;
@@ -111,6 +111,18 @@ fn prefetch_queries(context: &BlockContext, reads: &[Read], services: &[QueriedS
     reads.iter().filter_map(|read| read.request.action.get_query()?.argument.first()).for_each(prefetch_value);
 }
 
+/// Returns whether the read `request` is answered only once. The inspections of a backup reply the same to any key, so a
+/// replay reveals nothing, and they must work at `max_outcome_bytes`.
+fn needs_record(request: &Request) -> bool {
+    request.authentication.is_some()
+        && !matches!(
+            request.action,
+            Action::Inspect(
+                Inspection::HasReceivedFrom(_) | Inspection::ListStreamHeads | Inspection::FindBrokenStream(_)
+            )
+        )
+}
+
 /// Returns the answer to a query or lookup that has expired, has been answered before, or cannot be recorded.
 pub fn check_freshness(
     context: &mut BlockContext,
@@ -125,11 +137,10 @@ pub fn check_freshness(
     if context.time > origin.expiry {
         return Ok(Some(expired_outcome));
     }
-    if request.authentication.is_some() && !context.state.requests.usage.has_capacity(true) {
+    if needs_record(request) && !context.state.requests.usage.has_capacity(true) {
         return Ok(Some(RequestOutcome::Unknown(UnknownReason::Overloaded)));
     }
-    let is_replayed =
-        request.authentication.is_some() && context.state.requests.has_answered_read(context.tree, origin)?;
+    let is_replayed = needs_record(request) && context.state.requests.has_answered_read(context.tree, origin)?;
     Ok(is_replayed.then_some(RequestOutcome::Unknown(UnknownReason::Replayed)))
 }
 
@@ -186,7 +197,7 @@ fn answer_read(
             return Ok(true);
         }
     }
-    if request.authentication.is_some() {
+    if needs_record(request) {
         context.state.requests.record_answered_read(origin);
     }
     Ok(true)

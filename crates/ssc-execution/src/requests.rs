@@ -7,8 +7,8 @@ mod replies;
 mod usage;
 
 use ssc_types::{
-    AUTHORIZATION_METHOD, Action, CallOutcome, MAX_INSPECTION_BYTES, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES,
-    MAX_SERVICE_NAME_BYTES, Rejection, RejectionReason, Request, SubscriptionRequest, codec,
+    AUTHORIZATION_METHOD, Action, CallOutcome, Inspection, MAX_INSPECTION_BYTES, MAX_LIST_BYTES, MAX_MODULE_BYTES,
+    MAX_PAYLOAD_BYTES, MAX_SERVICE_NAME_BYTES, Rejection, RejectionReason, Request, SubscriptionRequest, codec,
 };
 
 pub use self::ledger::RequestLedger;
@@ -48,6 +48,9 @@ pub fn validate_request(request: &Request) -> Result<(), RequestError> {
             ("module", wasm.len(), MAX_MODULE_BYTES)
         }
         Action::Manage { command, .. } => command.measure_size(),
+        Action::Inspect(Inspection::FindBrokenStream(_)) => {
+            ("list of stream heads", request.measure_queued_bytes(), MAX_LIST_BYTES)
+        }
         Action::Inspect(inspection) => ("inspection", codec::compute_encoded_size(inspection), MAX_INSPECTION_BYTES),
         Action::PinModule { namespace, .. } => ("namespace", namespace.len(), MAX_SERVICE_NAME_BYTES),
         Action::Lookup(_) | Action::Delete(_) | Action::Abort { .. } | Action::PermitMove(_) | Action::StartMove(_) => {

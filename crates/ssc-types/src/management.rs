@@ -11,7 +11,7 @@ use crate::{
 /// The maximum number of controllers of a service.
 pub const MAX_CONTROLLER_COUNT: usize = 16;
 
-/// The maximum size of an encoded [`Inspection`].
+/// The maximum size of an encoded [`Inspection`] that has no list.
 pub const MAX_INSPECTION_BYTES: usize = 1024;
 
 /// Changes one service. It runs in order with the service's requests, and replies with null unless stated otherwise.

@@ -289,3 +289,28 @@ fn random_rollbacks_and_repairs_give_each_call_its_own_response_or_an_unknown_ou
     }
     assert!(unknown_count > 0, "no repair has ended a call");
 }
+
+#[test]
+fn inspections_of_a_backup_need_no_capacity_for_outcomes() {
+    let (mut cluster, [_]) = Cluster::with_services(Limits { max_outcome_bytes: 4000, ..build_limits() }, [0]);
+    let mut is_overloaded = |inspection| {
+        let id = cluster.submit_action(GroupId(0), Some(USER), Action::Inspect(inspection));
+        cluster.wait_for_outcome(id) == RequestOutcome::Unknown(UnknownReason::Overloaded)
+    };
+    assert!((0..100).any(|_| is_overloaded(Inspection::ListModules(None))));
+    assert!(!is_overloaded(Inspection::ListStreamHeads));
+    assert!(!is_overloaded(Inspection::FindBrokenStream(Vec::new())));
+    assert!(!is_overloaded(Inspection::HasReceivedFrom(GroupId(0))));
+    assert!(is_overloaded(Inspection::ListModules(None)));
+}
+
+#[test]
+fn one_inspection_takes_a_head_of_every_group() {
+    let (mut cluster, [_]) = Cluster::with_services(build_limits(), [0]);
+    let mut is_valid = |head_count| {
+        let inspection = Inspection::FindBrokenStream(vec![(GroupId(1000), vec![0; 128].into()); head_count]);
+        ssc_execution::validate_request(&cluster.build_request(Some(USER), Action::Inspect(inspection))).is_ok()
+    };
+    assert!(is_valid(MAX_GROUP_COUNT));
+    assert!(!is_valid(8 * MAX_GROUP_COUNT));
+}
