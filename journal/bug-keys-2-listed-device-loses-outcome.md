@@ -1,6 +1,6 @@
 # keys-2: an admitted device loses its outcome if the checked value lists it
 
-**Status.** Open. It is fixed for an unchanged value and a trial that awaits. The trials cannot decide the rest, which stays withheld.
+**Status.** Open. It is fixed for an unchanged value and a trial that awaits. The trials cannot decide the rest, which stays withheld. [admitted_device_in_profile_is_withheld.py](../known-bugs/keys/admitted_device_in_profile_is_withheld.py) is expected to fail.
 
 **Found by** a model, as the tester "keys".
 

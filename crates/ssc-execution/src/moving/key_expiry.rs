@@ -43,9 +43,20 @@ pub(super) fn schedule_key_staging(context: &mut BlockContext, service_id: u64) 
 }
 
 /// Undoes [`schedule_key_staging`], but not the conversions so far.
-pub(super) fn cancel_key_staging(context: &mut BlockContext, service_id: u64) {
-    context.tree.delete(&build_handoff_time_key(service_id));
-    advance_cursor(context, Table::StagedKeyCursor, service_id, None);
+pub(super) fn cancel_key_staging(
+    context: &mut BlockContext,
+    service_ids: impl Iterator<Item = u64>,
+) -> Result<(), StateError> {
+    for service_id in service_ids {
+        context.tree.delete(&build_handoff_time_key(service_id));
+        advance_cursor(context, Table::StagedKeyCursor, service_id, None);
+    }
+    update_staged_key_flag(context)
+}
+
+fn update_staged_key_flag(context: &mut BlockContext) -> Result<(), StateError> {
+    context.state.moves.has_staged_keys = !list_cursors(context, Table::StagedKeyCursor)?.is_empty();
+    Ok(())
 }
 
 /// Converts the expiries of the next keys of installed and of retained services.
@@ -89,6 +100,5 @@ pub(super) fn convert_key_expiries(context: &mut BlockContext) -> Result<(), Sta
             return Ok(());
         }
     }
-    context.state.moves.has_staged_keys = !list_cursors(context, Table::StagedKeyCursor)?.is_empty();
-    Ok(())
+    update_staged_key_flag(context)
 }

@@ -93,7 +93,7 @@ pub(super) fn release_batch(
         return release_messages(context, destination, batch_id, u64::MAX).map(|()| false);
     };
     context.tree.delete(&key);
-    retained.iter_service_ids().for_each(|id| cancel_key_staging(context, id));
+    cancel_key_staging(context, retained.iter_service_ids())?;
     if is_installed {
         retained.services.iter().for_each(|service| start_reclaiming(context, service));
         for (name, service_id) in &retained.former_states {

@@ -201,8 +201,8 @@ fn random_workloads_fit_small_disks_and_lose_no_call() {
 
 #[test]
 fn calls_that_wait_for_random_pauses_delay_no_other_call() {
-    // In seed 17, a source copies declined calls for a long time.
-    for seed in read_seeds(3).chain([17]) {
+    // In seed 17, a source copies declined calls for a long time. In seed 7, a move is confirmed while its keys wait for space.
+    for seed in read_seeds(3).chain([7, 17]) {
         println!("seed {seed}");
         let (mut cluster, [services @ .., first, second, third]) =
             start_cluster([0, 0, 1, 1, 2, 2, 0, 1, 2], &[0, 1, 2][..1 + seed as usize % GROUP_COUNT]);
