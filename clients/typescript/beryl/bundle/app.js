@@ -1316,23 +1316,50 @@ var Client = class {
   async runRead(service, action, options) {
     const [limits, isSigned] = [this.createLimits(options), !options.isAnonymous && !!this.options.signer];
     const group = await this.routes.routeService(service);
-    if (!this.gateways.failedGroups.has(group) && group !== await routeService(this.options.clusterKeys, service)) {
-      try {
-        const response = await this.runOperation({ group, action, isSigned }, this.createStepLimits(limits));
-        if (response.outcome.kind !== "moved") return response;
-      } catch (error) {
-        if (!(error instanceof UnknownOutcomeError) || limits.signal?.aborted) throw error;
-      }
+    if (this.gateways.failedGroups.has(group) || group === await routeService(this.options.clusterKeys, service)) {
+      return this.runOperation({ group: await this.findGroup(service, limits), action, isSigned }, limits);
     }
-    return this.runOperation({ group: await this.findGroup(service, limits), action, isSigned }, limits);
+    const [operation, readController, checkController] = [
+      { group, action, isSigned },
+      new AbortController(),
+      new AbortController()
+    ];
+    let nextGroup;
+    const abortStaleRead = async () => {
+      const checkedGroup = operation.group;
+      const host = await this.checkRoute(service, checkedGroup, { ...limits, signal: checkController.signal });
+      if (host === operation.group || host === checkedGroup || checkController.signal.aborted) return;
+      nextGroup = host;
+      readController.abort();
+    };
+    const timer = setTimeout(
+      () => void abortStaleRead().catch((error) => readController.abort(error)),
+      this.timeoutMs / STEP_TIMEOUT_DIVISOR
+    );
+    const signal = AbortSignal.any([readController.signal, ...limits.signal ? [limits.signal] : []]);
+    try {
+      const response = await this.runOperation(operation, { ...limits, signal });
+      if (nextGroup === void 0) return response;
+      response.exchange.close();
+    } catch (error) {
+      if (nextGroup === void 0) throw error;
+    } finally {
+      clearTimeout(timer);
+      checkController.abort();
+    }
+    return this.runOperation({ group: nextGroup, action, isSigned }, limits);
+  }
+  /** Returns the group for `service`, after a check of its route if that group has failed. */
+  async findGroup(service, limits) {
+    const group = await this.routes.routeService(service);
+    return this.gateways.failedGroups.has(group) ? this.checkRoute(service, group, limits) : group;
   }
   /**
-   * Returns the group for `service`. A group that has failed cannot report that the service has left it, so the client then
+   * Returns the group for `service`. A `group` that has failed cannot report that the service has left it, so the client
    * follows the routes from the group to which the name hashes. The learned route stays unless they end at another group.
    */
-  async findGroup(service, operationLimits) {
-    const [group, keys] = [await this.routes.routeService(service), this.options.clusterKeys];
-    if (!this.gateways.failedGroups.has(group)) return group;
+  async checkRoute(service, group, operationLimits) {
+    const keys = this.options.clusterKeys;
     const action = encodeCall(ActionKind.Query, service, "authorize_subscription", new Uint8Array());
     const limits = this.createStepLimits(operationLimits);
     let host = await routeService(keys, service);
