@@ -1,10 +1,12 @@
 //! The calls that have ended with an unknown outcome, and may still be queued, held or forwarded.
 //!
 //! Their caller has no slot for them, so its group records their callees. The next move of the caller sends its fence to those too.
+//! Its hold then replaces the records, so a further move covers the callees that have not answered that fence.
 
 use ssc_types::{Bytes, HashRanges, ServiceName, StateError, StateWrite};
 
 use super::build_prefix_end;
+use super::holds::list_held_callees;
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
 use crate::keys::{Table, read_key_number, scan_records};
@@ -26,6 +28,22 @@ fn write_ended_call(context: &mut BlockContext, call: EndedCall) {
 pub(super) fn install_ended_calls(context: &mut BlockContext, callers: &HashRanges, calls: Vec<EndedCall>) {
     let calls = calls.into_iter().filter(|[caller_hash, _]| callers.contains_hash(*caller_hash));
     calls.for_each(|call| write_ended_call(context, call));
+}
+
+/// Deletes the records of `callers`, and returns what their handoff carries.
+pub(super) fn hand_off_ended_calls(
+    context: &mut BlockContext,
+    callers: &HashRanges,
+) -> Result<Vec<EndedCall>, StateError> {
+    let mut calls = take_ended_calls(context, callers)?;
+    // The destination starts one hold for all `callers`, so any of their hashes represents them.
+    if let Some(caller_range) = callers.get_ranges().first() {
+        // A hold of callers has single callees, so only adjacent hashes form a range.
+        for range in list_held_callees(context, callers).get_ranges() {
+            calls.extend((range.first..=range.last).map(|callee_hash| [caller_range.first, callee_hash]));
+        }
+    }
+    Ok(calls)
 }
 
 /// Deletes and returns the records of `callers`.

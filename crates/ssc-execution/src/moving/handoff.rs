@@ -9,7 +9,7 @@ use ssc_types::{
 };
 
 use super::conditions::request_conditions;
-use super::ended_calls::take_ended_calls;
+use super::ended_calls::hand_off_ended_calls;
 use super::former_states::{hand_off_former_states, prepare_former_states};
 use super::messages::SourceMessage;
 use super::relays::{RelayTarget, build_moved_caller_key, create_relay, take_foreign_request, write_relay};
@@ -135,7 +135,7 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
     retain_batch(context, outgoing, &services)?;
     services.iter_mut().try_for_each(|moved| detach_service(context, moved, destination))?;
     hand_off_former_states(context, outgoing)?;
-    let ended_calls = take_ended_calls(context, &names)?;
+    let ended_calls = hand_off_ended_calls(context, &names)?;
     if !ended_calls.is_empty() {
         send_to_destination(context, outgoing, SourceMessage::EndedCalls(ended_calls));
     }

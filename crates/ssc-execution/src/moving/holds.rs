@@ -178,6 +178,12 @@ pub(super) fn find_unfinished_hold(context: &BlockContext, names: &HashRanges) -
     context.state.moves.holds.values().find(is_affected).map(|hold| hold.peer)
 }
 
+/// Returns the callees for which a hold of one of `callers` still awaits its fence.
+pub(super) fn list_held_callees(context: &BlockContext, callers: &HashRanges) -> HashRanges {
+    let holds = context.state.moves.holds.values().filter(|hold| hold.get_callers().has_overlap(callers));
+    holds.flat_map(|hold| hold.callees.get_ranges()).copied().collect()
+}
+
 /// Stores the call if a hold applies to it, and otherwise returns it. A call that was held before keeps its `sequence`.
 #[inline]
 pub(super) fn hold_call(

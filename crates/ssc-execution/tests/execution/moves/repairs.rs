@@ -292,6 +292,46 @@ fn moved_caller_does_not_overtake_the_calls_that_a_repair_has_ended() {
 }
 
 #[test]
+fn caller_that_moves_repeatedly_does_not_overtake_the_calls_that_a_repair_has_ended() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 1, 4]);
+    let [caller, callee, _] = &services;
+    let submit_call = |cluster: &mut Cluster, index: u32| {
+        cluster.submit_update(caller, "forward", (callee, "append_and_fail", (format!("{index}"), true, false)))
+    };
+    // The first move between two groups waits for all groups.
+    [2, 3, 4, 0].into_iter().for_each(|group| cluster.move_service(caller, group));
+    cluster.drain_work();
+    cluster.call_command::<()>(callee, Command::Pause);
+    let ended_ids = Vec::from_iter((0..5).map(|index| submit_call(&mut cluster, index)));
+    cluster.run_rounds(10);
+    let repair = cluster.sign_next_repair();
+    (0..5).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
+    for id in ended_ids {
+        assert!(cluster.wait_for_reply::<Result<Result<(), String>, CallError>>(id).is_err());
+    }
+    cluster.run_rounds(20);
+    // The fence of the first move stays in the stream from group 0 to group 1.
+    cluster.groups[1].is_down = true;
+    cluster.move_service(caller, 2);
+    cluster.run_rounds(10);
+    cluster.groups[0].is_down = true;
+    cluster.groups[1].is_down = false;
+    [3, 4].into_iter().for_each(|group| cluster.move_service(caller, group));
+    let id = submit_call(&mut cluster, 5);
+    cluster.run_rounds(20);
+    cluster.call_command::<()>(callee, Command::Resume);
+    cluster.run_rounds(20);
+    cluster.groups[0].is_down = false;
+    cluster.wait_for_outcome(id);
+    cluster.drain_work();
+    let (mut lines, mut known_lines) = (cluster.list_lines(callee), std::collections::BTreeSet::new());
+    lines.retain(|line| known_lines.insert(line.clone()));
+    assert_eq!(lines, ["0", "1", "2", "3", "4", "5"]);
+    assert!((0..5).all(|group| cluster.count_keys(group, 0x6d..0x6e) == 0));
+    cluster.finish_move_test(&services);
+}
+
+#[test]
 fn installation_of_another_batch_with_the_same_id_confirms_no_handoff() {
     let (mut cluster, [first_service, second_service, ..]) = Cluster::with_services(build_limits(), [0, 0, 1, 2]);
     let get_height = |cluster: &Cluster, group: usize| cluster.groups[group].replica.executor.get_header().height;
