@@ -8,6 +8,6 @@
 
 **Fix.** The command waits for a repair of the pair that one of the two groups has yet to apply.
 
-**Test.** `repeated_repair_between_two_groups_waits_for_the_pending_one` in the end-to-end tests.
+**Test.** `repeated_repair_between_two_groups_signs_nothing_until_both_have_applied_the_first` in the end-to-end tests.
 
-**Cost.** A group of which at most f members answer counts as having applied no repair, so its pairs get no second one until it returns.
+**Cost.** The pairs of a group of which at most f members answer get no second repair until it returns, and the command [says so](bug-sectors-3-repair-exits-without-repair.md).

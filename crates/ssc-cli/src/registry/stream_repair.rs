@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Args;
 use ssc_crypto::RegistryHistory;
 use ssc_types::{GroupId, MAX_RECORD_BYTES, RegistryChange, RegistryRecord};
@@ -29,9 +29,7 @@ pub async fn run_stream_repair(arguments: RepairArguments, printer: Printer) -> 
     let ends = if let [group, peer] = arguments.between[..] {
         let (session, pair) = (Session::connect(&arguments.options.submit.cluster).await?, [group, peer].map(GroupId));
         // A second repair would end the calls that a group has accepted since it applied the first one.
-        let applied_version = pair.iter().map(|group| session.find_applied_version(*group).unwrap_or(0)).min();
-        let is_pending = has_repair_after(&session.client.get_history(), pair, applied_version.unwrap_or(0));
-        Vec::from_iter((!is_pending).then_some(pair.into()))
+        Vec::from_iter((!is_repair_pending(&session, pair)?).then_some(pair.into()))
     } else {
         list_unrepaired_pairs(&arguments.options, printer).await?
     };
@@ -48,6 +46,24 @@ pub async fn run_stream_repair(arguments: RepairArguments, printer: Printer) -> 
         return Ok(ExitStatus::Error);
     }
     Ok(exit_status)
+}
+
+/// Returns whether a group of `pair` has yet to apply a repair of it, or an error if the answers do not show that.
+fn is_repair_pending(session: &Session, pair: [GroupId; 2]) -> Result<bool> {
+    let history = session.client.get_history();
+    let mut applied_versions = pair.iter().filter_map(|group| session.find_applied_version(*group));
+    if applied_versions.any(|version| has_repair_after(&history, pair, version)) {
+        return Ok(true);
+    }
+    if let Some(group) = pair.iter().find(|group| session.find_applied_version(**group).is_none())
+        && has_repair_after(&history, pair, 0)
+    {
+        bail!(
+            "no repair was signed: too few members of group {group} answer to show whether it has applied the last \
+             repair of this pair; that one stays valid, and a further one can be signed when the group answers"
+        );
+    }
+    Ok(false)
 }
 
 async fn list_unrepaired_pairs(options: &UpdateOptions, printer: Printer) -> Result<Vec<(GroupId, GroupId)>> {

@@ -287,7 +287,7 @@ fn a_member_with_a_key_file_from_before_a_handover_recovers_its_share() {
 }
 
 #[test]
-fn repeated_repair_between_two_groups_waits_for_the_pending_one() {
+fn repeated_repair_between_two_groups_signs_nothing_until_both_have_applied_the_first() {
     let hosts = Hosts::create();
     let cluster = &hosts.cluster;
     (0..3).for_each(|host| drop(hosts.run_on_host(host, &["node", "init"]).parse_json(0)));
@@ -302,16 +302,20 @@ fn repeated_repair_between_two_groups_waits_for_the_pending_one() {
         });
         processes
     };
-    let repair_streams = |pair: &str| cluster.run_line(&format!("stream repair --between {pair}")).parse_json(0);
+    let repair_streams = |pair: &str| cluster.run_line(&format!("stream repair --between {pair}"));
     let _first_group = start_group(0);
-    for pair in ["0 1", "0 1", "1 0"] {
-        assert_eq!(repair_streams(pair)["version"], 2);
+    assert_eq!(repair_streams("0 1").parse_json(0)["version"], 2);
+    for pair in ["0 1", "1 0"] {
+        repair_streams(pair).assert_error(1, "no repair was signed");
     }
     let _second_group = start_group(1);
     wait_until("both groups apply the repair", || {
         let statuses = (0..2).flat_map(|group| cluster.fetch_statuses(group));
         statuses.filter(|status| status["registry_version"] == 2).count() == 6
     });
-    // A member that answers too late makes the command wait for version 2 again.
-    wait_until("a new repair is signed", || repair_streams("0 1")["version"] == 3);
+    // A member that answers too late makes the command fail again.
+    wait_until("a new repair is signed", || {
+        let output = repair_streams("0 1");
+        !output.stderr.contains("no repair was signed") && output.parse_json(0)["version"] == 3
+    });
 }
