@@ -12,4 +12,4 @@ other members serve, and so hold all certified blocks.
 **Test.** `an_unreadable_sector_changes_nothing_by_default` in `ssc-store`. The two older tests of unreadable sectors now set that
 permission. Only scripts cover the decision of the node: the case above failed before and passes, and that of known-23 still passes.
 
-**Cost.** A member with a lost sector stays down while its group has no quorum without it, also if the sector is unused. No attempt failed.
+**Cost.** A member with a lost sector stays down while its group has no quorum without it, unless the sector is [unused](bug-sectors-2-unused-sector-stops-group.md). No attempt failed.

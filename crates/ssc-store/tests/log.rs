@@ -168,8 +168,19 @@ fn unreadable_sector_cuts_the_log_and_is_damage_if_it_may_hide_a_record() {
 }
 
 #[test]
+fn unreadable_sector_after_the_last_record_does_not_stop_the_start() {
+    for offset in (24 << 10..32 << 10).step_by(4096) {
+        let (file_system, mut record_count) = (create_default_log(), 0);
+        file_system.make_sector_unreadable(FIRST_SEGMENT, offset).unwrap();
+        let (_, recovery) = Log::open(Arc::new(file_system), LogSettings::default(), |_, _| record_count += 1).unwrap();
+        assert_eq!((recovery, record_count), (LogRecovery::Intact, 20), "offset {offset}");
+    }
+}
+
+#[test]
 fn an_unreadable_sector_changes_nothing_by_default() {
-    for offset in (0..32 << 10).step_by(4096) {
+    // These pages hold the records.
+    for offset in (0..24 << 10).step_by(4096) {
         let file_system = create_default_log();
         file_system.make_sector_unreadable(FIRST_SEGMENT, offset).unwrap();
         let (names, written_bytes) = (file_system.list_files().unwrap(), file_system.get_written_bytes());

@@ -50,16 +50,21 @@ pub(super) fn recover_log(
 ) -> Result<RecoveredLog, StoreError> {
     let names = directory.list_files()?;
     let sequences: Vec<u64> = names.iter().filter_map(|name| parse_segment_name(name)).collect();
-    let mut prefix = read_prefix(directory, settings, sequences.first().copied().unwrap_or(0), visit)?;
+    let mut unreadable_segment = None;
+    let mut prefix = read_prefix(directory, sequences.first().copied().unwrap_or(0), &mut unreadable_segment, visit)?;
     let end = prefix.end;
     let has_last_segment = prefix.segments.back().is_some_and(|segment| segment.sequence == end.segment);
 
     let mut is_damaged = names.iter().any(|name| name == DAMAGE_MARKER_NAME);
     is_damaged |= prefix.is_end_unreadable || (!has_last_segment && !sequences.is_empty());
     for &sequence in sequences.iter().filter(|sequence| **sequence >= end.segment) {
-        is_damaged = is_damaged || proves_sync_beyond(directory, settings, sequence, end)?;
+        is_damaged = is_damaged || proves_sync_beyond(directory, sequence, end, &mut unreadable_segment)?;
     }
     if is_damaged {
+        // Without damage the end of the log is readable, so an unreadable page hides no record of it.
+        if let Some(name) = unreadable_segment.filter(|_| !settings.may_erase_unreadable_pages) {
+            return Err(StoreError::UnreadableSegment(name));
+        }
         directory.create_file(DAMAGE_MARKER_NAME)?;
         directory.sync()?;
     }
@@ -92,15 +97,16 @@ pub(super) fn recover_log(
 }
 
 /// Returns a segment and its contents, or `None` if it is missing or its header is damaged.
+/// Stores its name in `unreadable_segment` if it is the first with an unreadable page.
 fn load_segment(
     directory: &Directory,
-    settings: &LogSettings,
     sequence: u64,
+    unreadable_segment: &mut Option<String>,
 ) -> Result<Option<LoadedSegment>, StoreError> {
     let Some(file) = directory.open_file(&format_segment_name(sequence))? else { return Ok(None) };
     let (data, unreadable_pages) = read_segment(&file)?;
-    if !unreadable_pages.is_empty() && !settings.may_erase_unreadable_pages {
-        return Err(StoreError::UnreadableSegment(file.get_name().to_owned()));
+    if !unreadable_pages.is_empty() {
+        unreadable_segment.get_or_insert_with(|| file.get_name().to_owned());
     }
     let salt = decode_segment_header(file.get_name(), sequence, &data)?;
     let segment = salt.map(|salt| Segment { sequence, salt, capacity: data.len() as u64, file });
@@ -109,8 +115,8 @@ fn load_segment(
 
 fn read_prefix(
     directory: &Directory,
-    settings: &LogSettings,
     first_sequence: u64,
+    unreadable_segment: &mut Option<String>,
     visit: &mut dyn FnMut(LogPosition, Bytes),
 ) -> Result<Prefix, StoreError> {
     let start = LogPosition::at_segment_start(first_sequence);
@@ -122,7 +128,7 @@ fn read_prefix(
         unreadable_pages: Vec::new(),
         is_end_unreadable: false,
     };
-    'segments: while let Some(loaded) = load_segment(directory, settings, prefix.end.segment)? {
+    'segments: while let Some(loaded) = load_segment(directory, prefix.end.segment, unreadable_segment)? {
         let LoadedSegment { segment, data, unreadable_pages } = loaded;
         let salt = segment.salt;
         prefix.unreadable_pages.extend(unreadable_pages.iter().map(|page| (segment.file.clone(), page.clone())));
@@ -149,11 +155,11 @@ fn read_prefix(
 /// Returns whether a record in segment `sequence` shows that the log was once durable beyond `end`.
 fn proves_sync_beyond(
     directory: &Directory,
-    settings: &LogSettings,
     sequence: u64,
     end: LogPosition,
+    unreadable_segment: &mut Option<String>,
 ) -> Result<bool, StoreError> {
-    let Some(LoadedSegment { segment, data, .. }) = load_segment(directory, settings, sequence)? else {
+    let Some(LoadedSegment { segment, data, .. }) = load_segment(directory, sequence, unreadable_segment)? else {
         return Ok(false);
     };
     let start = if sequence == end.segment { end.offset as usize } else { SEGMENT_HEADER_BYTES };

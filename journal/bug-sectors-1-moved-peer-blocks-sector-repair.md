@@ -1,0 +1,13 @@
+# sectors-1: a member with an unreadable log sector never starts if a peer has a new address
+
+**Found by** a model, as the tester "sectors".
+
+**Symptom.** One peer changed its address while the member was down. All three peers served, and the member exited at every start.
+
+**Cause.** The check of [forks-4](bug-forks-4-transient-read-error-cuts-logs.md) asked only at the addresses of the stored registry.
+
+**Fix.** It asks again whenever the answers have brought a newer registry.
+
+**Test.** None in the suites, which cannot make a sector of a real process unreadable. The tester's script, which preloads a library for that, failed before and passes.
+
+**Cost.** None. No attempt failed.
