@@ -10,5 +10,5 @@
 
 **Test.** `new_variant_differs_from_a_renamed_one_with_the_sdk_of_version_2`.
 
-**Cost.** One query per earlier variant for each such value. A new variant still aborts if another variant of its enum is renamed, or if the
-module has no `__check_values`.
+**Cost.** One query per earlier variant for each such value. A new variant still aborts if another variant of its enum is renamed, if the
+module has no `__check_values`, or if a probe is inconclusive ([types-1](bug-types-1-shared-variant-name-hides-rename.md)).

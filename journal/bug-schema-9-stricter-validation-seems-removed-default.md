@@ -6,9 +6,11 @@
 
 **Cause.** Only the earlier type accepted a sample, so only its format listed the default.
 
-**Fix.** A format states that a struct refuses all samples (`may_omit_default`). It is then compared without the defaults that samples have
-proven for earlier formats.
+**Fix.** A format states that a struct refuses all samples (`may_omit_default`). The group then proves its defaults with one of the first
+stored values.
 
-**Test.** `default_beside_a_validated_field_is_added_but_not_removed_without_a_scan`.
+**Test.** `stricter_validation_is_accepted_if_a_stored_instance_proves_the_default`.
 
-**Cost.** A default that such an upgrade also removes is found only with a stored instance.
+**Cost.** Without such an instance, every value must decode.
+
+**Failed attempt.** Ignoring the defaults of earlier formats caused [types-2](bug-types-2-removed-default-beside-other-validation.md).

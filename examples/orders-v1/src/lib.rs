@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use ssc_sdk::{Bytes, CallError, Cell, Log, Map, ModuleDigest, Refusal, ServiceName};
 
-use self::transfers::{Audience, Payee, Priority, Status, Transfer};
+use self::transfers::{Audience, Payee, Priority, Reminder, Status, Transfer};
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type")]
@@ -63,7 +63,7 @@ pub struct Orders {
     audiences: Map<u64, Audience>,
     payees: Map<u64, Payee>,
     statuses: Map<u64, Vec<Status>>,
-    documents: Map<u64, (Status, Priority, Bytes)>,
+    documents: Map<u64, (Status, Priority, Bytes, Option<Reminder>)>,
 }
 
 #[ssc_sdk::service]
@@ -175,15 +175,22 @@ impl Orders {
     }
 
     #[update]
-    fn set_document(&mut self, id: u64, status: Status, priority: Priority, byte_count: usize) {
-        self.documents.overwrite(&id, &(status, priority, Bytes(vec![0; byte_count])));
+    fn set_document(
+        &mut self,
+        id: u64,
+        status: Status,
+        priority: Priority,
+        byte_count: usize,
+        reminder: Option<Reminder>,
+    ) {
+        self.documents.overwrite(&id, &(status, priority, Bytes(vec![0; byte_count]), reminder));
     }
 
     /// Decodes all documents after an await.
     #[update]
     async fn sum_document_bytes(&self) -> usize {
         ssc_sdk::sleep(10_000).await.expect("the sleep is accepted");
-        self.documents.iter().map(|(_, (_, _, content))| content.len()).sum()
+        self.documents.iter().map(|(_, (_, _, content, _))| content.len()).sum()
     }
 
     /// After an await, tests each of `tested_ids` for presence and decodes the entries of each scan: its direction and count.

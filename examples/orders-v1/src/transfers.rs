@@ -166,6 +166,13 @@ pub enum NewStatus {
     Unknown,
 }
 
+/// It has both names of the variant that [`NewStatus`] renames.
+#[derive(Serialize, Deserialize)]
+pub enum Reminder {
+    Open,
+    Unpaid,
+}
+
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum OldCurrency {
     Euro,

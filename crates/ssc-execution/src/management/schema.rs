@@ -311,9 +311,15 @@ fn add_format(
     let mut reader = decode_format(new).filter(|_| !writers.is_empty() && deployed != Some(new));
     if let Some(reader) = &mut reader {
         apply_defaults(&mut reader.nodes, &reader.default_fields);
-        // A format with incomplete `default_fields` would seem to remove those defaults.
-        if !reader.may_omit_default && has_complete_formats(context, change.module_id)? {
+        // A format without `default_fields` would seem to remove those defaults.
+        if has_complete_formats(context, change.module_id)? {
             writers.iter_mut().for_each(|writer| apply_defaults(&mut writer.nodes, &writer.default_fields));
+            if reader.may_omit_default
+                && writers.iter().any(|writer| !writer.default_fields.is_empty())
+                && find_mismatch(reader, &writers, deployed_index, budget).is_some()
+            {
+                field_check::prove_defaults(context, change, &new.prefix, &mut reader.nodes, budget)?;
+            }
         }
     }
     while let Some(reader) = &mut reader

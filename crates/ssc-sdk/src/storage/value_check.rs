@@ -129,7 +129,8 @@ impl<'a> LossCounter<'a> {
     fn shows_rename(&mut self, value: &'a [u8], read: &[u8]) -> bool {
         // A flattened map keeps the new name of a field beside the default under its old name, which is a duplicate.
         if let Err(error) = (self.reencode)(read)
-            && !(has_text(&error.into_message(), "missing field") && cbor::is_contained(read, value))
+            && !(has_text(&error.into_message(), "missing field")
+                && LossCounter::new(self.reencode, LossMetric::LostOrRenamed).count_lost_parts(read, value, 0) == 0)
         {
             return (self.reencode)(value).is_ok();
         }
@@ -482,6 +483,23 @@ mod tests {
         assert!(!shows_rename([&[free, priced], &[priced, free]]));
         assert!(!shows_rename([&[&["item", "cents", "note"]], &[priced]]));
         assert!(!shows_rename([&[&["item", "cents", "removed"]], &[priced]]));
+    }
+
+    #[test]
+    fn skipped_required_field_shows_no_rename_beside_a_reordered_set() {
+        #[derive(Serialize, Deserialize)]
+        struct Payment {
+            item_ids: Vec<u8>,
+            fee: u8,
+        }
+        let value = encode(&Payment { item_ids: vec![1, 2, 3], fee: 1 });
+        for (key, item_ids, expected) in
+            [("item_ids", [3, 1, 2], false), ("item_ids", [3, 1, 4], true), ("ids", [1, 2, 3], true)]
+        {
+            let read = encode(&BTreeMap::from([(key, item_ids.to_vec())]));
+            let mut counter = LossCounter::new(reencode_stored::<Payment>, LossMetric::Misread);
+            assert_eq!(counter.shows_rename(&value, &read), expected, "{key}: {item_ids:?}");
+        }
     }
 
     #[test]

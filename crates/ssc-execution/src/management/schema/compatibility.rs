@@ -226,7 +226,13 @@ pub fn list_renamed_variants<'a>(
             let aliases = new.variant_aliases.iter().filter(|(index, _)| *index == reader.index);
             let groups = match has_aliases {
                 true => aliases.map(|(_, names)| Vec::from_iter(names)).collect(),
-                false => vec![Vec::from_iter(reader.index_variants().into_keys())],
+                // The names of one variant either all have content, or none has.
+                false => Vec::from([false, true].map(|has_content| {
+                    let variants = reader.index_variants().into_iter();
+                    Vec::from_iter(
+                        variants.filter(|variant| variant.1.is_some() == has_content).map(|variant| variant.0),
+                    )
+                })),
             };
             for names in groups {
                 let (old_names, new_names): (Vec<_>, Vec<_>) =

@@ -18,7 +18,10 @@ use super::compatibility::{Mismatch, find_concurrent_conflict, find_renamed_fiel
 use super::defaults::DefaultSearch;
 use super::named_fields::NamedFieldSearch;
 use super::values::check_value;
-use super::{Budget, CHECK_FUEL, build_field_range, decode_format, find_schema, get_field_name, has_complete_formats};
+use super::{
+    Budget, CHECK_FUEL, apply_defaults, build_field_range, decode_format, find_schema, get_field_name,
+    has_complete_formats,
+};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
 use crate::management::CommandResult;
@@ -247,6 +250,31 @@ pub(super) fn is_decodable(
     Ok(budget.take_fuel(fuel) && result == Some(true))
 }
 
+/// Marks as optional each field of `nodes` without which the new module decodes one of the first values under `prefix`.
+pub(super) fn prove_defaults(
+    context: &mut BlockContext,
+    change: &ModuleChange,
+    prefix: &str,
+    nodes: &mut [Node],
+    budget: &mut Budget,
+) -> CommandResult<()> {
+    let (start, end) = build_field_range(&change.service, prefix);
+    let mut search = DefaultSearch::new(nodes.to_vec());
+    for (_, value) in read_value_page(context, &mut Some(start), &end)?.unwrap_or_default() {
+        if search.is_complete() {
+            break;
+        }
+        let Some(sample) = search.find_sample(&value, budget) else { continue };
+        for probe in search.iter_probes(&sample, budget) {
+            let Some(findings) = check_value(nodes, &Mismatch::default(), &probe, budget) else { break };
+            if is_decodable(context, change, prefix, &probe, budget)? {
+                apply_defaults(nodes, &findings.missing_fields);
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Returns whether a module decodes `value`, unless its query fails, and the fuel that this has cost.
 fn decode_value(
     context: &mut BlockContext,
@@ -359,7 +387,7 @@ impl<'a> FieldCheck<'a> {
                 }
                 let name = cbor::encode(name);
                 if value.windows(name.len()).any(|window| window == name)
-                    && (has_aliases || self.may_have_alias(context, value, &name, old_names, max_fuel)?)
+                    && (has_aliases || self.may_have_alias(context, new, value, &name, old_names, max_fuel)?)
                 {
                     return Ok(true);
                 }
@@ -369,20 +397,28 @@ impl<'a> FieldCheck<'a> {
     }
 
     /// Returns whether the new module may write one of `old_names` differently, when it replaces the encoded `name` in `value`.
+    /// That includes each probe that is inconclusive.
     fn may_have_alias(
         &self,
         context: &mut BlockContext,
+        new: &FieldSchema,
         value: &Bytes,
         name: &[u8],
         old_names: &BTreeSet<&String>,
         max_fuel: u64,
     ) -> CommandResult<bool> {
+        let has_tuple = new.nodes.iter().any(|node| matches!(node, Node::Tuple(_)));
         for old_name in old_names {
-            let values = [value.clone(), replace_bytes(value, name, &cbor::encode(old_name))];
+            let old_name = cbor::encode(old_name);
+            let values = [value.clone(), replace_bytes(value, name, &old_name)];
             context.charge_fuel(value.len() as u64 * SCHEMA_STEP_FUEL);
+            // A module counts no loss for a changed element of a tuple if an element of another type still equals it.
+            if has_tuple && values[1].windows(old_name.len()).filter(|window| *window == old_name).count() > 1 {
+                return Ok(true);
+            }
             let losses =
                 measure_losses(context, self.name, self.module_ids[1], self.prefix, &values, LossMetric::Lost)?;
-            let is_unchanged = losses.is_ok_and(|losses| losses[1] <= losses[0] || losses[1] == UNDECODABLE_VALUE);
+            let is_unchanged = losses.is_ok_and(|losses| losses[1] == losses[0] && losses[0] < DROPPED_DUPLICATES);
             if !is_unchanged || context.output.statistics.fuel_used >= max_fuel {
                 return Ok(true);
             }

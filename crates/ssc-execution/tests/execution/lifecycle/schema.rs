@@ -352,8 +352,22 @@ fn default_beside_a_validated_field_is_added_but_not_removed_without_a_scan() {
         assert_refused(deploy_during_suspension(&[post, required]), "has the new field `count`");
         assert_refused(deploy_during_suspension(&[defaulted, required]), "requires the field `count`");
     }
-    let stricter = deploy_field::<Cell<Defaulted<Validated<'%'>>>>;
-    deploy_during_suspension(&[deploy_field::<Cell<Defaulted<Validated<'a'>>>>, stricter]).unwrap();
+    #[derive(Serialize, Deserialize)]
+    struct Product<T> {
+        sku: Validated<'%'>,
+        stock: Option<T>,
+    }
+    // The SDK has no sample with `%`.
+    let modules: [[Deployment; 2]; 2] = [
+        [deploy_field::<Cell<Defaulted<Validated<'a'>>>>, deploy_field::<Cell<Required<Validated<'%'>>>>],
+        [
+            deploy_field::<Cell<Product<Defaulted<Validated<'a'>>>>>,
+            deploy_field::<Cell<Product<Required<Validated<'a'>>>>>,
+        ],
+    ];
+    for modules in modules {
+        assert_refused(deploy_during_suspension(&modules), "requires the field `count`");
+    }
     check_type::<Validated<'a'>>();
     check_type::<Post<Validated<'@'>>>();
     check_type::<(u8, Validated<'/'>)>();

@@ -590,3 +590,32 @@ fn new_variant_differs_from_a_renamed_one_with_the_sdk_of_version_2() {
         assert_eq!(is_resumption_aborted(wasm, ("sum_document_bytes", vec![]), store_values), expected, "{status}");
     }
 }
+
+#[test]
+fn renamed_variant_is_found_beside_another_enum_with_its_names() {
+    let wasm = &*remove_parameter_types(ORDERS_V1).leak();
+    for (status, reminder, expected) in
+        [("Unpaid", "Unpaid", true), ("Unpaid", "Open", true), ("Paid", "Unpaid", false)]
+    {
+        let store_values =
+            |cluster: &mut Cluster| cluster.call_update(SERVICE, "set_document", (0, status, "Low", 1, reminder));
+        let is_aborted = is_resumption_aborted(wasm, ("sum_document_bytes", vec![]), store_values);
+        assert_eq!(is_aborted, expected, "{status}, {reminder}");
+    }
+}
+
+#[test]
+fn stricter_validation_is_accepted_if_a_stored_instance_proves_the_default() {
+    let mut cluster = Cluster::new(1, Limits { reclaim_delay_ms: 86_400_000, ..build_limits() });
+    cluster.deploy_services(&[SERVICE.into()], patch_module(ORDERS_V1, NAME_RULE_PATCH), ());
+    cluster.is_recording = false;
+    let payee = json!({"name": "payee", "account_ids": vec![1; 1000]});
+    for page in 0..100 {
+        cluster.call_update::<()>(SERVICE, "set_payees", (page * 50, (page + 1) * 50, &payee));
+    }
+    let [without_default, with_default] =
+        [TYPE_PATCH, NAME_PATCH].map(|patch| upload_patched_module(&mut cluster, patch));
+    let outcome = cluster.run_deploy(SERVICE, without_default);
+    assert!(format!("{outcome:?}").contains("requires the field `account_ids`"), "{outcome:?}");
+    decode_reply::<()>(&cluster.run_deploy(SERVICE, with_default));
+}

@@ -34,8 +34,10 @@ impl Changes<'_> {
         let is_flattened_struct_moved = || {
             let structs = Vec::from_iter(known.iter().chain(new).copied().filter(|node| node.kind == ItemKind::Struct));
             structs.iter().any(|node| node.is_flattened()) && {
-                let hash_names =
-                    |node: &&Node| iter_fields(node).fold(0, |digest, [key, _]| hash_integer(digest, key.digest));
+                let hash_names = |node: &&Node| {
+                    let digest = iter_fields(node).fold(0, |digest, [key, _]| hash_integer(digest, key.digest));
+                    if digest == 0 { hash_skipped_fields(node) } else { digest }
+                };
                 let mut field_lists = sort_hashes(structs.iter().map(hash_names).collect());
                 field_lists.dedup_by_key(|entry| entry.0);
                 field_lists.iter().any(|(_, index)| is_moved(&|node| hash_embedded_struct(node, structs[*index])))
@@ -124,12 +126,16 @@ fn hash_untagged_struct(node: &Node) -> Option<u64> {
     let tag_count = node.get_entries().iter().filter(|[_, value]| value.kind == ItemKind::Tag).count();
     match (tag_count, node.get_entries().len() - tag_count) {
         (1.., 0) if node.skipped_fields.is_empty() => None,
-        (_, 0) => Some(node.skipped_fields.iter().fold(0, |digest, name| hash_bytes(digest, name.as_bytes()))),
+        (_, 0) => Some(hash_skipped_fields(node)),
         (0, _) => Some(node.digest),
         _ => Some(node.hash_children(&mut |index| {
             (node.children[index | 1].kind != ItemKind::Tag).then_some(node.children[index].digest)
         })),
     }
+}
+
+fn hash_skipped_fields(node: &Node) -> u64 {
+    node.skipped_fields.iter().fold(0, |digest, name| hash_bytes(digest, name.as_bytes()))
 }
 
 /// Iterates over the entries of a struct, without its tag and without those of a flattened map.
@@ -142,6 +148,14 @@ fn iter_fields<'a>(node: &'a Node<'a>) -> impl Iterator<Item = &'a [Node<'a>; 2]
 /// Returns the digest of a struct with the field names of `fields`, if `node` is one or may have flattened one.
 #[inline(never)]
 fn hash_embedded_struct(node: &Node, fields: &Node) -> Option<u64> {
+    if iter_fields(fields).next().is_none() && !fields.skipped_fields.is_empty() {
+        // A flattened struct does not report its omitted fields, so it may embed each struct whose fields it lacks.
+        let is_embedded = match node.is_flattened() {
+            true => !iter_fields(node).any(|[key, _]| fields.is_skipped_field(key)),
+            false => node.skipped_fields == fields.skipped_fields && iter_fields(node).next().is_none(),
+        };
+        return (node.kind == ItemKind::Struct && is_embedded).then_some(0);
+    }
     let (mut sum, mut count) = (0u64, 0);
     for [name, _] in iter_fields(fields) {
         let [key, value] = iter_fields(node).find(|[key, _]| key.digest == name.digest)?;

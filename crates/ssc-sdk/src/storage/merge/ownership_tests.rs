@@ -276,6 +276,8 @@ fn move_of_a_struct_whose_known_fields_are_omitted_is_refused() {
         struct OldDelivery { #[serde(skip_serializing_if = "Option::is_none")] note: Option<u8> }
         #[serde(tag = "type")]
         enum Tagged<T> { Done(T) }
+        struct Archived<T> { #[serde(flatten)] delivery: T }
+        struct Dated<T> { day: u8, #[serde(flatten)] delivery: T }
     }
     fn check_move<S: super::Value + Debug + PartialEq, T: super::Value>(wrap_old: fn(OldDelivery) -> T) {
         let stored = (Delivery { note: None, address: Some(7) }, Vec::<S>::new());
@@ -287,6 +289,14 @@ fn move_of_a_struct_whose_known_fields_are_omitted_is_refused() {
     }
     check_move::<Delivery, _>(|delivery| delivery);
     check_move::<Tagged<Delivery>, _>(Tagged::Done);
+    check_move::<Archived<Delivery>, _>(|delivery| Archived { delivery });
+    check_move::<Dated<Delivery>, _>(|delivery| Dated { day: 1, delivery });
+    let stored = (
+        Delivery { note: None, address: Some(7) },
+        vec![Dated { day: 1, delivery: Delivery { note: None, address: None } }],
+    );
+    let edited = rewrite(&stored, |(current, _): &mut (OldDelivery, Vec<Dated<OldDelivery>>)| current.note = Some(1));
+    assert_eq!(edited, Ok((Delivery { note: Some(1), address: Some(7) }, stored.1)));
 }
 
 #[test]
