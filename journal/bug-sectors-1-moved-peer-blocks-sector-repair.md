@@ -6,7 +6,7 @@
 
 **Cause.** The check of [forks-4](bug-forks-4-transient-read-error-cuts-logs.md) asked only at the addresses of the stored registry.
 
-**Fix.** It asks again whenever the answers have brought a newer registry.
+**Fix.** It asks repeatedly, at the addresses of the newest registry that the answers have brought.
 
 **Test.** None in the suites, which cannot make a sector of a real process unreadable. The tester's script, which preloads a library for that, failed before and passes.
 

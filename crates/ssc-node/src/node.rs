@@ -146,7 +146,7 @@ fn run_replica(
     let (mut space_waiter, mut details_requests, mut is_listening) = (SpaceWaiter::default(), None, false);
     let mut history = history.clone();
     loop {
-        let replica = match open_replica(arguments, config.clone(), &history, &data_path, clock) {
+        let replica = match open_replica(arguments, config.clone(), &history, &data_path, clock, is_stopping) {
             Ok(mut replica) => {
                 replica.merge_history(clock.read_time(), &history);
                 history = replica.get_history().clone();
@@ -193,6 +193,7 @@ fn open_replica(
     history: &RegistryHistory,
     data_path: &Path,
     clock: Clock,
+    is_stopping: &AtomicBool,
 ) -> Result<Replica, NodeError> {
     let file_system = retry_while_held(ErrorKind::WouldBlock, || open_data_directory(data_path)).map_err(|error| {
         if is_out_of_space(&error) { NodeError::DiskFull(error.to_string()) } else { NodeError::DataDirectory(error) }
@@ -207,7 +208,7 @@ fn open_replica(
     };
     let mut result = open_with_config(config.clone());
     if matches!(result, Err(ReplicaError::Store(ssc_store::StoreError::UnreadableSegment(_))))
-        && crate::unreadable_log::has_serving_quorum(history, config.id)
+        && crate::unreadable_log::wait_for_serving_quorum(history, config.id, is_stopping)
             .map_err(|cause| NodeError::from_system("ask whether the group serves", cause))?
     {
         config.settings.log.may_erase_unreadable_pages = true;

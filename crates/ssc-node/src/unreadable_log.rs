@@ -1,7 +1,7 @@
 //! Decides whether a log with an unreadable page may be cut. The error may be transient, and the log may be the last copy.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use ssc_client::{Client, ClientSettings};
 use ssc_crypto::RegistryHistory;
@@ -9,23 +9,31 @@ use ssc_types::{Group, ReplicaId, ReplicaPhase};
 use tokio::task::JoinSet;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The other members may start at the same time.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns whether 2f + 1 members serve without replica `id`, so that they hold all that the group has certified.
-pub(crate) fn has_serving_quorum(history: &RegistryHistory, id: ReplicaId) -> std::io::Result<bool> {
+/// It returns `false` after [`QUORUM_TIMEOUT`], or once `is_stopping` is set.
+pub(crate) fn wait_for_serving_quorum(
+    history: &RegistryHistory,
+    id: ReplicaId,
+    is_stopping: &AtomicBool,
+) -> std::io::Result<bool> {
     let settings = ClientSettings { max_thread_count: 1, ..Default::default() };
     let client = Client::new(history.get_registry().clone(), settings).map_err(std::io::Error::other)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    loop {
+    let deadline = Instant::now() + QUORUM_TIMEOUT;
+    while Instant::now() < deadline && !is_stopping.load(Ordering::Relaxed) {
+        // A peer sends its registry records before its status. They may have the new addresses of the others.
         let registry = client.get_current_registry();
         let group = &registry.groups[id.group.to_index()];
         if runtime.block_on(count_serving_peers(&client, group, id)) >= group.get_quorum_size() {
             return Ok(true);
         }
-        // A peer sends its registry records before its status. They may have the new addresses of the others.
-        if Arc::ptr_eq(&registry, &client.get_current_registry()) {
-            return Ok(false);
-        }
+        std::thread::sleep(POLL_INTERVAL);
     }
+    Ok(false)
 }
 
 async fn count_serving_peers(client: &Client, group: &Group, id: ReplicaId) -> usize {
