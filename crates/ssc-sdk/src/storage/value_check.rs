@@ -16,6 +16,10 @@ use crate::{Bytes, host};
 
 const INDEFINITE_MAP: u8 = 0xbf;
 const BREAK: u8 = 0xff;
+const SINGLE_ELEMENT_ARRAY: u8 = 0x81;
+const SINGLE_ENTRY_MAP: u8 = 0xa1;
+/// An array or map with more elements is probed as a collection, not as a tuple or struct.
+const MAX_FIELD_COUNT: usize = 32;
 /// `{true: [false]}`, which the type of a field is assumed to refuse.
 const INVALID_ITEM: &[u8] = &[0xa1, 0xf5, 0x81, 0xf4];
 
@@ -110,7 +114,7 @@ struct LossCounter<'a> {
     aliases: Vec<(u64, bool)>,
     /// Whether a skipped field counts if its absence selects a fallback.
     counts_fallbacks: bool,
-    /// The results of [`Self::selects_fallback`], by the hash of the depth, the key and the other keys of its map.
+    /// The results of [`Self::has_fallback_entry`], by the hash of the depth, the keys and the removed keys.
     fallbacks: Vec<(u64, bool)>,
 }
 
@@ -196,26 +200,42 @@ impl<'a> LossCounter<'a> {
         }
         let is_only_skipped = self.metric == LossMetric::Misread && added.iter().all(Option::is_none);
         if is_only_skipped && self.counts_fallbacks {
-            count += u32::from(removed.iter().any(|[key, _]| self.selects_fallback(map, stored, key, depth)));
+            count += u32::from(!removed.is_empty() && self.has_fallback_entry(map, stored, &removed, depth));
         }
         if is_only_skipped { count } else { add_losses(count, ignored_count) }
     }
 
-    /// Returns whether `map`, which has `entries`, decodes as a later untagged variant or a flattened `None` without `key`.
-    /// Unlike a default, such a fallback also replaces an invalid value.
-    fn selects_fallback(&mut self, map: &[u8], entries: &[Entry], key: &[u8], depth: u64) -> bool {
-        let hash = entries.iter().fold(hash_bytes(depth, key), |hash, [key, _]| hash_bytes(hash, key));
+    /// Returns whether the absence of one of `removed` from `map`, which has `entries`, selects a fallback.
+    fn has_fallback_entry(&mut self, map: &[u8], entries: &[Entry], removed: &[&Entry], depth: u64) -> bool {
+        let hash = entries.iter().chain(removed.iter().copied()).fold(depth, |hash, [key, _]| hash_bytes(hash, key));
         if let Some((_, is_fallback)) = self.fallbacks.iter().find(|known| known.0 == hash) {
             return *is_fallback;
         }
-        let others = Vec::from_iter(entries.iter().filter(|entry| entry[0] != key).copied());
-        let hash_result = |result: Result<Vec<u8>, Error>| cbor::compute_digest(&result.ok()?).ok();
-        let is_fallback = hash_result(self.reencode_edited(map, &others, &[key, INVALID_ITEM])).is_some_and(|digest| {
-            Some(digest) == hash_result(self.reencode_edited(map, &others, &[]))
-                && Some(digest) != hash_result((self.reencode)(self.value))
-        });
+        let mut pruned = Vec::new();
+        let offset = copy_pruned_item(self.value, map, &mut pruned);
+        let is_exact = |read: &Vec<u8>| cbor::compute_digest(read) == cbor::compute_digest(&pruned);
+        // A validation may refuse the shorter collections.
+        let (value, map, read) = match (self.reencode)(&pruned).ok().filter(is_exact) {
+            Some(read) => (&pruned[..], &pruned[offset..][..map.len()], read),
+            None => (self.value, map, (self.reencode)(self.value).unwrap_or_default()),
+        };
+        let counter = LossCounter { value, ..LossCounter::new(self.reencode, self.metric) };
+        let is_fallback = removed.iter().any(|[key, _]| counter.selects_fallback(map, entries, key, &read));
         self.fallbacks.push((hash, is_fallback));
         is_fallback
+    }
+
+    /// Returns whether `map`, which has `entries`, decodes as a later untagged variant or a flattened `None` without `key`.
+    /// Unlike a default, such a fallback also replaces an invalid value. Unlike a lenient decoder, it does not write `key`.
+    /// `read` is the round trip of the value.
+    fn selects_fallback(&self, map: &[u8], entries: &[Entry], key: &[u8], read: &[u8]) -> bool {
+        let others = Vec::from_iter(entries.iter().filter(|entry| entry[0] != key).copied());
+        let count_keys = |item: &[u8]| item.windows(key.len()).filter(|window| *window == key).count();
+        self.reencode_edited(map, &others, &[key, INVALID_ITEM]).is_ok_and(|probed| {
+            let is_equal = |other: &[u8]| cbor::compute_digest(other) == cbor::compute_digest(&probed);
+            count_keys(&probed) != count_keys(read)
+                && self.reencode_edited(map, &others, &[]).is_ok_and(|other| is_equal(&other))
+        })
     }
 
     /// Returns the round trip of the value, with `entries` and `added_items` as the content of its item `map`.
@@ -248,6 +268,30 @@ impl<'a> LossCounter<'a> {
         self.aliases.push((hash, is_alias));
         is_alias
     }
+}
+
+/// Appends `item` to `output`, and returns the offset there of its part `target`. Of each large collection around `target`,
+/// it keeps only the element that contains it.
+fn copy_pruned_item(item: &[u8], target: &[u8], output: &mut Vec<u8>) -> usize {
+    let (children, head, stride) = match split_item(item) {
+        Ok(Item::Array(children)) => (children, SINGLE_ELEMENT_ARRAY, 1),
+        Ok(Item::Map(children)) => (children, SINGLE_ENTRY_MAP, 2),
+        _ => (Vec::new(), 0, 1),
+    };
+    let Some(index) = children.iter().position(|child| child.as_ptr_range().contains(&target.as_ptr())) else {
+        output.extend_from_slice(item);
+        return output.len() - item.len();
+    };
+    if children.len() > stride * MAX_FIELD_COUNT {
+        output.push(head);
+        output.extend_from_slice(&children[index - index % stride..index].concat());
+        return copy_pruned_item(children[index], target, output);
+    }
+    let start = children[index].as_ptr().addr() - item.as_ptr().addr();
+    output.extend_from_slice(&item[..start]);
+    let offset = copy_pruned_item(children[index], target, output);
+    output.extend_from_slice(&item[start + children[index].len()..]);
+    offset
 }
 
 fn has_text(message: &str, text: &str) -> bool {
@@ -499,6 +543,62 @@ mod tests {
             let read = encode(&BTreeMap::from([(key, item_ids.to_vec())]));
             let mut counter = LossCounter::new(reencode_stored::<Payment>, LossMetric::Misread);
             assert_eq!(counter.shows_rename(&value, &read), expected, "{key}: {item_ids:?}");
+        }
+    }
+
+    #[test]
+    fn skipped_field_with_a_lenient_decoder_shows_no_rename() {
+        fn decode_or_default<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u8, D::Error> {
+            Ok(u8::deserialize(deserializer).unwrap_or_default())
+        }
+        #[derive(Serialize, Deserialize)]
+        #[serde(tag = "type")]
+        enum Sale {
+            Direct {
+                #[serde(default, deserialize_with = "decode_or_default")]
+                discount: u8,
+            },
+        }
+        let (value, read) = (encode(&Sale::Direct { discount: 5 }), encode(&BTreeMap::from([("type", "Direct")])));
+        assert!(!LossCounter::new(reencode_stored::<Sale>, LossMetric::Misread).shows_rename(&value, &read));
+    }
+
+    #[test]
+    fn fallback_probes_decode_one_element_of_a_large_collection() {
+        #[derive(Serialize, Deserialize)]
+        struct Price {
+            cents: u8,
+        }
+        #[derive(Serialize, Deserialize)]
+        struct Contact {
+            #[serde(skip_serializing_if = "Option::is_none")]
+            rank: Option<u8>,
+            #[serde(flatten)]
+            price: Option<Price>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            fax: Option<u8>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            zip: Option<u8>,
+        }
+        thread_local!(static DECODED_BYTES: Cell<usize> = const { Cell::new(0) });
+        let reencode: Reencode = |item| {
+            DECODED_BYTES.set(DECODED_BYTES.get() + item.len());
+            reencode_stored::<(u8, BTreeMap<u32, Vec<Contact>>)>(item)
+        };
+        for (list_count, list_length, has_price) in [(300, 1, false), (1, 300, false), (300, 1, true), (1, 300, true)] {
+            let [value, read] = [true, false].map(|is_new| {
+                let build_contact = |id: u32| Contact {
+                    rank: is_new.then_some(1),
+                    price: (is_new && has_price && id == 299).then_some(Price { cents: 5 }),
+                    fax: (id & 1 == 0).then_some(1),
+                    zip: (id & 2 == 0).then_some(1),
+                };
+                let build_list = |id| (id, Vec::from_iter((id..id + list_length).map(build_contact)));
+                encode(&(1, BTreeMap::from_iter((0..list_count).map(build_list))))
+            });
+            DECODED_BYTES.set(0);
+            assert_eq!(LossCounter::new(reencode, LossMetric::Misread).shows_rename(&value, &read), has_price);
+            assert!(has_price || DECODED_BYTES.get() < 2 * value.len(), "{} of {}", DECODED_BYTES.get(), value.len());
         }
     }
 
