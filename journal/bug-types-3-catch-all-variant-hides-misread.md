@@ -2,7 +2,7 @@
 
 **Found by** a model, as the tester "types".
 
-**Status.** Open. Version 2 has it too. Pausing the service before the rename avoids it.
+**Status.** Open. Version 2 has it too. Pausing the service before the rename avoids it. [catch_all_variant_hides_misread.py](../known-bugs/types/catch_all_variant_hides_misread.py) is expected to fail.
 
 **Symptom.** With the untagged `Priced(Price) | Other(BTreeMap<String, u64>)` and a rename with an alias in `Price`, the invocation read an
 offer of 500 as `Other`, removed it and replied 0.

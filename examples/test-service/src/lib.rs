@@ -383,7 +383,7 @@ impl TestService {
     async fn abandon_sleeps(&self, round_count: u32, count: u32) {
         for _ in 0..round_count {
             (0..count).for_each(|_| drop(sleep(60_000)));
-            drop(select(pin!(sleep(60_000)), std::future::ready(())).await);
+            select(pin!(sleep(60_000)), std::future::ready(())).await;
             sleep(0).await.unwrap();
         }
     }
