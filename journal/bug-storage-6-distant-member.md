@@ -1,7 +1,5 @@
 # storage-6: A distant member never catches up after a restart, on a link without a bandwidth limit
 
-**Status.** Open only until [distant_member.py](../known-bugs/storage/distant_member.py) has run on a host with 250 blocks per second. Below that it skips its verdict.
-
 **Found by** a model, as the tester "storage".
 
 - **Symptom:** with a round trip of 300 ms and more than 300 blocks per second, the lag of a restarted member grew without end.
@@ -10,4 +8,5 @@
   grows to 16 MiB while batches arrive within 1 s.
 - **Test:** `a_distant_member_catches_up_with_a_high_rate_of_blocks_or_bytes` in `crates/ssc-replica/src/replica/tests/catch_up.rs`. In the script
   with a round trip of 700 ms and about 160 blocks per second, the member serves within 10 s. Before the fix, it lagged by 8,407 blocks after 120 s.
+  On an idle host, the unchanged script failed before the fix with a lag of 10,895 blocks, and passes with it.
 - **Cost:** up to 12 MiB more memory during a catch-up. The group must stay below 1,024 blocks and 16 MiB per round trip.
