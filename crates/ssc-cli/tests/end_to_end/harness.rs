@@ -112,6 +112,7 @@ pub struct Cluster {
     pub dev_environment: Vec<(&'static str, PathBuf)>,
     directory: TempDir,
     added_ports: std::sync::OnceLock<ssc_node::PortReservation>,
+    idle_ports: std::sync::Mutex<Vec<ssc_node::PortReservation>>,
 }
 
 impl Cluster {
@@ -123,6 +124,7 @@ impl Cluster {
             dev_environment: Vec::new(),
             directory: TempDir::new().unwrap(),
             added_ports: Default::default(),
+            idle_ports: Default::default(),
         }
     }
 
@@ -165,7 +167,20 @@ impl Cluster {
     }
 
     pub fn stop_dev(&mut self, signal: Signal) -> Output {
-        self.dev_process.take().unwrap().stop(signal)
+        let output = self.dev_process.take().unwrap().stop(signal);
+        self.reserve_idle_ports();
+        output
+    }
+
+    /// Takes over the reservation of a process that has exited, so that no other test gets these ports before the next start.
+    fn reserve_idle_ports(&self) {
+        if self.dev_process.is_none()
+            && let Ok(registry) = ssc_client::load_registry(self.get_path(".ssc/cluster.toml"))
+        {
+            let ports =
+                registry.iter_replicas().filter_map(|(_, member)| member.address.rsplit_once(':')?.1.parse().ok());
+            self.idle_ports.lock().unwrap().push(ssc_node::PortReservation::reserve_ports(&Vec::from_iter(ports)));
+        }
     }
 
     pub fn get_path(&self, relative_path: &str) -> PathBuf {
@@ -177,7 +192,9 @@ impl Cluster {
     }
 
     pub fn run(&self, arguments: &[&str]) -> Output {
-        run_ssc(self.directory.path(), arguments)
+        let output: Output = run_ssc(self.directory.path(), arguments);
+        self.reserve_idle_ports();
+        output
     }
 
     pub fn run_with_input(&self, arguments: &[&str], input: &str) -> Output {
