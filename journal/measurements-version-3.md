@@ -1,11 +1,33 @@
 # What the fixes of version 3 cost
 
-`ssc bench workloads/beryl_peak.toml --groups 3 --replicas 4 --duration-scale 0.3`, which offers 4,500 operations/s, built with `--profile quick`,
-on an otherwise idle AMD EPYC machine with 32 cores. Three alternating runs each; none had a violation or missed the objective.
+Three alternating runs each of version 2 (`715f12d`) and version 3, built with `--profile quick`, on an otherwise idle AMD EPYC machine with
+32 cores. No run had a violation or an unanswered operation. Each bug's file has its own cost, such as slower guest code and more fuel.
+
+## At a low rate
+
+`ssc bench workloads/beryl_peak.toml --groups 3 --replicas 4 --duration-scale 0.3` offers 4,500 operations/s, at which the fixed cost of blocks dominates.
 
 | Commit | Replica CPU per operation | p99 of `transfer` |
 |---|---|---|
-| Version 2, `715f12d` | 1,553 to 1,582 µs | 27 to 30 ms |
+| Version 2 | 1,553 to 1,582 µs | 27 to 30 ms |
 | `432a4ce` | 1,590 to 1,607 µs | 28 to 29 ms |
 
-At this rate, the fixed cost of blocks dominates. The capacity was not measured. Each bug's file has its own cost, such as slower guest code and more fuel.
+## At saturation
+
+```sh
+ssc bench workloads/peer_mix.toml --groups 1 --replicas 7 --replica-cores 0-6 --rate-scale 84 --duration-scale 0.4
+ssc bench workloads/beryl_peak.toml --groups 4 --replicas 7 --replica-cores 0-27 --rate-scale 15 --duration-scale 0.2
+```
+
+They offer 42,000 and 90,000 operations/s for 12 s, beyond the latency objective of both versions.
+
+| Workload | Figure | Version 2 | `8170cb4a` |
+|---|---|---|---|
+| `peer_mix` | Updates/s, in thousands | 33.2, 33.2, 41.4 | 35.1, 30.1, 37.3 |
+| `beryl_peak` | Operations/s, in thousands | 89.3, 89.4, 89.5 | 84.9, 88.6, 89.0 |
+| `beryl_peak` | Replica CPU per operation, µs | 279, 270, 263 | 304, 284, 281 |
+| `beryl_peak` | p50 of `transfer`, ms | 464, 329, 294 | 630, 498, 468 |
+| `beryl_peak` | Refused transfers, of 14,343 | 0, 0, 0 | 436, 40, 0 |
+| `beryl_peak` | Peak replica memory, MiB | 179, 179, 179 | 201, 194, 194 |
+
+Beryl takes 5 to 9% more CPU per operation, so it saturates earlier. The difference of `peer_mix` is within the spread of the runs.
