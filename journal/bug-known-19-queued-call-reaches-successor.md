@@ -10,4 +10,18 @@
 
 **Test.** `calls_that_are_queued_at_a_deletion_never_reach_a_later_service` in `ssc-execution`.
 
-**Cost.** One task reads the whole queue, which the credits bound. Calls in transit, including those that wait in their source for disk space, are not affected.
+**Cost.** One task reads the whole queue, which the credits bound.
+
+## Calls that wait for disk space
+
+**Symptom.** Calls that the callee had declined for lack of space ran on the later service.
+
+**Cause.** They wait in their source, which the deletion did not tell. They are not like other calls in transit: an unforced deletion counts them as queued, and its
+refusal says that `--force` discards them.
+
+**Fix.** The deletion tells each such source, which marks the end of its deferred calls. The destination rejects what arrives before that mark, up to a creation.
+
+**Test.** `forced_deletion_discards_declined_calls_and_no_later_ones`.
+
+**Cost.** Calls that such a source sends before it learns of the deletion are rejected too, even if the later service exists by then. A call that is in a stream and was never
+declined reaches the service that has the name at its arrival, because a call names no service ID.

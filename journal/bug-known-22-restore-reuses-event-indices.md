@@ -1,15 +1,22 @@
 # known-22: a subscriber that resumes by index after a restore misses events without a gap
 
-**Status.** Open. [restore_reuses_event_indices.py](../known-bugs/known/restore_reuses_event_indices.py) is expected to fail.
-
 **Found by** a model, as the tester "known".
 
-**Symptom.** Back up, emit and read event 0, restore, and emit two events. `ssc subscribe --from 1` prints only the second. With `--service-id`, it reports the gap.
+**Symptom.** Back up, emit and read event 0, restore, and emit two events. `ssc subscribe --from 1` printed only the second. With `--service-id`, it reported the gap.
+A replacing import and a new service of the same name had the same effect.
 
-**Cause.** A restore changes only the service ID, which a subscription may omit.
+**Cause.** Only the service ID changed, which a subscription may omit. A subscriber of the old events then sends the same request as one of the new events.
 
-**Why it remains.** A subscriber that has read event 0 of the old cluster sends the same request as one that has read event 0 of the restored one. So while indices
-are reused, no answer is right for both. Two changes were considered, and neither was built:
+**Fix.** Each name records the start indices that can refer to an earlier service (`reused_indices.rs`). Deletions, imports and the first restore write that record, and it
+moves with the name. A client with an index above 0 and no ID sends `SubscribeWithoutServiceId`, and reports a gap for such an index. Renewals have the ID, and are unchanged.
 
-- A gap for every index beyond the backup is false for each later resumption without an ID, for as long as the cluster exists.
-- Skipping indices at a restore would work. But `emit_event` returns consecutive indices, which deployed services may rely on, and the ring of events needs them too.
+**Tests.** `index_of_an_earlier_service_is_ambiguous_across_deletions_imports_and_moves` (seeded), `index_without_a_service_id_is_ambiguous_only_where_indices_were_reused`,
+`subscriber_whose_index_is_after_the_cut_gets_a_gap_and_all_events`, and its counterpart in `events.test.ts`.
+
+**Cost.** Such an index needs the ID for ever, also from a subscriber of the current service; the error says so. A deleted name that had a subscriber keeps a record of
+about 20 bytes, which no quota counts. With an expiry, a subscriber that returns later would miss events again.
+
+**Limits.** A TypeScript client of version 2 sends the old action, which cannot be told from its renewals. Deletions and imports before the migration have left no record.
+
+**Rejected.** Indices could continue after the old end, but only a deletion knows that end: the original of a backup or an export may still emit. It would also break the
+promise that indices are consecutive from 0, on which deployed services may rely.

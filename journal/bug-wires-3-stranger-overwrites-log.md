@@ -1,10 +1,16 @@
 # wires-3: queries of any key erase the log of a service
 
-**Status.** Open. No fix has been built. [stranger_overwrites_log.mjs](../known-bugs/wires/stranger_overwrites_log.mjs) is expected to fail.
+**Found by** a model, as the tester "wires".
 
-Found by a model, as the tester "wires". A read-only device of a new key sent 512 queries with an unknown parameter. `ssc logs` then no longer named the key that had aborted an invocation.
+**Symptom.** A read-only device of a new key sent 512 queries with an unknown parameter. `ssc logs` then no longer named the key that had aborted an invocation.
 
-**Cause.** The failure of each signed query goes into the one ring that also holds the lines of the platform.
+**Cause.** The failure of each signed query or update went into the one ring that also held the lines about the actions of operators.
 
-**Why it remains.** Dropping the lines of queries does not fix it, because 512 such updates from any key do the same. The lines of the platform need a ring of their own. `LogPage` has only
-a start index and consecutive lines, so that takes a new diagnostic query, and its own records in moves and deletions.
+**Fix.** The lines about aborts and stream repairs also go into a second ring of 512 lines, which no other line overwrites. When `ssc logs` has missed lines, it reads that
+ring with `DiagnosticQuery::AuditLog`. Both rings share a key range, so a move copies them together.
+
+**Tests.** `failed_requests_do_not_overwrite_the_record_of_an_abort`, and `logs_show_an_abort_that_later_lines_have_overwritten` with real processes.
+
+**Cost.** A second write per such line. Failed requests still overwrite the other lines, as the bound of the log allows.
+
+**Rejected.** Dropping the lines of queries does not help, because 512 failed updates of any key do the same.

@@ -28,6 +28,7 @@ import type { CertifiedOutcome } from "./outcome.js";
 import {
   ActionKind,
   type PreparedRequest,
+  SUBSCRIPTION_KINDS,
   computeNameHash,
   computeRequestId,
   encodeCall,
@@ -196,8 +197,9 @@ export class Client {
    * and the subscription then has every later event. If it does not, that is a `RejectedError`, here or in the iteration.
    */
   subscribe<T>(service: string, event: Pick<Codec<T>, "decode">, options: SubscribeOptions = {}) {
-    const requestGrant = async (startIndex: number | undefined, signal: AbortSignal) => {
-      const action = encodeSubscription(service, encodeCbor(options.argument ?? []), startIndex);
+    const requestGrant = async (startIndex: number | undefined, signal: AbortSignal, isIndexUnbound: boolean) => {
+      const kind = isIndexUnbound ? ActionKind.SubscribeWithoutServiceId : ActionKind.Subscribe;
+      const action = encodeSubscription(service, encodeCbor(options.argument ?? []), startIndex, kind);
       const { request, outcome, ...response } = await this.runRead(service, action, { ...options, signal });
       return { ...response, group: outcome.group, timeMs: outcome.timeMs, value: getReplyValue(request, outcome) };
     };
@@ -389,7 +391,7 @@ export class Client {
     const [kind, signRequest] = [operation.action[0], () => this.signOperation(operation)];
     const [prepareRead, isStreamed] = [
       kind === ActionKind.Update ? undefined : signRequest,
-      kind === ActionKind.Subscribe,
+      SUBSCRIPTION_KINDS.includes(kind!),
     ];
     const hopDeadlineMs = limits.deadlineMs - this.timeoutMs / LAST_HOP_DIVISOR;
     for (let hopCount = 0; ; hopCount++) {

@@ -98,7 +98,7 @@ export class DelegationExpiredError extends Error {
 export class EventGapError extends Error {
   override name = "EventGapError";
 
-  /** @param isNewService Whether the service was created again, imported or restored from a backup. */
+  /** @param isNewService Whether the service was created again, imported or restored from a backup, possibly after `expectedIndex`. */
   constructor(
     readonly expectedIndex: number,
     readonly nextIndex: number,
@@ -106,7 +106,8 @@ export class EventGapError extends Error {
   ) {
     super(
       isNewService
-        ? `the service was created again, imported or restored from a backup; its events start at index ${nextIndex}`
+        ? `the service was created again, imported or restored from a backup, and its events start at index ${nextIndex}; ` +
+            `to resume at index ${expectedIndex} of the current service, pass its service ID with the index`
         : nextIndex > expectedIndex
           ? `events ${expectedIndex} to ${nextIndex - 1} are no longer retained`
           : `the service has not reached index ${expectedIndex}; its next event is ${nextIndex}`,

@@ -14,7 +14,8 @@ import { type Delegation, decodeField, encodeDelegation } from "./delegation.js"
 import type { ClusterKeys, Signer } from "./keys.js";
 import { Domain, Purpose, buildStatement, computeHash, isServicePrefix } from "./statement.js";
 
-export const ActionKind = { Update: 0, Query: 1, Lookup: 2, Subscribe: 6, Inspect: 8 };
+export const ActionKind = { Update: 0, Query: 1, Lookup: 2, Subscribe: 6, Inspect: 8, SubscribeWithoutServiceId: 15 };
+export const SUBSCRIPTION_KINDS = [ActionKind.Subscribe, ActionKind.SubscribeWithoutServiceId];
 
 const MAX_ARGUMENT_BYTES = 1 << 20;
 const MAX_IDEMPOTENCY_KEY_BYTES = 128;
@@ -67,9 +68,14 @@ export function encodeCall(kind: number, service: string, method: string, argume
   return joinBytes([[kind], ...[encodeText(service), encodeText(method), argument].map(prefixLength)]);
 }
 
-/** Encodes a `Subscribe` action. */
-export function encodeSubscription(service: string, argument: Uint8Array, startIndex: number | undefined): Uint8Array {
-  const call = encodeCall(ActionKind.Subscribe, service, "authorize_subscription", argument);
+/** Encodes an action whose `kind` is one of `SUBSCRIPTION_KINDS`. */
+export function encodeSubscription(
+  service: string,
+  argument: Uint8Array,
+  startIndex: number | undefined,
+  kind = ActionKind.Subscribe,
+): Uint8Array {
+  const call = encodeCall(kind, service, "authorize_subscription", argument);
   return joinBytes([call, encodeOption(startIndex, encodeUint)]);
 }
 
@@ -107,7 +113,7 @@ export function readService(request: PreparedRequest): string | undefined {
   const reader = new Reader(request.body.subarray(request.nonce.length));
   // The expiry precedes the action.
   reader.readUint();
-  const hasCall = [ActionKind.Update, ActionKind.Query, ActionKind.Subscribe].includes(reader.readUint());
+  const hasCall = [ActionKind.Update, ActionKind.Query, ...SUBSCRIPTION_KINDS].includes(reader.readUint());
   return hasCall ? decodeText(reader.readBytes()) : undefined;
 }
 

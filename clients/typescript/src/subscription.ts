@@ -33,7 +33,10 @@ const RETRY_DELAY_MS = 500;
 export interface SubscribeOptions {
   /** The index of the first event. By default it is the next one that the service emits. */
   startIndex?: number;
-  /** The `serviceId` to which `startIndex` refers, so that a later service of the same name or a restore is noticed. */
+  /**
+   * The `serviceId` to which `startIndex` refers, so that a later service of the same name or a restore is noticed.
+   * Without it, each index that an earlier service of the name may have used is a gap.
+   */
   serviceId?: number;
   /** The parameters of the service's method `authorize_subscription`; see `encodeCbor`. */
   argument?: unknown;
@@ -76,7 +79,12 @@ export interface GrantResponse {
   reportFault: (error: Error) => void;
 }
 
-export type GrantRequester = (startIndex: number | undefined, signal: AbortSignal) => Promise<GrantResponse>;
+/** `isIndexUnbound` says that `startIndex` is above 0, and that the subscriber has no service ID for it. */
+export type GrantRequester = (
+  startIndex: number | undefined,
+  signal: AbortSignal,
+  isIndexUnbound: boolean,
+) => Promise<GrantResponse>;
 
 interface Lease extends GrantResponse {
   backlog: EventBatch;
@@ -157,6 +165,10 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
     return this.knownServiceId ?? 0;
   }
 
+  private get isIndexUnbound(): boolean {
+    return this.knownServiceId === undefined && this.nextIndex > 0;
+  }
+
   /** Ends the iteration and closes the connection. */
   close(): void {
     // The option `signal` of `addEventListener` would not do: in Node 20, garbage collection disables it.
@@ -168,7 +180,9 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
   async start(): Promise<this> {
     try {
       while (!this.lease)
-        this.lease = await this.acceptGrant(await this.requestGrant(this.index, this.controller.signal));
+        this.lease = await this.acceptGrant(
+          await this.requestGrant(this.index, this.controller.signal, this.isIndexUnbound),
+        );
       return this;
     } catch (error) {
       this.close();
@@ -245,7 +259,7 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
     for (;;) {
       if (hasFailed) await waitForDelay(RETRY_DELAY_MS * (0.5 + Math.random()), signal);
       if (signal.aborted) return undefined;
-      const response = await this.requestGrant(this.index, signal).catch((error: unknown) => {
+      const response = await this.requestGrant(this.index, signal, this.isIndexUnbound).catch((error: unknown) => {
         if (!isTemporaryFailure(error)) throw error;
       });
       const lease = response && (await this.acceptGrant(response));
@@ -256,10 +270,12 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
 
   /** Reports a gap before the backlog. Returns `undefined` if the service is new, so that it needs another grant. */
   private async acceptGrant(response: GrantResponse): Promise<Lease | undefined> {
-    const [{ leaseEndMs = 0, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
-    response.exchange.setTimeout(Math.max(leaseEndMs - response.timeMs, 0) + LEASE_MARGIN_MS);
+    const [{ leaseEndMs, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
+    response.exchange.setTimeout(Math.max((leaseEndMs ?? 0) - response.timeMs, 0) + LEASE_MARGIN_MS);
     const expectedIndex = this.index ?? backlog.firstIndex;
-    const isNewService = (this.knownServiceId ?? backlog.serviceId) !== backlog.serviceId;
+    // Only the grant for an index that an earlier service may have used has neither a lease nor an event.
+    const isAmbiguous = this.isIndexUnbound && leaseEndMs === undefined && backlog.events.length === 0;
+    const isNewService = isAmbiguous || (this.knownServiceId ?? backlog.serviceId) !== backlog.serviceId;
     const previousCursor = [this.index, this.knownServiceId];
     [this.index, this.knownServiceId] = [isNewService ? 0 : backlog.firstIndex, backlog.serviceId];
     if (isNewService || this.index !== expectedIndex) {

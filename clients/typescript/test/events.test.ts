@@ -71,6 +71,10 @@ test("a subscription whose index is after the cut of a restored backup reports a
   await newClient.update(calls.emitEvents("new", 1, 2));
   const options = { startIndex: previous.nextIndex, serviceId: previous.serviceId };
   await assert.rejects(newClient.subscribe("dev/restored", TEXT, options), { name: "EventGapError", nextIndex: 0 });
+  const gap = { name: "EventGapError", nextIndex: 0, isNewService: true, message: /pass its service ID/ };
+  await assert.rejects(newClient.subscribe("dev/restored", TEXT, { startIndex: 2 }), gap);
+  const resumed = await newClient.subscribe("dev/restored", TEXT, { startIndex: 1 });
+  assert.deepEqual(await collectValues(resumed, 2), ["new", "new"]);
   const subscription = await newClient.subscribe("dev/restored", TEXT, { ...options, onGap: () => {} });
   await newClient.update(calls.emitEvents("live", 1, 1));
   assert.deepEqual(await collectValues(subscription, 4), ["kept", "new", "new", "live"]);

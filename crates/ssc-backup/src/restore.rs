@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use ssc_execution::{BlockInput, Executor, Payload, TimeQuality, delete_cluster_records};
+use ssc_execution::{BlockInput, Executor, Payload, TimeQuality, delete_cluster_records, record_first_restore};
 use ssc_replica::LoggedBlock;
 use ssc_store::{FileSystem, StateFile, StateTree, TreeSettings, select_checkpoint};
 use ssc_types::{CheckpointId, ClusterId, Digest, Domain, GroupId, Header, StreamStatus, codec};
@@ -43,6 +43,9 @@ impl GroupRestore<'_> {
         let streams = executor.list_streams(executor.get_header().time);
         let (mut tree, parent) = self.execute_to_checkpoint(executor)?;
         delete_cluster_records(&mut tree)?;
+        if self.backup.history.get_registry().restored_from.is_none() {
+            record_first_restore(&mut tree)?;
+        }
         let checkpoint = tree.finish_migration(|summary| {
             codec::encode(&Header {
                 epoch: 0,

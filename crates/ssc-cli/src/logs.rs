@@ -5,8 +5,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
-use ssc_client::{ClientError, ManagementError};
-use ssc_types::{DiagnosticQuery, LogEntry, LogPage, ServiceName};
+use ssc_client::{Client, ClientError, ManagementError};
+use ssc_crypto::SigningKey;
+use ssc_types::{AuditLog, DiagnosticQuery, LogEntry, LogPage, ServiceName};
 
 use crate::cluster::RequestArguments;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
@@ -33,20 +34,40 @@ fn print_entry(printer: Printer, index: u64, LogEntry { time, is_failure, text }
     );
 }
 
+/// Returns the page from `start_index`, and the lines of the audit log between `start_index` and that page.
+async fn read_lines(
+    client: &Client,
+    key: &SigningKey,
+    name: &ServiceName,
+    start_index: u64,
+) -> Result<(LogPage, Vec<(u64, LogEntry)>), ManagementError> {
+    let query = DiagnosticQuery::Log { service: name.clone(), start_index };
+    let page = client.run_diagnostic_query::<LogPage>(key, client.route_service(name), query).await?.outcome;
+    if page.start_index <= start_index {
+        return Ok((page, Vec::new()));
+    }
+    let query = DiagnosticQuery::AuditLog { service: name.clone() };
+    let mut log = client.run_diagnostic_query::<AuditLog>(key, client.route_service(name), query).await?.outcome;
+    log.entries
+        .retain(|(index, _)| log.service_id == page.service_id && (start_index..page.start_index).contains(index));
+    Ok((page, log.entries))
+}
+
 pub async fn run_logs(LogsArguments { name, follow, request }: LogsArguments, printer: Printer) -> Result<ExitStatus> {
     let (client, key) = (request.create_client()?, request.load_key()?);
     let (mut service_id, mut start_index) = (None, 0);
     loop {
-        let (group, query) = (client.route_service(&name), DiagnosticQuery::Log { service: name.clone(), start_index });
-        match client.run_diagnostic_query::<LogPage>(&key, group, query).await.map(|reply| reply.outcome) {
-            Ok(page) if *service_id.get_or_insert(page.service_id) != page.service_id => {
+        match read_lines(&client, &key, &name, start_index).await {
+            Ok((page, _)) if *service_id.get_or_insert(page.service_id) != page.service_id => {
                 print_diagnostic(format_args!("{name} was deleted and created again"));
                 (service_id, start_index) = (None, 0);
             }
-            Ok(page) => {
-                if page.start_index > start_index {
-                    print_diagnostic(format_args!("{} lines were overwritten", page.start_index - start_index));
+            Ok((page, audit_entries)) => {
+                let overwritten_count = page.start_index.saturating_sub(start_index + audit_entries.len() as u64);
+                if overwritten_count > 0 {
+                    print_diagnostic(format_args!("{overwritten_count} lines were overwritten"));
                 }
+                audit_entries.iter().for_each(|(index, entry)| print_entry(printer, *index, entry));
                 (page.start_index..).zip(&page.entries).for_each(|(index, entry)| print_entry(printer, index, entry));
                 start_index = page.start_index + page.entries.len() as u64;
             }

@@ -26,7 +26,7 @@ pub struct SubscribeArguments {
     /// The index of the first event [default: that of the next one]
     #[arg(long, value_name = "INDEX")]
     from: Option<EventIndex>,
-    /// The service_id that --json printed with the previous event, so that a new service or a restore is noticed
+    /// The service_id that --json printed with the previous event. Without it, an index that a restore, an import or a new service has reused is a gap
     #[arg(long, value_name = "ID", requires = "from")]
     service_id: Option<u64>,
     /// Exit after this many events

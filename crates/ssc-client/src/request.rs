@@ -117,7 +117,9 @@ impl PreparedRequest {
     pub(crate) fn get_payload_bytes(&self) -> usize {
         match &self.request.action {
             Action::Update(call) | Action::Query(call) => call.argument.len(),
-            Action::Subscribe(subscription) => subscription.authorization.argument.len(),
+            Action::Subscribe(subscription) | Action::SubscribeWithoutServiceId(subscription) => {
+                subscription.authorization.argument.len()
+            }
             Action::UploadModule(payload)
             | Action::UploadNamespaceModule { wasm: payload, .. }
             | Action::Deploy { argument: payload, .. } => payload.len(),

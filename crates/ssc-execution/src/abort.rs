@@ -52,7 +52,7 @@ fn abort_on_request(
     }
     let mut log = LogBuffer::default();
     log.push_line(message, true);
-    let log_fuel = context.append_log(service.id, log)?;
+    let log_fuel = context.append_audit_log(service.id, log)?;
     context.charge_fuel(SUSPENSION_FUEL + log_fuel);
     Ok(SUCCESS)
 }

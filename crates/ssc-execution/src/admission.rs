@@ -151,7 +151,12 @@ fn accept_request(
         Action::Abort { service, invocation } => {
             return accept_abort(context, &origin, sender, service, *invocation);
         }
-        Action::Query(_) | Action::Lookup(_) | Action::Diagnose(_) | Action::Subscribe(_) | Action::Inspect(_) => {
+        Action::Query(_)
+        | Action::Lookup(_)
+        | Action::Diagnose(_)
+        | Action::Subscribe(_)
+        | Action::SubscribeWithoutServiceId(_)
+        | Action::Inspect(_) => {
             unreachable!("reads are not accepted")
         }
     };

@@ -119,6 +119,12 @@ fn run_diagnostic_query(
             *visited_bytes += reply.len() + page.entries.len() * RECORD_COST_BYTES;
             return Ok(CallOutcome::Replied(reply));
         }
+        DiagnosticQuery::AuditLog { .. } => {
+            let log = ssc_types::AuditLog { service_id: public_id, ..context.read_audit_log(service_id)? };
+            let reply = codec::encode(&log);
+            *visited_bytes += reply.len() + log.entries.len() * RECORD_COST_BYTES;
+            return Ok(CallOutcome::Replied(reply));
+        }
         DiagnosticQuery::Invocations { cursor, .. } => {
             (None, Table::Invocation.build_key(&[service_id]), Table::Invocation.build_key(&[service_id + 1]), cursor)
         }

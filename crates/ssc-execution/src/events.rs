@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{
-    Bytes, CallOutcome, Digest, Domain, Event, EventBatch, EventGeneration, EventIndex, Grant, Registry,
+    Action, Bytes, CallOutcome, Digest, Domain, Event, EventBatch, EventGeneration, EventIndex, Grant, Registry,
     RejectionReason, Request, RequestId, ServiceHead, ServiceName, StateError, StateWrite, SubscriptionRequest,
     Timestamp, codec,
 };
@@ -263,9 +263,17 @@ impl BlockContext<'_> {
             // Replicas may still hold the leases of an earlier service of this name.
             self.output.events.revoke_leases(name, &service);
         }
-        let mut backlog = self.read_backlog(&service, subscription.start_index)?;
+        let is_ambiguous = match (&request.action, subscription.start_index) {
+            (Action::SubscribeWithoutServiceId(_), Some(index)) => self.is_index_ambiguous(name, index)?,
+            _ => false,
+        };
+        let mut backlog = if is_ambiguous {
+            create_batch(&service, 0)
+        } else {
+            self.read_backlog(&service, subscription.start_index)?
+        };
         backlog.generation.service_id += compute_service_id_offset(self.registry);
-        let lease_end = (backlog.get_end_index() == service.events.next_index).then(|| {
+        let lease_end = (!is_ambiguous && backlog.get_end_index() == service.events.next_index).then(|| {
             // Subscribers that arrive together renew at different times.
             let lease_ms = self.limits.subscription_lease_ms;
             let end_time = self.time.add_ms(lease_ms - lease_ms * u64::from(request_id.0[0]) / 1024);

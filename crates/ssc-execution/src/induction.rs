@@ -4,7 +4,9 @@ use ssc_messaging::{Callee, Slice, SliceError};
 use ssc_runtime::Handle;
 use ssc_types::{CallOutcome, FailureReason, GroupId, RejectionReason, StateError};
 
-use crate::call_deferral::{DEFERRAL_MESSAGE_TAG, DeclinedCalls, accept_call, decline_calls, induct_deferral_message};
+use crate::call_deferral::{
+    DEFERRAL_MESSAGE_TAG, DeclinedCalls, accept_call, decline_calls, induct_deferral_message, is_call_discarded,
+};
 use crate::context::BlockContext;
 use crate::cost::OUTCOME_BYTE_FUEL;
 use crate::error_reports::{ErrorKind, describe_error, truncate_outcome};
@@ -16,6 +18,7 @@ use crate::moving::{
 };
 use crate::requests::{build_rejection, measure_outcome};
 use crate::task::{CallOrigin, InvocationKey, Origin, RequestOrigin, Task, compute_task_bytes};
+use crate::transaction::reject_missing_service;
 use crate::wire::{Incoming, MessageReader, iter_receivers};
 
 /// The invocations of more responses would not fit the CPU cache.
@@ -72,6 +75,10 @@ impl BlockContext<'_> {
                     }
                     Incoming::Call { callee, mut call } => {
                         call.origin.generation = slice.head.continuity.generation;
+                        if !admits_all_calls && is_call_discarded(self, source, &callee, &call) {
+                            self.send_response(call.origin, reject_missing_service(&callee))?;
+                            continue;
+                        }
                         if verified_caller.as_ref() != Some(&call.caller) {
                             if self.state.moves.routes.route_service(&call.caller) == source {
                                 verified_caller = Some(call.caller.clone());

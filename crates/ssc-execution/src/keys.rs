@@ -33,6 +33,8 @@ pub enum Table {
     IdempotentRequest = 0x0b,
     /// Service ID, event index modulo `max_retained_event_count` → event.
     Event = 0x0d,
+    /// Name hash → the start indices that can refer to the events of an earlier service of that name.
+    AmbiguousIndices = 0x74,
     /// Index → a record of the registry, in the order of execution.
     Registry = 0x0f,
     /// 0 → the key generation in progress. 1 → the newest completed one.
@@ -91,7 +93,7 @@ pub enum Table {
     Idempotency = 0x5c,
     /// Expiry, request ID → the service of an update that a device has signed. Nothing → the last expiry of a migrated request.
     DelegatedUpdate = 0x5d,
-    /// Service ID → the number and size of its log lines. Service ID, index in the ring → line.
+    /// Service ID → the number and size of its log lines. Service ID, index in the ring → line. The audit ring follows those keys.
     Log = 0x68,
     /// Service ID → its controllers, previous module and storage formats.
     Metadata = 0x50,

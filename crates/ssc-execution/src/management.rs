@@ -308,6 +308,7 @@ fn require_no_work(context: &mut BlockContext, name: &ServiceName) -> CommandRes
 fn delete_service(context: &mut BlockContext, name: &ServiceName) -> CommandResult {
     let service = require_service(context, name)?;
     open_key_store(context).insert_former_state(name, service.id)?;
+    context.record_deleted_indices(name, &service)?;
     remove_service(context, name, &service)?;
     start_reclaiming(context, &service);
     context.state.scheduler.set_paused(name, false);

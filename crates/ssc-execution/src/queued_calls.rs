@@ -2,6 +2,7 @@
 
 use ssc_types::{CallOutcome, RejectionReason, ServiceName, StateError, Timestamp};
 
+use crate::call_deferral::discard_declined_calls;
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL, TASK_FUEL};
 use crate::requests::build_rejection;
@@ -40,7 +41,7 @@ impl BlockContext<'_> {
         Ok(())
     }
 
-    /// Rejects the queued calls of `name`, which its running task has deleted, so that none waits for a later service of that
+    /// Rejects the queued and the declined calls of `name`, which its running task has deleted, so that none waits for a later service of that
     /// name. A queued creation and the calls behind it are meant for that service, and stay.
     pub fn reject_queued_calls(&mut self, name: &ServiceName) -> Result<(), StateError> {
         let mut lane_ids = Vec::from_iter(self.state.scheduler.iter_call_lanes(name));
@@ -55,6 +56,7 @@ impl BlockContext<'_> {
                 break;
             }
         }
+        discard_declined_calls(self, name);
         Ok(())
     }
 

@@ -130,7 +130,11 @@ pub fn check_freshness(
     request: &Request,
 ) -> Result<Option<RequestOutcome>, StateError> {
     let expired_outcome = match request.action {
-        Action::Query(_) | Action::Subscribe(_) | Action::Inspect(_) | Action::Diagnose(_) => RequestOutcome::Expired,
+        Action::Query(_)
+        | Action::Subscribe(_)
+        | Action::SubscribeWithoutServiceId(_)
+        | Action::Inspect(_)
+        | Action::Diagnose(_) => RequestOutcome::Expired,
         Action::Lookup(_) => RequestOutcome::Unknown(UnknownReason::LookupExpired),
         _ => return Ok(None),
     };
@@ -160,7 +164,7 @@ fn answer_read(
             let Some((outcome, digest)) = evaluate_query(context, read, call, pass)? else { return Ok(false) };
             context.output.replies.push_hashed_reply(origin, &digest, RequestOutcome::Completed(outcome));
         }
-        Action::Subscribe(subscription) => {
+        Action::Subscribe(subscription) | Action::SubscribeWithoutServiceId(subscription) => {
             let Some(outcome) = evaluate_subscription(context, read, subscription, pass)? else {
                 return Ok(false);
             };

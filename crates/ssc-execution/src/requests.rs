@@ -31,12 +31,15 @@ pub fn validate_request(request: &Request) -> Result<(), RequestError> {
         return Err(RequestError::MisplacedIdempotencyKey);
     }
     let (subject, actual_bytes, max_bytes) = match &request.action {
-        Action::Subscribe(subscription) if subscription.authorization.method.as_str() != AUTHORIZATION_METHOD => {
+        Action::Subscribe(subscription) | Action::SubscribeWithoutServiceId(subscription)
+            if subscription.authorization.method.as_str() != AUTHORIZATION_METHOD =>
+        {
             return Err(RequestError::WrongAuthorizationMethod);
         }
         Action::Update(call)
         | Action::Query(call)
-        | Action::Subscribe(SubscriptionRequest { authorization: call, .. }) => {
+        | Action::Subscribe(SubscriptionRequest { authorization: call, .. })
+        | Action::SubscribeWithoutServiceId(SubscriptionRequest { authorization: call, .. }) => {
             ("argument", call.argument.len(), MAX_PAYLOAD_BYTES)
         }
         Action::Deploy { argument, .. } => ("argument", argument.len(), MAX_PAYLOAD_BYTES),

@@ -82,7 +82,7 @@ fn end_open_calls(context: &mut BlockContext, peers: &BTreeSet<GroupId>) -> Resu
             );
             log.push_line(line, true);
         }
-        let log_fuel = context.append_log(key.service_id, log)?;
+        let log_fuel = context.append_audit_log(key.service_id, log)?;
         context.charge_fuel(log_fuel);
     }
     Ok(())

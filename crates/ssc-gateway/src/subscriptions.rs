@@ -20,7 +20,7 @@ use serde::Deserialize;
 use serde_json::json;
 use ssc_client::json::JsonEvent;
 use ssc_client::{Subscription, SubscriptionError, SubscriptionOptions, encode_frame};
-use ssc_types::{Action, EventIndex};
+use ssc_types::EventIndex;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::body::{charge_response, read_body};
@@ -47,7 +47,7 @@ pub(crate) async fn relay_subscription(
     let body = read_body(body, &context, address).await?;
     let group = parameters.map_err(build_invalid_error)?.group.map(ssc_types::GroupId);
     let (request, _body_permit) = decode_request(context.client.get_registry(), group, body)?;
-    if !matches!(request.get_request().action, Action::Subscribe(_)) {
+    if !request.get_request().action.is_subscription() {
         return Err(build_invalid_error("the request is not a subscription; send it to /v1/requests"));
     }
     let permit = admit_subscriber(&context)?;
@@ -66,6 +66,7 @@ pub(crate) async fn relay_subscription(
 #[serde(deny_unknown_fields)]
 pub(crate) struct EventParameters {
     from: Option<EventIndex>,
+    service_id: Option<u64>,
 }
 
 /// Streams the events of a service that admits anonymous subscribers as server-sent events, without proofs.
@@ -81,7 +82,11 @@ pub(crate) async fn stream_public_events(
         Some(cursor) => (cursor.to_str().ok().and_then(parse_cursor))
             .ok_or_else(|| build_invalid_error("invalid Last-Event-ID: expected SERVICE_ID.INDEX"))?,
         None => {
-            SubscriptionOptions { start_index: parameters.map_err(build_invalid_error)?.from, ..Default::default() }
+            let Query(EventParameters { from, service_id }) = parameters.map_err(build_invalid_error)?;
+            if service_id.is_some() && from.is_none() {
+                return Err(build_invalid_error("the parameter service_id requires the parameter from"));
+            }
+            SubscriptionOptions { start_index: from, service_id, argument: None }
         }
     };
     let permit = admit_subscriber(&context)?;

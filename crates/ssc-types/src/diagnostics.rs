@@ -39,13 +39,18 @@ pub enum DiagnosticQuery {
         /// Empty, or [`InvocationPage::next_cursor`] of the previous page.
         cursor: Bytes,
     },
+    /// Returns an [`AuditLog`].
+    AuditLog {
+        /// The service.
+        service: ServiceName,
+    },
 }
 
 impl DiagnosticQuery {
     /// Returns the service, if the query names one.
     pub fn get_service(&self) -> Option<&ServiceName> {
         match self {
-            Self::Log { service, .. } | Self::Invocations { service, .. } => Some(service),
+            Self::Log { service, .. } | Self::AuditLog { service } | Self::Invocations { service, .. } => Some(service),
             Self::Trace { .. } => None,
         }
     }
@@ -54,7 +59,7 @@ impl DiagnosticQuery {
     pub fn find_oversized_parameter(&self) -> Option<(&'static str, usize, usize)> {
         const ORIGIN_BYTES: usize = size_of::<RequestId>();
         let (origin_count, cursor) = match self {
-            Self::Log { .. } => return None,
+            Self::Log { .. } | Self::AuditLog { .. } => return None,
             Self::Invocations { cursor, .. } => (0, cursor),
             Self::Trace { origins, cursor } => (origins.len(), cursor),
         };
@@ -83,6 +88,15 @@ pub struct LogPage {
     pub start_index: u64,
     /// The lines, oldest first.
     pub entries: Vec<LogEntry>,
+}
+
+/// The latest [`MAX_LOG_LINE_COUNT`] lines of a log that record an abort or a stream repair. No other line overwrites them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditLog {
+    /// As [`LogPage::service_id`].
+    pub service_id: u64,
+    /// Each line with its index in the log, oldest first.
+    pub entries: Vec<(u64, LogEntry)>,
 }
 
 /// What started an invocation.

@@ -99,6 +99,9 @@ pub enum Action {
         /// The module.
         wasm: Bytes,
     },
+    /// Like [`Self::Subscribe`], for a subscriber that cannot compare the service ID of the grant with that of its start
+    /// index. The grant reports whether that index [is ambiguous](crate::Grant::is_index_ambiguous).
+    SubscribeWithoutServiceId(SubscriptionRequest),
 }
 
 impl Action {
@@ -106,7 +109,9 @@ impl Action {
     pub fn get_call(&self) -> Option<&MethodCall> {
         match self {
             Self::Update(call) | Self::Query(call) => Some(call),
-            Self::Subscribe(subscription) => Some(&subscription.authorization),
+            Self::Subscribe(subscription) | Self::SubscribeWithoutServiceId(subscription) => {
+                Some(&subscription.authorization)
+            }
             _ => None,
         }
     }
@@ -114,7 +119,9 @@ impl Action {
     /// Returns the name whose host must answer, if there is one.
     pub fn get_service(&self) -> Option<&ServiceName> {
         match self {
-            Self::Update(_) | Self::Query(_) | Self::Subscribe(_) => self.get_call().map(|call| &call.service),
+            Self::Update(_) | Self::Query(_) | Self::Subscribe(_) | Self::SubscribeWithoutServiceId(_) => {
+                self.get_call().map(|call| &call.service)
+            }
             Self::Deploy { service, .. }
             | Self::Delete(service)
             | Self::Manage { service, .. }
@@ -138,7 +145,13 @@ impl Action {
 
     /// Returns whether the action is answered in the block that orders it, and has no record of its outcome.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Query(_) | Self::Diagnose(_) | Self::Lookup(_) | Self::Subscribe(_) | Self::Inspect(_))
+        matches!(self, Self::Query(_) | Self::Diagnose(_) | Self::Lookup(_) | Self::Inspect(_))
+            || self.is_subscription()
+    }
+
+    /// Returns whether the action asks for the events of a service.
+    pub fn is_subscription(&self) -> bool {
+        matches!(self, Self::Subscribe(_) | Self::SubscribeWithoutServiceId(_))
     }
 
     /// Returns the digest of the action together with the `options` of its request.

@@ -82,3 +82,28 @@ fn call_into_a_group_without_quorum_is_traced_and_aborted() {
         .run(&["trace", request_id, "--timeout-s=120"])
         .assert_error(1, "is not queued or suspended: it has finished");
 }
+
+#[tokio::test]
+async fn logs_show_an_abort_that_later_lines_have_overwritten() {
+    let cluster = Cluster::start(1, 1);
+    let service = cluster.deploy("logger", 0, TEST_MODULE);
+    let _call = Process::spawn(cluster.build_command().args([
+        "call",
+        &service.name,
+        "append_after_sleep",
+        r#"["text",600000]"#,
+    ]));
+    let get_id =
+        || cluster.run(&["invocation", "list", &service.name, "--json"]).parse_json(0)["invocations"][0]["id"].take();
+    wait_until("the invocation is suspended", || get_id().is_u64());
+    cluster.run(&["invocation", "abort", &service.name, &get_id().to_string(), "--json"]).parse_json(0);
+    let (client, key) = (cluster.create_client(), ssc_crypto::SigningKey::generate());
+    for _ in 0..=ssc_types::MAX_LOG_LINE_COUNT {
+        let call = ssc_client::build_call(&service.name, "append_and_fail", &("text".to_owned(), false, true)).unwrap();
+        client.update(&key, call).await.unwrap();
+    }
+    let output = cluster.run(&["logs", &service.name]);
+    assert!(output.stdout.lines().next().unwrap().contains("was aborted by key"), "{output:?}");
+    assert_eq!(output.stdout.lines().count() as u64, ssc_types::MAX_LOG_LINE_COUNT + 1);
+    assert!(output.stderr.contains("1 lines were overwritten"), "{output:?}");
+}

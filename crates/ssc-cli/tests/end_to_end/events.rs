@@ -89,6 +89,14 @@ async fn revoked_subscriber_gets_no_later_event_and_a_new_service_is_detected() 
     assert_eq!(receive_text(&mut kept).await, Err(gap));
     assert_eq!(receive_text(&mut kept).await, Ok((0, "new".into())));
 
+    let gateway = Gateway::start(&cluster, &[]);
+    let read_first_message =
+        |query: &str| EventSource::open(&gateway, &format!("{}?{query}", service.name), "").read_message().unwrap();
+    let (kind, cursor, _) = read_first_message("from=1");
+    let service_id = kept.get_service_id().unwrap();
+    assert_eq!((kind.as_str(), cursor), ("gap", format!("{service_id}.0")));
+    assert_eq!(read_first_message(&format!("from=1&service_id={service_id}")).0, "start");
+
     kept.request_lease().await.unwrap();
     cluster.run(&["service", "export", &service.name, "a.state", "--json"]).parse_json(0);
     cluster.run(&["service", "import", &service.name, "a.state", "--replace", "--json"]).parse_json(0);

@@ -197,7 +197,7 @@ impl Client {
                 }
                 let request = self.prepare_keyed_request(key, group, action.clone(), idempotency_key.clone());
                 on_prepared(&request);
-                let (lease_responder, lease) = matches!(action, Action::Subscribe(_)).then(oneshot::channel).unzip();
+                let (lease_responder, lease) = action.is_subscription().then(oneshot::channel).unzip();
                 let (proof_responder, proof) = needs_proof.then(oneshot::channel).unzip();
                 let responders = Responders { proof: proof_responder, lease: lease_responder };
                 let (signer, reference) = (key.filter(|_| action.is_read()), request.get_reference());

@@ -28,7 +28,7 @@ pub struct SubscriptionOptions {
     /// The index of the first event, or `None` for the next one that the service emits.
     pub start_index: Option<EventIndex>,
     /// The [`CertifiedEvent::service_id`] to which `start_index` refers, so that a later service of the same name or a
-    /// restore is noticed.
+    /// restore is noticed. Without it, each index that an earlier service of the name may have used is a gap.
     pub service_id: Option<u64>,
     /// The CBOR argument of `authorize_subscription`, or `None` for no parameters.
     pub argument: Option<Bytes>,
@@ -60,7 +60,7 @@ pub enum SubscriptionError {
         expected_index: EventIndex,
         /// The index of the next event that it gets.
         next_index: EventIndex,
-        /// Whether the service was created again, imported or restored from a backup.
+        /// Whether the service was created again, imported or restored from a backup, and `expected_index` may precede that.
         is_new_service: bool,
     },
     /// The group certified nothing.
@@ -71,7 +71,8 @@ pub enum SubscriptionError {
 fn describe_gap(expected_index: EventIndex, next_index: EventIndex, is_new_service: bool) -> String {
     match (is_new_service, next_index > expected_index) {
         (true, _) => format!(
-            "the service was created again, imported or restored from a backup; its events start at index {next_index}"
+            "the service was created again, imported or restored from a backup, and its events start at index {next_index}; \
+             to resume at index {expected_index} of the current service, pass its service ID with the index"
         ),
         (false, true) => format!("events {expected_index} to {} are no longer retained", next_index - 1),
         (false, false) => format!("the service has not reached index {expected_index}; its next event is {next_index}"),
@@ -130,13 +131,19 @@ impl Subscription {
         }
         let (authorization, start_index) = (self.authorization.clone(), self.next_index);
         let group = self.client.route_service(&authorization.service);
-        let action = Action::Subscribe(SubscriptionRequest { authorization, start_index });
+        let request = SubscriptionRequest { authorization, start_index };
+        let is_index_unbound = self.service_id.is_none() && start_index.is_some_and(|index| index > 0);
+        let action =
+            if is_index_unbound { Action::SubscribeWithoutServiceId(request) } else { Action::Subscribe(request) };
         let (outcome, Attachments { lease, .. }) =
             self.client.run_signed(self.key.as_ref(), group, action, None, |_| {}).await?;
-        let Grant { backlog: EventBatch { generation, first_index, events }, .. } = codec::decode(outcome.get_reply()?)
+        let grant: Grant = codec::decode(outcome.get_reply()?)
             .map_err(|error| ClientError::Internal(format!("the certified grant is malformed: {error}")))?;
+        let is_ambiguous = is_index_unbound && grant.is_index_ambiguous();
+        let EventBatch { generation, first_index, events } = grant.backlog;
         let expected_index = start_index.unwrap_or(first_index);
-        if self.service_id.replace(generation.service_id).is_some_and(|id| id != generation.service_id) {
+        if self.service_id.replace(generation.service_id).is_some_and(|id| id != generation.service_id) || is_ambiguous
+        {
             self.next_index = Some(0);
             return Err(SubscriptionError::Gap { expected_index, next_index: 0, is_new_service: true });
         }

@@ -10,7 +10,7 @@ use super::{CallDeferrals, DeclinedCalls, DeferralMessage, DeferredBacklog, Sect
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
 use crate::moving::{Fence, dispatch_fence};
-use crate::task::{QueuedCall, compute_task_bytes};
+use crate::task::{LaneId, QueuedCall, compute_task_bytes};
 
 /// A source gets no further request while this multiple of the minimum of a lane has yet to arrive from it.
 const MAX_REQUESTED_LANE_COUNT: u64 = 4;
@@ -22,6 +22,8 @@ pub(super) struct DeclinedCallee {
     phase: Phase,
     /// The fences behind those calls, each with the size of the calls before it once a status has told that.
     fences: Vec<(Fence, Option<u64>)>,
+    /// The latest deletion of the callee, while the calls that arrive were sent to the deleted service.
+    deletion_id: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -74,7 +76,7 @@ pub fn accept_call(
         store_record(
             context,
             key,
-            DeclinedCallee { name: callee.clone(), phase: Phase::Declining, fences: Vec::new() },
+            DeclinedCallee { name: callee.clone(), phase: Phase::Declining, fences: Vec::new(), deletion_id: None },
         );
         declined.first_calls.push((key.1, call_bytes));
         declined.item_indices.push(item_index);
@@ -91,6 +93,47 @@ pub fn accept_call(
             false
         }
     }
+}
+
+/// Makes the calls that sources keep for the deleted service `name` end in a rejection. The queued calls of `name` must have
+/// been rejected, so that a remaining one is a creation, for which the later calls of its source are meant.
+pub fn discard_declined_calls(context: &mut BlockContext, name: &ServiceName) {
+    let records = context.state.call_deferrals.declined_callees.iter();
+    let mut keys = Vec::from_iter(records.filter(|(_, record)| record.name == *name).map(|(key, _)| *key));
+    let lane_ids = Vec::from_iter(context.state.scheduler.iter_call_lanes(name));
+    keys.retain(|(source, _)| lane_ids.iter().all(|id| !id.is_sealed() && *id != LaneId::Calls(*source)));
+    for key @ (source, callee_hash) in keys {
+        let deletion_id = context.state.counters.allocate_sequence();
+        set_deletion_id(context, key, Some(deletion_id));
+        send_deferral_message(context, source, &DeferralMessage::Deletion { callee_hash, deletion_id });
+    }
+}
+
+/// Returns whether the accepted `call` from `source` was sent to a service that has since been deleted. A creation and the
+/// calls behind it were not.
+pub fn is_call_discarded(context: &mut BlockContext, source: GroupId, callee: &ServiceName, call: &QueuedCall) -> bool {
+    let key = (source, callee.compute_hash());
+    let is_deleted = find_deletion_id(context, key).is_some();
+    if is_deleted && call.payload.method.as_str() == "__create" {
+        set_deletion_id(context, key, None);
+        return false;
+    }
+    is_deleted
+}
+
+pub(super) fn handle_deletion_boundary(context: &mut BlockContext, key: (GroupId, u64), deletion_id: u64) {
+    if find_deletion_id(context, key) == Some(deletion_id) {
+        set_deletion_id(context, key, None);
+    }
+}
+
+fn find_deletion_id(context: &BlockContext, key: (GroupId, u64)) -> Option<u64> {
+    context.state.call_deferrals.declined_callees.get(&key)?.deletion_id
+}
+
+fn set_deletion_id(context: &mut BlockContext, key: (GroupId, u64), deletion_id: Option<u64>) {
+    let record = context.state.call_deferrals.declined_callees.remove(&key).expect("the callee has declined calls");
+    store_record(context, key, DeclinedCallee { deletion_id, ..record });
 }
 
 /// Tells `source` which `calls` of its message `message_index` were not inducted, if any.

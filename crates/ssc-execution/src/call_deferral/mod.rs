@@ -12,6 +12,9 @@
 //!
 //! Steps 3 and 4 repeat until a status reports an empty FIFO. No call to the callee is in the stream after a status, so the
 //! source answers a request only when it has copied all declined messages before its first status.
+//!
+//! A forced deletion discards the deferred calls like queued ones. The destination sends a [`DeferralMessage::Deletion`], and
+//! rejects the calls that arrive before the matching [`DeferralMessage::DeletionBoundary`].
 
 mod destination;
 mod source;
@@ -23,9 +26,11 @@ use ssc_messaging::{Callee, StreamIndex, Streams};
 use ssc_store::StateTree;
 use ssc_types::{GroupId, StateError, StateWrite, codec};
 
-use self::destination::{DeclinedCallee, handle_status};
-pub use self::destination::{accept_call, decline_calls, delay_fence, request_declined_calls};
-use self::source::{DeferredCallee, handle_decline, handle_request};
+use self::destination::{DeclinedCallee, handle_deletion_boundary, handle_status};
+pub use self::destination::{
+    accept_call, decline_calls, delay_fence, discard_declined_calls, is_call_discarded, request_declined_calls,
+};
+use self::source::{DeferredCallee, handle_decline, handle_deletion, handle_request};
 pub use self::source::{advance_deferred_calls, send_call};
 use crate::context::BlockContext;
 use crate::keys::{Key, Table, decode_record, read_key_number, scan_records};
@@ -90,6 +95,16 @@ enum DeferralMessage {
     },
     /// Only needs an acknowledgement, whose timeout shows that the destination of deferred calls is unavailable.
     Heartbeat,
+    /// The sender has deleted the callee.
+    Deletion {
+        callee_hash: u64,
+        deletion_id: u64,
+    },
+    /// All later calls to the callee were sent after the sender had inducted that deletion.
+    DeletionBoundary {
+        callee_hash: u64,
+        deletion_id: u64,
+    },
 }
 
 /// The calls of one message that its destination has not inducted.
@@ -196,6 +211,12 @@ pub fn induct_deferral_message(context: &mut BlockContext, peer: GroupId, encodi
         Ok(DeferralMessage::Status { callee_hash, backlog }) => handle_status(context, peer, callee_hash, backlog)?,
         Ok(DeferralMessage::Request { callee_hash, max_bytes }) => {
             handle_request(context, Callee { group: peer, name_hash: callee_hash }, max_bytes);
+        }
+        Ok(DeferralMessage::Deletion { callee_hash, deletion_id }) => {
+            handle_deletion(context, Callee { group: peer, name_hash: callee_hash }, deletion_id);
+        }
+        Ok(DeferralMessage::DeletionBoundary { callee_hash, deletion_id }) => {
+            handle_deletion_boundary(context, (peer, callee_hash), deletion_id);
         }
         Ok(DeferralMessage::Heartbeat) | Err(_) => {}
     }

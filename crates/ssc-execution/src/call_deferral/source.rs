@@ -10,7 +10,7 @@ use ssc_types::{Bytes, GroupId, ServiceName, StateError, StateRead, StateWrite, 
 use super::{CallDeferrals, DeclinedCalls, DeferralMessage, DeferredBacklog, Section, send_deferral_message};
 use crate::context::BlockContext;
 use crate::cost::{STATE_ENTRY_FUEL, TASK_OVERHEAD_BYTES};
-use crate::keys::{Key, decode_record, read_required, scan_records};
+use crate::keys::{Key, decode_record, read_key_number, read_required, scan_records};
 use crate::task::{QueuedCall, compute_task_bytes};
 use crate::wire::{Incoming, MessageReader};
 
@@ -22,6 +22,15 @@ pub(super) struct DeferredCallee {
     /// No message from this index on has a declined call to the callee.
     end_index: StreamIndex,
     pub request: Option<CallRequest>,
+    deletion: Option<Deletion>,
+}
+
+/// The latest deletion of a callee, until its boundary is sent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Deletion {
+    id: u64,
+    /// The calls with a higher position in the FIFO were sent after its induction.
+    position: [u64; 2],
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -112,7 +121,7 @@ pub(super) fn handle_decline(
             let backlog = Some(DeferredBacklog { first_call_bytes, total_bytes: first_call_bytes.into() });
             send_deferral_message(context, peer, &DeferralMessage::Status { callee_hash, backlog });
             let end_index = context.state.streams.get_end_index(peer);
-            store_record(context, callee, Some(DeferredCallee { bytes: 0, end_index, request: None }));
+            store_record(context, callee, Some(DeferredCallee { bytes: 0, end_index, request: None, deletion: None }));
         }
     }
 }
@@ -126,6 +135,13 @@ pub(super) fn handle_request(context: &mut BlockContext, callee: Callee, max_byt
             callee,
             Some(DeferredCallee { request: Some(CallRequest { sequence, max_bytes }), ..record }),
         );
+    }
+}
+
+pub(super) fn handle_deletion(context: &mut BlockContext, callee: Callee, id: u64) {
+    if let Some(record) = find_record(context, callee) {
+        let position = [StreamIndex::MAX, context.state.counters.allocate_sequence()];
+        store_record(context, callee, Some(DeferredCallee { deletion: Some(Deletion { id, position }), ..record }));
     }
 }
 
@@ -234,6 +250,10 @@ fn answer_request(context: &mut BlockContext, callee: Callee) -> Result<(), Stat
     for (key, DeferredCall { callee: name, mut call, argument_id, .. }) in calls {
         context.charge_fuel(STATE_ENTRY_FUEL);
         context.tree.delete(&key);
+        let position = [3, 4].map(|index| read_key_number(&key, index));
+        if let Some(Deletion { id, .. }) = record.deletion.take_if(|deletion| deletion.position < position) {
+            send_deferral_message(context, peer, &DeferralMessage::DeletionBoundary { callee_hash, deletion_id: id });
+        }
         if let Some(id) = argument_id {
             call.payload.argument = take_shared_argument(context, peer, id)?;
         }

@@ -244,6 +244,7 @@ pub(super) fn finish_import(
         let message = format!("the {} staged pages do not have the checksum {checksum}", import.page_count);
         return Err(build_command_error(RejectionReason::InvalidRequest, message));
     }
+    let ambiguous_indices = context.compute_imported_indices(name, &import.service)?;
     let mut controllers = Vec::new();
     if replacement != Replacement::Forbidden
         && let Some(replaced) = context.state.services.find_service(context.tree, name)?
@@ -260,6 +261,7 @@ pub(super) fn finish_import(
     }
     require_free_name(context, name)?;
     close_import(context, name, &import);
+    context.write_ambiguous_indices(name, ambiguous_indices);
     let service = Service { timer_count: import.timers.len() as u64, ..import.service };
     context.state.services.set_service(name, Some(service));
     context.state.scheduler.set_paused(name, is_paused);

@@ -173,6 +173,7 @@ pub(super) fn handle_source_message(
             }
         }
         SourceMessage::EndedCalls(calls) => install_ended_calls(context, &batch.offer.names, calls),
+        SourceMessage::AmbiguousIndices(records) => context.install_ambiguous_indices(&batch.offer.names, &records),
         SourceMessage::FormerStates(states) => install_former_states(context, &batch, states)?,
         SourceMessage::QueueLengths(lengths) => {
             for (name, call_count) in

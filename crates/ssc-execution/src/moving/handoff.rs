@@ -139,6 +139,10 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
     if !ended_calls.is_empty() {
         send_to_destination(context, outgoing, SourceMessage::EndedCalls(ended_calls));
     }
+    let ambiguous_indices = context.take_ambiguous_indices(&names)?;
+    if !ambiguous_indices.is_empty() {
+        send_to_destination(context, outgoing, SourceMessage::AmbiguousIndices(ambiguous_indices));
+    }
     remove_single_names(context, &names)?;
     outgoing.names.take_intersection(&names);
     outgoing.status.service_count += services.len() as u64;

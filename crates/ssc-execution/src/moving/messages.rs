@@ -22,6 +22,7 @@ use crate::cost::DATA_BYTE_FUEL;
 use crate::idempotency::MovedKeyUsage;
 use crate::keys::{Table, decode_record, scan_records};
 use crate::management::MovedModule;
+use crate::reused_indices::AmbiguousIndices;
 
 /// The first byte of a stream message with a [`MoveMessage`]. No message of calls or responses starts with it.
 pub const MOVE_MESSAGE_TAG: u8 = 0x7f;
@@ -90,6 +91,8 @@ pub enum SourceMessage {
     Suffix(Bytes),
     /// Precedes the handoff, with the calls of its names that may run although they have ended.
     EndedCalls(Vec<EndedCall>),
+    /// Precedes the handoff, with the hashes of those names that have used event indices more than once.
+    AmbiguousIndices(Vec<(u64, AmbiguousIndices)>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

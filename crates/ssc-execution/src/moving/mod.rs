@@ -99,7 +99,7 @@ fn read_records<T: DeserializeOwned>(
 }
 
 /// Returns the exclusive end of the keys that start with `prefix`, which starts with a [`Table`].
-fn build_prefix_end(prefix: &[u8]) -> Key {
+pub fn build_prefix_end(prefix: &[u8]) -> Key {
     let index = prefix.iter().rposition(|byte| *byte < u8::MAX).expect("no table has the prefix 0xff");
     let mut end = Key::from_slice(&prefix[..=index]);
     end[index] += 1;

@@ -104,6 +104,9 @@ pub(super) fn release_batch(
         for (_, message) in read_retained_messages(context, &[destination.0.into(), batch_id])?.into_values() {
             match message {
                 SourceMessage::EndedCalls(calls) => install_ended_calls(context, &retained.names, calls),
+                SourceMessage::AmbiguousIndices(records) => {
+                    context.install_ambiguous_indices(&retained.names, &records)
+                }
                 SourceMessage::FormerStates(states) => reinstall_former_states(context, states)?,
                 SourceMessage::Handoff { services, .. } => {
                     reinstall_services(context, destination, &retained, services)?

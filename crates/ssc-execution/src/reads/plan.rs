@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use foldhash::{HashMap, HashMapExt};
-use ssc_types::{Action, CallOutcome, Digest, Request, StateError, prefetch_value};
+use ssc_types::{CallOutcome, Digest, Request, StateError, prefetch_value};
 
 use super::QueryUsage;
 use crate::context::BlockContext;
@@ -95,7 +95,7 @@ pub fn plan_reads<'a>(
                 plan.can_change_state |= record.is_some_and(|service| !resident_modules.mark_used(service.module_id));
                 plan.services.push(QueriedService { record, usage: QueryUsage::default() });
             }
-            plan.can_change_state |= matches!(request.action, Action::Subscribe(_))
+            plan.can_change_state |= request.action.is_subscription()
                 && plan.services[index].record.is_some_and(|service| !service.events.has_been_subscribed);
         }
         plan.reads.push(Read {

@@ -266,3 +266,34 @@ fn trace_cursor_names_no_service() {
         assert_eq!(trace_origin(&mut cluster, 0, InvocationOrigin::Request(*id)).0.len(), 1);
     }
 }
+
+#[test]
+fn failed_requests_do_not_overwrite_the_record_of_an_abort() {
+    let (mut cluster, [name, _]) = Cluster::with_services(build_limits(), [0, 1]);
+    let mut expected_entries = Vec::new();
+    for destination in [1, 0] {
+        cluster.submit_update(&name, "append_after_sleep", ("text", 600_000));
+        let id = get_suspension(&list_invocations(&mut cluster, &name)[0]).0;
+        decode_reply::<()>(&run_abort(&mut cluster, OWNER, &name, id));
+        let page = read_log(&mut cluster, &name, 0);
+        let abort_index = page.start_index + page.entries.len() as u64 - 1;
+        expected_entries.push((abort_index, page.entries.last().unwrap().clone()));
+        for _ in 0..MAX_LOG_LINE_COUNT {
+            cluster.submit_update(&name, "append_and_fail", ("text", false, true));
+        }
+        cluster.drain_work();
+        cluster.move_service(&name, destination);
+        assert!(read_log(&mut cluster, &name, 0).start_index > abort_index);
+        let (group, query) = (GroupId(destination), DiagnosticQuery::AuditLog { service: name.parse().unwrap() });
+        assert_eq!(
+            expect_rejection(&run_query(&mut cluster, group, USER, query.clone())),
+            RejectionReason::NotAuthorized
+        );
+        assert_eq!(decode_page::<AuditLog>(run_query(&mut cluster, group, OWNER, query)).entries, expected_entries);
+    }
+    assert!(expected_entries.iter().all(|(_, entry)| entry.text.contains(&format!("aborted by key {OWNER}"))));
+    cluster.submit_delete(&name);
+    cluster.drain_work();
+    assert_eq!(count_log_records(&cluster), 0);
+    cluster.finish_test();
+}

@@ -78,6 +78,14 @@ pub struct Grant {
     pub backlog: EventBatch,
 }
 
+impl Grant {
+    /// Returns whether the start index of an [`Action::SubscribeWithoutServiceId`](crate::Action) can refer to the events of
+    /// an earlier service of the name. Only that grant has neither a lease nor an event.
+    pub fn is_index_ambiguous(&self) -> bool {
+        self.lease_end.is_none() && self.backlog.events.is_empty()
+    }
+}
+
 /// Events of one block with their proof. A batch without events announces a new generation, and ends all leases.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CertifiedEvents {

@@ -272,6 +272,12 @@ fn subscriber_whose_index_is_after_the_cut_gets_a_gap_and_all_events() {
         let output = new.run_line(&format!("subscribe {} --from 4 --service-id {service_id} --count 1", service.name));
         assert!(output.exit_code == Some(1) && output.stderr.contains("restored from a backup"), "{}", output.stderr);
 
+        let run_subscription = |cluster: &Cluster, index: u64| {
+            cluster.run_line(&format!("subscribe {} --from {index} --count 1", service.name))
+        };
+        assert_eq!(run_subscription(&new, 2).parse_json(0)["value"], "new");
+        run_subscription(&new, 3).assert_error(1, "pass its service ID");
+
         let options = SubscriptionOptions { start_index: Some(4), service_id: Some(service_id), argument: None };
         let mut subscription = new.create_client().subscribe(None, service.name.parse().unwrap(), options);
         let mut receive_index = || runtime.block_on(subscription.receive_event()).map(|event| event.index);

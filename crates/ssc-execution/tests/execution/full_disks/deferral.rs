@@ -263,3 +263,32 @@ fn declined_call_prevents_an_unforced_deletion_of_its_callee() {
     let id = cluster.submit_action(GroupId(0), Some(OWNER), Action::Delete(callee.parse().unwrap()));
     cluster.wait_for_reply::<()>(id);
 }
+
+#[test]
+fn forced_deletion_discards_declined_calls_and_no_later_ones() {
+    for deletion_count in [1, 2] {
+        let (mut cluster, [callee, caller]) = start_cluster([0, 1], &[0]);
+        let module = Digest::hash_parts(Domain::Module, &[&wat::parse_str(include_str!("guest.wat")).unwrap()]);
+        cluster.fill_paused_queue(&caller, &callee);
+        let parameters = Parameters { callee: &callee, call_count: 5, ..Default::default() };
+        for deletion_index in 1..=deletion_count {
+            cluster.groups[1].is_down = true;
+            cluster.call_command::<()>(&callee, Command::ForceDelete);
+            let id = cluster.submit_deploy(&callee, module, ());
+            cluster.wait_for_reply::<serde::de::IgnoredAny>(id);
+            cluster.groups[1].is_down = false;
+            cluster.run_rounds(1);
+            let id = cluster.submit_guest_update(&caller, "send_calls", parameters);
+            cluster.run_rounds(1);
+            assert_eq!(cluster.groups[0].count_queue_entries("declined_callees"), 1, "the deferral has ended");
+            if deletion_index == deletion_count {
+                cluster.expect_all_replies(id, 5);
+            }
+        }
+        cluster.drain_work();
+        let id = cluster.submit_query(&callee, "get_runs", ());
+        let [run_count, _] = decode_counters(&cluster.wait_for_checked_outcome(id));
+        assert_eq!(run_count, 5, "after {deletion_count} deletions");
+        cluster.finish_test();
+    }
+}

@@ -412,3 +412,82 @@ fn replacement_of_another_service_or_of_unfinished_work_must_be_forced() {
     }
     cluster.finish_test();
 }
+
+fn is_index_ambiguous(cluster: &mut Cluster, service: &str, start_index: usize) -> bool {
+    let (authorization, start_index) = (build_call(service, AUTHORIZATION_METHOD, ()), Some(start_index as u64));
+    let action = Action::SubscribeWithoutServiceId(SubscriptionRequest { authorization, start_index });
+    let id = cluster.submit_action(cluster.route_name(service), None, action);
+    let RequestOutcome::Completed(CallOutcome::Replied(value)) = cluster.wait_for_outcome(id) else {
+        panic!("no grant for start_index {start_index:?}")
+    };
+    codec::decode::<Grant>(&value).unwrap().is_index_ambiguous()
+}
+
+#[test]
+fn index_without_a_service_id_is_ambiguous_only_where_indices_were_reused() {
+    let (mut cluster, [replaced, recreated]) = Cluster::with_services(build_limits(), [0, 0]);
+    let list_ambiguous_indices = |cluster: &mut Cluster, service: &str| {
+        Vec::from_iter((0..6).filter(|index| is_index_ambiguous(cluster, service, *index)))
+    };
+    for service in [&replaced, &recreated] {
+        cluster.run_update(service, "emit_events", ("old", 1, 2));
+        assert_eq!(list_ambiguous_indices(&mut cluster, service), [0; 0]);
+    }
+    let export = export_pages(&mut cluster, &replaced);
+    cluster.run_update(&replaced, "emit_events", ("lost", 1, 2));
+    import_export(&mut cluster, &replaced, &export);
+    assert_eq!(list_ambiguous_indices(&mut cluster, &replaced), [3, 4, 5]);
+
+    let id = cluster.submit_delete(&recreated);
+    cluster.wait_for_reply::<()>(id);
+    cluster.deploy_services(std::slice::from_ref(&recreated), TEST_SERVICE, ());
+    cluster.run_update(&recreated, "emit_events", ("new", 1, 4));
+    assert_eq!(list_ambiguous_indices(&mut cluster, &recreated), [1, 2]);
+    assert_eq!(request_grant(&mut cluster, &recreated, Some(2)).backlog.events.len(), 2);
+    cluster.finish_test();
+}
+
+#[test]
+fn index_of_an_earlier_service_is_ambiguous_across_deletions_imports_and_moves() {
+    for seed in read_seeds(8) {
+        let (mut cluster, [service, origin]) = Cluster::with_services(build_limits(), [0, 1]);
+        let mut random = StdRng::seed_from_u64(seed);
+        // A history lists a unique number for each event. Each of its prefixes is what some subscriber has read.
+        cluster.run_update(&origin, "emit_events", ("origin", 1, 3));
+        let mut exports = vec![(export_pages(&mut cluster, &origin), vec![100, 101, 102])];
+        let (mut histories, mut current_history) = (BTreeSet::<Vec<u32>>::new(), Some(Vec::new()));
+        for step in 0..20 {
+            match (random.random_range(0..8), &mut current_history) {
+                (0, _) => cluster.move_service(&service, 1 - cluster.route_name(&service).0),
+                (1, _) => {
+                    let (export, history) = exports.choose(&mut random).unwrap();
+                    let checksum = stage_export(&mut cluster, &service, export).checksum;
+                    cluster.call_command::<()>(&service, Command::ForceImport { checksum, is_paused: false });
+                    current_history = Some(history.clone());
+                }
+                (_, None) => {
+                    cluster.deploy_services(std::slice::from_ref(&service), TEST_SERVICE, ());
+                    current_history = Some(Vec::new());
+                }
+                (2, Some(history)) => exports.push((export_pages(&mut cluster, &service), history.clone())),
+                (3, Some(_)) => {
+                    let id = cluster.submit_delete(&service);
+                    cluster.wait_for_reply::<()>(id);
+                    current_history = None;
+                }
+                (_, Some(history)) => {
+                    cluster.call_update::<u64>(&service, "emit_events", ("event", 1, 1));
+                    history.push(step);
+                }
+            }
+            let Some(history) = &current_history else { continue };
+            assert!(!is_index_ambiguous(&mut cluster, &service, 0));
+            histories.extend((1..=history.len()).map(|length| history[..length].to_vec()));
+            for prefix in histories.iter().filter(|prefix| !history.starts_with(prefix)) {
+                let is_ambiguous = is_index_ambiguous(&mut cluster, &service, prefix.len());
+                assert!(is_ambiguous, "seed {seed}, step {step}: {history:?} after {prefix:?}");
+            }
+        }
+        cluster.finish_test();
+    }
+}
