@@ -14,7 +14,8 @@ use crate::workload::Operation;
 const CLOCK_PHASE_PROBABILITY: f64 = 0.5;
 const MIN_STEP_MS: u64 = 60_000;
 const MAX_STEP_MS: u64 = 10 * 366 * 86_400_000;
-/// How long after a correction or an outage a cluster without Byzantine replicas may take to finish its operations.
+/// How long after a correction or an outage a cluster without Byzantine replicas may take to finish an operation, or to
+/// advance a move. The duration of a whole move follows from its size and its rate.
 const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(30);
 
 impl Simulation {
@@ -43,10 +44,11 @@ impl Simulation {
         self.schedule_timers_and_transfers();
         self.wait_for_operations("the operations after the clock fault")?;
         let recovery_duration = self.queue.get_time() - end_time;
+        let max_wait = self.compute_max_wait(end_time);
         require!(
-            recovery_duration <= MAX_RECOVERY_DURATION || self.has_adversary(),
+            max_wait <= MAX_RECOVERY_DURATION || self.has_adversary(),
             Property::Liveness,
-            "the operations after a clock fault of {step_ms} ms took {recovery_duration:?}"
+            "an operation or a move waited for {max_wait:?} after a clock fault of {step_ms} ms"
         );
         if is_outage && recovery_duration <= MAX_RECOVERY_DURATION / 3 && !self.has_adversary() {
             self.check_repetition(keyed_operation, Repetition::RetainedRequest)?;
@@ -58,6 +60,19 @@ impl Simulation {
         self.wait_for_convergence()?;
         (self.replica_checker.allows_time_lead, self.replica_checker.allows_time_decrease) = (false, false);
         Ok(())
+    }
+
+    /// Returns the longest time after `start_time` for which an operation was unanswered, or a move copied nothing.
+    fn compute_max_wait(&self, start_time: Duration) -> Duration {
+        let waits = self.clients.records.iter().filter_map(|record| {
+            let progress_time = match &record.operation {
+                Operation::MoveStep(step) => step.get_progress_time(),
+                _ => None,
+            };
+            let (_, end_time) = record.completion.as_ref()?;
+            end_time.checked_sub(progress_time.unwrap_or(record.first_start_time).max(start_time))
+        });
+        waits.max().unwrap_or_default()
     }
 
     fn has_adversary(&self) -> bool {

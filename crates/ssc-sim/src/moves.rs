@@ -44,6 +44,8 @@ pub struct MoveStep {
     order: Option<(GroupId, MoveOrder)>,
     /// The phase in the previous status.
     phase: Option<MovePhase>,
+    /// The copied bytes in the previous status, and the time of the first status with that count.
+    progress: Option<(u64, Duration)>,
     /// The service of a move by name.
     service: Option<ServiceName>,
     /// [`MovePlan::has_clock_step`] at the start of the step.
@@ -59,7 +61,12 @@ impl Scenario {
 
 impl MoveStep {
     fn new(group: GroupId, action: Action) -> Self {
-        Self { group, action, order: None, phase: None, service: None, has_clock_step: false }
+        Self { group, action, order: None, phase: None, progress: None, service: None, has_clock_step: false }
+    }
+
+    /// Returns since when the move that it polls has copied nothing.
+    pub fn get_progress_time(&self) -> Option<Duration> {
+        self.progress.map(|(_, time)| time)
     }
 
     /// Returns whether its reply is a [`MoveStatus`].
@@ -270,9 +277,11 @@ impl Simulation {
         if !status.has_ended() {
             let action = Action::Inspect(Inspection::DescribeMove(status.id));
             let delay = self.random.draw_duration_ms(5, 500);
+            let progress = step.progress.filter(|(copied_bytes, _)| *copied_bytes >= status.copied_bytes);
+            let progress = progress.or(Some((status.copied_bytes, self.queue.get_time())));
             self.schedule_move_step(
                 delay,
-                MoveStep { service, phase: Some(status.phase), ..MoveStep::new(status.source, action) },
+                MoveStep { service, phase: Some(status.phase), progress, ..MoveStep::new(status.source, action) },
             );
         }
     }

@@ -264,8 +264,9 @@ impl Simulation {
         }
         let is_disk_faulty = process.is_disk_failing || process.disk_damage == DiskDamage::Altered;
         let is_disk_error = is_disk_faulty && matches!(error, ReplicaError::Store(_) | ReplicaError::Execution(_));
-        // An adversary that forges its newest block gets the true answer that no peer has that block.
-        let is_forged_history = process.adversary.is_some() && matches!(error, ReplicaError::AbandonedHistory { .. });
+        // An adversary that forges its newest block or its genesis gets the true answer that no peer has that block.
+        let is_forged_history = process.adversary.is_some()
+            && matches!(error, ReplicaError::AbandonedHistory(_) | ReplicaError::OtherGenesis);
         require!(
             is_disk_error || is_forged_history,
             Property::NoCrash,
