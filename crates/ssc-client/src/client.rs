@@ -3,6 +3,7 @@
 mod clock;
 mod groups;
 pub(crate) mod request_queue;
+pub(crate) mod route_certificates;
 pub(crate) mod routing;
 pub(crate) mod signing;
 pub(crate) mod subscription;
@@ -46,6 +47,9 @@ struct Shared {
     routes: std::sync::RwLock<RouteTable>,
     /// By group index: whether the last request to the group has ended without an answer.
     failed_groups: Box<[AtomicBool]>,
+    /// By group index: whether the group has certified the outcome of any request.
+    answered_groups: Box<[AtomicBool]>,
+    route_pages: route_certificates::RoutePageCache,
     /// The last search for an unknown group, unless it found that. It is locked during a search.
     failed_search: tokio::sync::Mutex<Option<groups::FailedSearch>>,
 }
@@ -64,9 +68,21 @@ impl Client {
         let clock = clock::ClientClock::new(settings.clock_offset_ms);
         let routes = RouteTable::from_registry(&registry).into();
         let failed_search = Default::default();
-        let failed_groups = (0..MAX_GROUP_COUNT).map(|_| AtomicBool::new(false)).collect();
-        let shared =
-            Shared { registry, history, settings, workers, capacity, clock, routes, failed_groups, failed_search };
+        let [failed_groups, answered_groups] =
+            [(); 2].map(|()| (0..MAX_GROUP_COUNT).map(|_| AtomicBool::new(false)).collect());
+        let shared = Shared {
+            registry,
+            history,
+            settings,
+            workers,
+            capacity,
+            clock,
+            routes,
+            failed_groups,
+            answered_groups,
+            route_pages: Default::default(),
+            failed_search,
+        };
         Ok(Self(Arc::new(shared), None, 0))
     }
 

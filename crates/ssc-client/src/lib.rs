@@ -43,6 +43,7 @@ mod worker;
 pub use cbor::{Arguments, CborError, build_call, build_call as build_checked_call, decode_cbor, encode_cbor};
 pub use client::Client;
 pub use client::request_queue::{Completion, RequestQueue};
+pub use client::route_certificates::CertifiedRoutePage;
 pub use client::routing::Hops;
 pub use client::signing::sign_delegation;
 pub use client::subscription::*;
@@ -58,4 +59,6 @@ pub use rollout::{Rollout, RolloutDirection, RolloutReport};
 pub use session::events::{EventLease, VerifiedEvents};
 pub use settings::ClientSettings;
 pub use ssc_crypto::{RegistryHistory, SigningKey};
-pub use verification::{VerificationError, compute_certified_statement, verify_events, verify_replies};
+pub use verification::{
+    VerificationError, compute_certified_statement, verify_events, verify_replies, verify_route_certificate,
+};

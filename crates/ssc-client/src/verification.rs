@@ -1,9 +1,10 @@
-//! The verification of certified replies and events, as pure functions.
+//! The verification of certified replies, events and routes, as pure functions.
 
 use ssc_crypto::{ProofError, compute_root_from_proof, verify_signature};
+use ssc_messaging::MessageCertificate;
 use ssc_types::{
     CertifiedEvents, CertifiedReplies, Digest, Epoch, GroupId, HeaderSummary, Nonce, Purpose, Registry, RequestId,
-    RequestTag, Signature, SignedStatement,
+    RequestTag, RoutePage, Signature, SignedStatement, codec,
 };
 
 /// Why certified replies prove nothing.
@@ -75,6 +76,13 @@ pub(crate) fn compute_event_statement(
     let leaf = (events.leaf_index, events.batch.compute_leaf(&events.service));
     let reply_root = compute_root_from_proof(events.leaf_count, &[leaf], &events.proof)?;
     build_header_statement(registry, group, &events.header, &reply_root, events.signature)
+}
+
+/// Returns the page in the encoded `certificate`, if `group` has sent and certified it in the epoch that `registry` lists.
+pub fn verify_route_certificate(registry: &Registry, group: GroupId, certificate: &[u8]) -> Option<RoutePage> {
+    let certificate: MessageCertificate = codec::decode(certificate).ok()?;
+    let page = RoutePage::decode_message(certificate.verify_message(registry, group)?)?;
+    (page.epoch == registry.get_scope(group).epoch).then_some(page)
 }
 
 fn build_header_statement(

@@ -201,6 +201,7 @@ impl GroupState {
         let is_blocked = |lane_id| is_lane_blocked(&self.streams, &self.disk, limits, own_group, lane_id);
         if counters.deleted_service_count > 0
             || self.call_deferrals.has_work()
+            || self.moves.iter_uninformed_peers(registry, own_group).next().is_some()
             || self.disk.has_runnable_resumption(&self.streams, limits)
             || self.scheduler.has_runnable_task(is_blocked)
         {

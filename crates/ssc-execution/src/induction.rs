@@ -2,7 +2,7 @@
 
 use ssc_messaging::{Callee, Slice, SliceError};
 use ssc_runtime::Handle;
-use ssc_types::{CallOutcome, FailureReason, GroupId, RejectionReason, StateError};
+use ssc_types::{CallOutcome, FailureReason, GroupId, ROUTE_PAGE_TAG, RejectionReason, StateError};
 
 use crate::call_deferral::{
     DEFERRAL_MESSAGE_TAG, DeclinedCalls, accept_call, decline_calls, induct_deferral_message, is_call_discarded,
@@ -13,8 +13,8 @@ use crate::error_reports::{ErrorKind, describe_error, truncate_outcome};
 use crate::idempotency::complete_idempotency_key;
 use crate::invocation::SlotState;
 use crate::moving::{
-    MOVE_MESSAGE_TAG, dispatch_call, has_move_message_space, induct_move_message, may_send_call, record_ended_call,
-    relay_response, take_foreign_request,
+    InductedPages, MOVE_MESSAGE_TAG, dispatch_call, has_move_message_space, induct_move_message, may_send_call,
+    record_ended_call, relay_response, take_foreign_request,
 };
 use crate::requests::{build_rejection, measure_outcome};
 use crate::task::{CallOrigin, InvocationKey, Origin, RequestOrigin, Task, compute_task_bytes};
@@ -44,7 +44,7 @@ impl BlockContext<'_> {
             }
             Ok(None) | Err(_) => return Ok(()),
         };
-        let (mut verified_caller, mut message_count) = (None, 0);
+        let (mut verified_caller, mut message_count, mut route_pages) = (None, 0, InductedPages::default());
         for (message_index, message) in (induction.start_index..).zip(induction.messages.clone()) {
             let is_move_message = message.first() == Some(&MOVE_MESSAGE_TAG);
             if is_move_message && !has_move_message_space(self, source, &message)? {
@@ -53,6 +53,10 @@ impl BlockContext<'_> {
             message_count += 1;
             if is_move_message {
                 induct_move_message(self, source, &message)?;
+                continue;
+            }
+            if message.first() == Some(&ROUTE_PAGE_TAG) {
+                route_pages.induct_page(self, slice, message_index, &message);
                 continue;
             }
             if let [DEFERRAL_MESSAGE_TAG, encoding @ ..] = &message[..] {
@@ -102,6 +106,7 @@ impl BlockContext<'_> {
             }
             decline_calls(self, source, message_index, declined_calls);
         }
+        route_pages.store_certificates(self, slice);
         self.state.streams.finish_induction(self.registry, induction, message_count, self.state.clock.timer_time);
         Ok(())
     }

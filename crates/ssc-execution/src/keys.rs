@@ -161,6 +161,10 @@ pub enum Table {
     InstalledBatch = 0x6e,
     /// Name hash → nothing, for a name that was moved to this group singly, before the slots around it.
     SingleName = 0x6f,
+    /// Nothing → the groups that have been sent the route pages of this group.
+    RoutePublication = 0x6b,
+    /// Group, page index → the newest route page of that group, with its stream proof.
+    RouteCertificate = 0x6c,
 }
 
 impl Table {

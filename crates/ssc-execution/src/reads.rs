@@ -111,14 +111,17 @@ fn prefetch_queries(context: &BlockContext, reads: &[Read], services: &[QueriedS
     reads.iter().filter_map(|read| read.request.action.get_query()?.argument.first()).for_each(prefetch_value);
 }
 
-/// Returns whether the read `request` is answered only once. The inspections of a backup reply the same to any key, so a
-/// replay reveals nothing, and they must work at `max_outcome_bytes`.
+/// Returns whether the read `request` is answered only once. The inspections of a backup and of route certificates reply
+/// the same to any key, so a replay reveals nothing, and they must work at `max_outcome_bytes`.
 fn needs_record(request: &Request) -> bool {
     request.authentication.is_some()
         && !matches!(
             request.action,
             Action::Inspect(
-                Inspection::HasReceivedFrom(_) | Inspection::ListStreamHeads | Inspection::FindBrokenStream(_)
+                Inspection::HasReceivedFrom(_)
+                    | Inspection::ListStreamHeads
+                    | Inspection::FindBrokenStream(_)
+                    | Inspection::GetRouteCertificate(..)
             )
         )
 }

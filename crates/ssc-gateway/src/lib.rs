@@ -12,6 +12,7 @@ mod cluster_keys;
 mod departure;
 mod error;
 mod handovers;
+mod route_certificates;
 mod routes;
 mod server;
 mod settings;

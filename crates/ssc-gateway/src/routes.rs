@@ -25,6 +25,7 @@ use crate::admission::{BodyPermit, ClientTable, find_client_address};
 use crate::body::{BufferedBody, charge_response, read_body, reserve_response};
 use crate::error::{HttpError, build_json_response, encode_json_line};
 use crate::handovers::{HandoverParameters, encode_handovers};
+use crate::route_certificates::{RouteParameters, fetch_route_certificate};
 use crate::subscriptions::{relay_subscription, stream_public_events};
 use crate::{ClusterKeys, GatewaySettings};
 
@@ -72,6 +73,7 @@ pub(crate) fn build_router(context: Arc<Context>) -> Router {
         .route("/v1/query/{*path}", get(run_query).post(run_query))
         .route("/v1/requests", post(relay_request))
         .route("/v1/handovers", get(get_handovers).post(get_handovers))
+        .route("/v1/routes", get(get_route_certificate).post(get_route_certificate))
         .route("/v1/subscriptions", post(relay_subscription))
         .route("/v1/events/{*service}", get(stream_public_events))
         .route("/v1/cluster", get(get_cluster_keys))
@@ -115,6 +117,17 @@ async fn get_handovers(
     parameters: Result<Query<HandoverParameters>, QueryRejection>,
 ) -> Result<Response, HttpError> {
     Ok(([(header::CONTENT_TYPE, BINARY_TYPE)], encode_handovers(&context.client, parameters).await?).into_response())
+}
+
+async fn get_route_certificate(
+    State(context): State<Arc<Context>>,
+    parameters: Result<Query<RouteParameters>, QueryRejection>,
+    Extension(ClientAddress(address)): Extension<ClientAddress>,
+) -> Result<Response, HttpError> {
+    let client = context.client.with_flow(context.clients.compute_flow(address));
+    let certificate = fetch_route_certificate(&client, parameters).await?;
+    let body = charge_response(&context, address, certificate.into())?;
+    Ok(([(header::CONTENT_TYPE, BINARY_TYPE)], body).into_response())
 }
 
 pub(crate) fn build_invalid_error(cause: impl ToString) -> HttpError {

@@ -46,6 +46,11 @@ pub(crate) fn count_right_children(message_count: u64) -> u64 {
     message_count - u64::from(message_count.count_ones())
 }
 
+/// Returns the leaf of `message`.
+pub(crate) fn hash_message(message: &[u8]) -> Digest {
+    Digest::hash_parts(Domain::StreamMessage, &[message])
+}
+
 /// The roots of the mountain range over the messages below `end_index`, largest tree first.
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Frontier {
@@ -76,12 +81,17 @@ impl Frontier {
         self.end_index
     }
 
-    /// Appends `message`, and passes each right child that it completes to `visit_right_child`, lowest first.
-    pub fn push_message(&mut self, message: &[u8], visit_right_child: impl FnMut(&Digest)) {
-        self.push_subtree(0, Digest::hash_parts(Domain::StreamMessage, &[message]), visit_right_child);
+    /// Returns whether it has one root per set bit of its end index, which the other methods require.
+    pub fn is_well_formed(&self) -> bool {
+        self.roots.len() == self.end_index.count_ones() as usize
     }
 
-    fn push_subtree(&mut self, level: u32, mut root: Digest, mut visit_right_child: impl FnMut(&Digest)) {
+    /// Appends `message`, and passes each right child that it completes to `visit_right_child`, lowest first.
+    pub fn push_message(&mut self, message: &[u8], visit_right_child: impl FnMut(&Digest)) {
+        self.push_subtree(0, hash_message(message), visit_right_child);
+    }
+
+    pub fn push_subtree(&mut self, level: u32, mut root: Digest, mut visit_right_child: impl FnMut(&Digest)) {
         for _ in 0..(self.end_index >> level).trailing_ones() {
             visit_right_child(&root);
             root = hash_merkle_node(&self.roots.pop().expect("one root per set bit of end_index"), &root);

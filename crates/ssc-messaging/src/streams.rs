@@ -366,6 +366,12 @@ impl Streams {
         }))
     }
 
+    /// Returns the proof of the new message at `index` of `slice`, whose induction has begun and not finished.
+    pub fn build_message_certificate(&self, slice: &Slice, index: StreamIndex) -> crate::MessageCertificate {
+        let frontier = self.pairs[slice.source.to_index()].incoming.frontier.clone();
+        crate::MessageCertificate::from_slice(slice, frontier, index)
+    }
+
     /// Returns whether a slice of `source` with `head` would find the streams broken. A head of another generation proves nothing.
     pub fn is_broken_by(&self, source: GroupId, head: &StreamHead) -> bool {
         let Some(pair) = self.pairs.get(source.to_index()) else { return false };

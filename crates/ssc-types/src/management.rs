@@ -348,6 +348,8 @@ pub enum Inspection {
     /// Takes results of [`Self::ListStreamHeads`] for this group, with their sources. Returns to any key the first source
     /// whose head proves a rollback of either group, or null.
     FindBrokenStream(#[serde(deserialize_with = "crate::deserialize_list")] Vec<(crate::GroupId, Bytes)>),
+    /// Returns to any key the encoded certificate of the [`crate::RoutePage`] of this other group for this hash, or null.
+    GetRouteCertificate(crate::GroupId, u64),
 }
 
 impl Inspection {
@@ -366,7 +368,8 @@ impl Inspection {
             | Self::MeasureSlots(_)
             | Self::HasReceivedFrom(_)
             | Self::ListStreamHeads
-            | Self::FindBrokenStream(_) => None,
+            | Self::FindBrokenStream(_)
+            | Self::GetRouteCertificate(..) => None,
         }
     }
 }

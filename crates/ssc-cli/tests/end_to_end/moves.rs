@@ -1,14 +1,16 @@
 //! `ssc service move` and `ssc service create --group`, with the clients that follow a moved service.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 use ssc_client::{ClientError, SubscriptionOptions, build_call, decode_cbor};
-use ssc_types::GroupId;
+use ssc_types::{GroupId, ServiceName};
 
 use crate::gateway::Gateway;
-use crate::harness::{COUNTER_MODULE, Cluster, TEST_MODULE};
+use crate::harness::{COUNTER_MODULE, Cluster, TEST_MODULE, wait_until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn updates_calls_and_events_arrive_once_and_in_order_while_services_move_and_leaders_are_killed() {
@@ -85,4 +87,62 @@ async fn service_is_created_in_a_chosen_group_and_every_client_finds_it() {
     }
     assert_eq!(cluster.run_line(&format!("deploy {name} {COUNTER_MODULE}")).parse_json(0)["group"], 1);
     assert_eq!(cluster.open_service("counter", 0).query("get_count", json!([])), 5);
+}
+
+/// Waits until the groups other than `source` serve a route for `name` to `host`, under the current key of `source`.
+async fn wait_for_route_page(cluster: &Cluster, name: &str, source: u16, host: u16) {
+    let (client, hash) = (cluster.create_client(), name.parse::<ServiceName>().unwrap().compute_hash());
+    client.fetch_group_records(GroupId(source)).await;
+    let find_host = async || Some(client.fetch_route_page(GroupId(source), hash).await?.page.find_route(hash)?.group);
+    let poll_page = async {
+        while find_host().await != Some(GroupId(host)) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), poll_page).await.expect("no group serves the route page");
+}
+
+#[tokio::test]
+async fn new_clients_reach_a_service_while_its_former_groups_have_no_quorum() {
+    let cluster = Cluster::start_with_limits(&[4, 1, 1], Default::default());
+    let service = cluster.deploy("a", 0, TEST_MODULE);
+    let name = &service.name;
+    for group in [1, 0, 1] {
+        cluster.run_line(&format!("service move {name} --group {group}")).parse_json(0);
+    }
+    cluster.run_line("registry rotate-key 0").parse_json(0);
+    wait_for_route_page(&cluster, name, 0, 1).await;
+    let send_signal = |indices: Range<usize>, signal| {
+        cluster.replica_pids[indices].iter().for_each(|pid| kill_process(*pid, signal).unwrap())
+    };
+    send_signal(0..2, Signal::STOP);
+    assert_eq!(service.call("emit_events", json!(["first", 1, 1])), 0);
+    send_signal(0..2, Signal::CONT);
+
+    cluster.run_line(&format!("service move {name} --group 2")).parse_json(0);
+    send_signal(2..5, Signal::STOP);
+    assert_eq!(service.call("emit_events", json!(["second", 1, 1])), 1);
+    assert_eq!(cluster.run_line(&format!("service describe {name}")).parse_json(0)["group"], 2);
+    let options = SubscriptionOptions { start_index: Some(1), ..Default::default() };
+    let event = cluster.create_client().subscribe(None, name.parse().unwrap(), options).receive_event().await.unwrap();
+    assert_eq!(decode_cbor::<String>(&event.value).unwrap(), "second");
+    let (gateway, route) = (Gateway::open_dev(&cluster), format!("GET /v1/query/{name}/list_lines"));
+    wait_until("the gateway finds the service", || gateway.send_request(&route, "", "").status == 200);
+    send_signal(2..5, Signal::CONT);
+}
+
+#[tokio::test]
+async fn client_with_the_first_cluster_file_reaches_a_slot_that_a_growth_has_moved() {
+    let cluster = Cluster::start(1, 4);
+    std::fs::copy(cluster.get_path(".ssc/cluster.toml"), cluster.get_path(".ssc/old.toml")).unwrap();
+    let mut names = (0..).map(|index| format!("dev/{index}"));
+    let name = names.find(|name| name.parse::<ServiceName>().unwrap().compute_hash() >> 62 == 3).unwrap();
+    cluster.run_line(&format!("deploy {name} {COUNTER_MODULE}")).parse_json(0);
+    cluster.run_line("cluster grow --groups 2").parse_json(0);
+    cluster.replica_pids[..2].iter().for_each(|pid| kill_process(*pid, Signal::STOP).unwrap());
+    for line in [format!("call {name} add [5]"), format!("query {name} get_count")] {
+        let report = cluster.run_line(&format!("{line} --cluster .ssc/old.toml")).parse_json(0);
+        assert_eq!((&report["reply"], &report["group"]), (&json!(5), &json!(1)));
+    }
+    cluster.replica_pids[..2].iter().for_each(|pid| kill_process(*pid, Signal::CONT).unwrap());
 }

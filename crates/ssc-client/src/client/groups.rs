@@ -44,12 +44,17 @@ impl Client {
     }
 
     /// Returns whether a quorum of the known `group` has answered.
-    async fn fetch_records(&self, group: GroupId) -> bool {
+    pub(super) async fn fetch_records(&self, group: GroupId) -> bool {
+        self.fetch_member_records(group, self.get_current_registry().groups[group.to_index()].get_quorum_size()).await
+    }
+
+    /// Returns whether `member_count` members of the known `group` have answered.
+    pub(super) async fn fetch_member_records(&self, group: GroupId, member_count: usize) -> bool {
         let registry = self.get_current_registry();
         let entry = &registry.groups[group.to_index()];
         let ask_member = |member| self.ask_known_replica(ReplicaId { group, member }, ClientMessage::GetStatus);
         let answers = FuturesUnordered::from_iter((0..).take(entry.members.len()).map(ask_member));
-        answers.filter(|answer| ready(answer.is_ok())).skip(entry.get_quorum_size() - 1).next().await.is_some()
+        answers.filter(|answer| ready(answer.is_ok())).skip(member_count - 1).next().await.is_some()
     }
 
     /// Returns whether `group` exists, or `None` if an unreachable group may know it. If it is unknown, `informant` is asked first.

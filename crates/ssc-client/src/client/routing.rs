@@ -1,9 +1,12 @@
 //! The routes that a client has learned from certified outcomes, and the delays while it follows them.
 
-use std::sync::PoisonError;
+use std::collections::BTreeSet;
+use std::future::pending;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, PoisonError};
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use ssc_types::{
     AUTHORIZATION_METHOD, Action, Bytes, GroupId, HashRange, MethodCall, RequestOutcome, Route, ServiceName, Timestamp,
 };
@@ -13,7 +16,7 @@ use super::Client;
 use crate::request::generate_nonce;
 use crate::session::{OperationResult, Responders};
 use crate::worker::Command;
-use crate::{ClientError, PreparedRequest};
+use crate::{CertifiedRoutePage, ClientError, PreparedRequest};
 
 /// An outdated route costs a few hops. More occur only while a handoff travels and each group names the other.
 const IMMEDIATE_HOP_COUNT: u32 = 3;
@@ -21,6 +24,18 @@ const INITIAL_DELAY: Duration = Duration::from_millis(5);
 const MAX_DELAY: Duration = Duration::from_millis(500);
 /// A step that another one may have to follow gets the timeout divided by this.
 const STEP_TIMEOUT_DIVISOR: u32 = 4;
+/// How long a group has to answer before the client also asks the other groups for its routes.
+const ROUTE_PAGE_DELAY: Duration = Duration::from_millis(250);
+
+/// What a client has found out about a name from one group, or from the certified routes of that group.
+#[derive(Clone)]
+enum RouteStep {
+    Hosted,
+    Moved(GroupId),
+    /// The group has not answered, and this page leads to another one.
+    Published(GroupId, Arc<CertifiedRoutePage>),
+    Unknown,
+}
 
 /// The hops of one operation after [`ssc_types::RequestOutcome::Moved`].
 #[derive(Debug, Default)]
@@ -58,59 +73,142 @@ impl Client {
         if flag.load(Relaxed) != has_failed {
             flag.store(has_failed, Relaxed);
         }
+        if result.is_ok() && !self.has_answered(group) {
+            self.0.answered_groups[group.to_index()].store(true, Relaxed);
+        }
     }
 
-    /// Returns the service of `action` if a learned route leads it to `group`, which has not answered its last request.
+    fn has_failed(&self, group: GroupId) -> bool {
+        self.0.failed_groups.get(group.to_index()).is_some_and(|flag| flag.load(Relaxed))
+    }
+
+    pub(super) fn has_answered(&self, group: GroupId) -> bool {
+        self.0.answered_groups.get(group.to_index()).is_some_and(|flag| flag.load(Relaxed))
+    }
+
+    /// Returns the service of `action` if `group` has not answered its last request.
     pub(super) fn find_service_to_reroute<'a>(&self, action: &'a Action, group: GroupId) -> Option<&'a ServiceName> {
-        let has_failed = self.0.failed_groups.get(group.to_index()).is_some_and(|flag| flag.load(Relaxed));
-        action.get_service().filter(|service| has_failed && self.0.registry.route_service(service) != group)
+        action.get_service().filter(|_| self.has_failed(group))
     }
 
-    /// Returns the group for `service` instead of the failed `group`, which cannot report that the service has left it.
+    /// Returns the service of `action` if its route must be checked before the client signs `action` for `group`.
     ///
-    /// It follows the routes from the group to which the name hashes, as a new client does. The learned route stays unless
-    /// they end at another group, so an outage of that first group costs no route.
+    /// Only `group` can prove that an update which was sent to it never runs, so the first one waits until that group answers.
+    pub(super) fn find_service_to_check<'a>(&self, action: &'a Action, group: GroupId) -> Option<&'a ServiceName> {
+        let is_first_update = !action.is_read() && !self.has_answered(group);
+        let is_needed = |service: &&ServiceName| is_first_update && self.route_service(service) == group;
+        self.find_service_to_reroute(action, group).or_else(|| action.get_service().filter(is_needed))
+    }
+
+    /// Returns the group for `service` instead of `group`, which may be unable to report that the service has left it.
+    ///
+    /// If `group` has answered or failed before, it follows the routes from the group to which the name hashes, as a new client
+    /// does. The learned route stays unless they pass `group` or end at a host, so an outage of that first group costs no route.
     pub(super) async fn check_route(&self, service: &ServiceName, group: GroupId, deadline: Instant) -> GroupId {
-        let method = AUTHORIZATION_METHOD.parse().expect("the name is valid");
-        let action = Action::Query(MethodCall { service: service.clone(), method, argument: Bytes::new() });
-        let (mut host, deadline) = (self.0.registry.route_service(service), self.compute_step_deadline(deadline));
-        for _ in 0..self.get_current_registry().groups.len() {
-            if host == group {
-                break;
-            }
-            // The query has expired, so it does not run. A group checks the route first.
-            let probe = PreparedRequest::new(
-                self.0.registry.cluster,
-                host,
-                None,
-                action.clone(),
-                generate_nonce(),
-                Timestamp(0),
-            );
-            let result = self.run_operation(probe.with_flow(self.2), None, Responders::default(), deadline).await;
-            match result.map(|certified| certified.outcome) {
-                Ok(RequestOutcome::Moved(route)) => host = route.group,
-                Ok(_) => {
-                    let hash = service.compute_hash();
-                    self.learn_route(group, Route { group: host, range: HashRange { first: hash, last: hash } });
-                    return host;
-                }
-                Err(_) => break,
+        let is_single_group = || self.get_current_registry().groups.len() == 1;
+        if is_single_group() {
+            // The cluster may have grown since its file was written.
+            self.run_until_deadline(self.compute_step_deadline(deadline), self.fetch_member_records(GroupId(0), 1))
+                .await;
+            if is_single_group() {
+                return group;
             }
         }
-        group
+        let is_new_group = !self.has_answered(group) && !self.has_failed(group) && self.route_service(service) == group;
+        let mut host = if is_new_group { group } else { self.0.registry.route_service(service) };
+        let (mut visited_groups, mut is_hosted) = (BTreeSet::new(), false);
+        let follow_routes = async {
+            while visited_groups.insert(host) {
+                match self.find_next_step(service, host, host == group, deadline).await {
+                    RouteStep::Moved(next_group) | RouteStep::Published(next_group, _) => host = next_group,
+                    RouteStep::Hosted => return is_hosted = true,
+                    RouteStep::Unknown => return,
+                }
+            }
+        };
+        self.run_until_deadline(self.compute_step_deadline(deadline), follow_routes).await;
+        if host == group || !(is_hosted || visited_groups.contains(&group)) {
+            return group;
+        }
+        self.learn_route(group, Route { group: host, range: HashRange::from_hash(service.compute_hash()) });
+        host
     }
 
-    /// Checks the route of `service` once, after one step. Returns its new group, and stays pending if that is `group`.
+    /// Returns the certificate of a route from `group` to another group for `service`, for a third party. It is `None` if
+    /// `group` answers itself.
+    pub async fn find_route_certificate(&self, service: &ServiceName, group: GroupId) -> Option<Bytes> {
+        let deadline = self.compute_deadline();
+        match self.run_until_deadline(deadline, self.find_next_step(service, group, true, deadline)).await? {
+            RouteStep::Published(_, certified) => Some(certified.certificate.clone()),
+            RouteStep::Hosted | RouteStep::Moved(_) | RouteStep::Unknown => None,
+        }
+    }
+
+    /// Asks `group` about `service`, and the other groups for the routes of `group` if that fails or is slow. `is_default` tells
+    /// that the request goes to `group` unless it has another route, so its answer is not awaited without one.
+    async fn find_next_step(
+        &self,
+        service: &ServiceName,
+        group: GroupId,
+        is_default: bool,
+        deadline: Instant,
+    ) -> RouteStep {
+        let follow_page = async {
+            let hash = service.compute_hash();
+            let certified = self.fetch_route_page(group, hash).await?;
+            let route = certified.page.find_route(hash)?;
+            self.discover_route(group, route, deadline).await;
+            (route.group != group && self.knows_group(route.group))
+                .then_some(RouteStep::Published(route.group, certified))
+        }
+        .shared();
+        let follow_page_after_delay = async {
+            if !self.has_failed(group) {
+                self.wait_for_duration(ROUTE_PAGE_DELAY).await;
+            }
+            match follow_page.clone().await {
+                Some(step) => step,
+                None if is_default => RouteStep::Unknown,
+                None => pending().await,
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            step = follow_page_after_delay => return step,
+            result = self.probe_route(service, group, deadline) => result,
+        };
+        match result.map(|certified| certified.outcome) {
+            Ok(RequestOutcome::Moved(route)) if self.knows_group(route.group) => RouteStep::Moved(route.group),
+            Ok(RequestOutcome::Moved(_)) => RouteStep::Unknown,
+            Ok(_) => RouteStep::Hosted,
+            Err(_) => follow_page.await.unwrap_or(RouteStep::Unknown),
+        }
+    }
+
+    /// Sends `group` a query for `service` that has expired, so it does not run. A group checks the route first.
+    async fn probe_route(&self, service: &ServiceName, group: GroupId, deadline: Instant) -> OperationResult {
+        let method = AUTHORIZATION_METHOD.parse().expect("the name is valid");
+        let action = Action::Query(MethodCall { service: service.clone(), method, argument: Bytes::new() });
+        let probe = PreparedRequest::new(self.0.registry.cluster, group, None, action, generate_nonce(), Timestamp(0));
+        self.run_operation(probe.with_flow(self.2), None, Responders::default(), deadline).await
+    }
+
+    /// Checks the route of `service` after each step, and early if `group` has never answered. Returns its first other group.
     pub(super) async fn wait_for_route_change(
         &self,
         service: &ServiceName,
         group: GroupId,
         deadline: Instant,
     ) -> GroupId {
-        self.wait_for_duration(self.0.settings.timeout / STEP_TIMEOUT_DIVISOR).await;
-        let host = self.check_route(service, group, deadline).await;
-        if host == group { std::future::pending().await } else { host }
+        let step_duration = self.0.settings.timeout / STEP_TIMEOUT_DIVISOR;
+        let mut delay = if self.has_answered(group) { step_duration } else { step_duration.min(ROUTE_PAGE_DELAY) };
+        loop {
+            self.wait_for_duration(std::mem::replace(&mut delay, step_duration)).await;
+            let host = self.check_route(service, group, deadline).await;
+            if host != group {
+                return host;
+            }
+        }
     }
 
     /// Returns the deadline of a step that must leave time for another one before `deadline`.

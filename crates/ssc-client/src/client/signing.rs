@@ -177,14 +177,13 @@ impl Client {
         mut on_prepared: impl FnMut(&PreparedRequest),
     ) -> Result<(CertifiedOutcome, Attachments), ClientError> {
         let (deadline, service) = (self.compute_deadline(), action.get_service());
-        // A read on a learned route has that route checked once, if its request is slow or fails.
-        let mut may_check_route =
-            action.is_read() && service.is_some_and(|service| self.get_registry().route_service(service) != group);
+        // A read has its route checked if its request is slow or fails, unless that was done before the request.
+        let mut may_check_route = action.is_read();
         // The error of the first request, and whether that request can still run.
         let mut first_failure: Option<(ClientError, bool)> = None;
         let mut hops = Hops::default();
         loop {
-            if let Some(service) = self.find_service_to_reroute(&action, group) {
+            if let Some(service) = self.find_service_to_check(&action, group) {
                 group = Box::pin(self.check_route(service, group, deadline)).await;
                 may_check_route = false;
             }
@@ -229,10 +228,13 @@ impl Client {
                 }
                 Err(error) => error,
             };
-            if std::mem::take(&mut may_check_route)
+            if let Some(service) = service.filter(|_| may_check_route)
                 && matches!(error, ClientError::Unknown { .. } | ClientError::Unavailable { .. })
                 && Instant::now() < deadline
+                && let next_group = Box::pin(self.check_route(service, group, deadline)).await
+                && next_group != group
             {
+                (group, may_check_route) = (next_group, false);
                 continue;
             }
             let hop_deadline = deadline - self.0.settings.timeout / LAST_HOP_DIVISOR;

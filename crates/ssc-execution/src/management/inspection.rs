@@ -25,7 +25,7 @@ use crate::keys::{
     Table, build_controller_prefix, build_record_error, decode_record, join_key, read_required, scan_records,
 };
 use crate::moving::count_queued_calls;
-use crate::moving::{find_move_status, list_moves, list_routes};
+use crate::moving::{find_move_status, find_route_certificate, list_moves, list_routes};
 use crate::requests::measure_outcome;
 
 /// The number of services or modules that one page examines.
@@ -77,6 +77,7 @@ fn evaluate_inspection(context: &mut BlockContext, sender: &PublicKey, inspectio
         Inspection::GetFirstGroupKey(group) => {
             build_reply(&context.state.history.get_first_key(*group).map(|key| key.to_string()))
         }
+        Inspection::GetRouteCertificate(source, hash) => build_reply(&find_route_certificate(context, *source, *hash)?),
         Inspection::ListMoves => build_reply(&list_moves(context)),
         Inspection::MeasureSlots(start) => build_reply(&measure_slots(context, sender, start.as_ref())?),
         Inspection::HasReceivedFrom(peer) => build_reply(&has_received_from(context, *peer)),

@@ -14,6 +14,7 @@ use super::former_states::{hand_off_former_states, prepare_former_states};
 use super::messages::SourceMessage;
 use super::relays::{RelayTarget, build_moved_caller_key, create_relay, take_foreign_request, write_relay};
 use super::retained_batch::retain_batch;
+use super::route_pages::publish_routes;
 use super::routes::{RoutedCall, route_call, set_routes};
 use super::single_names::remove_single_names;
 use super::source::{Batch, OutgoingMove, Stage, StepResult, list_live_members, restart_batch, send_to_destination};
@@ -161,8 +162,10 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
     if !lengths.is_empty() {
         send_to_destination(context, outgoing, SourceMessage::QueueLengths(lengths));
     }
-    send_to_destination(context, outgoing, handoff);
+    // The pages precede the handoff, so a destination that hosts the names can prove it.
     set_routes(context, &names, destination);
+    publish_routes(context, &names);
+    send_to_destination(context, outgoing, handoff);
     queued_tasks.into_iter().try_for_each(|(tasks, name)| forward_queue(context, name, tasks))?;
     for (peer, _) in context.registry.iter_groups() {
         context.state.moves.redirects.entry(peer).or_default().extend(names.get_ranges());

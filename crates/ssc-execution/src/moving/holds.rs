@@ -157,8 +157,7 @@ fn store_hold(context: &mut BlockContext, id: u64, hold: Hold) {
 /// Starts to replace the routes of those `names` that lead to `peer`, which does not host them.
 pub(super) fn refresh_routes(context: &mut BlockContext, peer: GroupId, names: &HashRanges) {
     // An added group has missed the earlier announcements, so it would not trust the answer. It sends no call yet.
-    let hosts_names = context.state.moves.routes.get_starts().iter().any(|(_, group)| *group == context.group);
-    if !hosts_names && exchange_successors(context).is_some() {
+    if !context.state.moves.hosts_names(context.group) && exchange_successors(context).is_some() {
         return;
     }
     let mut callees = context.state.moves.routes.select_hashes(names, peer);

@@ -9,6 +9,7 @@ use super::handoff::{MovedInvocation, MovedService};
 use super::holds::{HoldKind, start_hold};
 use super::key_expiry::schedule_key_expiries;
 use super::relays::{RelayTarget, build_moved_caller_key, insert_foreign_request, write_relay};
+use super::route_pages::publish_routes;
 use super::routes::set_routes;
 use super::single_names::record_single_names;
 use crate::context::BlockContext;
@@ -43,6 +44,7 @@ pub(super) fn install_batch(
     open_callees.extend(ended_calls.into_iter().map(|[_, callee_hash]| HashRange::from_hash(callee_hash)));
     record_single_names(context, names);
     set_routes(context, names, context.group);
+    publish_routes(context, names);
     start_hold(context, HoldKind::Arrival, batch.source, names.clone());
     start_hold(context, HoldKind::Callers(names.clone()), batch.source, open_callees.into());
     Ok(())

@@ -167,7 +167,7 @@ pub fn induct_move_message(context: &mut BlockContext, peer: GroupId, message: &
     context.state.disk.add_written_bytes(encoding.len() as u64);
     match codec::decode(&encoding) {
         Ok(MoveMessage::Announcement(announcement)) => {
-            handle_announcement(context, peer, announcement);
+            handle_announcement(context, peer, announcement)?;
             answer_repairs(context)?
         }
         Ok(MoveMessage::Redirect(names)) => refresh_routes(context, peer, &names),

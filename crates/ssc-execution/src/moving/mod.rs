@@ -23,6 +23,7 @@ mod orders;
 mod relays;
 mod retained_batch;
 mod retransmission;
+mod route_pages;
 mod routes;
 mod single_names;
 mod source;
@@ -50,6 +51,8 @@ pub use self::orders::{find_move_status, list_moves, list_routes, run_move_actio
 use self::relays::end_relays;
 pub use self::relays::{relay_response, take_foreign_request};
 use self::retransmission::retransmit_messages;
+pub use self::route_pages::{InductedPages, find_route_certificate};
+use self::route_pages::{RoutePublication, publish_all_routes, reset_publication};
 use self::routes::send_redirects;
 pub use self::routes::{dispatch_call, find_foreign_route};
 use self::source::{OutgoingMove, fail_moves_to};
@@ -73,6 +76,7 @@ pub struct Moves {
     /// The unfinished requests that another group has accepted, each with the relay that awaits its outcome.
     foreign_requests: BTreeMap<RequestId, CallOrigin>,
     trust: Trust,
+    publication: RoutePublication,
     outgoing: BTreeMap<u64, OutgoingMove>,
     /// By source and batch ID.
     incoming: BTreeMap<(GroupId, u64), IncomingBatch>,
@@ -141,6 +145,7 @@ impl Moves {
             holds: holds.into_iter().map(|(key, hold)| (key_by_id(key), hold)).collect(),
             foreign_requests: foreign_requests.into_iter().map(|(_, entry)| entry).collect(),
             trust: read_record(tree, &Table::Trust.build_key(&[]))?.unwrap_or_default(),
+            publication: read_record(tree, &Table::RoutePublication.build_key(&[]))?.unwrap_or_default(),
             outgoing,
             incoming: incoming.into_iter().map(|(_, batch)| ((batch.source, batch.id), batch)).collect(),
             redirects: BTreeMap::new(),
@@ -151,6 +156,11 @@ impl Moves {
     #[inline]
     pub fn may_divert_calls(&self) -> bool {
         self.has_changed_routes
+    }
+
+    /// Returns whether `own_group` hosts any name.
+    fn hosts_names(&self, own_group: GroupId) -> bool {
+        self.routes.get_starts().iter().any(|(_, group)| *group == own_group)
     }
 
     /// Returns whether a call of this group may have to be held.
@@ -170,6 +180,7 @@ impl Moves {
 /// Answers the groups whose calls this block has forwarded, and the sources of moves.
 pub fn answer_move_peers(context: &mut BlockContext) {
     send_redirects(context);
+    publish_all_routes(context);
     answer_sources(context);
 }
 
@@ -178,6 +189,7 @@ pub fn repair_moves(context: &mut BlockContext, peer: GroupId) -> Result<(), Sta
     let prefix = take_fragments(context, peer)?;
     retain_prefix(context, peer, &prefix)?;
     reset_trust(context, peer);
+    reset_publication(context, peer);
     fail_moves_to(context, peer)?;
     retransmit_messages(context, peer)?;
     discard_batches(context, |batch| batch.source == peer && !batch.is_accepted())?;

@@ -10,9 +10,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{GroupId, HashRange, ServiceName, Slot, StateWrite};
+use ssc_types::{GroupId, HashRange, ServiceName, Slot, StateError, StateWrite};
 
 use super::messages::{MoveMessage, send_move_message};
+use super::route_pages::follow_stored_pages;
 use crate::context::BlockContext;
 use crate::keys::Table;
 
@@ -35,6 +36,12 @@ impl Trust {
     /// Returns whether `group` has sent an announcement, or is a successor in one.
     fn knows_group(&self, group: GroupId) -> bool {
         self.successors.iter().any(|(parent, successors)| *parent == group || successors.contains(&group))
+    }
+
+    /// Iterates over the groups that have sent an announcement to `own_group`, if that has a successor.
+    pub(super) fn iter_page_receivers(&self, own_group: GroupId) -> impl Iterator<Item = GroupId> {
+        let has_successor = self.successors.contains_key(&own_group);
+        self.successors.keys().copied().take_while(move |_| has_successor).filter(move |peer| *peer != own_group)
     }
 
     /// Returns `group` and the groups from which a chain of successors leads to it.
@@ -93,7 +100,11 @@ pub(super) fn exchange_successors(context: &mut BlockContext) -> Option<GroupId>
     awaited_peer
 }
 
-pub(super) fn handle_announcement(context: &mut BlockContext, peer: GroupId, announcement: Announcement) {
+pub(super) fn handle_announcement(
+    context: &mut BlockContext,
+    peer: GroupId,
+    announcement: Announcement,
+) -> Result<(), StateError> {
     let Announcement { successors, acknowledged_count } = announcement;
     let (trust, count) = (&mut context.state.moves.trust, successors.len());
     let valid_successors = successors.into_iter().filter(|group| group.to_index() < ssc_types::MAX_GROUP_COUNT);
@@ -104,6 +115,14 @@ pub(super) fn handle_announcement(context: &mut BlockContext, peer: GroupId, ann
         (None, _) => send_announcement(context, peer, Some(count)),
     }
     write_trust(context);
+    // A group without names refreshes no route until its exchange is complete.
+    if acknowledged_count.is_some()
+        && !context.state.moves.hosts_names(context.group)
+        && exchange_successors(context).is_none()
+    {
+        follow_stored_pages(context)?;
+    }
+    Ok(())
 }
 
 /// Repeats the exchange with `peer`, which may have lost it, unless no name has ever moved.

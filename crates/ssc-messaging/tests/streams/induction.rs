@@ -208,3 +208,32 @@ proptest! {
         prop_assert_eq!(inducted_counts, sent_counts);
     }
 }
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(16))]
+
+    #[test]
+    fn each_new_message_of_a_slice_has_a_certificate_for_a_third_party(
+        message_count in 1..40u8,
+        max_bytes in 0..100usize,
+        overlap in 0..4u64,
+    ) {
+        let [mut source, mut destination, _] = create_three_groups();
+        (0..message_count).for_each(|index| source.streams.push_message(DESTINATION, [index; 3], false));
+        source.certify_block(0);
+        let (registry, mut next_index) = (source.registry.clone(), 0_u64);
+        while next_index < message_count.into() {
+            let overlap = if max_bytes < 20 { 0 } else { overlap };
+            let slice = source.build_slice(DESTINATION, next_index.saturating_sub(overlap), max_bytes);
+            let induction = destination.streams.begin_induction(&registry, &slice).unwrap().unwrap();
+            let new_count = induction.messages.count_messages().unwrap();
+            for index in next_index..next_index + new_count {
+                let certificate = destination.streams.build_message_certificate(&slice, index);
+                prop_assert_eq!(certificate.verify_message(&registry, SOURCE), Some(&[index as u8; 3][..]));
+                prop_assert_eq!(certificate.verify_message(&registry, DESTINATION), None);
+            }
+            destination.streams.finish_induction(&registry, induction, new_count, Timestamp(0));
+            next_index += new_count;
+        }
+    }
+}

@@ -7,6 +7,7 @@ mod queues;
 mod random;
 mod refusals;
 mod repairs;
+mod route_pages;
 mod state;
 
 use std::ops::ControlFlow;

@@ -1,0 +1,91 @@
+//! The routes that groups store for each other.
+
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use ssc_messaging::MessageCertificate;
+use ssc_store::MemoryFileSystem;
+use ssc_types::*;
+
+use crate::harness::*;
+use crate::registry::{build_payload, sign_change};
+
+impl Cluster {
+    /// Returns the group to which `source` routes `service`, by the page that `observer` stores.
+    fn find_published_group(&mut self, observer: GroupId, source: GroupId, service: &str) -> Option<GroupId> {
+        let hash = service.parse::<ServiceName>().unwrap().compute_hash();
+        let outcome = self.run_as_operator(observer, Action::Inspect(Inspection::GetRouteCertificate(source, hash)));
+        let certificate: MessageCertificate = codec::decode(&decode_reply::<Option<Bytes>>(&outcome)?).unwrap();
+        Some(RoutePage::decode_message(certificate.get_unverified_message().unwrap())?.find_route(hash)?.group)
+    }
+}
+
+#[test]
+fn pages_in_the_host_lead_to_it_from_the_group_of_the_slot_after_random_moves_and_repairs() {
+    for seed in read_seeds(4) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 0, 3]);
+        for _ in 0..12 {
+            let service = &services[random.random_range(0..services.len())];
+            let source = cluster.route_name(service);
+            let [destination, peer] = [(); 2].map(|()| (source.0 + random.random_range(1..4)) % 4);
+            cluster.move_service(service, destination);
+            if random.random_bool(0.3) {
+                let change = RegistryChange::RepairStreams { group: source, peers: vec![GroupId(peer)] };
+                let repair = sign_change(cluster.groups[0].replica.executor.get_registry(), change);
+                (0..4).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
+            }
+            cluster.drain_work();
+            for service in &services {
+                let (host, slot_group) =
+                    (cluster.route_name(service), cluster.registry.route_service(&service.parse().unwrap()));
+                let find_next = |group: &GroupId| cluster.find_published_group(host, *group, service);
+                let path = Vec::from_iter(std::iter::successors(Some(slot_group), find_next).take(5));
+                assert!(path.contains(&host), "seed {seed}: {service} is in group {host}; the pages give {path:?}");
+            }
+        }
+        cluster.finish_move_test(&services);
+    }
+}
+
+#[test]
+fn page_that_a_repair_discards_is_sent_again() {
+    let (mut cluster, [service, _]) = Cluster::with_services(build_limits(), [0, 2]);
+    [1, 0].into_iter().for_each(|destination| cluster.move_service(&service, destination));
+    cluster.drain_work();
+    assert_eq!(cluster.find_published_group(GroupId(2), GroupId(0), &service), Some(GroupId(0)));
+    cluster.groups[2].is_down = true;
+    cluster.move_service(&service, 1);
+    let change = RegistryChange::RepairStreams { group: GroupId(0), peers: vec![GroupId(2)] };
+    let repair = sign_change(&cluster.registry, change);
+    (0..3).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
+    cluster.groups[2].is_down = false;
+    cluster.drain_work();
+    assert_eq!(cluster.find_published_group(GroupId(2), GroupId(0), &service), Some(GroupId(1)));
+    cluster.finish_test();
+}
+
+#[test]
+fn caller_in_a_group_that_started_after_a_move_does_not_need_the_original_group() {
+    let mut cluster = Cluster::new(4, build_limits());
+    // A group without slots behaves like an added one.
+    Arc::make_mut(&mut cluster.registry).groups[3].first_slot = 0;
+    for (index, group) in (0..).zip(&mut cluster.groups) {
+        group.replica = Replica::open(&cluster.registry, GroupId(index), MemoryFileSystem::new());
+    }
+    let services = [0, 2].map(|group| cluster.find_name(group, "dev/s"));
+    let [callee, caller] = &services;
+    cluster.deploy_services(&services, TEST_SERVICE, ());
+    cluster.groups[3].is_down = true;
+    cluster.move_service(callee, 1);
+    cluster.groups[3].is_down = false;
+    cluster.move_service(caller, 3);
+    cluster.drain_work();
+
+    cluster.groups[0].is_down = true;
+    cluster.run_update(caller, "append_to_all", ([callee], 1));
+    assert_eq!(cluster.list_lines(callee), ["0"]);
+    cluster.groups[0].is_down = false;
+    cluster.finish_test();
+}
