@@ -1,6 +1,6 @@
 # keys-5: after a correction of the clocks, an outage delays timers by its length
 
-**Status.** Open. Two attempts failed. Version 2 has the bug too. [outage_after_correction_delays_timers.py](../known-bugs/keys/outage_after_correction_delays_timers.py) is expected to fail.
+**Status.** Open. Four attempts failed. Version 2 has the bug too. [outage_after_correction_delays_timers.py](../known-bugs/keys/outage_after_correction_delays_timers.py) is expected to fail.
 
 **Found by** a model, as the tester "keys".
 
@@ -14,7 +14,8 @@ after a real outage, a backward step and the correction of that step, where the 
 |---|---|
 | Timer time advances by each gap, also while it leads | The timer is as late, because [known-13](bug-known-13-restart-with-clocks-ahead.md) postpones it by that jump |
 | The same, without postponement | The timer is on time, but three tests of `clock.rs` find early timers, one of them after a corrected backward step |
+| Each gap advances timer time. Each jump records the lead that it kept, and postpones timers only by the lead that was added since | `backward_step_after_an_outage_does_not_advance_timers_by_the_outage_again` finds an early timer |
+| The same, only for a gap that is shorter than the lead | `backward_step_that_is_corrected_in_two_parts_fires_no_timer_early` finds an early timer |
 
-**Not tried.** A jump could record the lead at which it began, and postpone earlier timers only by the lead that was added since they were set. That needs a range of
-timers per correction. Each corrected backward step and each further wrong start would also add to the lead, which keeps `get_time_ms()` wrong and refuses moves.
-Firing by block time alone is no option, because a sleep must advance `get_time_ms()` by its duration.
+**Why it stays.** The blocks of that last test are also those of a wrong start, its correction and two outages, after which the timer is overdue. So no rule is right for both,
+and a late timer does less harm than an early one. Firing by block time alone is no option, because a sleep must advance `get_time_ms()` by its duration.

@@ -6,10 +6,12 @@
 
 **Cause.** Voters accept that time, and execution holds its own until the readings reach it. The same followed a leader that was up to 5 s ahead.
 
-**Fix.** A leader continues from the highest prepared time at half of the rate, up to 4 s ahead of its own clock, and schedules its blocks by that time. A clock that is over 6.25 s behind is proposed as it is, and refused. The rule of voters is unchanged.
+**Fix.** A leader continues from the highest prepared time at half of the rate, and schedules its blocks by that time. Voters [accept that](bug-vault-3-failover-after-fast-clock.md).
+A clock that is over 11.25 s behind is proposed as it is. Voters refuse a time before a prepared block if it is over 6 s old, also while the view timeout is raised.
 
-**Test.** `one_wrong_clock_does_not_stop_the_time_of_blocks` tries 35 offsets for a leader and its successor. `group_commits_after_any_backward_step_of_all_clocks` guards the opposite case.
+**Tests.** `one_wrong_clock_does_not_stop_the_time_of_blocks` and `slow_clock_of_a_leader_stops_the_time_for_at_most_one_view_change` try offsets from -19 s to 6 s.
+`group_commits_after_any_backward_step_of_all_clocks` guards the opposite case.
 
-**Cost.** Time can still stand for about 2 s, and for longer while the view timeout is raised, because voters then accept older times.
+**Cost.** Time runs at half speed for up to 23 s. A leader whose time is refused is replaced after 1 s, like any faulty one. Avoiding both needs an exchange of clock readings.
 
-**Failed attempt.** Leading the own clock at any lag made voters accept a leader that was 8 s behind, and the time stood for 4 s.
+**Failed attempt.** Leading the own clock by at most 4 s let the time stand for 2 s, and caused vault-3.

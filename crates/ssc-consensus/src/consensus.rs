@@ -292,6 +292,7 @@ impl Consensus {
             self.resend_time,
             Some(self.get_heartbeat_time()),
             self.get_connection_deadline(),
+            self.get_vote_deadline(),
             self.failure_detector.get_deadline(),
         ];
         let deadlines =

@@ -2,6 +2,9 @@
 //!
 //! The connections are those of replicas, with their keys and addresses. On each connection, the side that dialed
 //! sends its report in chunks and then an empty message. The other side answers once it has stored the report.
+//!
+//! The reports and receipts of an earlier run spare a repeated one the wait for peers that have finished. Those peers may have
+//! cancelled the migration since, so every run offers the exchange to all peers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -20,7 +23,7 @@ use tempfile::NamedTempFile;
 
 use crate::MigrateArguments;
 use crate::member::LocalMember;
-use crate::report::build_report_path;
+use crate::report::{Report, build_report_path, delete_reports};
 
 const CHUNK_BYTES: usize = 512 << 10;
 /// A log is much shorter, even while it is retained for a state sync.
@@ -29,14 +32,20 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the last acknowledgements get to leave before the sockets close.
 const LINGER_DURATION: Duration = Duration::from_millis(500);
+/// How long a run that needs nothing from its peers offers the exchange to them, after its start or its last chunk.
+const OFFER_DURATION: Duration = Duration::from_secs(5);
 
 struct Exchange<'a> {
     member: &'a LocalMember,
+    group_members: &'a [LocalMember],
     arguments: &'a MigrateArguments,
     endpoint: Endpoint,
     /// The dialed members, each with the unsent rest of the report once it is connected.
     outgoing: BTreeMap<ConnectionId, (PublicKey, Option<File>)>,
     incoming: BTreeMap<ConnectionId, NamedTempFile>,
+    /// The reports, receipts and markers that this run has stored.
+    current_paths: BTreeSet<PathBuf>,
+    offer_end_time: Instant,
 }
 
 /// Returns the current members of the group of `member` that are neither local nor excluded.
@@ -68,7 +77,10 @@ pub fn exchange_reports(
     let registry = Arc::new(load_registry(&arguments.cluster)?);
     let mut endpoint = Endpoint::new(registry, Some((member.id, &member.identity)), settings)?;
     endpoint.merge_history(&member.history);
-    let mut exchange = Exchange { member, arguments, endpoint, outgoing: BTreeMap::new(), incoming: BTreeMap::new() };
+    let (outgoing, incoming, current_paths) = Default::default();
+    let offer_end_time = Instant::now() + OFFER_DURATION;
+    let mut exchange =
+        Exchange { member, group_members, arguments, endpoint, outgoing, incoming, current_paths, offer_end_time };
     let (mut awaited, mut next_dial_time, mut end_time) = (None, Instant::now(), Instant::now());
     loop {
         let history = exchange.endpoint.get_history().clone();
@@ -80,11 +92,15 @@ pub fn exchange_reports(
         // A joining member needs no reports. It sends its own, because its peers may know of its handover.
         let needs_reports = registry.get_member(member.id) == Some(own_entry);
         peers.retain(|&(id, key)| {
-            !exchange.build_receipt_path(key).exists()
-                || (needs_reports && !exchange.build_report_path(id, key).exists())
+            !exchange.current_paths.contains(&exchange.build_receipt_path(key))
+                || (needs_reports && !exchange.current_paths.contains(&exchange.build_report_path(id, key)))
+        });
+        let offered_peers = peers.clone();
+        peers.retain(|&(id, key)| {
+            exchange.needs_receipt(key) || (needs_reports && !exchange.build_report_path(id, key).exists())
         });
         let now = Instant::now();
-        if !peers.is_empty() {
+        if !peers.is_empty() || (!offered_peers.is_empty() && now < exchange.offer_end_time) {
             end_time = deadline.min(now + LINGER_DURATION);
         }
         let names = Vec::from_iter(peers.iter().map(|(id, _)| id.to_string())).join(", ");
@@ -105,7 +121,7 @@ pub fn exchange_reports(
         }
         if now >= next_dial_time {
             next_dial_time = now + DIAL_INTERVAL;
-            exchange.dial_peers(&peers);
+            exchange.dial_peers(&offered_peers);
         }
         exchange.run_round()?;
     }
@@ -121,10 +137,21 @@ impl Exchange<'_> {
         self.build_report_path(self.member.id, self.member.get_key()).with_extension(format!("{key}.receipt"))
     }
 
+    /// Returns the path of the empty file which records that a run has sent the whole report to the member with `key`.
+    fn build_marker_path(&self, key: PublicKey) -> PathBuf {
+        self.build_receipt_path(key).with_extension("sent")
+    }
+
+    /// A run that was interrupted after its last chunk has lost the answer, and that peer may have finished.
+    fn needs_receipt(&self, key: PublicKey) -> bool {
+        let marker_path = self.build_marker_path(key);
+        !self.build_receipt_path(key).exists() && (self.current_paths.contains(&marker_path) || !marker_path.exists())
+    }
+
     fn dial_peers(&mut self, peers: &[(ReplicaId, PublicKey)]) {
         let dialed_keys = BTreeSet::from_iter(self.outgoing.values().map(|(key, _)| *key));
         for &(id, key) in peers {
-            if !dialed_keys.contains(&key) && !self.build_receipt_path(key).exists() {
+            if !dialed_keys.contains(&key) && !self.current_paths.contains(&self.build_receipt_path(key)) {
                 self.outgoing.insert(self.endpoint.dial(id), (key, None));
             }
         }
@@ -135,15 +162,25 @@ impl Exchange<'_> {
         while let Some(event) = self.endpoint.poll_event() {
             self.handle_event(event)?;
         }
-        for (&connection, (_, report)) in &mut self.outgoing {
+        let mut completed_keys = Vec::new();
+        for (&connection, (key, report)) in &mut self.outgoing {
             while let Some(file) =
                 report.as_mut().filter(|_| self.endpoint.get_queued_bytes(connection) < 2 * CHUNK_BYTES)
             {
                 let mut chunk = Vec::new();
                 if file.take(CHUNK_BYTES as u64).read_to_end(&mut chunk)? == 0 {
                     *report = None;
+                    completed_keys.push(*key);
                 }
+                self.offer_end_time = Instant::now() + OFFER_DURATION;
                 self.endpoint.send(connection, chunk.into(), Priority::Bulk);
+            }
+        }
+        for key in completed_keys {
+            let marker_path = self.build_marker_path(key);
+            if !marker_path.exists() {
+                File::create(&marker_path)?;
+                self.current_paths.insert(marker_path);
             }
         }
         self.endpoint.flush();
@@ -160,6 +197,7 @@ impl Exchange<'_> {
             }
             (EventKind::Message(_), _, Some(&mut (key, _))) => {
                 File::create(self.build_receipt_path(key))?;
+                self.current_paths.insert(self.build_receipt_path(key));
                 self.endpoint.close(connection);
                 self.outgoing.remove(&connection);
             }
@@ -173,17 +211,35 @@ impl Exchange<'_> {
         Ok(())
     }
 
+    /// Deletes the receipts, the markers and the reports of peers that earlier runs have stored. A peer has run the old version since, so
+    /// all others may have.
+    fn delete_earlier_files(&self) -> Result<()> {
+        let peers = list_remote_members(self.arguments, self.endpoint.get_history(), self.group_members).into_iter();
+        let paths = peers.flat_map(|(id, key)| {
+            [self.build_receipt_path(key), self.build_marker_path(key), self.build_report_path(id, key)]
+        });
+        let paths = BTreeSet::from_iter(paths.filter(|path| !self.current_paths.contains(path)));
+        delete_reports(self.arguments, |name| paths.iter().any(|path| path.ends_with(name)))
+    }
+
     fn store_chunk(&mut self, connection: ConnectionId, peer: ReplicaId, chunk: &[u8]) -> Result<()> {
         let Some((mut file, key)) = self.incoming.remove(&connection).zip(self.endpoint.get_proved_key(connection))
         else {
             return Ok(());
         };
         file.write_all(chunk)?;
+        self.offer_end_time = Instant::now() + OFFER_DURATION;
         if chunk.is_empty() {
             let path = self.build_report_path(peer.strip_offset(), key);
             file.as_file().sync_all()?;
+            if let Ok(earlier) = Report::load_file(&path)
+                && Report::load_file(file.path()).is_ok_and(|current| !current.has_same_log(&earlier))
+            {
+                self.delete_earlier_files()?;
+            }
             file.persist(&path)?;
             sync_parent_directory(&path)?;
+            self.current_paths.insert(path);
             self.endpoint.send(connection, Bytes::new(), Priority::High);
         } else if file.stream_position()? <= MAX_REPORT_BYTES {
             self.incoming.insert(connection, file);

@@ -145,7 +145,7 @@ fn collect_reports(
                 missing.is_empty(),
                 "the reports of {names} are missing. Run this command on their hosts at the same time, or copy the \
                  *.report files of those hosts into {}. If a replica is lost, pass it with --without on all hosts. A host \
-                 sends none if it has another --without, has missed a --cancel, or already runs the new version",
+                 sends none if it has another --without, or already runs the new version",
                 report_directory.display()
             );
             return Ok((history, reports));

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder};
+use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -61,15 +62,19 @@ pub fn delete_stale_reports(arguments: &MigrateArguments, group: GroupId, releas
     delete_reports(arguments, |name| name.starts_with(&prefix) && !name.contains(&suffix))
 }
 
-/// Durably deletes the reports and receipts whose file name satisfies `is_selected`.
+/// Durably deletes the reports, receipts and markers of sent reports whose file name satisfies `is_selected`.
 pub fn delete_reports(arguments: &MigrateArguments, is_selected: impl Fn(&str) -> bool) -> Result<()> {
     for entry in fs::read_dir(arguments.get_report_directory()).into_iter().flatten() {
         let entry = entry?;
         let path = entry.path();
-        if path.extension().is_some_and(|extension| extension == "report" || extension == "receipt")
+        if path
+            .extension()
+            .is_some_and(|extension| ["report", "receipt", "sent"].iter().any(|known| extension == *known))
             && is_selected(&entry.file_name().to_string_lossy())
         {
-            fs::remove_file(&path)?;
+            // The exchange of another local member may delete the same report.
+            fs::remove_file(&path)
+                .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
             ssc_client::sync_parent_directory(&path)?;
         }
     }
@@ -116,6 +121,13 @@ impl Report {
             }
         }
         Ok(report)
+    }
+
+    /// Returns whether both reports describe the same frozen files. A migration may have added records to the history.
+    pub fn has_same_log(&self, other: &Self) -> bool {
+        (&self.safety, self.checkpoint_height) == (&other.safety, other.checkpoint_height)
+            && self.blocks.keys().eq(other.blocks.keys())
+            && self.certificates.keys().eq(other.certificates.keys())
     }
 
     /// Durably writes the report and its checksum. It holds requests, so only the owner can enter its directory.

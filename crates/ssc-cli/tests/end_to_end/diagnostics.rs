@@ -94,7 +94,7 @@ async fn logs_show_an_abort_that_later_lines_have_overwritten() {
         r#"["text",600000]"#,
     ]));
     let get_id =
-        || cluster.run(&["invocation", "list", &service.name, "--json"]).parse_json(0)["invocations"][0]["id"].take();
+        || cluster.run(&["invocation", "list", &service.name, "--json"]).parse_json(0)["invocations"][0]["id"].clone();
     wait_until("the invocation is suspended", || get_id().is_u64());
     cluster.run(&["invocation", "abort", &service.name, &get_id().to_string(), "--json"]).parse_json(0);
     let (client, key) = (cluster.create_client(), ssc_crypto::SigningKey::generate());

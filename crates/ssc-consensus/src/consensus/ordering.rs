@@ -4,9 +4,10 @@
 //! must be the first vote of a quorum. Each other one extends a prepared block, and is the only one at its height.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ssc_crypto::{NonceCommitment, find_invalid_signatures};
-use ssc_types::{Bytes, Digest, MIN_CLOCK_STEP_MS, MemberIndex, Now, Signature, Timestamp};
+use ssc_types::{Bytes, Digest, MIN_CLOCK_STEP_MS, MemberIndex, MonotonicTime, Now, Signature, Timestamp};
 
 use super::{Consensus, ProposalSlot};
 use crate::block_tree::{PayloadState, count_executing_blocks, limit_to_window};
@@ -219,11 +220,6 @@ impl Consensus {
     }
 
     fn accept_proposal(&mut self, block: Arc<Block>, justification: Option<Box<Justification>>) {
-        // A longer timeout does not help while clocks disagree, and would delay the recovery after their correction.
-        let is_ahead = block.time.get_ms_since(self.now.wall) > self.settings.max_clock_skew.as_millis() as u64;
-        if is_ahead || self.now.wall.get_ms_since(block.time) > MIN_CLOCK_STEP_MS / 2 {
-            self.view_timer.shorten_run(self.now.monotonic);
-        }
         self.tree.insert(block.clone(), PayloadState::Absent);
         self.view_state.proposal_rank = Some(block.get_rank());
         self.view_state.votes.clear();
@@ -241,6 +237,12 @@ impl Consensus {
             return;
         }
         let (block, arrival_time) = (proposal.block.clone(), proposal.arrival_time);
+        // A longer timeout does not help while clocks disagree, and would delay the recovery after their correction. This is
+        // repeated, because the certificate of the parent restarts the timer.
+        let is_ahead = block.time > self.proposal_clock.compute_max_time(self.now);
+        if is_ahead || arrival_time.get_ms_since(block.time) > self.compute_age_limit_ms(&block) {
+            self.view_timer.shorten_run(self.now.monotonic);
+        }
         let Some(chain) = self.find_or_request_chain(block.get_id()) else { return };
         if !self.is_time_acceptable(&block, arrival_time) || self.store_payloads(&chain) < chain.len() {
             return;
@@ -269,9 +271,26 @@ impl Consensus {
     /// C6. The allowance for lateness backs off with the view timeout. Its limit keeps all acceptable times within
     /// [`MIN_CLOCK_STEP_MS`], so that a leader alone cannot report a backward step.
     fn is_time_acceptable(&self, block: &Block, arrival_time: Timestamp) -> bool {
-        let max_time = self.now.wall.add_ms(self.settings.max_clock_skew.as_millis() as u64);
+        let max_time = self.proposal_clock.compute_max_time(self.now);
         let max_age_ms = (self.settings.max_clock_skew + self.view_timer.get_timeout()).as_millis() as u64;
-        block.time <= max_time && arrival_time.get_ms_since(block.time) <= max_age_ms.min(MIN_CLOCK_STEP_MS / 2)
+        block.time <= max_time
+            && arrival_time.get_ms_since(block.time) <= max_age_ms.min(self.compute_age_limit_ms(block))
+    }
+
+    /// Returns the age of `block` that no backoff exceeds. A message delay cannot explain a time before that of a prepared block.
+    fn compute_age_limit_ms(&self, block: &Block) -> u64 {
+        if self.proposal_clock.is_regression(self.now, block.time) {
+            return (self.settings.max_clock_skew + self.settings.min_view_timeout).as_millis() as u64;
+        }
+        MIN_CLOCK_STEP_MS / 2
+    }
+
+    /// Returns the earliest time at which the time of the first proposal of a view can become acceptable. Its leader may have
+    /// continued from the parent for longer than this replica has known that block as prepared.
+    pub(super) fn get_vote_deadline(&self) -> Option<MonotonicTime> {
+        let block = &self.view_state.proposal.as_ref().filter(|proposal| proposal.justification.is_some())?.block;
+        let excess_ms = block.time.get_ms_since(self.proposal_clock.compute_max_time(self.now));
+        self.now.monotonic.checked_add(Duration::from_millis(excess_ms))
     }
 
     /// Requests the payloads of `chain` within the window, and returns the length of its stored prefix there.

@@ -395,6 +395,70 @@ fn one_wrong_clock_does_not_stop_the_time_of_blocks() {
 }
 
 #[test]
+fn slow_clock_of_a_leader_stops_the_time_for_at_most_one_view_change() {
+    for (offset_ms, failed_view_count) in
+        (-19_000..=0).step_by(500).flat_map(|offset_ms| [(offset_ms, 0), (offset_ms, 5)])
+    {
+        let mut cluster = start_honest_cluster(4);
+        // Views without a quorum of votes raise the view timeout.
+        if failed_view_count > 0 {
+            cluster.nodes[..2].iter_mut().for_each(|node| node.clock_offset_ms = -60_000);
+            cluster.submit_work(1);
+            assert!(cluster.run_until(120 * SECOND, |cluster| get_view(cluster, 3) >= failed_view_count));
+            cluster.nodes.iter_mut().for_each(|node| node.clock_offset_ms = 0);
+            let height = cluster.get_committed_height();
+            assert!(cluster.run_until(60 * SECOND, |cluster| cluster.get_committed_height() > height));
+        }
+        let leader = usize::from(cluster.get_status(3).unwrap().leader);
+        cluster.nodes[leader].clock_offset_ms = offset_ms;
+        let max_stall = if offset_ms >= -5500 { SECOND / 4 } else { 3 * SECOND / 2 };
+        let stall = measure_time_stall(&mut cluster, 14 * SECOND);
+        assert!(
+            stall < max_stall,
+            "at {offset_ms} ms after {failed_view_count} views, the time stands still for {stall:?}"
+        );
+    }
+}
+
+#[test]
+fn clocks_that_agree_commit_at_once_after_the_crash_of_a_leader_with_a_fast_clock() {
+    for (fast_offset_ms, slow_offset_ms) in
+        [1000, 3000, 4800].into_iter().flat_map(|fast| [-1500, -4000, -4900].map(|slow| (fast, slow)))
+    {
+        for (slow_member, idle_duration) in
+            (1..4).flat_map(|member| [Duration::ZERO, SECOND].map(|idle| (member, idle)))
+        {
+            let mut cluster = start_honest_cluster(4);
+            cluster.nodes[0].clock_offset_ms = fast_offset_ms;
+            cluster.nodes[slow_member].clock_offset_ms = slow_offset_ms;
+            commit_blocks(&mut cluster, 5, SECOND);
+            cluster.run_for(idle_duration);
+            cluster.crash_node(0);
+            let stall = measure_time_stall(&mut cluster, 14 * SECOND);
+            assert!(
+                stall < SECOND / 2 && get_view(&cluster, 1) == 1,
+                "member 0 has {fast_offset_ms} ms and member {slow_member} has {slow_offset_ms} ms: {stall:?}\n{}",
+                cluster.describe_nodes()
+            );
+        }
+    }
+}
+
+#[test]
+fn leader_cannot_increase_the_lead_of_its_blocks_in_small_steps() {
+    for step_ms in [10, 100] {
+        let mut cluster = start_honest_cluster(4);
+        for offset_ms in (4000..8000).step_by(step_ms) {
+            cluster.nodes[0].clock_offset_ms = offset_ms;
+            commit_blocks(&mut cluster, 1, 10 * SECOND);
+            let block_time = cluster.checker.committed_headers.values().map(|header| header.time).max().unwrap();
+            let lead_ms = block_time.get_ms_since(cluster.get_now(1).wall);
+            assert!(lead_ms <= 5000, "the blocks lead by {lead_ms} ms at an offset of {offset_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn group_commits_after_any_backward_step_of_all_clocks() {
     for step_ms in [1000, 4500, 10_000, 19_000, 30_000, 41_000, 3_600_000] {
         let mut cluster = start_honest_cluster(4);

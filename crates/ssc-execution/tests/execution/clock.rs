@@ -176,6 +176,16 @@ fn backward_step_after_an_outage_does_not_advance_timers_by_the_outage_again() {
 }
 
 #[test]
+fn backward_step_that_is_corrected_in_two_parts_fires_no_timer_early() {
+    let mut fixture = Fixture::new();
+    fixture.step_clock(2 * DAY_MS, TimeQuality::Plausible);
+    fixture.step_clock(-2 * DAY_MS, TimeQuality::Plausible);
+    fixture.set_timer(10 * MINUTE_MS);
+    (0..2).for_each(|_| fixture.step_clock(DAY_MS, TimeQuality::Plausible));
+    assert_eq!(fixture.count_lines("timer"), 0);
+}
+
+#[test]
 fn request_from_a_step_does_not_run_again_when_its_time_arrives() {
     let mut fixture = Fixture::new();
     fixture.step_clock(180 * MINUTE_MS, TimeQuality::Plausible);

@@ -98,6 +98,8 @@ test_each_release!(
     interrupted_migration_gives_the_same_checkpoints_and_can_be_cancelled,
     freeze_that_was_interrupted_before_its_rename_can_be_cancelled,
     unsafe_migrations_are_refused,
+    repeated_migration_does_not_wait_for_the_receipts_of_finished_hosts,
+    host_that_has_missed_a_cancellation_takes_part_in_the_next_migration,
     reports_can_be_copied_and_an_absent_host_fetches_the_state_later
 );
 
@@ -222,4 +224,44 @@ fn reports_can_be_copied_and_an_absent_host_fetches_the_state_later(release: Rel
     wait_until("all members serve", || cluster.fetch_statuses(0).iter().all(|status| status["phase"] == "serving"));
     drop(first);
     assert_eq!(cluster.open_service("counter", 0).call("add", json!([1])), 72);
+}
+
+fn host_that_has_missed_a_cancellation_takes_part_in_the_next_migration(release: Release) {
+    let (cluster, _ports) = extract_fixture(release);
+    split_into_hosts(&cluster);
+    let build_options = |host: usize, rest: &str| format!("--cluster .ssc/hosts/h{host}/cluster.toml {rest}");
+    let start_host = |host: usize, rest: &str| start_migration(&cluster, RECORDED_BINARY, &build_options(host, rest));
+    let get_outcome =
+        |host: usize, process: Process| process.wait_for_exit().parse_json(0)["replicas"][format!("0.{host}")].take();
+    let outcomes = Vec::from_iter(
+        (0..).zip([0, 1, 2, 3].map(|host| start_host(host, ""))).map(|(host, process)| get_outcome(host, process)),
+    );
+    (0..3).for_each(|host| assert_eq!(get_outcome(host, start_host(host, "--cancel"))["outcome"], "restored"));
+    // Host 3 keeps a report that differs from the next one of replica 0.0, as if the old version had run again.
+    run_shell(&cluster, "cd .ssc/hosts/h3/data/migration; cp 1.0-*.report 0.0-*.report");
+
+    let first_process = start_host(0, "--replica 0.0");
+    wait_until("host 3 has discarded the reports of the first migration", || {
+        run_migration(&cluster, &build_options(3, "--replica 0.3 --timeout-s 2"))
+            .stderr
+            .contains("reports of 0.1,0.2 are missing")
+    });
+    let [second, third, last] = [1, 2, 3].map(|host| start_host(host, &format!("--replica 0.{host}")));
+    for (host, process) in [first_process, second, third].into_iter().enumerate() {
+        assert_eq!(get_outcome(host, process), outcomes[host]);
+    }
+    assert_eq!(get_outcome(3, last)["outcome"], "unchanged");
+}
+
+fn repeated_migration_does_not_wait_for_the_receipts_of_finished_hosts(release: Release) {
+    let (cluster, _ports) = extract_fixture(release);
+    split_into_hosts(&cluster);
+    let options = [0, 1, 2, 3].map(|host| format!("--cluster .ssc/hosts/h{host}/cluster.toml --replica 0.{host}"));
+    for process in options.each_ref().map(|option| start_migration(&cluster, RECORDED_BINARY, option)) {
+        process.wait_for_exit().parse_json(0);
+    }
+    // A run that is killed before the answers of its peers has no receipts.
+    run_shell(&cluster, "rm .ssc/hosts/h3/data/migration/*.receipt");
+    let output = run_migration(&cluster, &format!("{} --timeout-s 20", options[3]));
+    assert!(output.exit_code == Some(0) && !output.stderr.contains("waits for"), "{output:?}");
 }
