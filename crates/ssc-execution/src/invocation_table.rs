@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use ssc_runtime::Handle;
 use ssc_store::StateTree;
-use ssc_types::{Height, StateError, StateRead, StateWrite, codec, prefetch_value};
+use ssc_types::{Height, ServiceName, StateError, StateRead, StateWrite, codec, prefetch_value};
 
 use crate::invocation::{CONTINUATION_HANDLE, Invocation, SlotState};
 use crate::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};
@@ -249,6 +249,25 @@ impl InvocationTable {
         }
     }
 
+    /// Returns the name under which the service `service_id` has run its invocations, if it has any. It may be deleted.
+    pub fn find_service_name(
+        &self,
+        state: &impl StateRead,
+        service_id: u64,
+    ) -> Result<Option<ServiceName>, StateError> {
+        let [start, end] = [service_id, service_id + 1].map(|id| Table::Invocation.build_key(&[id]));
+        let mut name = None;
+        scan_records(state, &start, &end, |key, base| {
+            name = Some(decode_record::<(u64, Invocation)>(key, base)?.1.service);
+            Ok(false)
+        })?;
+        // The invocations of the current block are not stored yet.
+        let keys = self.changed_keys.iter().filter(|key| key.service_id == service_id);
+        Ok(name.or_else(|| {
+            keys.filter_map(|key| self.cache.get(key)).map(|entry| entry.invocation.service.clone()).next()
+        }))
+    }
+
     /// Returns an invocation for inspection. Changes must go through the other methods.
     pub fn find_invocation(
         &mut self,
@@ -277,7 +296,7 @@ impl InvocationTable {
         key: InvocationKey,
         handle: Handle,
         slot_state: SlotState,
-    ) -> Option<ssc_types::ServiceName> {
+    ) -> Option<ServiceName> {
         let entry = self.cache.get_mut(&key).expect("the invocation was found in this block");
         let previous_bytes = entry.invocation.get_suspended_bytes();
         let is_runnable = entry.invocation.complete_slot(handle, slot_state);

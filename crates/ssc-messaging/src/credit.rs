@@ -17,6 +17,7 @@
 //! The ledger is not stored. Its owner rebuilds it from the open calls in the state.
 
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 
 use foldhash::HashMap;
@@ -228,6 +229,14 @@ impl Credits {
                 self.callers.entry((callee, caller)).or_default().add_call(bytes);
             }
         }
+    }
+
+    /// Returns the name hashes of the callees for which each caller holds a credit.
+    pub fn list_callees_by_caller(&mut self) -> BTreeMap<u64, BTreeSet<u64>> {
+        self.apply_pending_changes();
+        let mut callees = BTreeMap::<_, BTreeSet<_>>::new();
+        self.callers.keys().for_each(|(callee, caller)| _ = callees.entry(*caller).or_default().insert(*callee));
+        callees
     }
 
     /// Returns the size of the open calls to `group`.

@@ -2,6 +2,8 @@
 //!
 //! Their caller has no slot for them, so its group records their callees. The next move of the caller sends its fence to those too.
 //! Its hold then replaces the records, so a further move covers the callees that have not answered that fence.
+//!
+//! The open calls of a deleted or replaced service keep their slots in its group, so the handoff of its name adds their callees too.
 
 use ssc_types::{Bytes, HashRanges, ServiceName, StateError, StateWrite};
 
@@ -30,12 +32,19 @@ pub(super) fn install_ended_calls(context: &mut BlockContext, callers: &HashRang
     calls.for_each(|call| write_ended_call(context, call));
 }
 
-/// Deletes the records of `callers`, and returns what their handoff carries.
+/// Deletes the records of `callers`, whose live services are detached, and returns what their handoff carries.
 pub(super) fn hand_off_ended_calls(
     context: &mut BlockContext,
     callers: &HashRanges,
 ) -> Result<Vec<EndedCall>, StateError> {
     let mut calls = take_ended_calls(context, callers)?;
+    for (service_id, callee_hashes) in context.state.credits.list_callees_by_caller() {
+        context.charge_fuel(STATE_ENTRY_FUEL);
+        let name = context.state.invocations.find_service_name(context.tree, service_id)?;
+        if let Some(caller_hash) = name.map(|name| name.compute_hash()).filter(|hash| callers.contains_hash(*hash)) {
+            calls.extend(callee_hashes.into_iter().map(|callee_hash| [caller_hash, callee_hash]));
+        }
+    }
     // The destination starts one hold for all `callers`, so any of their hashes represents them.
     if let Some(caller_range) = callers.get_ranges().first() {
         // A hold of callers has single callees, so only adjacent hashes form a range.

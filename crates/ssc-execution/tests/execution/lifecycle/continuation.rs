@@ -491,3 +491,34 @@ fn index_of_an_earlier_service_is_ambiguous_across_deletions_imports_and_moves()
         cluster.finish_test();
     }
 }
+
+#[test]
+fn calls_of_a_name_keep_their_order_across_deletions_imports_and_moves() {
+    for seed in read_seeds(8) {
+        let (mut cluster, [caller, callee, ..]) = Cluster::with_services(build_limits(), [0, 1, 2, 3]);
+        let mut random = StdRng::seed_from_u64(seed);
+        let (export, mut expected_lines) = (export_pages(&mut cluster, &caller), Vec::new());
+        cluster.call_command::<()>(&callee, Command::Pause);
+        for call_count in 3_u32..9 {
+            cluster.run_update(&caller, "send_with_credit", (&callee, call_count));
+            expected_lines.extend((0..call_count).map(|index| index.to_string()));
+            let operation = random.random_range(0..3);
+            if operation == 0 {
+                let checksum = stage_export(&mut cluster, &caller, &export).checksum;
+                cluster.call_command::<()>(&caller, Command::ForceImport { checksum, is_paused: false });
+            } else if operation == 1 {
+                let id = cluster.submit_delete(&caller);
+                cluster.wait_for_reply::<()>(id);
+            }
+            for _ in 0..random.random_range(0..3) {
+                cluster.move_service(&caller, (cluster.route_name(&caller).0 + random.random_range(1..4)) % 4);
+            }
+            if operation == 1 {
+                cluster.deploy_services(std::slice::from_ref(&caller), TEST_SERVICE, ());
+            }
+        }
+        cluster.call_command::<()>(&callee, Command::Resume);
+        cluster.drain_work();
+        assert_eq!(cluster.list_lines(&callee), expected_lines, "seed {seed}");
+    }
+}
