@@ -149,7 +149,11 @@ export class Operations {
       `[${operation.id}]`,
       ...requestArguments,
     ];
-    const { code, output } = await this.context.runCommand<{ outcome: string }>(command, [0, 4]);
+    const runDeployment = (options: string[]) =>
+      this.context.runCommand<{ outcome: string; message?: string }>([...command, ...options], [0, 4]);
+    const result = await runDeployment([]);
+    const isRepeated = result.output.message?.includes("already runs the module");
+    const { code, output } = isRepeated ? await runDeployment(["--force"]) : result;
     const outcome = code === 0 ? "Replied" : output.outcome === "expired" ? "Expired" : "Rejected";
     recordAnswer(operation, { outcome }, "Original");
   }

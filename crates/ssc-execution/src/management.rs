@@ -18,6 +18,7 @@ mod schema;
 mod signatures;
 mod slot_usage;
 mod timer_check;
+mod timer_scan;
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{
@@ -40,6 +41,8 @@ pub use self::moving::{
 };
 pub use self::resumption_check::check_resumed_transaction;
 pub use self::retention::reclaim_unused;
+use self::timer_check::CheckedTimers;
+pub use self::timer_scan::{TimerScan, run_requested_instruction};
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{CONTROLLER_BYTES, DATA_BYTE_FUEL, SERVICE_OVERHEAD_BYTES};
@@ -193,6 +196,7 @@ pub fn run_instruction(
     caller: Caller,
     depth: u32,
     instruction: Instruction,
+    checked_timers: Option<CheckedTimers>,
 ) -> Result<(), ExecutionError> {
     // Commands read the storage of their service from the state tree.
     context.state.service_states.flush_writes(context.tree)?;
@@ -200,7 +204,7 @@ pub fn run_instruction(
         return Ok(context.send_outcome(origin, reject_unauthorized(&caller, name))?);
     }
     let is_forced = matches!(instruction, Instruction::ForceUpgrade(_) | Instruction::Command(Command::ForceDeploy(_)));
-    let deployment = Deployment { name, origin, caller, depth, is_forced, is_undo: false };
+    let deployment = Deployment { name, origin, caller, depth, is_forced, is_undo: false, checked_timers };
     // The invocation of `init` or `post_upgrade` sends its own outcome.
     let result = match instruction {
         Instruction::Deploy(module, argument) => {

@@ -5,6 +5,7 @@ use ssc_runtime::Handle;
 use ssc_types::{Bytes, Caller, Digest, GroupId, IdempotencyKey, MethodName, Nonce, RequestId, ServiceName, Timestamp};
 
 use crate::cost::TASK_OVERHEAD_BYTES;
+use crate::management::TimerScan;
 use crate::waits::TimerKey;
 
 /// Identifies an invocation within its group. Neither ID is ever reused.
@@ -88,6 +89,8 @@ pub enum Operation {
     /// The argument is the encoded command.
     Manage,
     KeyedUpdate(MethodName, Box<IdempotencyKey>),
+    /// A `Deploy` or a `Manage` that upgrades the service, and has checked some of its timers.
+    ScanTimers(Box<TimerScan>),
 }
 
 impl Operation {

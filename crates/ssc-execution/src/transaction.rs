@@ -29,7 +29,7 @@ use crate::idempotency::{classify_device_use, open_key_store, run_keyed_update};
 use crate::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Start, Suspension};
 use crate::invocation_table::{InvocationEntry, build_blob_key};
 use crate::keys::read_required;
-use crate::management::{Instruction, run_instruction, save_preimages};
+use crate::management::{Instruction, run_instruction, run_requested_instruction, save_preimages};
 use crate::queued_calls::reject_late_call;
 use crate::requests::build_rejection;
 use crate::services::Service;
@@ -68,8 +68,8 @@ impl BlockContext<'_> {
             Task::Resume(key) => self.resume_invocation(name, key),
             Task::Call(call) => self.start_call(name, call),
             Task::Timer(service_id, key) => self.start_timer(name, service_id, key),
-            Task::Request(QueuedRequest { origin, caller, operation, argument, .. }) => {
-                let instruction = match operation {
+            Task::Request(QueuedRequest { origin, caller, accepted_time, operation, argument }) => {
+                let (module, scan) = match operation {
                     Operation::Update(method) => {
                         return self.start_update(name, Origin::Request(origin), caller, &method, &argument);
                     }
@@ -77,9 +77,24 @@ impl BlockContext<'_> {
                         let call = MethodCall { service: name.clone(), method, argument };
                         return run_keyed_update(self, origin, caller, &key, &call);
                     }
-                    Operation::Deploy(module) => Instruction::Deploy(module, argument),
-                    Operation::Delete => Instruction::Delete,
-                    Operation::Manage => match codec::decode(&argument) {
+                    Operation::Delete => {
+                        return run_instruction(
+                            self,
+                            name,
+                            Origin::Request(origin),
+                            caller,
+                            0,
+                            Instruction::Delete,
+                            None,
+                        );
+                    }
+                    Operation::Deploy(module) => (Some(module), None),
+                    Operation::Manage => (None, None),
+                    Operation::ScanTimers(ref scan) => (scan.deployed_module, Some((**scan).clone())),
+                };
+                let instruction = match module {
+                    Some(module) => Instruction::Deploy(module, argument.clone()),
+                    None => match codec::decode(&argument) {
                         Ok(command) => Instruction::Command(command),
                         // Versions 1 and 2 have queued commands with lists of any length.
                         Err(_) => {
@@ -89,7 +104,8 @@ impl BlockContext<'_> {
                         }
                     },
                 };
-                run_instruction(self, name, Origin::Request(origin), caller, 0, instruction)
+                let request = QueuedRequest { origin, caller, accepted_time, operation, argument };
+                run_requested_instruction(self, name, request, instruction, scan)
             }
         }
     }
@@ -122,7 +138,7 @@ impl BlockContext<'_> {
             return Ok(self.send_outcome(origin, reject_late_call(deadline, self.time))?);
         }
         if let Some(instruction) = Instruction::parse_call(&caller, &payload.method, &payload.argument) {
-            return run_instruction(self, name, origin, Caller::Service(caller), depth, instruction);
+            return run_instruction(self, name, origin, Caller::Service(caller), depth, instruction, None);
         }
         self.start_method(name, origin, Caller::Service(caller), depth, &payload.method, &payload.argument)
     }

@@ -100,9 +100,10 @@ fn callers_upgrades_and_deletion_work_as_on_a_replica() {
     assert_eq!(get_caller(service.clone().with_anonymous_caller()), Caller::Anonymous);
     assert_eq!(cluster.list_log_lines("dev/a"), ["context of dev/a"; 2]);
 
-    assert!(matches!(cluster.try_deploy("dev/a", &read_module(), ("error",)), Err(CallError::Failed(_))));
+    assert!(matches!(cluster.force_deploy("dev/a", &read_module(), ("error",)), Err(CallError::Failed(_))));
     assert!(matches!(cluster.try_deploy("other/a", &read_module(), ()), Err(CallError::Rejected(_))));
     cluster.deploy("dev/a", &read_module(), ());
+    cluster.force_deploy("dev/a", &read_module(), ((),)).unwrap();
     assert_eq!(service.query::<Vec<String>>("list_lines", ()).get_reply(), ["init", "post_upgrade"]);
     cluster.force_delete("dev/a");
     let outcome = service.call::<u64>("append", ("text",)).get_outcome();

@@ -82,7 +82,13 @@ impl Account {
     /// Upgrades the account `name`, which logs that under `id`.
     #[update]
     async fn upgrade_account(&mut self, name: String, module: ModuleDigest, id: u32) -> Outcome {
-        upgrade_service(name, module, (id,)).await.map_or_else(classify_error, |_| Outcome::Replied)
+        let result = match upgrade_service(&name, module, (id,)).await {
+            Err(CallError::Rejected(rejection)) if rejection.message.contains("already runs the module") => {
+                ssc_sdk::force_upgrade_service(name, module, (id,)).await
+            }
+            result => result,
+        };
+        result.map_or_else(classify_error, |_| Outcome::Replied)
     }
 
     /// Ends the subscriptions with tickets up to `id`.

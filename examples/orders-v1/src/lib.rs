@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use ssc_sdk::{Bytes, CallError, Cell, Log, Map, ModuleDigest, Refusal, ServiceName};
 
-use self::transfers::{Audience, Payee, Priority, Reminder, Status, Transfer};
+use self::transfers::{Audience, ItemIds, Items, NewItem, Payee, Priority, Quantity, Reminder, Status, Transfer};
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type")]
@@ -64,6 +64,7 @@ pub struct Orders {
     payees: Map<u64, Payee>,
     statuses: Map<u64, Vec<Status>>,
     documents: Map<u64, (Status, Priority, Bytes, Option<Reminder>)>,
+    carts: Map<u64, (ItemIds, Items, Quantity)>,
 }
 
 #[ssc_sdk::service]
@@ -167,6 +168,39 @@ impl Orders {
         ssc_sdk::sleep(10_000).await.expect("the sleep is accepted");
         self.transfers.get(&id).expect("the transfer exists");
         self.transfers.remove(&id);
+    }
+
+    /// Decodes all transfers after an await.
+    #[update]
+    async fn count_transfers(&self) -> usize {
+        ssc_sdk::sleep(10_000).await.expect("the sleep is accepted");
+        self.transfers.iter().count()
+    }
+
+    /// The second list of `cart` has the IDs of items with a comment.
+    #[update]
+    fn set_carts(&mut self, start_id: u64, end_id: u64, cart: (ItemIds, Vec<u64>, Quantity)) {
+        let items = cart.1.into_iter().map(|id| NewItem { id, comment: Some("comment".into()) });
+        let cart = (cart.0, Items::Old(items.collect()), cart.2);
+        (start_id..end_id).for_each(|id| self.carts.overwrite(&id, &cart));
+    }
+
+    /// Sets one timer for `set_carts` per ID.
+    #[update]
+    fn schedule_carts(&self, start_id: u64, end_id: u64, cart: (ItemIds, Vec<u64>, Quantity)) {
+        for id in start_id..end_id {
+            OrdersClient::schedule_after_ms(DAY_MS).set_carts(id, id + 1, &cart).expect("the timer is accepted");
+        }
+    }
+
+    #[update]
+    fn change_quantity(&mut self, id: u64, quantity: Quantity) {
+        self.carts.update_existing(&id, |cart| cart.2 = quantity);
+    }
+
+    #[query]
+    fn get_cart(&self, id: u64) -> Option<(ItemIds, Items, Quantity)> {
+        self.carts.get(&id)
     }
 
     #[update]

@@ -1,6 +1,6 @@
 //! Types whose changes no format shows. A test derives the module of their second version by patching [`VERSION`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -28,6 +28,9 @@ pub type Transfer = Versioned<OldTransfer, NewTransfer>;
 pub type Status = Versioned<OldStatus, NewStatus>;
 pub type Priority = Versioned<OldPriority, NewPriority>;
 pub type Payee = Versioned<OldPayee, NewPayee>;
+pub type ItemIds = Versioned<Vec<u32>, BTreeSet<u32>>;
+pub type Items = Versioned<Vec<NewItem>, BTreeSet<OldItem>>;
+pub type Quantity = Versioned<u32, std::num::NonZeroU32>;
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type")]
@@ -67,6 +70,23 @@ pub enum OldTransfer {
     Tip {
         #[serde(flatten)]
         extra: BTreeMap<String, u64>,
+    },
+    Bid {
+        offer: OpenOffer<OldPrice>,
+    },
+    Debit {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        amount: Option<u64>,
+    },
+    Credit {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        amount: Option<u64>,
+        #[serde(flatten)]
+        extra: BTreeMap<String, u64>,
+    },
+    Gift {},
+    Bundle {
+        transfers: Vec<OldTransfer>,
     },
 }
 
@@ -112,6 +132,26 @@ pub enum NewTransfer {
         #[serde(flatten)]
         extra: BTreeMap<String, u64>,
     },
+    Bid {
+        offer: OpenOffer<NewPrice>,
+    },
+    Debit {
+        #[serde(alias = "amount", skip_serializing_if = "Option::is_none")]
+        cents: Option<u64>,
+    },
+    Credit {
+        #[serde(alias = "amount", skip_serializing_if = "Option::is_none")]
+        cents: Option<u64>,
+        #[serde(flatten)]
+        extra: BTreeMap<String, u64>,
+    },
+    Gift {
+        #[serde(default)]
+        cents: u64,
+    },
+    Bundle {
+        transfers: Vec<NewTransfer>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,6 +170,13 @@ pub struct NewPrice {
 pub enum Offer<Price> {
     Priced(Price),
     Free {},
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum OpenOffer<Price> {
+    Priced(Price),
+    Other(BTreeMap<String, u64>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -186,15 +233,15 @@ pub enum NewCurrency {
     Unknown,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OldItem {
     id: u64,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct NewItem {
-    id: u64,
-    comment: Option<String>,
+    pub id: u64,
+    pub comment: Option<String>,
 }
 
 /// It rejects every sample of the tracer, so both versions of [`Payee`] have one format. With [`NAME_RULE`] 2, it rejects

@@ -4,13 +4,14 @@ use ssc_runtime::Entry;
 use ssc_types::{Caller, Digest, RejectionReason, ServiceName, Upgrade};
 
 use super::access::{find_owner_key, read_metadata};
-use super::deployment_checks::{ModuleChange, check_creation, check_upgrade};
+use super::deployment_checks::{EMPTY_ARGUMENTS, ModuleChange, check_creation, check_upgrade};
 use super::module_access::{grant_module, require_usable_module};
 use super::module_store::{acquire_module, read_module_digest, release_module};
 use super::schema::load_schema;
+use super::timer_check::CheckedTimers;
 use super::{
-    CommandResult, Controller, Metadata, allocate_service, build_command_error, check_controllers, fail_storage_full,
-    index_controllers, require_free_name, require_service, write_metadata,
+    CommandResult, Controller, Metadata, SUCCESS, allocate_service, build_command_error, check_controllers,
+    fail_storage_full, index_controllers, require_free_name, require_service, write_metadata,
 };
 use crate::context::BlockContext;
 use crate::cost::DEPLOYMENT_FUEL;
@@ -29,6 +30,7 @@ pub struct Deployment<'a> {
     pub is_forced: bool,
     /// Whether the replaced module is withdrawn, so that no later undo may return to it.
     pub is_undo: bool,
+    pub checked_timers: Option<CheckedTimers>,
 }
 
 pub(super) fn deploy_service(
@@ -90,11 +92,22 @@ pub(super) fn upgrade_service(
     let old_bytes = metadata.measure_records();
     let (old_schema, new_schema) =
         (load_schema(context, name, service.module_id)?, load_schema(context, name, module_id)?);
-    let change = ModuleChange { name, service, module_id, old_schema, new_schema };
+    let checked_timers = deployment.checked_timers;
+    let change = ModuleChange { name, service, module_id, old_schema, new_schema, checked_timers };
     check_upgrade(context, &change, upgrade, &mut metadata.formats, deployment.is_forced)?;
     // An upgrade can be what frees storage.
     context.check_capacity(metadata.measure_records() - old_bytes, true).map_err(fail_storage_full)?;
-    if !run_deployment(context, deployment, Service { module_id, ..service }, Entry::PostUpgrade, &upgrade.argument)? {
+    // A repeated command must not repeat a migration of the data. With an argument, it is forced.
+    if module_id == service.module_id && EMPTY_ARGUMENTS.contains(&&upgrade.argument[..]) {
+        context.charge_fuel(DEPLOYMENT_FUEL);
+        context.send_outcome(deployment.origin, SUCCESS)?;
+    } else if !run_deployment(
+        context,
+        deployment,
+        Service { module_id, ..service },
+        Entry::PostUpgrade,
+        &upgrade.argument,
+    )? {
         return Ok(());
     }
     if module_id != service.module_id {

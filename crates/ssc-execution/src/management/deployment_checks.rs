@@ -9,7 +9,7 @@ use ssc_types::{Bytes, Caller, FieldFormat, MethodName, RejectionReason, Service
 
 use super::schema::field_check::list_field_objections;
 use super::schema::{ModuleSchema, add_formats};
-use super::timer_check::list_timer_objections;
+use super::timer_check::{CheckedTimers, list_timer_objections};
 use super::{CommandResult, build_command_error};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
@@ -19,9 +19,9 @@ use crate::keys::{Key, Table, read_required, scan_records};
 use crate::services::Service;
 
 /// The arguments without a parameter: no bytes, and the CBOR of null, `[]` and `{}`.
-const EMPTY_ARGUMENTS: [&[u8]; 4] = [&[], &[0xf6], &[0x80], &[0xa0]];
+pub(super) const EMPTY_ARGUMENTS: [&[u8]; 4] = [&[], &[0xf6], &[0x80], &[0xa0]];
 /// A page of values ends at this number of entries or at this size.
-const PAGE_ENTRY_COUNT: usize = 64;
+pub(super) const PAGE_ENTRY_COUNT: usize = 64;
 pub(super) const PAGE_BYTES: u64 = 32 << 10;
 
 /// An upgrade that has not taken effect.
@@ -33,6 +33,7 @@ pub struct ModuleChange<'a> {
     pub module_id: u64,
     pub old_schema: ModuleSchema,
     pub new_schema: ModuleSchema,
+    pub checked_timers: Option<CheckedTimers>,
 }
 
 impl ModuleChange<'_> {
@@ -83,7 +84,11 @@ pub(super) fn check_upgrade(
         objections.extend(list_timer_objections(context, change)?);
     }
     if !is_forced {
-        objections.extend(find_unused_argument(context, module_id, Entry::PostUpgrade, &upgrade.argument)?);
+        let is_repeated = module_id == service.module_id && !EMPTY_ARGUMENTS.contains(&&upgrade.argument[..]);
+        let cause =
+            "nothing receives the argument: the service already runs the module, so post_upgrade would be repeated";
+        let unused_argument = find_unused_argument(context, module_id, Entry::PostUpgrade, &upgrade.argument)?;
+        objections.extend(unused_argument.or(is_repeated.then(|| cause.into())));
     }
     require_no_objection(name, &objections)
 }

@@ -2,15 +2,15 @@
 //! and from committing after it has misread a value of that module.
 //!
 //! The upgrade was refused if the formats showed that risk. They do not show the inside of an opaque type, or what a
-//! `Deserialize` validates. A failure skips the rest of the invocation, so it needs an observed loss: a check that runs
-//! out of fuel lets the transaction commit.
+//! `Deserialize` validates. A check that runs out of fuel fails the transaction, unless the deployed module has the SDK
+//! of version 2, whose query takes quadratic time for ordinary values.
 
 use ssc_types::{CallOutcome, FailureReason};
 use ssc_value::schema::{CHECK_ARGUMENT_METHOD, CHECK_VALUES_METHOD};
 
 use super::deployment_checks::find_method;
-use super::schema::field_check::{Access, find_unsafe_access};
-use super::schema::{TypeChange, find_schema};
+use super::schema::field_check::{Access, AccessLimit, find_unsafe_access};
+use super::schema::{TypeChange, find_schema, has_complete_formats};
 use super::signatures::{ARGUMENT_CONVERTED, ARGUMENT_TOO_LARGE, MethodChange, MethodComparison};
 use super::{CommandError, CommandResult};
 use crate::ExecutionError;
@@ -19,8 +19,11 @@ use crate::host::TransactionState;
 use crate::read_values::ReadValues;
 use crate::transaction::build_failure;
 
-/// The fuel after which the check of one transaction decodes no further value or timer.
+/// The minimum fuel for the check of one transaction.
 const CHECK_FUEL: u64 = 1_000_000_000;
+/// A strict check gets this multiple of `max_transaction_fuel`, because a value with a new field costs it about 50 times
+/// the fuel of decoding that value.
+const CHECK_FUEL_FACTOR: u64 = 128;
 
 /// Returns the failure of a `transaction` of the earlier module `module_id` that must not commit.
 pub fn check_resumed_transaction(
@@ -65,7 +68,10 @@ fn find_lost_effect(
     module_ids @ [module_id, deployed_id]: [u64; 2],
     TransactionState { name, effects, .. }: &TransactionState,
 ) -> CommandResult<Option<String>> {
-    let max_fuel = context.output.statistics.fuel_used + CHECK_FUEL;
+    let is_strict = has_complete_formats(context, deployed_id)?;
+    let strict_fuel = if is_strict { context.limits.max_transaction_fuel.saturating_mul(CHECK_FUEL_FACTOR) } else { 0 };
+    let max_fuel = context.output.statistics.fuel_used.saturating_add(CHECK_FUEL.max(strict_fuel));
+    let limit = AccessLimit { max_fuel, is_strict };
     let reads = effects.read_values.as_ref().map(ReadValues::copy_values).unwrap_or_default();
     if (!reads.is_empty() || effects.storage.has_writes())
         && find_method(context, deployed_id, CHECK_VALUES_METHOD)?.is_some()
@@ -73,7 +79,7 @@ fn find_lost_effect(
         let writes = context.state.service_states.copy_written_values(&effects.storage);
         let formats = find_schema(context, deployed_id)?.unwrap_or_default().formats;
         for accesses in [(Access::Read, &reads), (Access::Write, &writes)] {
-            if let Some(cause) = find_unsafe_access(context, name, module_ids, &formats, accesses, max_fuel)? {
+            if let Some(cause) = find_unsafe_access(context, name, module_ids, &formats, accesses, limit)? {
                 return Ok(Some(cause));
             }
         }
@@ -85,7 +91,7 @@ fn find_lost_effect(
         let has_round_trip = find_method(context, module_id, CHECK_ARGUMENT_METHOD)?.is_some();
         for timer in timers {
             if context.output.statistics.fuel_used >= max_fuel {
-                break;
+                return Ok(is_strict.then(|| "the transaction sets more timers than the group can check".into()));
             }
             let change = match comparison.compare_method(context, &timer.method)? {
                 MethodChange::Unchanged | MethodChange::Parameters(TypeChange::Compatible) => TypeChange::Compatible,
@@ -94,7 +100,7 @@ fn find_lost_effect(
             // Only a forced upgrade can have removed the method.
             if find_method(context, deployed_id, timer.method.as_str())?.is_some()
                 && let Some(cause) = comparison.find_argument_error(context, &timer.method, &timer.argument, change)?
-                && cause != ARGUMENT_TOO_LARGE
+                && (is_strict || cause != ARGUMENT_TOO_LARGE)
                 && (has_round_trip || cause != ARGUMENT_CONVERTED)
             {
                 return Ok(Some(format!("the timer for `{}` could not run: {cause}", timer.method)));

@@ -22,7 +22,7 @@ use ssc_value::cbor;
 use ssc_value::schema::{FieldSchema, LOG_KEY_LAYOUT, Node, NodeIndex, PARAMETERS_METHOD, SCHEMA_METHOD, Schema};
 
 pub(super) use self::compatibility::find_moved_name;
-use self::compatibility::{Mismatch, find_mismatch, may_rename_field, may_skip_field};
+use self::compatibility::{Mismatch, find_mismatch, may_drop_duplicates, may_rename_field, may_skip_field};
 use super::deployment_checks::{ModuleChange, find_method};
 use super::{CommandResult, build_command_error};
 use crate::context::BlockContext;
@@ -54,7 +54,7 @@ pub struct ModuleSchema {
 pub enum TypeChange {
     /// The new types read every part of every argument, unless they validate more.
     Compatible,
-    /// A type is opaque or has no format, and no difference is visible.
+    /// A type is opaque or has no format, and no difference is visible except that a list may have become a set.
     Opaque,
     /// The new types may fail on an argument, or skip a part of it.
     Changed,
@@ -113,7 +113,7 @@ fn decode_format(format: &FieldFormat) -> Option<FieldSchema> {
 
 /// Returns whether the formats of a module have `variant_aliases` and `default_fields`. The SDK that records them also
 /// exports [`PARAMETERS_METHOD`].
-fn has_complete_formats(context: &mut BlockContext, module_id: u64) -> CommandResult<bool> {
+pub(super) fn has_complete_formats(context: &mut BlockContext, module_id: u64) -> CommandResult<bool> {
     Ok(find_method(context, module_id, PARAMETERS_METHOD)?.is_some())
 }
 
@@ -184,10 +184,11 @@ pub(super) fn compare_parameters(context: &mut BlockContext, old: &[FieldSchema]
                 || (find_mismatch(new, slice::from_ref(old), None, budget).is_none()
                     && !may_skip_field(new, old, budget))
         });
+    let has_new_set = is_compatible && old.iter().zip(new).any(|(old, new)| may_drop_duplicates(new, old, budget));
     context.charge_fuel(CHECK_FUEL - budget.0);
     match is_compatible {
         false => TypeChange::Changed,
-        true if new[..old.len()].iter().any(|new| new.nodes.contains(&Node::Any)) => TypeChange::Opaque,
+        true if has_new_set || new[..old.len()].iter().any(|new| new.nodes.contains(&Node::Any)) => TypeChange::Opaque,
         true => TypeChange::Compatible,
     }
 }

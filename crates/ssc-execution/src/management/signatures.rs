@@ -6,7 +6,9 @@ use serde::Deserialize;
 use ssc_runtime::{End, Method, MethodKind};
 use ssc_types::{Bytes, Caller, FailureReason, MethodName, ServiceName};
 use ssc_value::cbor::{self, Head, Reader};
-use ssc_value::schema::{CHECK_ARGUMENT_METHOD, FieldSchema, LossMetric, Node, PARAMETERS_METHOD, UNDECODABLE_VALUE};
+use ssc_value::schema::{
+    CHECK_ARGUMENT_METHOD, DROPPED_DUPLICATES, FieldSchema, LossMetric, Node, PARAMETERS_METHOD, UNDECODABLE_VALUE,
+};
 
 use super::CommandResult;
 use super::deployment_checks::{find_method, run_without_effects};
@@ -341,6 +343,23 @@ impl<'a> MethodComparison<'a> {
         })))
     }
 
+    /// Returns whether the new module, which has `losses` for `argument`, drops duplicates that the old one keeps.
+    fn drops_duplicates(
+        &self,
+        context: &mut BlockContext,
+        method: &MethodName,
+        argument: &[u8],
+        losses: &[u32],
+    ) -> CommandResult<bool> {
+        if !losses.contains(&DROPPED_DUPLICATES) {
+            return Ok(false);
+        }
+        let Losses::Counts(old_losses) = self.old.measure_losses(context, method, argument, LossMetric::Lost)? else {
+            return Ok(true);
+        };
+        Ok(losses.iter().zip(old_losses).any(|(loss, old_loss)| *loss == DROPPED_DUPLICATES && old_loss != *loss))
+    }
+
     /// Returns why the new module may not read `argument` as the old one does. `change` is that of the parameters.
     pub fn find_argument_error(
         &self,
@@ -351,13 +370,14 @@ impl<'a> MethodComparison<'a> {
     ) -> CommandResult<Option<String>> {
         // Compatible types skip no further field, so only their validation remains to be checked.
         let is_strict = change != TypeChange::Compatible;
-        if is_strict
-            && let Losses::Counts(losses) = self.new.measure_losses(context, method, argument, LossMetric::Lost)?
-            && losses.iter().all(|loss| *loss == 0)
-        {
-            return Ok(None);
+        let mut is_converted = Some(false);
+        if is_strict {
+            is_converted = match self.new.measure_losses(context, method, argument, LossMetric::Lost)? {
+                Losses::Counts(losses) if losses.iter().all(|loss| *loss == 0) => return Ok(None),
+                Losses::Counts(losses) if self.drops_duplicates(context, method, argument, &losses)? => Some(true),
+                _ => self.is_converted(context, method, argument)?,
+            };
         }
-        let is_converted = if is_strict { self.is_converted(context, method, argument)? } else { Some(false) };
         let mut decode =
             |module: &ModuleMethods, is_strict| module.decode_argument(context, method, argument, is_strict);
         let result = decode(&self.new, is_strict)?;

@@ -1,12 +1,13 @@
 //! Finds the pending timers and queued calls that the current module of a service can start and a new module may not.
 //!
 //! Each argument is decoded, unless the parameter types prove that the new module reads it. If the fuel for that is used
-//! up, the upgrade is refused.
+//! up, the upgrade is refused. For a request, [`super::timer_scan`] decodes the timers first, over several blocks.
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use ssc_runtime::MethodKind;
-use ssc_types::{Bytes, MethodName};
+use ssc_types::{Bytes, MethodName, ServiceName, Timestamp};
 
 use super::CommandResult;
 use super::deployment_checks::{ModuleChange, find_method, list_methods, read_module_code, read_value_page};
@@ -14,10 +15,12 @@ use super::schema::TypeChange;
 use super::signatures::{MethodChange, MethodComparison};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
-use crate::keys::Table;
+use crate::keys::{Table, read_key_number};
 use crate::moving::{count_arriving_calls, count_queued_calls};
+use crate::services::Service;
 use crate::task::Task;
 use crate::timers::MethodTimer;
+use crate::waits::TimerKey;
 
 /// The fuel with which an upgrade reads and decodes arguments. Those of compatible types have a second budget of this size.
 const SCAN_FUEL: u64 = 300_000_000;
@@ -29,6 +32,57 @@ const ARGUMENT_BYTE_FUEL: u64 = 10_000;
 /// The maximum sum of these additions, which bounds the duration of the block.
 const MAX_ADDED_FUEL: u64 = 10_000_000_000;
 const MAX_REPORTED_METHOD_COUNT: usize = 8;
+
+/// The timers whose arguments the new module is known to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckedTimers {
+    /// Each has a lower key than this one.
+    pub end_key: TimerKey,
+    /// Each has at most this sequence number. A later timer may be due before `end_key`.
+    pub last_sequence: u64,
+}
+
+impl CheckedTimers {
+    fn contains_key(&self, key: TimerKey) -> bool {
+        key < self.end_key && key.sequence <= self.last_sequence
+    }
+}
+
+fn parse_timer_key(method_key: &[u8]) -> TimerKey {
+    TimerKey { due_time: Timestamp(read_key_number(method_key, 1)), sequence: read_key_number(method_key, 2) }
+}
+
+/// Advances `checked` over the timers that `module_id` reads, for about `step_fuel`. Returns whether the fuel has ended
+/// that, and neither the last timer nor one with an objection.
+pub(super) fn extend_checked_timers(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    service: &Service,
+    module_id: u64,
+    checked: &mut CheckedTimers,
+    step_fuel: u64,
+) -> CommandResult<bool> {
+    let comparison = MethodComparison::new(context, name, service.module_id, module_id)?;
+    let mut scan = ArgumentScan { validation_fuel: i64::MAX, ..ArgumentScan::new(context, comparison) };
+    let max_fuel = context.output.statistics.fuel_used + step_fuel;
+    let end = Table::MethodTimer.build_key(&[service.id + 1]);
+    let mut cursor = Some(checked.end_key.build_method_key(service.id));
+    while let Some(page) = read_value_page(context, &mut cursor, &end)? {
+        for (key, value) in page {
+            let timer = MethodTimer::decode(&key, &value)?;
+            scan.examine_argument(context, "pending timer", timer.method, timer.argument)?;
+            if !scan.objections.is_empty() {
+                return Ok(false);
+            }
+            let key = parse_timer_key(&key);
+            checked.end_key = TimerKey { sequence: key.sequence + 1, ..key };
+            if context.output.statistics.fuel_used >= max_fuel {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
 
 struct ArgumentScan<'a> {
     comparison: MethodComparison<'a>,
@@ -49,14 +103,8 @@ pub(super) fn list_timer_objections(context: &mut BlockContext, change: &ModuleC
     if service.timer_count + count_queued_calls(context, name)? == 0 && suspended_ids.is_empty() {
         return Ok(Vec::new());
     }
-    let mut scan = ArgumentScan {
-        comparison: MethodComparison::new(context, name, service.module_id, module_id)?,
-        max_fuel: context.output.statistics.fuel_used + SCAN_FUEL,
-        reserve_fuel: MAX_ADDED_FUEL,
-        validation_fuel: SCAN_FUEL as i64,
-        last_arguments: BTreeMap::new(),
-        objections: BTreeMap::new(),
-    };
+    let comparison = MethodComparison::new(context, name, service.module_id, module_id)?;
+    let mut scan = ArgumentScan::new(context, comparison);
     if !(scan.examine_timers(context, change)? && scan.examine_calls(context, change)?) {
         scan.refuse_undecided_methods(context, change)?;
     }
@@ -64,7 +112,18 @@ pub(super) fn list_timer_objections(context: &mut BlockContext, change: &ModuleC
     Ok(scan.objections.into_values().take(MAX_REPORTED_METHOD_COUNT).collect())
 }
 
-impl ArgumentScan<'_> {
+impl<'a> ArgumentScan<'a> {
+    fn new(context: &BlockContext, comparison: MethodComparison<'a>) -> Self {
+        Self {
+            comparison,
+            max_fuel: context.output.statistics.fuel_used + SCAN_FUEL,
+            reserve_fuel: MAX_ADDED_FUEL,
+            validation_fuel: SCAN_FUEL as i64,
+            last_arguments: BTreeMap::new(),
+            objections: BTreeMap::new(),
+        }
+    }
+
     /// Returns whether the fuel has covered all timers.
     fn examine_timers(&mut self, context: &mut BlockContext, change: &ModuleChange) -> CommandResult<bool> {
         let [start, end] = [0, 1].map(|offset| Table::MethodTimer.build_key(&[change.service.id + offset]));
@@ -72,8 +131,11 @@ impl ArgumentScan<'_> {
         while let Some(page) = read_value_page(context, &mut cursor, &end)? {
             for (key, value) in page {
                 let timer = MethodTimer::decode(&key, &value)?;
-                if !self.examine_argument(context, "pending timer", timer.method, timer.argument)? {
+                if !self.extend_budgets(context, &timer.argument) {
                     return Ok(false);
+                }
+                if !change.checked_timers.is_some_and(|checked| checked.contains_key(parse_timer_key(&key))) {
+                    self.examine_argument(context, "pending timer", timer.method, timer.argument)?;
                 }
             }
         }
@@ -85,31 +147,33 @@ impl ArgumentScan<'_> {
         for mut cursor in context.state.scheduler.open_call_cursors(change.name) {
             while let Some(Task::Call(call)) = cursor.read_task(context.tree)? {
                 context.charge_fuel(STATE_ENTRY_FUEL + call.payload.argument.len() as u64 * DATA_BYTE_FUEL);
-                if !self.examine_argument(context, "queued call", call.payload.method, call.payload.argument)? {
+                if !self.extend_budgets(context, &call.payload.argument) {
                     return Ok(false);
                 }
+                self.examine_argument(context, "queued call", call.payload.method, call.payload.argument)?;
             }
         }
         Ok(count_arriving_calls(context, change.name)? == 0)
     }
 
-    /// Returns `false` without a result if the fuel is used up.
+    /// Adds the fuel of `argument` to both budgets. Returns `false` if the fuel is used up nevertheless.
+    fn extend_budgets(&mut self, context: &BlockContext, argument: &[u8]) -> bool {
+        let added_fuel = self.reserve_fuel.min(ARGUMENT_FUEL + argument.len() as u64 * ARGUMENT_BYTE_FUEL);
+        self.reserve_fuel -= added_fuel;
+        self.max_fuel += added_fuel;
+        self.validation_fuel += VALIDATION_FUEL as i64;
+        context.output.statistics.fuel_used <= self.max_fuel
+    }
+
     fn examine_argument(
         &mut self,
         context: &mut BlockContext,
         kind: &str,
         method: MethodName,
         argument: Bytes,
-    ) -> CommandResult<bool> {
-        let added_fuel = self.reserve_fuel.min(ARGUMENT_FUEL + argument.len() as u64 * ARGUMENT_BYTE_FUEL);
-        self.reserve_fuel -= added_fuel;
-        self.max_fuel += added_fuel;
-        self.validation_fuel += VALIDATION_FUEL as i64;
-        if context.output.statistics.fuel_used > self.max_fuel {
-            return Ok(false);
-        }
+    ) -> CommandResult<()> {
         if self.objections.contains_key(&method) || self.last_arguments.get(&method) == Some(&argument) {
-            return Ok(true);
+            return Ok(());
         }
         let cause = match self.comparison.compare_method(context, &method)? {
             MethodChange::Unchanged => None,
@@ -132,7 +196,7 @@ impl ArgumentScan<'_> {
                 format!("a {kind} for `{method}` could not run: {cause} (keep the signature until it has run)");
             self.objections.insert(method, objection);
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Objects to each method whose types do not prove that the arguments beyond the scan are read.

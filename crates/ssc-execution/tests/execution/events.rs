@@ -172,10 +172,11 @@ fn backlogs_of_one_service_do_not_displace_the_subscribers_of_another() {
 #[test]
 fn upgrade_and_deletion_end_the_leases_in_their_block() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let module = cluster.upload_module([TEST_SERVICE, b"\x00\x02\x01x"].concat().leak());
     for is_upgrade in [true, false] {
         let generation = request_grant(&mut cluster, &service, None).backlog.generation;
         match is_upgrade {
-            true => cluster.submit_deploy(&service, Digest::hash_parts(Domain::Module, &[TEST_SERVICE]), ()),
+            true => cluster.submit_deploy(&service, module, ()),
             false => cluster.submit_delete(&service),
         };
         let batches = run_event_block(&mut cluster);

@@ -11,6 +11,7 @@ mod key;
 mod log;
 mod map;
 mod merge;
+mod name_check;
 mod range;
 pub(crate) mod value_check;
 

@@ -5,8 +5,8 @@ use std::cell::{Cell, RefCell};
 
 use serde::de::DeserializeOwned;
 
-use super::Value;
-use super::reencode_stored;
+use super::name_check::{NameTree, count_occurrences};
+use super::{Value, merge, reencode_stored};
 use crate::cbor::{self, Encodable, Error, Head, Reader, hash_bytes, sort_hashes};
 use crate::macro_support::{ArgumentReader, get_argument, send_reply};
 use crate::schema::{
@@ -26,9 +26,30 @@ const INVALID_ITEM: &[u8] = &[0xa1, 0xf5, 0x81, 0xf4];
 /// Returns the encoding of what a type reads of an item.
 type Reencode = fn(&[u8]) -> Result<Vec<u8>, Error>;
 
+/// The round trips of one stored type.
+#[derive(Clone, Copy)]
+struct Codec {
+    reencode: Reencode,
+    annotate: merge::Reencode,
+}
+
+impl Codec {
+    fn new<T: Value>() -> Self {
+        Self { reencode: reencode_stored::<T>, annotate: merge::reencode::<T> }
+    }
+
+    /// Returns the two results of [`ROUND_TRIP_MODE`], or `None` if `value` does not decode.
+    fn describe_round_trip(self, value: &[u8]) -> Option<[Bytes; 2]> {
+        let round_trip = (self.annotate)(value, true).ok()?;
+        let names = NameTree::new(&round_trip).ok()?.encode_names();
+        let is_exact = cbor::are_bytes_equal(&round_trip.encoded, value);
+        Some([Bytes(if is_exact { Vec::new() } else { round_trip.encoded }), Bytes(names)])
+    }
+}
+
 thread_local! {
     /// The prefix and the codec of each visited field, while [`check_values`] runs.
-    static FIELDS: RefCell<Option<Vec<(String, Reencode)>>> = const { RefCell::new(None) };
+    static FIELDS: RefCell<Option<Vec<(String, Codec)>>> = const { RefCell::new(None) };
     /// The parameter of [`describe_storage`].
     static SKIPS_SAMPLES: Cell<bool> = const { Cell::new(false) };
 }
@@ -46,13 +67,13 @@ pub fn describe_storage(service_type: &str, describe_fields: fn(&mut Schema)) {
 
 /// Adds a field to `schema`, or to [`FIELDS`] during a check, which needs no format.
 pub fn visit_field<T: Value>(schema: &mut Schema, prefix: &str, key_layout: String, key_names: Vec<(String, usize)>) {
-    if !register_field(prefix, reencode_stored::<T>) {
+    if !register_field(prefix, Codec::new::<T>()) {
         schema.add_stored_field::<T>(prefix, key_layout, key_names, SKIPS_SAMPLES.get());
     }
 }
 
-fn register_field(prefix: &str, reencode: Reencode) -> bool {
-    FIELDS.with_borrow_mut(|fields| fields.as_mut().map(|fields| fields.push((prefix.into(), reencode))).is_some())
+fn register_field(prefix: &str, codec: Codec) -> bool {
+    FIELDS.with_borrow_mut(|fields| fields.as_mut().map(|fields| fields.push((prefix.into(), codec))).is_some())
 }
 
 /// Returns the prefix or method name, the values and the number of the metric.
@@ -73,20 +94,19 @@ pub fn check_values(describe_fields: fn(&mut Schema)) {
     let (prefix, values, metric) = read_check_parameters();
     FIELDS.set(Some(Vec::new()));
     describe_fields(&mut Schema::default());
-    let Some((_, reencode)) = FIELDS.take().into_iter().flatten().find(|field| field.0 == prefix) else {
+    let Some((_, codec)) = FIELDS.take().into_iter().flatten().find(|field| field.0 == prefix) else {
         host::abort("no storage field has that prefix")
     };
     if metric == ROUND_TRIP_MODE {
-        let reencode_value = |value: &Bytes| reencode(value).ok().filter(|read| !cbor::are_bytes_equal(read, value));
-        let round_trips = values.iter().map(|value| Bytes(reencode_value(value).unwrap_or_default()));
-        return send_reply(Vec::from_iter(round_trips), false);
+        let results = values.iter().flat_map(|value| codec.describe_round_trip(value).unwrap_or_default());
+        return send_reply(Vec::from_iter(results), false);
     }
     if metric == ROUND_TRIP_CHECK_MODE {
-        let mut counter = LossCounter::new(reencode, LossMetric::Misread);
-        let has_rename = values.as_chunks().0.iter().any(|[value, read]| counter.shows_rename(value, read));
-        return send_reply(has_rename, false);
+        let mut check = MisreadCheck { codec, fallbacks: Vec::new() };
+        let has_misread = values.as_chunks().0.iter().any(|[value, read, names]| check.is_misread(value, read, names));
+        return send_reply(has_misread, false);
     }
-    let mut counter = LossCounter::new(reencode, get_metric(metric));
+    let mut counter = LossCounter::new(codec.reencode, get_metric(metric));
     send_reply(Vec::from_iter(values.iter().map(|value| counter.measure_loss(value))), false);
 }
 
@@ -104,6 +124,48 @@ pub fn reencode_argument<T: DeserializeOwned>(item: &[u8], reencode: cbor::Reenc
     reencode(&value).and_then(Encodable::encode_value).ok_or_else(|| Error::new(format_args!("it has no encoding")))
 }
 
+/// Compares the values of one type with their round trips in another module.
+struct MisreadCheck {
+    codec: Codec,
+    /// See [`LossCounter::fallbacks`].
+    fallbacks: Vec<(u64, bool)>,
+}
+
+impl MisreadCheck {
+    /// `read` and `names` are the results of [`ROUND_TRIP_MODE`] for `value` in the other module.
+    fn is_misread(&mut self, value: &[u8], read: &[u8], names: &[u8]) -> bool {
+        let Codec { reencode, annotate } = self.codec;
+        let Ok(round_trip) = annotate(value, true) else { return false };
+        let Ok(mut tree) = NameTree::new(&round_trip) else { return true };
+        let other_round_trip = if read.is_empty() { value } else { read };
+        if tree.add_other_names(names).is_none()
+            || tree.has_misread_name(value, other_round_trip, &|probe| reencode(probe).is_ok())
+        {
+            return true;
+        }
+        if read.is_empty() {
+            return false;
+        }
+        // A flattened map keeps the new name of a field beside the default under its old name, which is a duplicate.
+        if let Err(error) = reencode(read)
+            && !(has_text(&error.into_message(), "missing field")
+                && LossCounter { value: read, ..LossCounter::new(reencode, LossMetric::LostOrRenamed) }
+                    .count_lost_parts(read, value, 0)
+                    == 0)
+        {
+            return true;
+        }
+        let known = &round_trip.encoded[..];
+        let (map_contexts, fallbacks) = (Some(&tree.map_contexts[..]), std::mem::take(&mut self.fallbacks));
+        let mut counter =
+            LossCounter { value: known, map_contexts, fallbacks, ..LossCounter::new(reencode, LossMetric::Misread) };
+        let count = counter.count_lost_parts(known, read, 0);
+        counter.map_contexts = None;
+        self.fallbacks = std::mem::take(&mut counter.fallbacks);
+        count > 0 && count > counter.count_lost_parts(known, read, 0)
+    }
+}
+
 /// Compares values with what one type reads of them.
 struct LossCounter<'a> {
     reencode: Reencode,
@@ -112,36 +174,21 @@ struct LossCounter<'a> {
     value: &'a [u8],
     /// The results of [`Self::is_alias`], by the hash of the depth and both keys.
     aliases: Vec<(u64, bool)>,
-    /// Whether a skipped field counts if its absence selects a fallback.
-    counts_fallbacks: bool,
-    /// The results of [`Self::has_fallback_entry`], by the hash of the depth, the keys and the removed keys.
+    /// With the [`NameTree::map_contexts`] of the value, a skipped field counts if its absence selects a fallback.
+    map_contexts: Option<&'a [(usize, u64)]>,
+    /// The results of [`Self::has_fallback_entry`], by the hash of the type context, the keys and the removed keys.
     fallbacks: Vec<(u64, bool)>,
 }
 
 impl<'a> LossCounter<'a> {
     fn new(reencode: Reencode, metric: LossMetric) -> Self {
-        Self { reencode, metric, value: &[], aliases: Vec::new(), counts_fallbacks: false, fallbacks: Vec::new() }
+        Self { reencode, metric, value: &[], aliases: Vec::new(), map_contexts: None, fallbacks: Vec::new() }
     }
 
     #[inline(never)]
     fn measure_loss(&mut self, value: &'a [u8]) -> u32 {
         self.value = value;
         (self.reencode)(value).map_or(UNDECODABLE_VALUE, |read| self.count_lost_parts(value, &read, 0))
-    }
-
-    /// Returns whether `read`, the round trip of `value` in another module, shows that it has a field under another name.
-    fn shows_rename(&mut self, value: &'a [u8], read: &[u8]) -> bool {
-        // A flattened map keeps the new name of a field beside the default under its old name, which is a duplicate.
-        if let Err(error) = (self.reencode)(read)
-            && !(has_text(&error.into_message(), "missing field")
-                && LossCounter::new(self.reencode, LossMetric::LostOrRenamed).count_lost_parts(read, value, 0) == 0)
-        {
-            return (self.reencode)(value).is_ok();
-        }
-        (self.value, self.counts_fallbacks) = (value, true);
-        let count = self.count_lost_parts(value, read, 0);
-        self.counts_fallbacks = false;
-        count > 0 && count > self.count_lost_parts(value, read, 0)
     }
 
     /// Returns the number of parts of `stored`, an item within the value, that `read` lacks or has changed. The elements
@@ -160,20 +207,34 @@ impl<'a> LossCounter<'a> {
     }
 
     fn count_lost_elements(&mut self, stored: &[&[u8]], read: &[&[u8]], depth: u64) -> u32 {
+        if read.len() < stored.len() && self.metric != LossMetric::Misread {
+            return DROPPED_DUPLICATES;
+        }
         let (mut index, mut total_count) = (None, 0);
         for (position, element) in stored.iter().enumerate() {
-            let count = read.get(position).map_or(1, |other| self.count_lost_parts(element, other, depth));
-            let has_moved = count > 0 && {
+            let mut count = read.get(position).map_or(1, |other| self.count_lost_parts(element, other, depth));
+            if count > 0 {
                 let index = index.get_or_insert_with(|| ElementIndex::new(stored, read));
-                let mut is_read = |other: &[u8]| self.count_lost_parts(element, other, depth) == 0;
                 // An element that differs in a common key, as by the alias of a variant, needs the linear search.
-                index.iter_candidates(element).any(|position| is_read(read[position]))
-                    || (total_count == 0 && read.iter().any(|other| is_read(other)))
-            };
-            total_count = add_losses(total_count, if has_moved { 0 } else { count });
+                let other_positions = 0..if total_count == 0 { read.len() } else { 0 };
+                let candidates = index.iter_candidates(element).map(|other| (other, true));
+                let mut candidates = candidates.chain(other_positions.map(|other| (other, false)));
+                while count > 0
+                    && let Some((other, has_same_scalars)) = candidates.next()
+                {
+                    // An element that equals the stored one at its index is no candidate for another.
+                    if stored.get(other) != Some(&read[other]) {
+                        match self.count_lost_parts(element, read[other], depth) {
+                            0 => count = 0,
+                            other_count if has_same_scalars && count == DROPPED_DUPLICATES => count = other_count,
+                            _ => {}
+                        }
+                    }
+                }
+            }
+            total_count = add_losses(total_count, count);
         }
-        let has_duplicates = total_count == 0 && read.len() < stored.len() && self.metric != LossMetric::Misread;
-        if has_duplicates { DROPPED_DUPLICATES } else { total_count }
+        total_count
     }
 
     /// `stored` has the entries of the item `map`.
@@ -189,25 +250,30 @@ impl<'a> LossCounter<'a> {
                 None => removed.push(entry),
             }
         }
-        let mut ignored_count = removed.len() as u32;
         if self.metric != LossMetric::LostOrRenamed {
-            for [key, value] in &removed {
+            removed.retain(|[key, value]| {
                 let mut is_renamed = |other: &mut &Entry| {
-                    self.count_lost_parts(value, other[1], depth) == 0 && self.is_alias(map, stored, key, other, depth)
+                    let value_count = self.count_lost_parts(value, other[1], depth);
+                    let is_alias =
+                        [0, DROPPED_DUPLICATES].contains(&value_count) && self.is_alias(map, stored, key, other, depth);
+                    count = add_losses(count, if is_alias { value_count } else { 0 });
+                    is_alias
                 };
-                ignored_count -= u32::from(added.iter_mut().any(|other| other.take_if(&mut is_renamed).is_some()));
-            }
+                !added.iter_mut().any(|other| other.take_if(&mut is_renamed).is_some())
+            });
         }
-        let is_only_skipped = self.metric == LossMetric::Misread && added.iter().all(Option::is_none);
-        if is_only_skipped && self.counts_fallbacks {
-            count += u32::from(!removed.is_empty() && self.has_fallback_entry(map, stored, &removed, depth));
+        if self.metric != LossMetric::Misread || added.iter().any(Option::is_some) {
+            return add_losses(count, removed.len() as u32);
         }
-        if is_only_skipped { count } else { add_losses(count, ignored_count) }
+        count + u32::from(!removed.is_empty() && self.has_fallback_entry(map, stored, &removed))
     }
 
     /// Returns whether the absence of one of `removed` from `map`, which has `entries`, selects a fallback.
-    fn has_fallback_entry(&mut self, map: &[u8], entries: &[Entry], removed: &[&Entry], depth: u64) -> bool {
-        let hash = entries.iter().chain(removed.iter().copied()).fold(depth, |hash, [key, _]| hash_bytes(hash, key));
+    fn has_fallback_entry(&mut self, map: &[u8], entries: &[Entry], removed: &[&Entry]) -> bool {
+        let Some(contexts) = self.map_contexts else { return false };
+        let map_offset = map.as_ptr().addr() - self.value.as_ptr().addr();
+        let (_, context) = contexts[contexts.partition_point(|(offset, _)| *offset < map_offset)];
+        let hash = entries.iter().chain(removed.iter().copied()).fold(context, |hash, [key, _]| hash_bytes(hash, key));
         if let Some((_, is_fallback)) = self.fallbacks.iter().find(|known| known.0 == hash) {
             return *is_fallback;
         }
@@ -230,10 +296,9 @@ impl<'a> LossCounter<'a> {
     /// `read` is the round trip of the value.
     fn selects_fallback(&self, map: &[u8], entries: &[Entry], key: &[u8], read: &[u8]) -> bool {
         let others = Vec::from_iter(entries.iter().filter(|entry| entry[0] != key).copied());
-        let count_keys = |item: &[u8]| item.windows(key.len()).filter(|window| *window == key).count();
         self.reencode_edited(map, &others, &[key, INVALID_ITEM]).is_ok_and(|probed| {
             let is_equal = |other: &[u8]| cbor::compute_digest(other) == cbor::compute_digest(&probed);
-            count_keys(&probed) != count_keys(read)
+            count_occurrences(&probed, key) != count_occurrences(read, key)
                 && self.reencode_edited(map, &others, &[]).is_ok_and(|other| is_equal(&other))
         })
     }
@@ -441,6 +506,12 @@ mod tests {
         LossCounter { value: stored, ..counter }.count_lost_parts(stored, read, 0)
     }
 
+    /// Returns whether `read` is a misread of `value` by a module that has all names of `codec`.
+    fn shows_rename(codec: Codec, value: &[u8], read: &[u8]) -> bool {
+        let [_, names] = codec.describe_round_trip(value).unwrap();
+        MisreadCheck { codec, fallbacks: Vec::new() }.is_misread(value, read, &names)
+    }
+
     #[test]
     fn set_reports_the_duplicates_that_it_drops() {
         type Sets = BTreeMap<String, Vec<std::collections::BTreeSet<u8>>>;
@@ -460,7 +531,8 @@ mod tests {
         assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[1, 2]), ("c", &[])])), 1);
         assert_eq!(count_lost_parts(&encode_map(&[("a", &[3]), ("b", &[3])]), &encode_map(&[("c", &[3])])), 2);
         assert_eq!(count_lost_parts(&encode_map(&[("b", &[3])]), &encode_map(&[("c", &[3])])), 1);
-        assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[1]), ("b", &[4])])), 2);
+        assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[1, 3]), ("b", &[4])])), 2);
+        assert_eq!(count_lost_parts(&stored, &encode_map(&[("a", &[1]), ("b", &[4])])), DROPPED_DUPLICATES);
     }
 
     #[test]
@@ -520,7 +592,7 @@ mod tests {
         let shows_rename = |orders: [&[&[&str]]; 2]| {
             let build_order = |keys: &&[&str]| BTreeMap::from_iter(keys.iter().map(|key| (key.to_string(), 1)));
             let [value, read] = orders.map(|orders| encode(&Vec::from_iter(orders.iter().map(build_order))));
-            LossCounter::new(reencode_stored::<Vec<Order>>, LossMetric::Misread).shows_rename(&value, &read)
+            shows_rename(Codec::new::<Vec<Order>>(), &value, &read)
         };
         let (free, priced) = (&["item"][..], &["item", "cents"][..]);
         assert!(shows_rename([&[free, priced], &[free, free]]));
@@ -541,8 +613,7 @@ mod tests {
             [("item_ids", [3, 1, 2], false), ("item_ids", [3, 1, 4], true), ("ids", [1, 2, 3], true)]
         {
             let read = encode(&BTreeMap::from([(key, item_ids.to_vec())]));
-            let mut counter = LossCounter::new(reencode_stored::<Payment>, LossMetric::Misread);
-            assert_eq!(counter.shows_rename(&value, &read), expected, "{key}: {item_ids:?}");
+            assert_eq!(shows_rename(Codec::new::<Payment>(), &value, &read), expected, "{key}: {item_ids:?}");
         }
     }
 
@@ -560,7 +631,7 @@ mod tests {
             },
         }
         let (value, read) = (encode(&Sale::Direct { discount: 5 }), encode(&BTreeMap::from([("type", "Direct")])));
-        assert!(!LossCounter::new(reencode_stored::<Sale>, LossMetric::Misread).shows_rename(&value, &read));
+        assert!(!shows_rename(Codec::new::<Sale>(), &value, &read));
     }
 
     #[test]
@@ -597,8 +668,163 @@ mod tests {
                 encode(&(1, BTreeMap::from_iter((0..list_count).map(build_list))))
             });
             DECODED_BYTES.set(0);
-            assert_eq!(LossCounter::new(reencode, LossMetric::Misread).shows_rename(&value, &read), has_price);
+            let codec = Codec { reencode, ..Codec::new::<(u8, BTreeMap<u32, Vec<Contact>>)>() };
+            assert_eq!(shows_rename(codec, &value, &read), has_price);
             assert!(has_price || DECODED_BYTES.get() < 2 * value.len(), "{} of {}", DECODED_BYTES.get(), value.len());
+        }
+    }
+
+    /// Returns whether the type `Old` misreads `value` as `New` writes it.
+    fn is_misread<Old: Value, New: Value>(value: &serde_json::Value) -> bool {
+        let value = reencode_stored::<New>(&encode(value)).unwrap();
+        let [read, names] = Codec::new::<Old>().describe_round_trip(&value).unwrap();
+        MisreadCheck { codec: Codec::new::<New>(), fallbacks: Vec::new() }.is_misread(&value, &read, &names)
+    }
+
+    /// Defines the module `$version`, whose first variant and field have the names `$variant` and `$field`.
+    macro_rules! define_version {
+        ($version:ident, $variant:literal, $field:literal $(, $added_field:ident)?) => {
+            mod $version {
+                use super::*;
+
+                #[derive(Serialize, Deserialize)]
+                pub struct Price {
+                    #[serde(rename = $field, alias = "amount")]
+                    amount: u64,
+                    $($added_field: Option<u64>,)?
+                }
+                #[derive(Serialize, Deserialize)]
+                pub struct FlatPrice {
+                    #[serde(flatten)]
+                    price: Price,
+                }
+                #[derive(Serialize, Deserialize)]
+                #[serde(untagged)]
+                pub enum CatchAll<T> {
+                    Known(T),
+                    Other(serde_json::Value),
+                }
+                #[derive(Serialize, Deserialize)]
+                pub struct Extensible<T> {
+                    #[serde(flatten)]
+                    known: T,
+                    #[serde(flatten)]
+                    extra: BTreeMap<String, u64>,
+                }
+                #[derive(Serialize, Deserialize)]
+                pub enum Status {
+                    #[serde(rename = $variant, alias = "Open")]
+                    Open,
+                    #[serde(untagged)]
+                    Other(String),
+                }
+                #[derive(Serialize, Deserialize)]
+                #[serde(tag = "type")]
+                pub enum Event {
+                    #[serde(rename = $variant, alias = "Open")]
+                    Open,
+                    Tip {
+                        #[serde(rename = $field, alias = "amount", skip_serializing_if = "Option::is_none")]
+                        amount: Option<u64>,
+                        $($added_field: Option<u64>,)?
+                    },
+                    #[serde(untagged)]
+                    Other(BTreeMap<String, String>),
+                }
+                #[derive(Serialize, Deserialize)]
+                pub struct Record {
+                    pub offer: Option<CatchAll<Price>>,
+                    pub flat_offer: Option<CatchAll<FlatPrice>>,
+                    pub invoice: Option<Extensible<Option<Price>>>,
+                    pub status: Option<Status>,
+                    pub event: Option<Event>,
+                    pub tip: Option<Event>,
+                }
+                pub type Records = BTreeMap<String, Vec<Record>>;
+            }
+        };
+    }
+    define_version!(original, "Open", "amount");
+    define_version!(extended, "Open", "amount", rank);
+    define_version!(renamed, "Unpaid", "cents");
+
+    #[test]
+    fn value_is_misread_exactly_if_it_has_a_renamed_name() {
+        use serde_json::{Value, json};
+        let price = json!({"amount": 500, "rank": 1});
+        // Each field has a value with a name that is renamed, and one in which such a text is data.
+        let cases = [
+            ("offer", price.clone(), json!({"cents": "amount"})),
+            ("flat_offer", price.clone(), json!(["cents"])),
+            ("invoice", price, json!({"tax": 1})),
+            ("status", json!("Open"), json!("cents")),
+            ("event", json!({"type": "Open"}), json!({"type": "amount", "Unpaid": "Open"})),
+            ("tip", json!({"type": "Tip", "amount": 500}), json!({"type": "Tip", "rank": 1})),
+        ];
+        let mut misread_count = 0;
+        for seed in 0..2000 {
+            let (mut state, mut has_renamed_name) = (seed, false);
+            let mut generate_number = |limit: u64| {
+                state = cbor::hash_integer(state, 1);
+                state % limit
+            };
+            let mut generate_record = |_| {
+                let fields = cases.iter().map(|(field, named, unnamed)| match generate_number(32) {
+                    0 => {
+                        has_renamed_name = true;
+                        (*field, named.clone())
+                    }
+                    1..16 => (*field, unnamed.clone()),
+                    _ => (*field, Value::Null),
+                });
+                Value::from_iter(fields)
+            };
+            let [first, second] = [(); 2].map(|()| Value::from_iter((0..2).map(&mut generate_record)));
+            let value = json!({"cents": first, "amount": second});
+            assert!(!is_misread::<original::Records, original::Records>(&value), "seed {seed}: {value}");
+            let is_renamed_misread = is_misread::<original::Records, renamed::Records>(&value);
+            assert_eq!(is_renamed_misread, has_renamed_name, "seed {seed}: {value}");
+            assert!(!is_misread::<renamed::Records, original::Records>(&value), "seed {seed}: {value}");
+            // The probe of a new field beside a flattened map finds the flattened `Option` around it.
+            if !value.to_string().contains(r#""invoice":{"amount""#) {
+                assert!(!is_misread::<original::Records, extended::Records>(&value), "seed {seed}: {value}");
+            }
+            misread_count += usize::from(is_renamed_misread);
+        }
+        assert!((500..1500).contains(&misread_count), "{misread_count}");
+    }
+
+    #[test]
+    fn name_that_is_read_as_data_is_no_misread_without_a_fallback() {
+        #[derive(Serialize, Deserialize)]
+        enum Currency {
+            Euro,
+        }
+        let price = serde_json::json!({"amount": 500, "rank": 1, "tax": 1});
+        assert!(!is_misread::<original::Extensible<original::Price>, extended::Extensible<extended::Price>>(&price));
+        assert!(!is_misread::<String, Currency>(&"Euro".into()));
+    }
+
+    #[test]
+    fn dropped_duplicates_are_found_beside_other_changes() {
+        use std::collections::BTreeSet;
+
+        use serde_json::json;
+        #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        struct Cart {
+            #[serde(alias = "ids")]
+            item_ids: BTreeSet<u8>,
+        }
+        type Stored = (BTreeSet<u8>, Vec<u8>, BTreeSet<Cart>);
+        for (value, expected) in [
+            (json!([[1, 1], [1, 1], []]), true),
+            (json!([[], [], [{"ids": [1, 1]}]]), true),
+            (json!([[], [], [{"item_ids": [1], "removed": 1}, {"item_ids": [1], "removed": 2}]]), true),
+            (json!([[], [], [{"item_ids": [2, 3], "removed": 1}, {"item_ids": [1], "removed": 2}]]), false),
+            (json!([[2, 1], [1, 1], [{"ids": [2, 3]}, {"ids": [1]}]]), false),
+        ] {
+            let loss = LossCounter::new(reencode_stored::<Stored>, LossMetric::Lost).measure_loss(&encode(&value));
+            assert_eq!(loss == DROPPED_DUPLICATES, expected, "{value}");
         }
     }
 

@@ -18,11 +18,12 @@ pub const SCHEMA_METHOD: &str = "__schema";
 /// returns how many parts are lost by decoding and encoding it with the type of the field, or [`UNDECODABLE_VALUE`].
 /// An optional third parameter is the number of a [`LossMetric`].
 pub const CHECK_VALUES_METHOD: &str = "__check_values";
-/// With this third parameter, [`CHECK_VALUES_METHOD`] instead returns the encoding of what the type reads of each value. It is
-/// empty if it equals the value, or if that does not decode.
+/// With this third parameter, [`CHECK_VALUES_METHOD`] instead returns two byte strings per value: the encoding of what the
+/// type reads of it, which is empty if it equals the value, and the field and variant names in that. Both are empty if the
+/// value does not decode.
 pub const ROUND_TRIP_MODE: u8 = 3;
-/// With this third parameter, each value is followed by its round trip in another module. [`CHECK_VALUES_METHOD`] then
-/// returns whether one of those shows a renamed field.
+/// With this third parameter, each value is followed by its results of [`ROUND_TRIP_MODE`] in another module.
+/// [`CHECK_VALUES_METHOD`] then returns whether that module misreads one of the values.
 pub const ROUND_TRIP_CHECK_MODE: u8 = 4;
 /// Like [`CHECK_VALUES_METHOD`], for the name of a method and one value per parameter. A type without `Serialize` has the
 /// result [`UNDECODABLE_VALUE`].
@@ -31,7 +32,7 @@ pub const CHECK_ARGUMENT_METHOD: &str = "__check_argument";
 pub const PARAMETERS_METHOD: &str = "__parameters";
 /// The result of [`CHECK_VALUES_METHOD`] for a value that does not decode.
 pub const UNDECODABLE_VALUE: u32 = u32::MAX;
-/// The result of [`CHECK_VALUES_METHOD`] for a value with a list of which the type keeps each distinct element only once.
+/// The result of [`CHECK_VALUES_METHOD`] for a value with a list of which the type keeps fewer elements, as a set does.
 pub const DROPPED_DUPLICATES: u32 = UNDECODABLE_VALUE - 1;
 /// The [`FieldSchema::key_layout`] of a `Log`, which also stores its length under the empty key.
 pub const LOG_KEY_LAYOUT: &str = "log index";
@@ -84,6 +85,9 @@ pub struct FieldSchema {
     /// Whether a struct field has an alias, and no sample has shown which of its names is written.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_write_alias: bool,
+    /// Each [`Node::List`] whose type has a name that ends with `Set`. The SDK of version 2 omits them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub set_nodes: Vec<NodeIndex>,
 }
 
 /// The CBOR items that a type accepts.

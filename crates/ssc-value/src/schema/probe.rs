@@ -16,7 +16,8 @@ pub type Step = Vec<Vec<u8>>;
 pub enum Observation {
     Leaf(Node),
     Option,
-    List,
+    /// The name of the collection type.
+    List(&'static str),
     Tuple(usize),
     Map,
     Struct(&'static [&'static str]),
@@ -130,7 +131,7 @@ impl<'de> Deserializer<'de> for Probe<'de> {
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_seq(self.enter(Observation::List, type_name::<V>())?)
+        visitor.visit_seq(self.enter(Observation::List(type_name::<V::Value>()), type_name::<V>())?)
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value, Error> {

@@ -35,6 +35,7 @@ struct Tracer {
     known_types: Vec<(&'static str, NodeIndex)>,
     tagged_variants: Vec<(NodeIndex, Vec<String>)>,
     variant_aliases: Vec<(NodeIndex, Vec<String>)>,
+    set_nodes: Vec<NodeIndex>,
     /// See [`Probe::variant_digest`].
     variant_digest: Cell<u64>,
     /// Whether it tries further samples for a field that refuses the first.
@@ -101,6 +102,7 @@ impl Tracer {
             known_types,
             tagged_variants,
             variant_aliases,
+            set_nodes: Vec::new(),
             variant_digest,
             searches_samples,
             samples,
@@ -111,8 +113,8 @@ impl Tracer {
     }
 
     fn into_schema(self) -> FieldSchema {
-        let Self { nodes, tagged_variants, variant_aliases, .. } = self;
-        FieldSchema { nodes, tagged_variants, variant_aliases, ..FieldSchema::default() }
+        let Self { nodes, tagged_variants, variant_aliases, set_nodes, .. } = self;
+        FieldSchema { nodes, tagged_variants, variant_aliases, set_nodes, ..FieldSchema::default() }
     }
 
     fn run_probe(&self, input: Option<&[u8]>) -> Option<(Observation, &'static str)> {
@@ -161,7 +163,11 @@ impl Tracer {
             }
             Observation::Leaf(node) => node,
             Observation::Option => Node::Option(self.trace_part(Vec::new())),
-            Observation::List => Node::List(self.trace_part(Vec::new())),
+            Observation::List(type_name) => {
+                let path = type_name.as_bytes().split(|byte| *byte == b'<').next().unwrap_or_default();
+                self.set_nodes.extend(path.ends_with(b"Set").then_some(index));
+                Node::List(self.trace_part(Vec::new()))
+            }
             Observation::Tuple(length) => {
                 let (mut elements, mut samples) = (Vec::new(), Vec::new());
                 for _ in 0..length {

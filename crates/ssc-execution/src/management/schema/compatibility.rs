@@ -20,6 +20,8 @@ pub struct Mismatch {
     pub has_only_unused_aliases: bool,
     /// The structs of the reader, each with a name under which one of its fields was stored and is no longer read.
     pub misread_names: BTreeMap<NodeIndex, BTreeSet<String>>,
+    /// The structs of the reader, each with whether it is known to replace no field of the deployed format with another.
+    pub keeps_fields: BTreeMap<NodeIndex, bool>,
 }
 
 /// A way in which a struct does not read the field names of its writers.
@@ -65,7 +67,7 @@ pub fn find_mismatch(
     }
     let (mut description, mut misread_names) = (None, BTreeMap::<_, BTreeSet<_>>::new());
     let opaque_indices = Vec::from_iter((0..writers.len()).filter(|index| writers[*index].nodes.contains(&Node::Any)));
-    let mut alias_description = None;
+    let (mut alias_description, mut keeps_fields) = (None, BTreeMap::new());
     let mut compare_positions = || {
         for position in list_positions(reader, writers, budget)? {
             let is_deployed = |writer: &&Part| Some(writer.format_index) == deployed_index && *writer.node != Node::Any;
@@ -75,6 +77,9 @@ pub fn find_mismatch(
                 let resolved = list_name_conflicts(deployed, &position.writers, &opaque_indices, budget)?;
                 conflicts.retain(|conflict, _| !resolved.contains_key(conflict));
             }
+            *keeps_fields.entry(position.reader.index).or_insert(true) &= !deployed.is_empty()
+                && (iter_unknown_fields(&position.reader, &deployed).next().is_none()
+                    || deployed.iter().all(|old| iter_unknown_fields(old, &[position.reader]).next().is_none()));
             for conflict in conflicts.keys() {
                 if let NameConflict::MissingAlias(_, name) | NameConflict::UnusedAlias(_, name) = *conflict {
                     misread_names.entry(position.reader.index).or_default().insert(name.to_owned());
@@ -96,6 +101,7 @@ pub fn find_mismatch(
     };
     if compare_positions().is_none() {
         description = Some(TOO_LARGE.into());
+        keeps_fields.clear();
     }
     let has_only_unused_aliases = description.is_none();
     Some(Mismatch {
@@ -103,6 +109,7 @@ pub fn find_mismatch(
         has_other_keys: false,
         has_only_unused_aliases,
         misread_names,
+        keeps_fields,
     })
 }
 
@@ -183,6 +190,18 @@ pub fn may_skip_field(reader: &FieldSchema, writer: &FieldSchema, budget: &mut B
     list_positions(reader, slice::from_ref(writer), budget).is_none_or(|positions| positions.iter().any(skips_field))
 }
 
+/// Returns whether `reader` has a set for a list of `writer`, which may contain duplicates.
+pub fn may_drop_duplicates(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) -> bool {
+    if reader.set_nodes.is_empty() || reader == writer {
+        return false;
+    }
+    let [new_sets, old_sets] = [reader, writer].map(|format| BTreeSet::from_iter(&format.set_nodes));
+    let is_new_set = |position: &Position| {
+        new_sets.contains(&position.reader.index) && position.writers.iter().any(|old| !old_sets.contains(&old.index))
+    };
+    list_positions(reader, slice::from_ref(writer), budget).is_none_or(|positions| positions.iter().any(is_new_set))
+}
+
 /// Returns whether `reader` writes a field of `writer` under another name, or has other aliases for it.
 pub fn may_rename_field(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) -> bool {
     let renames_field = |position: &Position| {
@@ -192,7 +211,7 @@ pub fn may_rename_field(reader: &FieldSchema, writer: &FieldSchema, budget: &mut
 }
 
 /// Describes the first difference that is safe only if `old` runs no longer: `old` would read a part that `new` writes as
-/// another value, or can write a tagged variant that `new` lacks.
+/// another value, denies a field of `new`, or can write a tagged variant that `new` lacks.
 pub fn find_concurrent_conflict(new: &FieldSchema, old: &FieldSchema, budget: &mut Budget) -> Option<String> {
     find_difference(new, old, budget, |position| {
         if let Some(variants) = find_tagged_variants(new, &position.reader)
@@ -203,6 +222,11 @@ pub fn find_concurrent_conflict(new: &FieldSchema, old: &FieldSchema, budget: &m
         }
         if position.writers.iter().any(|old| (position.reader.node, old.node) == (&Node::Float(64), &Node::Float(32))) {
             return Some("was f32 and is f64".into());
+        }
+        if position.writers.iter().any(|old| matches!(old.node, Node::Struct(_, true)))
+            && let Some((added, _)) = position.fields.iter().find(|(_, versions)| versions.is_empty())
+        {
+            return Some(format!("adds `{}` to a struct that denied unknown fields", added.names[0].escape_debug()));
         }
         position.fields.iter().find_map(|(field, versions)| {
             let (_, old) = versions.iter().find(|(_, old)| !old.names.contains(&field.names[0]))?;

@@ -14,7 +14,9 @@ use ssc_value::schema::{
     ROUND_TRIP_MODE, UNDECODABLE_VALUE,
 };
 
-use super::compatibility::{Mismatch, find_concurrent_conflict, find_renamed_field, list_renamed_variants};
+use super::compatibility::{
+    Mismatch, find_concurrent_conflict, find_renamed_field, list_renamed_variants, may_drop_duplicates,
+};
 use super::defaults::DefaultSearch;
 use super::named_fields::NamedFieldSearch;
 use super::values::check_value;
@@ -26,7 +28,7 @@ use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
 use crate::management::CommandResult;
 use crate::management::deployment_checks::{
-    ModuleChange, PAGE_BYTES, find_method, read_value_page, run_without_effects,
+    ModuleChange, PAGE_BYTES, PAGE_ENTRY_COUNT, find_method, read_value_page, run_without_effects,
 };
 
 /// The fuel after which an upgrade decodes no further page of opaque values, and the same for the other values.
@@ -36,6 +38,7 @@ const DEFAULT_SEARCH_FUEL: u64 = 100_000_000;
 const MAX_REPORTED_FIELD_COUNT: usize = 16;
 const VALUE_MISREAD: &str = "a value that the earlier module misreads";
 const VALUE_TOO_LARGE: &str = "a type that the schema check cannot see into, and a value that is too large to check";
+const NEW_SET_UNCHECKED: &str = "a list that becomes a set, and too much data to check for duplicates";
 
 /// Compares how two modules read the values of one storage field.
 struct FieldCheck<'a> {
@@ -44,7 +47,11 @@ struct FieldCheck<'a> {
     module_ids: [u64; 2],
     prefix: &'a str,
     is_opaque: bool,
+    /// Whether a list of the old module is a set for the new one.
+    has_new_set: bool,
     is_log: bool,
+    /// The fuel of the block at which each query ends. Without it, each has [`DECODING_FUEL`].
+    max_fuel: Option<u64>,
     metric: LossMetric,
     named_fields: NamedFieldSearch,
     defaults: DefaultSearch,
@@ -55,6 +62,15 @@ struct FieldCheck<'a> {
 pub(in crate::management) enum Access {
     Read,
     Write,
+}
+
+/// The fuel limit of the check of a resumed transaction.
+#[derive(Clone, Copy)]
+pub(in crate::management) struct AccessLimit {
+    /// The fuel of the block at which the check ends.
+    pub max_fuel: u64,
+    /// Whether the transaction fails if a value is unchecked by then.
+    pub is_strict: bool,
 }
 
 /// Why [`CHECK_VALUES_METHOD`] has no result.
@@ -91,6 +107,12 @@ pub(in crate::management) fn list_field_objections(
             continue;
         };
         let mut check = FieldCheck::new(change.name, [change.service.module_id, change.module_id], prefix, &reader);
+        // The formats of the SDK of version 2 do not tell a set from a list.
+        if let Some(writer) = old.filter(|old| *old != new).and_then(decode_format)
+            && has_complete_formats(context, change.service.module_id)?
+        {
+            check.has_new_set = may_drop_duplicates(&reader, &writer, &mut budget);
+        }
         if suspended_formats.contains_key(prefix) {
             check.metric = LossMetric::LostOrRenamed;
         }
@@ -148,7 +170,7 @@ fn list_unread_fields<'a>(
     let (mut opaque_fuel, mut other_fuel, mut causes) = (0, 0, Vec::new());
     let mut incomplete_checks = Vec::new();
     while let Some((mut cursor, mut check)) = scans.pop_front() {
-        let used_fuel = if check.is_opaque { &mut opaque_fuel } else { &mut other_fuel };
+        let used_fuel = if check.is_opaque || check.has_new_set { &mut opaque_fuel } else { &mut other_fuel };
         let ((start, end), start_fuel) =
             (build_field_range(&change.service, check.prefix), context.output.statistics.fuel_used);
         let Some(page) = read_value_page(context, &mut cursor, &end)? else { continue };
@@ -157,6 +179,7 @@ fn list_unread_fields<'a>(
                          type is unchanged, use --unchecked-field)";
             match check.is_opaque {
                 true => causes.push((check.prefix, cause.into())),
+                false if check.has_new_set => causes.push((check.prefix, format!("holds {NEW_SET_UNCHECKED}"))),
                 false => incomplete_checks.push(check),
             }
             continue;
@@ -193,7 +216,7 @@ pub(in crate::management) fn find_unsafe_access(
     module_ids: [u64; 2],
     formats: &[FieldFormat],
     (access, values): (Access, &BTreeMap<Vec<u8>, Bytes>),
-    max_fuel: u64,
+    AccessLimit { max_fuel, is_strict }: AccessLimit,
 ) -> CommandResult<Option<String>> {
     let has_reads = access == Access::Read && !values.is_empty();
     let old_formats =
@@ -205,6 +228,7 @@ pub(in crate::management) fn find_unsafe_access(
         let Some(reader) = entries.peek().and_then(|_| decode_format(format)) else { continue };
         context.charge_fuel(format.schema.len() as u64 * SCHEMA_STEP_FUEL);
         let check = FieldCheck::new(name, module_ids, &format.prefix, &reader);
+        let check = FieldCheck { max_fuel: is_strict.then_some(max_fuel), ..check };
         let values =
             Vec::from_iter(entries.filter(|(key, _)| !check.is_log || *key != prefix).map(|(_, value)| value.clone()));
         let describe_cause = |cause| {
@@ -223,12 +247,15 @@ pub(in crate::management) fn find_unsafe_access(
             }
         }
         let max_value_bytes = values.iter().map(Bytes::len).fold(1, usize::max);
-        for page in values.chunks((PAGE_BYTES as usize).div_ceil(max_value_bytes)) {
+        for page in values.chunks((PAGE_BYTES as usize).div_ceil(max_value_bytes).min(PAGE_ENTRY_COUNT)) {
             let cause = match access {
-                _ if context.output.statistics.fuel_used >= max_fuel => return Ok(None),
+                _ if context.output.statistics.fuel_used >= max_fuel => None,
                 Access::Read => check.find_misread_value(context, page)?,
                 Access::Write => check.find_unread_value(context, page)?.filter(|cause| *cause != VALUE_TOO_LARGE),
             };
+            if is_strict && context.output.statistics.fuel_used >= max_fuel {
+                return Ok(describe_cause("more data of the transaction than the group can check"));
+            }
             if let Some(cause) = cause {
                 return Ok(describe_cause(cause));
             }
@@ -285,7 +312,7 @@ fn decode_value(
 ) -> CommandResult<(Option<bool>, u64)> {
     let start_fuel = context.output.statistics.fuel_used;
     context.charge_fuel(value.len() as u64 * SCHEMA_STEP_FUEL);
-    let losses = measure_losses(context, name, module_id, prefix, std::slice::from_ref(value), LossMetric::Lost)?;
+    let losses = measure_losses(context, name, module_id, prefix, std::slice::from_ref(value), LossMetric::Lost, None)?;
     Ok((losses.ok().map(|losses| losses != [UNDECODABLE_VALUE]), context.output.statistics.fuel_used - start_fuel))
 }
 
@@ -294,7 +321,18 @@ impl<'a> FieldCheck<'a> {
         let (is_opaque, is_log) = (reader.nodes.contains(&Node::Any), reader.key_layout == LOG_KEY_LAYOUT);
         let (named_fields, defaults) = (NamedFieldSearch::default(), DefaultSearch::new(reader.nodes.clone()));
         let metric = LossMetric::Lost;
-        Self { name, module_ids, prefix, is_opaque, is_log, metric, named_fields, defaults }
+        Self {
+            name,
+            module_ids,
+            prefix,
+            is_opaque,
+            has_new_set: false,
+            is_log,
+            max_fuel: None,
+            metric,
+            named_fields,
+            defaults,
+        }
     }
 
     /// Describes a struct field that may be optional for the old module only. It reads values for up to `search_fuel`, and
@@ -416,8 +454,15 @@ impl<'a> FieldCheck<'a> {
             if has_tuple && values[1].windows(old_name.len()).filter(|window| *window == old_name).count() > 1 {
                 return Ok(true);
             }
-            let losses =
-                measure_losses(context, self.name, self.module_ids[1], self.prefix, &values, LossMetric::Lost)?;
+            let losses = measure_losses(
+                context,
+                self.name,
+                self.module_ids[1],
+                self.prefix,
+                &values,
+                LossMetric::Lost,
+                self.max_fuel,
+            )?;
             let is_unchanged = losses.is_ok_and(|losses| losses[1] == losses[0] && losses[0] < DROPPED_DUPLICATES);
             if !is_unchanged || context.output.statistics.fuel_used >= max_fuel {
                 return Ok(true);
@@ -429,22 +474,25 @@ impl<'a> FieldCheck<'a> {
     /// Describes one of `values` of which the old module misreads more than the new one. A module that lacks
     /// [`LossMetric::Misread`] cannot tell a renamed field from an added one, and passes.
     fn find_misread_value(&self, context: &mut BlockContext, values: &[Bytes]) -> CommandResult<Option<&'static str>> {
-        let (&Self { name, prefix, .. }, [old_id, new_id]) = (self, self.module_ids);
-        let round_trips = query_values(context, name, old_id, &cbor::encode(&(prefix, values, ROUND_TRIP_MODE)))?;
+        let (&Self { name, prefix, max_fuel, .. }, [old_id, new_id]) = (self, self.module_ids);
+        let round_trips =
+            query_values(context, name, old_id, &cbor::encode(&(prefix, values, ROUND_TRIP_MODE)), max_fuel)?;
         let round_trips = round_trips.ok().and_then(|reply| cbor::decode::<Vec<Bytes>>(&reply).ok());
         if let Some(round_trips) = round_trips {
-            let pairs = values.iter().zip(&round_trips).filter(|(_, read)| !read.is_empty());
-            let pairs = Vec::from_iter(pairs.flat_map(|(value, read)| [value, read]));
-            if pairs.is_empty() {
-                return Ok(None);
-            }
-            let reply = query_values(context, name, new_id, &cbor::encode(&(prefix, pairs, ROUND_TRIP_CHECK_MODE)))?;
+            let results = values.iter().zip(round_trips.as_chunks().0).filter(|(_, [_, names])| !names.is_empty());
+            let results = Vec::from_iter(results.flat_map(|(value, [read, names])| [value, read, names]));
+            let argument = cbor::encode(&(prefix, results, ROUND_TRIP_CHECK_MODE));
+            let reply = query_values(context, name, new_id, &argument, max_fuel)?;
             if has_complete_formats(context, new_id)? && !reply.is_ok_and(|reply| cbor::decode(&reply) == Ok(false)) {
                 return Ok(Some(VALUE_MISREAD));
             }
+            if round_trips.iter().step_by(2).all(Bytes::is_empty) {
+                return Ok(None);
+            }
         }
-        let mut count_losses =
-            |module_id, values: &[Bytes], metric| measure_losses(context, name, module_id, prefix, values, metric);
+        let mut count_losses = |module_id, values: &[Bytes], metric| {
+            measure_losses(context, name, module_id, prefix, values, metric, max_fuel)
+        };
         let counts = match count_losses(old_id, values, LossMetric::Misread)? {
             Ok(counts) if counts.iter().any(|count| *count > 0) => counts,
             _ => return Ok(None),
@@ -481,8 +529,8 @@ impl<'a> FieldCheck<'a> {
 
     /// Describes one of `values` that the new module reads worse than the old one.
     fn find_unread_value(&self, context: &mut BlockContext, values: &[Bytes]) -> CommandResult<Option<&'static str>> {
-        let (&Self { name, prefix, is_opaque, metric, .. }, [old_id, new_id]) = (self, self.module_ids);
-        let losses = match measure_losses(context, name, new_id, prefix, values, metric)? {
+        let (&Self { name, prefix, is_opaque, metric, max_fuel, .. }, [old_id, new_id]) = (self, self.module_ids);
+        let losses = match measure_losses(context, name, new_id, prefix, values, metric, max_fuel)? {
             Ok(losses) => losses,
             Err(QueryError::OutOfFuel) if is_opaque => return Ok(Some(VALUE_TOO_LARGE)),
             Err(_) if is_opaque => {
@@ -490,9 +538,10 @@ impl<'a> FieldCheck<'a> {
                     "a type that the schema check cannot see into, and the module cannot check its values",
                 ));
             }
+            Err(QueryError::OutOfFuel) if self.has_new_set => return Ok(Some(NEW_SET_UNCHECKED)),
             Err(error) => {
                 let is_new = error == QueryError::Failed
-                    && measure_losses(context, name, old_id, prefix, values, metric)? != Err(error);
+                    && measure_losses(context, name, old_id, prefix, values, metric, max_fuel)? != Err(error);
                 return Ok(is_new.then_some("a value on which the module panics"));
             }
         };
@@ -500,14 +549,14 @@ impl<'a> FieldCheck<'a> {
         if losses.iter().all(|loss| *loss < min_loss) {
             return Ok(None);
         }
-        let old_losses = measure_losses(context, name, old_id, prefix, values, metric)?;
+        let old_losses = measure_losses(context, name, old_id, prefix, values, metric, max_fuel)?;
         if old_losses == Err(QueryError::OutOfFuel) && !losses.contains(&UNDECODABLE_VALUE) {
             return Ok(Some(VALUE_TOO_LARGE));
         }
         let pairs = losses.into_iter().zip(old_losses.unwrap_or_else(|_| vec![0; values.len()]));
         Ok(pairs.filter(|(loss, old_loss)| *loss >= min_loss && loss > old_loss).max().map(|(loss, _)| match loss {
             UNDECODABLE_VALUE => "a value that the module cannot decode",
-            DROPPED_DUPLICATES => "a list with duplicates that the module would drop",
+            DROPPED_DUPLICATES => "a list with duplicates or other elements that the module would drop",
             _ if metric == LossMetric::LostOrRenamed => {
                 "a value of which the module ignores, changes or renames a part (for a rename, pause the service until \
                  suspended_bytes is 0)"
@@ -535,35 +584,38 @@ fn measure_losses(
     prefix: &str,
     values: &[Bytes],
     metric: LossMetric,
+    max_fuel: Option<u64>,
 ) -> CommandResult<Result<Vec<u32>, QueryError>> {
     let argument = match metric {
         LossMetric::Lost => cbor::encode(&(prefix, values)),
         _ => cbor::encode(&(prefix, values, metric as u8)),
     };
-    Ok(match query_values(context, name, module_id, &argument)? {
+    Ok(match query_values(context, name, module_id, &argument, max_fuel)? {
         Ok(reply) => {
             cbor::decode::<Vec<u32>>(&reply).ok().filter(|list| list.len() == values.len()).ok_or(QueryError::Failed)
         }
         // The SDK of version 2 takes no metric, and counts renamed fields.
         Err(QueryError::Failed) if metric == LossMetric::LostOrRenamed => {
-            measure_losses(context, name, module_id, prefix, values, LossMetric::Lost)?
+            measure_losses(context, name, module_id, prefix, values, LossMetric::Lost, max_fuel)?
         }
         Err(error) => Err(error),
     })
 }
 
-/// Runs [`CHECK_VALUES_METHOD`], and returns its encoded reply.
+/// Runs [`CHECK_VALUES_METHOD`], and returns its encoded reply. See [`FieldCheck::max_fuel`].
 fn query_values(
     context: &mut BlockContext,
     name: &ServiceName,
     module_id: u64,
     argument: &[u8],
+    max_fuel: Option<u64>,
 ) -> CommandResult<Result<Bytes, QueryError>> {
     let Some(method) = find_method(context, module_id, CHECK_VALUES_METHOD)? else {
         return Ok(Err(QueryError::Missing));
     };
     let caller = Caller::Service(name.clone());
-    Ok(match run_without_effects(context, name, &caller, module_id, method, argument, DECODING_FUEL)? {
+    let fuel_limit = max_fuel.map_or(DECODING_FUEL, |fuel| fuel.saturating_sub(context.output.statistics.fuel_used));
+    Ok(match run_without_effects(context, name, &caller, module_id, method, argument, fuel_limit)? {
         End::Replied { value, .. } => Ok(value),
         End::Failed { reason: FailureReason::OutOfFuel, .. } => Err(QueryError::OutOfFuel),
         _ => Err(QueryError::Failed),

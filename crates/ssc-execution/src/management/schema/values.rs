@@ -134,7 +134,8 @@ impl Checker<'_> {
         check_condition((is_signed || !is_negative) && u128::BITS - magnitude.leading_zeros() <= magnitude_bits.into())
     }
 
-    /// A stored field that the type does not know is an error if the type also misses one: it may be a renamed field.
+    /// A stored field that the type does not know is an error if the type also misses one: it may be a renamed field. The
+    /// formats may exclude that; see [`Mismatch::keeps_fields`].
     fn check_struct(
         &mut self,
         node_index: NodeIndex,
@@ -173,7 +174,8 @@ impl Checker<'_> {
         self.findings.has_unknown_field |= has_unknown_field;
         let missing_indices = (0..fields.len()).filter(|index| fields[*index].is_required && !is_present[*index]);
         self.findings.missing_fields.extend(missing_indices.map(|index| (node_index, index)));
-        check_condition(!has_unknown_field || !is_present.contains(&false))
+        let keeps_fields = self.mismatch.keeps_fields.get(&node_index) == Some(&true);
+        check_condition(!has_unknown_field || !is_present.contains(&false) || keeps_fields)
     }
 
     /// Like [`Self::check_each`], for the list or map whose head is at `start`.

@@ -133,6 +133,23 @@ fn argument_that_nothing_receives_is_refused() {
 }
 
 #[test]
+fn deployed_module_repeats_post_upgrade_only_if_it_is_forced_with_an_argument() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let module = cluster.upload_module(TEST_SERVICE);
+    cluster.force_deploy(SERVICE, module);
+    for id in [cluster.submit_deploy(SERVICE, module, ()), cluster.submit_forced_deploy(SERVICE, module, ())] {
+        cluster.wait_for_reply::<IgnoredAny>(id);
+    }
+    let id = cluster.submit_deploy(SERVICE, module, ((),));
+    assert_conflict(cluster.wait_for_outcome(id), "already runs the module");
+    assert_eq!(cluster.list_lines(SERVICE), [""; 0]);
+    let id = cluster.submit_forced_deploy(SERVICE, module, ((),));
+    cluster.wait_for_outcome(id);
+    assert_eq!(cluster.list_lines(SERVICE), ["post_upgrade"]);
+    cluster.finish_test();
+}
+
+#[test]
 fn controlling_service_gets_the_same_refusals_and_can_force() {
     let (mut cluster, [old, new]) = start_orders();
     let (parent, new) = ("dev/parent", ModuleDigest(new.0));

@@ -85,14 +85,53 @@ fn arguments_beyond_the_fuel_are_accepted_only_if_their_types_prove_it() {
     cluster.is_recording = false;
     (0..1000).for_each(|_| cluster.call_update(SERVICE, "schedule_refunds", (2, 50_000)));
     let without_types = cluster.upload_module(remove_parameter_types(ORDERS_V1).leak());
-    assert_conflict(cluster.run_deploy(SERVICE, without_types), "too large to decode each");
+    assert_conflict(run_expiring_deploy(&mut cluster, SERVICE, without_types), "too large to decode each");
     let (mut wasm, name) = (ORDERS_V1.to_vec(), br#""name":"refund""#);
     let offset = wasm.windows(name.len()).position(|window| window == name).unwrap();
     wasm[offset..][..name.len()].copy_from_slice(br#""name":"credit""#);
     let renamed = cluster.upload_module(wasm.leak());
-    assert_conflict(cluster.run_deploy(SERVICE, renamed), "too large to decode each");
+    assert_conflict(run_expiring_deploy(&mut cluster, SERVICE, renamed), "too large to decode each");
     let unchanged = upload_copy(&mut cluster, ORDERS_V1);
-    decode_reply::<()>(&cluster.run_deploy(SERVICE, unchanged));
+    decode_reply::<()>(&run_expiring_deploy(&mut cluster, SERVICE, unchanged));
+}
+
+/// Lets the request expire after the first step of its timer scan.
+pub fn run_expiring_deploy(cluster: &mut Cluster, service: &str, module: Digest) -> RequestOutcome {
+    let id = cluster.submit_deploy(service, module, ());
+    cluster.run_rounds(1);
+    cluster.time = cluster.time.add_ms(20_000);
+    cluster.wait_for_outcome(id)
+}
+
+#[test]
+fn resumed_transaction_fails_if_its_check_runs_out_of_fuel() {
+    let mut schema = ssc_sdk::schema::Schema::default();
+    schema.add_field::<u32>("quantities\0", String::new(), Vec::new());
+    let schema = encode_cbor(&schema);
+    let (length, escaped) = (schema.len(), String::from_iter(schema.iter().map(|byte| format!("\\{byte:02x}"))));
+    for (has_parameter_types, is_aborted) in [(true, true), (false, false)] {
+        let mut cluster = Cluster::new(1, Limits { max_transaction_fuel: 10_000_000, ..build_limits() });
+        cluster.deploy_services(&[SERVICE.into()], ORDERS_V1, ());
+        let payment = BTreeMap::from([("type", "Cash")]);
+        let suspended = cluster.submit_update(SERVICE, "pay_later", (payment, 1, 1, DELAY_MS));
+        let text = format!(
+            r#"(module (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+                 (memory (export "memory") 1) (data (i32.const 0) "{escaped}") {}
+                 (func (export "ssc_query___check_values") (loop (br 0)))
+                 (func (export "ssc_query___schema") (call $reply (i32.const 0) (i32.const {length}) (i32.const 0))))"#,
+            if has_parameter_types { r#"(func (export "ssc_query___parameters"))"# } else { "" }
+        );
+        let module = cluster.upload_module(wat::parse_str(text).unwrap().leak());
+        let unchecked_fields = vec!["quantities".into()];
+        let upgrade = Upgrade { module, argument: Bytes::new(), expected_module: None, unchecked_fields };
+        cluster.call_command::<()>(SERVICE, Command::ForceDeploy(upgrade));
+        match cluster.wait_for_outcome(suspended) {
+            outcome if is_aborted => {
+                assert!(format!("{outcome:?}").contains("than the group can check"), "{outcome:?}")
+            }
+            outcome => decode_reply(&outcome),
+        }
+    }
 }
 
 #[test]

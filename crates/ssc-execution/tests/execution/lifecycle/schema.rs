@@ -119,6 +119,36 @@ enum WiderTree {
 }
 
 #[test]
+fn field_is_not_added_while_a_suspended_module_denies_it() {
+    let cluster = &mut Cluster::new(1, build_limits());
+    deploy_field::<Cell<Strict>>(cluster, "dev/a").unwrap();
+    let suspended = cluster.submit_update("dev/a", "sleep", ());
+    deploy_field::<Cell<Base>>(cluster, "dev/a").unwrap();
+    let module = upload_field::<Cell<WithDefault<u8>>>(cluster);
+    super::deployment_checks::assert_conflict(cluster.run_deploy("dev/a", module), "adds `extra`");
+    cluster.time = cluster.time.add_ms(10_000);
+    cluster.wait_for_reply::<()>(suspended);
+    decode_reply::<()>(&cluster.run_deploy("dev/a", module));
+}
+
+#[test]
+fn data_of_a_removed_field_does_not_refuse_a_later_scan() {
+    #[derive(Serialize, Deserialize)]
+    struct WithNote<Id> {
+        id: Id,
+        note: Option<String>,
+    }
+    let cluster = &mut Cluster::new(1, build_limits());
+    for (service, id, is_accepted) in [("dev/a", 255, true), ("dev/b", 256, false)] {
+        deploy_field::<Cell<WithRequired>>(cluster, service).unwrap();
+        cluster.call_update::<()>(service, "put", WithRequired { id, extra: 1 });
+        deploy_field::<Cell<Base>>(cluster, service).unwrap();
+        deploy_field::<Cell<WithNote<u32>>>(cluster, service).unwrap();
+        assert_eq!(deploy_field::<Cell<WithNote<u8>>>(cluster, service).is_ok(), is_accepted);
+    }
+}
+
+#[test]
 fn upgrade_is_refused_exactly_if_a_stored_value_does_not_decode() {
     let cluster = &mut Cluster::new(1, build_limits());
     upgrade_value::<_, Option<i64>>(cluster, u32::MAX).unwrap();

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use ssc_sdk::schema::{FieldSchema, Node, Schema, StructField};
 
 use super::deployment_checks::assert_conflict;
-use super::pending_work::remove_parameter_types;
+use super::pending_work::{remove_parameter_types, run_expiring_deploy};
 use super::schema::upload_schema;
 use super::*;
 
@@ -504,29 +504,102 @@ fn module_that_panics_on_a_sample_is_deployed() {
 
 #[test]
 fn last_of_many_opaque_timers_is_decoded() {
-    for seed in 0..6 {
+    for seed in 0..7 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut cluster = start_transfers();
         cluster.is_recording = false;
-        for page in 0..100 {
-            let shares = BTreeMap::from_iter((page * 40..(page + 1) * 40).map(|id| (format!("user{id}"), 1)));
-            let note = json!({"type": "Note", "shares": shares});
-            cluster.call_update::<()>(SERVICE, "schedule_transfers", (page * 30, (page + 1) * 30, note));
+        for page in 0..200 {
+            let batch = build_batch(page * 20..(page + 1) * 20);
+            cluster.call_update::<()>(SERVICE, "schedule_transfers", (page * 30, (page + 1) * 30, batch));
         }
+        schedule_notes(&mut cluster);
         let build_split = |currency: &str| Some(json!({"type": "Split", "shares": {currency: 100}}));
         cluster.call_update::<()>(SERVICE, "schedule_transfers", (5, 6, build_split("Euro")));
         let mut transfers = std::iter::repeat_with(|| generate_transfer(random, 100));
         let [transfer, read] = match seed {
-            1 => [build_split("Pound"), None],
+            6 => [build_split("Pound"), None],
             _ => transfers.find(|transfer| transfer[1].is_some() == (seed % 3 == 0)).unwrap(),
         };
         cluster.call_update::<()>(SERVICE, "schedule_transfers", (5, 6, transfer));
         let module = upload_patched_module(&mut cluster, TYPE_PATCH);
-        match cluster.run_deploy(SERVICE, module) {
+        let (id, mut max_block_fuel) = (cluster.submit_deploy(SERVICE, module, ()), 0);
+        while !cluster.outcomes.contains_key(&id) {
+            cluster.run_rounds(1);
+            max_block_fuel = max_block_fuel.max(cluster.groups[0].statistics.fuel_used);
+        }
+        match cluster.wait_for_outcome(id) {
             outcome if read.is_some() => decode_reply(&outcome),
             outcome => assert_conflict(outcome, "would read its argument as another value"),
         }
+        assert!((1..1_000_000_000).contains(&max_block_fuel), "seed {seed}: {max_block_fuel}");
     }
+}
+
+/// Sets 3,000 timers with 4,000 distinct map keys, which an upgrade decodes in several blocks.
+fn schedule_notes(cluster: &mut Cluster) {
+    for page in 0..100 {
+        let shares = BTreeMap::from_iter((page * 40..(page + 1) * 40).map(|id| (format!("user{id}"), 1)));
+        let note = json!({"type": "Note", "shares": shares});
+        cluster.call_update::<()>(SERVICE, "schedule_transfers", (page * 30, (page + 1) * 30, note));
+    }
+}
+
+/// Starts an upgrade of the types, and runs `interrupt` between two steps of its timer scan.
+fn interrupt_timer_scan(interrupt: impl FnOnce(&mut Cluster)) -> (Cluster, RequestOutcome) {
+    let mut cluster = start_transfers();
+    schedule_notes(&mut cluster);
+    let module = upload_patched_module(&mut cluster, TYPE_PATCH);
+    let id = cluster.submit_deploy(SERVICE, module, ());
+    cluster.run_rounds(1);
+    assert!(!cluster.outcomes.contains_key(&id));
+    interrupt(&mut cluster);
+    let outcome = cluster.wait_for_outcome(id);
+    cluster.verify_replay(0);
+    (cluster, outcome)
+}
+
+#[test]
+fn timer_that_is_set_before_the_cursor_of_a_scan_is_decoded() {
+    for (currency, is_accepted) in [("Euro", true), ("Pound", false)] {
+        let (_, outcome) = interrupt_timer_scan(|cluster| {
+            let argument = (1, json!({"type": "Split", "shares": {currency: 100}}), false);
+            cluster.call_update::<Result<(), Value>>(SERVICE, "start_transfer", argument).unwrap();
+        });
+        match is_accepted {
+            true => decode_reply(&outcome),
+            false => assert_conflict(outcome, "would read its argument as another value"),
+        }
+    }
+}
+
+#[test]
+fn upgrade_does_not_override_a_command_that_ran_during_its_timer_scan() {
+    let interruptions: [fn(&mut Cluster); 2] = [
+        |cluster| _ = cluster.submit_delete(SERVICE),
+        |cluster| _ = cluster.submit_deploy(SERVICE, Digest::hash_parts(ssc_types::Domain::Module, &[ORDERS_V1]), ()),
+    ];
+    for interrupt in interruptions {
+        assert_conflict(interrupt_timer_scan(interrupt).1, "was deployed or deleted");
+    }
+}
+
+#[test]
+fn repeated_upgrade_succeeds_during_a_timer_scan() {
+    let module = Digest::hash_parts(ssc_types::Domain::Module, &[patch_module(ORDERS_V1, TYPE_PATCH)]);
+    let mut second_id = None;
+    let (mut cluster, outcome) =
+        interrupt_timer_scan(|cluster| second_id = Some(cluster.submit_deploy(SERVICE, module, ())));
+    decode_reply::<()>(&outcome);
+    cluster.wait_for_reply::<()>(second_id.unwrap());
+}
+
+#[test]
+fn upgrade_decodes_the_timers_that_an_expired_scan_has_not_reached() {
+    let mut cluster = start_transfers();
+    schedule_notes(&mut cluster);
+    cluster.call_update::<()>(SERVICE, "schedule_transfers", (5, 6, json!({"type": "Split", "shares": {"Pound": 1}})));
+    let module = upload_patched_module(&mut cluster, TYPE_PATCH);
+    assert_conflict(run_expiring_deploy(&mut cluster, SERVICE, module), "would read its argument as another value");
 }
 
 /// Suspends `method` on `wasm`, upgrades its types and runs `store_values`. Returns whether it is aborted for a misread.
@@ -618,4 +691,109 @@ fn stricter_validation_is_accepted_if_a_stored_instance_proves_the_default() {
     let outcome = cluster.run_deploy(SERVICE, without_default);
     assert!(format!("{outcome:?}").contains("requires the field `account_ids`"), "{outcome:?}");
     decode_reply::<()>(&cluster.run_deploy(SERVICE, with_default));
+}
+
+#[test]
+fn resumed_transaction_fails_if_a_catch_all_variant_reads_a_renamed_field() {
+    assert!(is_transfer_misread(json!({"type": "Bid", "offer": {"cents": 500}})));
+    assert!(!is_transfer_misread(json!({"type": "Bid", "offer": {"points": 500}})));
+}
+
+#[test]
+fn resumed_transaction_fails_if_it_omits_a_renamed_field() {
+    assert!(is_transfer_misread(json!({"type": "Debit", "cents": 500})));
+    assert!(!is_transfer_misread(json!({"type": "Debit"})));
+}
+
+#[test]
+#[should_panic(expected = "the invocation has read None for 500 and committed")]
+fn resumed_transaction_fails_if_it_omits_a_renamed_field_beside_a_flattened_field() {
+    let is_aborted = is_transfer_misread(json!({"type": "Credit", "cents": 500}));
+    assert!(is_aborted, "the invocation has read None for 500 and committed");
+}
+
+#[test]
+fn variants_with_equal_keys_do_not_share_a_fallback_probe() {
+    let [gift, invoice] = ["Gift", "Invoice"].map(|tag| json!({"type": tag, "cents": 500}));
+    assert!(!is_transfer_misread(json!({"type": "Bundle", "transfers": [gift, gift]})));
+    assert!(is_transfer_misread(json!({"type": "Bundle", "transfers": [gift, invoice]})));
+    let store_values = |cluster: &mut Cluster| {
+        cluster.call_update::<()>(SERVICE, "set_transfer", (1, gift));
+        cluster.call_update::<()>(SERVICE, "set_transfer", (2, invoice));
+    };
+    assert!(is_resumption_aborted(ORDERS_V1, ("count_transfers", vec![]), store_values));
+}
+
+#[test]
+fn last_value_of_a_large_read_is_checked() {
+    for (tag, expected) in [("Gift", false), ("Invoice", true)] {
+        let store_values = |cluster: &mut Cluster| {
+            (0..150).for_each(|id| cluster.call_update(SERVICE, "set_transfer", (id, build_batch(0..1000))));
+            cluster.call_update::<()>(SERVICE, "set_transfer", (150, json!({"type": tag, "cents": 500})));
+        };
+        assert_eq!(is_resumption_aborted(ORDERS_V1, ("count_transfers", vec![]), store_values), expected);
+    }
+}
+
+/// Stores or schedules `valid_count` carts of 1,000 distinct IDs and then `last_cart`, and upgrades their lists to sets.
+fn upgrade_carts(wasm: &'static [u8], method: &str, valid_count: u64, last_cart: Value) -> (Cluster, RequestOutcome) {
+    let mut cluster = Cluster::new(1, Limits { reclaim_delay_ms: 86_400_000, ..build_limits() });
+    cluster.is_recording = false;
+    cluster.deploy_services(&[SERVICE.into()], wasm, ());
+    let valid_cart = json!([Vec::from_iter(0..1000), [2, 1], 1]);
+    for start_id in (0..valid_count).step_by(20) {
+        cluster.call_update::<()>(SERVICE, method, (start_id, valid_count.min(start_id + 20), &valid_cart));
+    }
+    cluster.call_update::<()>(SERVICE, method, (valid_count, valid_count + 1, last_cart));
+    let module = cluster.upload_module(patch_module(ORDERS_V1, TYPE_PATCH));
+    let outcome = cluster.run_deploy(SERVICE, module);
+    (cluster, outcome)
+}
+
+#[test]
+fn set_may_not_drop_duplicates_that_also_lose_a_field() {
+    assert_conflict(upgrade_carts(ORDERS_V1, "set_carts", 1, json!([[], [1, 1], 1])).1, "duplicates");
+    decode_reply::<()>(&upgrade_carts(ORDERS_V1, "set_carts", 1, json!([[], [2, 1], 1])).1);
+}
+
+#[test]
+fn set_may_not_drop_duplicates_beyond_the_decoding_budget() {
+    assert_conflict(upgrade_carts(ORDERS_V1, "set_carts", 2000, json!([[1, 1], [], 1])).1, "duplicates");
+}
+
+#[test]
+#[should_panic(expected = "expected a conflict")]
+fn set_may_not_drop_duplicates_beyond_the_decoding_budget_after_the_sdk_of_version_2() {
+    let (_, outcome) =
+        upgrade_carts(remove_parameter_types(ORDERS_V1).leak(), "set_carts", 2000, json!([[1, 1], [], 1]));
+    assert!(format!("{outcome:?}").contains("duplicates"), "expected a conflict, got {outcome:?}");
+}
+
+#[test]
+fn set_may_not_drop_duplicates_of_a_pending_argument() {
+    assert_conflict(upgrade_carts(ORDERS_V1, "schedule_carts", 1, json!([[1, 1], [], 1])).1, "as another value");
+    decode_reply::<()>(&upgrade_carts(ORDERS_V1, "schedule_carts", 1, json!([[2, 1], [], 1])).1);
+}
+
+#[test]
+fn stricter_validation_of_the_last_of_many_timers_refuses_the_upgrade() {
+    assert_conflict(upgrade_carts(ORDERS_V1, "schedule_carts", 4000, json!([[], [], 0])).1, "expected a nonzero u32");
+}
+
+#[test]
+fn value_that_a_stricter_validation_refuses_is_neither_read_nor_replaced() {
+    let (mut cluster, cart) = (start_transfers(), json!([[1], [], 0]));
+    cluster.call_update::<()>(SERVICE, "set_carts", (0, 1, &cart));
+    // A forced upgrade decodes no value, like one whose budget ends before this value.
+    let module = upload_patched_module(&mut cluster, TYPE_PATCH);
+    cluster.force_deploy(SERVICE, module);
+    let ids =
+        [cluster.submit_update(SERVICE, "get_cart", (0,)), cluster.submit_update(SERVICE, "change_quantity", (0, 1))];
+    for id in ids {
+        let outcome = cluster.wait_for_outcome(id);
+        assert!(format!("{outcome:?}").contains("cannot decode a stored value"), "{outcome:?}");
+    }
+    let original = cluster.upload_module(ORDERS_V1);
+    cluster.force_deploy(SERVICE, original);
+    assert_eq!(cluster.call_query::<Value>(SERVICE, "get_cart", (0,)), cart);
 }
