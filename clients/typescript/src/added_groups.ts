@@ -34,8 +34,18 @@ export class AddedGroups {
    * @throws VerificationError if another group has certified another key.
    */
   async learnGroup(group: number, certifier: number, limits: OperationLimits): Promise<boolean> {
-    if (group < this.exportedCount || this.entries.get(group)?.certifiers.has(certifier)) return true;
-    const key = await this.fetchFirstKey(group, certifier, limits).catch(() => undefined);
+    if (!this.isAdded(group) || this.entries.get(group)?.certifiers.has(certifier)) return true;
+    return this.addGroup(group, certifier, await this.fetchFirstKey(group, certifier, limits).catch(() => undefined));
+  }
+
+  /** Returns whether the exported keys lack `group`. */
+  isAdded(group: number): boolean {
+    return group >= this.exportedCount;
+  }
+
+  /** As `learnGroup`, with the first `key` that `certifier` has certified for `group`. */
+  addGroup(group: number, certifier: number, key: unknown): boolean {
+    if (!this.isAdded(group)) return true;
     if (typeof key !== "string") return false;
     const entry = this.entries.get(group) ?? { firstKey: key, certifiers: new Set() };
     if (entry.firstKey !== key) {

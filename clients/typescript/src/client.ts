@@ -34,6 +34,7 @@ import {
   encodeCall,
   encodeSubscription,
   prepareRequest,
+  readService,
   routeService,
 } from "./request.js";
 import { Routes, computeHopDelayMs } from "./routes.js";
@@ -130,6 +131,8 @@ const MIN_REFERENCE_BYTES = 16 + 1 + 32;
 const MAX_DELEGATION_LIFETIME_MS = 90 * 86_400_000;
 /** A step that another one may have to follow gets the timeout divided by this. */
 const STEP_TIMEOUT_DIVISOR = 4;
+/** How long a read waits for the first answer of a group before its route is checked. */
+const FIRST_CHECK_DELAY_MS = 250;
 /**
  * No hop starts in the last part of the timeout, which is the timeout divided by this. A request that the deadline
  * interrupts has an unknown outcome, while `moved` proves that the update never ran.
@@ -144,6 +147,8 @@ interface Operation {
   action: Uint8Array;
   isSigned: boolean;
   idempotencyKey?: string;
+  /** The service of an update that is signed and sent in one call. */
+  service?: string;
 }
 
 export class Client {
@@ -180,7 +185,7 @@ export class Client {
   /** Runs an update method at most once, and returns its certified reply. */
   async update<T>(call: Call<"update", T>, options: UpdateOptions = {}): Promise<T> {
     const limits = this.createLimits(options);
-    const operation = await this.describeUpdate(call, options.idempotencyKey, limits);
+    const operation = { ...(await this.describeUpdate(call, options.idempotencyKey, limits)), service: call.service };
     const { request, outcome } = await this.runOperation(operation, { ...limits, onPrepared: options.onPrepared });
     return decodeReply(request, outcome, call.reply);
   }
@@ -266,10 +271,10 @@ export class Client {
   private async runRead(service: string, action: Uint8Array, options: QueryOptions) {
     const [limits, isSigned] = [this.createLimits(options), !options.isAnonymous && !!this.options.signer];
     const group = await this.routes.routeService(service);
-    if (this.gateways.failedGroups.has(group) || group === (await routeService(this.options.clusterKeys, service))) {
+    if (this.gateways.failedGroups.has(group)) {
       return this.runOperation({ group: await this.findGroup(service, limits), action, isSigned }, limits);
     }
-    // A slow read on a learned route continues while that route is checked. Only another group replaces it.
+    // A slow read continues while its route is checked. Only another group replaces it.
     const [operation, readController, checkController] = [
       { group, action, isSigned },
       new AbortController(),
@@ -277,16 +282,18 @@ export class Client {
     ];
     let nextGroup: number | undefined;
     const abortStaleRead = async () => {
-      const checkedGroup = operation.group;
-      const host = await this.checkRoute(service, checkedGroup, { ...limits, signal: checkController.signal });
-      if (host === operation.group || host === checkedGroup || checkController.signal.aborted) return;
-      nextGroup = host;
+      const [{ signal }, stepMs] = [checkController, this.timeoutMs / STEP_TIMEOUT_DIVISOR];
+      let delayMs = this.gateways.answeredGroups.has(group) ? stepMs : Math.min(stepMs, FIRST_CHECK_DELAY_MS);
+      for (; nextGroup === undefined; delayMs = stepMs) {
+        await waitForDelay(delayMs, signal);
+        if (signal.aborted) return;
+        const checkedGroup = operation.group;
+        const host = await this.checkRoute(service, checkedGroup, { ...limits, signal });
+        if (host !== operation.group && host !== checkedGroup && !signal.aborted) nextGroup = host;
+      }
       readController.abort();
     };
-    const timer = setTimeout(
-      () => void abortStaleRead().catch((error: unknown) => readController.abort(error)),
-      this.timeoutMs / STEP_TIMEOUT_DIVISOR,
-    );
+    abortStaleRead().catch((error: unknown) => readController.abort(error));
     const signal = AbortSignal.any([readController.signal, ...(limits.signal ? [limits.signal] : [])]);
     try {
       const response = await this.runOperation(operation, { ...limits, signal });
@@ -295,7 +302,6 @@ export class Client {
     } catch (error) {
       if (nextGroup === undefined) throw error;
     } finally {
-      clearTimeout(timer);
       checkController.abort();
     }
     return this.runOperation({ group: nextGroup, action, isSigned }, limits);
@@ -308,28 +314,36 @@ export class Client {
   }
 
   /**
-   * Returns the group for `service`. A `group` that has failed cannot report that the service has left it, so the client
-   * follows the routes from the group to which the name hashes. The learned route stays unless they end at another group.
+   * Returns the group for `service` instead of `group`, which may be unable to report that the service has left it. If `group`
+   * has answered or failed before, the client follows the routes from the group to which the name hashes. The learned route
+   * stays unless they pass `group` or end at a host.
    */
   private async checkRoute(service: string, group: number, operationLimits: OperationLimits): Promise<number> {
-    const keys = this.options.clusterKeys;
+    const [keys, { answeredGroups, failedGroups }] = [this.options.clusterKeys, this.gateways];
     const action = encodeCall(ActionKind.Query, service, "authorize_subscription", new Uint8Array());
-    const limits = this.createStepLimits(operationLimits);
-    let host = await routeService(keys, service);
-    for (let hopCount = 0; host !== group && hopCount < keys.groups.length; hopCount++) {
+    const [limits, visitedGroups] = [this.createStepLimits(operationLimits), new Set<number>()];
+    let host = answeredGroups.has(group) || failedGroups.has(group) ? await routeService(keys, service) : group;
+    let isHosted = false;
+    while (!visitedGroups.has(host)) {
+      visitedGroups.add(host);
+      const certified = await this.gateways.fetchRoute(host, service, limits);
+      if (certified && this.addedGroups.addGroup(certified.route.group, host, certified.firstKey)) {
+        this.routes.learnRoute(host, certified.route);
+        host = certified.route.group;
+        continue;
+      }
+      if (host === group) break;
       // The query has expired, so it does not run. A group checks the route first.
       const probe = await prepareRequest(keys, host, undefined, action, 0);
       const outcome = (await this.gateways.sendRequest(probe, limits).catch(() => undefined))?.outcome;
-      if (!outcome) break;
-      if (outcome.kind !== "moved") {
-        const hash = await computeNameHash(service);
-        this.routes.learnRoute(group, { group: host, firstHash: hash, lastHash: hash });
-        return host;
-      }
-      if (!(await this.addedGroups.learnGroup(outcome.route.group, host, limits))) break;
+      isHosted = outcome !== undefined && outcome.kind !== "moved";
+      if (outcome?.kind !== "moved" || !(await this.learnRoute(outcome, limits))) break;
       host = outcome.route.group;
     }
-    return group;
+    if (host === group || !(isHosted || visitedGroups.has(group))) return group;
+    const hash = await computeNameHash(service);
+    this.routes.learnRoute(group, { group: host, firstHash: hash, lastHash: hash });
+    return host;
   }
 
   private computeExpiryMs(group: number): number {
@@ -395,6 +409,12 @@ export class Client {
     ];
     const hopDeadlineMs = limits.deadlineMs - this.timeoutMs / LAST_HOP_DIVISOR;
     for (let hopCount = 0; ; hopCount++) {
+      // Only its group can prove that an update which was sent never runs, so the route is checked before the first one.
+      const { answeredGroups, failedGroups } = this.gateways;
+      const isChecked = hopCount === 0 && failedGroups.has(operation.group);
+      if (operation.service !== undefined && !answeredGroups.has(operation.group) && !isChecked) {
+        operation.group = await this.checkRoute(operation.service, operation.group, limits);
+      }
       const request = await signRequest();
       await onPrepared?.(request);
       const response = await this.gateways.sendRequest(request, { ...limits, prepareRead, isStreamed });
@@ -419,6 +439,12 @@ export class Client {
   private async learnRequestGroup(request: PreparedRequest, limits: OperationLimits): Promise<void> {
     if (this.ownRequests.has(request)) return;
     try {
+      const service = this.addedGroups.isAdded(request.group) ? readService(request) : undefined;
+      if (service !== undefined) {
+        // If the group of the slot does not answer, its certified routes have the key.
+        const slotGroup = await routeService(this.options.clusterKeys, service);
+        if ((await this.checkRoute(service, slotGroup, limits)) === request.group) return;
+      }
       if (await this.addedGroups.learnStoredGroup(request, limits)) return;
     } catch (error) {
       throw new UnknownOutcomeError(request, error as Error);

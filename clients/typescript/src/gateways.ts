@@ -7,11 +7,13 @@ import { GatewayError, UnknownOutcomeError, isRefusal } from "./errors.js";
 import { followHandovers } from "./handover.js";
 import type { ClusterKeys } from "./keys.js";
 import type { CertifiedOutcome } from "./outcome.js";
-import type { PreparedRequest } from "./request.js";
+import { type PreparedRequest, computeNameHash } from "./request.js";
+import { type CertifiedRoute, skipSourceGroup, verifyRouteCertificate } from "./route_certificate.js";
 import { type Attempt, Exchange, waitForDelay } from "./transport.js";
 import { verifyResponse } from "./verification.js";
 
 export const DEFAULT_TIMEOUT_MS = 60_000;
+const DEFAULT_ATTEMPT_TIMEOUT_MS = 15_000;
 const INITIAL_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
 /** It keeps one gateway from stalling an operation that another could serve. */
@@ -57,13 +59,15 @@ export class Gateways {
   private index = 0;
   /** The groups whose last request has ended without a certified outcome. */
   readonly failedGroups = new Set<number>();
+  /** The groups that have certified the outcome of any request. */
+  readonly answeredGroups = new Set<number>();
 
   constructor(private readonly options: ConnectionOptions) {
     if (options.gateways.length === 0) throw new RangeError("gateways must contain at least one URL");
   }
 
   async sendRequest(request: PreparedRequest, options: SendOptions): Promise<VerifiedResponse> {
-    const { gateways, attemptTimeoutMs = 15_000 } = this.options;
+    const { gateways, attemptTimeoutMs = DEFAULT_ATTEMPT_TIMEOUT_MS } = this.options;
     const { signal, deadlineMs, prepareRead, isStreamed = false } = options;
     const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
     if (getRemainingMs() <= 0) {
@@ -79,6 +83,7 @@ export class Gateways {
       try {
         const outcome = await this.runAttempt(exchange, attempt, request, isStreamed);
         this.failedGroups.delete(request.group);
+        this.answeredGroups.add(request.group);
         if (!isStreamed || outcome.kind !== "replied") exchange.close();
         const isTransient =
           outcome.kind === "unknown" &&
@@ -107,6 +112,35 @@ export class Gateways {
       if (delayMs > 0) retryAfterMs = 0;
       request = (await prepareRead?.()) ?? request;
     }
+  }
+
+  /**
+   * Returns the route that `group` has certified for `service`, if a gateway gets no answer from that group. It tries each
+   * gateway once at most.
+   */
+  async fetchRoute(group: number, service: string, limits: OperationLimits): Promise<CertifiedRoute | undefined> {
+    const { clusterKeys, gateways, attemptTimeoutMs = DEFAULT_ATTEMPT_TIMEOUT_MS } = this.options;
+    const [{ signal, deadlineMs }, firstIndex] = [limits, this.index];
+    for (let attemptCount = 0; attemptCount < gateways.length; attemptCount++) {
+      const index = (firstIndex + attemptCount) % gateways.length;
+      const timeoutMs = Math.min(attemptTimeoutMs, Math.ceil(deadlineMs - performance.now()));
+      if (timeoutMs <= 0) break;
+      const [exchange, attempt] = [new Exchange(signal), { gateway: gateways[index]!, timeoutMs, signal }];
+      exchange.setTimeout(timeoutMs);
+      try {
+        await exchange.postRequest(attempt.gateway, `/v1/routes?group=${group}&service=${service}`, new Uint8Array());
+        const certificate = await exchange.readBody();
+        if (certificate.length === 0) break;
+        await followHandovers(clusterKeys, group, await skipSourceGroup(certificate), attempt);
+        return await verifyRouteCertificate(clusterKeys, group, await computeNameHash(service), certificate);
+      } catch (cause) {
+        if (signal?.aborted) break;
+        this.reportFault(index, cause instanceof Error ? cause : new Error(String(cause)));
+      } finally {
+        exchange.close();
+      }
+    }
+    return undefined;
   }
 
   private async runAttempt(exchange: Exchange, attempt: Attempt, request: PreparedRequest, isStreamed: boolean) {

@@ -13,7 +13,10 @@ export const Domain = {
   Details: 6,
   Body: 7,
   Header: 8,
+  StreamMessage: 10,
+  StreamHead: 11,
   Outcome: 14,
+  StreamAccumulator: 16,
   Delegation: 40,
   Events: 43,
 };

@@ -77,11 +77,21 @@ export async function verifyHeader(
   { epoch, height, timeMs, details, streamRoot, signature }: Omit<Header, "leafCount">,
   replyRoot: Uint8Array,
 ): Promise<void> {
+  const body = computeHash(Domain.Body, encodeUint(height), encodeUint(timeMs), replyRoot, details);
+  await verifyHeaderParts(keys, group, { epoch, streamRoot, signature }, body);
+}
+
+/** As `verifyHeader`. It takes the key before it awaits `bodyDigest`, because a concurrent handover may replace that key. */
+export async function verifyHeaderParts(
+  keys: ClusterKeys,
+  group: number,
+  { epoch, streamRoot, signature }: Pick<Header, "epoch" | "streamRoot" | "signature">,
+  bodyDigest: Uint8Array | Promise<Uint8Array>,
+): Promise<void> {
   const trusted = keys.groups[group];
   if (!trusted) throw new RangeError(`group ${group} is not in the cluster keys`);
   if (epoch !== trusted.epoch) throw new EpochError(epoch, trusted.epoch);
-  const body = await computeHash(Domain.Body, encodeUint(height), encodeUint(timeMs), replyRoot, details);
-  const header = await computeHash(Domain.Header, body, streamRoot);
+  const header = await computeHash(Domain.Header, await bodyDigest, streamRoot);
   const statement = buildStatement(keys, Purpose.Header, group, epoch, header);
   const key = await crypto.subtle.importKey("raw", joinBytes([decodeHex(trusted.key)]), "Ed25519", false, ["verify"]);
   if (!(await crypto.subtle.verify("Ed25519", key, joinBytes([signature]), statement))) {
@@ -90,7 +100,7 @@ export async function verifyHeader(
 }
 
 /** Reads the Merkle proof of the leaf `node` at `index` of `size` leaves. */
-async function computeRoot(node: Uint8Array, index: number, size: number, reader: Reader): Promise<Uint8Array> {
+export async function computeRoot(node: Uint8Array, index: number, size: number, reader: Reader): Promise<Uint8Array> {
   if (index >= size) throw new VerificationError(`leaf index ${index} is not below the leaf count ${size}`);
   const proofLength = reader.readUint();
   let siblingCount = 0;

@@ -99,7 +99,7 @@ export class Cluster {
 /** What a proxy does with a request: respond, or close the connection with `undefined`. */
 export type ProxyHandler = (relayRequest: () => Promise<Uint8Array>, body: Buffer) => Promise<Response | undefined>;
 
-/** Returns the URL of a proxy in front of `gateway`. */
+/** Returns the URL of a proxy in front of `gateway`. It relays the checks of routes without `handleRequest`. */
 export function startProxy(context: TestContext, gateway: string, handleRequest: ProxyHandler): Promise<string> {
   return startHttpServer(context, (request, response) => {
     const respond = async () => {
@@ -110,7 +110,10 @@ export function startProxy(context: TestContext, gateway: string, handleRequest:
         const bytes = new Uint8Array(await upstream.arrayBuffer());
         return upstream.status > 500 ? relayRequest() : bytes;
       };
-      const result = await handleRequest(relayRequest, body);
+      const isRouteCheck = request.url!.startsWith("/v1/routes?");
+      const result = isRouteCheck
+        ? new Response(Buffer.from(await relayRequest()))
+        : await handleRequest(relayRequest, body);
       if (!result) return response.destroy();
       return response.writeHead(result.status, [...result.headers].flat()).end(Buffer.from(await result.arrayBuffer()));
     };

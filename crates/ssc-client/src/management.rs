@@ -81,7 +81,7 @@ impl Client {
             error => error,
         })?;
         match upload.outcome {
-            CallOutcome::Replied(_) => self.run_action(key, group, action).await,
+            CallOutcome::Replied(_) => self.run_action(key, upload.group, action).await,
             _ => Ok(upload),
         }
     }

@@ -144,5 +144,25 @@ async fn client_with_the_first_cluster_file_reaches_a_slot_that_a_growth_has_mov
         let report = cluster.run_line(&format!("{line} --cluster .ssc/old.toml")).parse_json(0);
         assert_eq!((&report["reply"], &report["group"]), (&json!(5), &json!(1)));
     }
+    let deploy_line = format!("deploy {name} {TEST_MODULE} --force --cluster .ssc/old.toml");
+    assert_eq!(cluster.run_line(&deploy_line).parse_json(0)["group"], 1);
     cluster.replica_pids[..2].iter().for_each(|pid| kill_process(*pid, Signal::CONT).unwrap());
+}
+
+#[tokio::test]
+async fn restored_cluster_certifies_the_routes_of_earlier_moves_again() {
+    let (mut old, mut new) = (Cluster::start(2, 1), Cluster::prepare());
+    let name = old.deploy("counter", 0, COUNTER_MODULE).name;
+    old.run_line(&format!("service move {name} --group 1")).parse_json(0);
+    let backup = old.run_line("backup create --store store").parse_json(0);
+    old.stop_dev(Signal::TERM);
+    let [store, source] = ["store", ".ssc/cluster.toml"].map(|path| old.get_path(path).display().to_string());
+    let id = backup["backup"].as_str().unwrap();
+    new.run_line(&format!("backup restore {id} --store {store} --source {source} --local .ssc --replicas 1"))
+        .parse_json(0);
+    new.start_dev(&[]);
+    wait_for_route_page(&new, &name, 0, 1).await;
+    kill_process(new.replica_pids[0], Signal::STOP).unwrap();
+    assert_eq!(new.run_line(&format!("call {name} add [5]")).parse_json(0)["reply"], 5);
+    kill_process(new.replica_pids[0], Signal::CONT).unwrap();
 }

@@ -96,8 +96,7 @@ impl Client {
     /// Only `group` can prove that an update which was sent to it never runs, so the first one waits until that group answers.
     pub(super) fn find_service_to_check<'a>(&self, action: &'a Action, group: GroupId) -> Option<&'a ServiceName> {
         let is_first_update = !action.is_read() && !self.has_answered(group);
-        let is_needed = |service: &&ServiceName| is_first_update && self.route_service(service) == group;
-        self.find_service_to_reroute(action, group).or_else(|| action.get_service().filter(is_needed))
+        action.get_service().filter(|_| is_first_update || self.has_failed(group))
     }
 
     /// Returns the group for `service` instead of `group`, which may be unable to report that the service has left it.
