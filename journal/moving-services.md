@@ -75,6 +75,8 @@ Now each group announces its *successors*, the groups to which it moves names, a
 A group may speak for a name if a chain of successors leads to it from the group of the slot. So the first move between two groups waits, with the service running, while any group lacks its quorum.
 The exception is an added group that [cannot host a name yet](bug-known-14-unstarted-group-blocks-backups.md).
 
+Clients trust less: only a group that the routes of a name lead to. Groups [keep each other's certified routes](bug-known-12-moved-service-needs-original-group.md) for outages.
+
 The permit exists because a destination installs records that it cannot check. Without it, a corrupt group could halt any other with a malformed handoff.
 
 ## Review
