@@ -294,14 +294,19 @@ export class Client {
       readController.abort();
     };
     abortStaleRead().catch((error: unknown) => readController.abort(error));
-    const signal = AbortSignal.any([readController.signal, ...(limits.signal ? [limits.signal] : [])]);
+    // In Node 20, `AbortSignal.any` would leave an entry in the signal of the caller for each read.
+    const forwardAbort = () => readController.abort(limits.signal?.reason);
+    if (limits.signal?.aborted) forwardAbort();
+    limits.signal?.addEventListener("abort", forwardAbort);
     try {
-      const response = await this.runOperation(operation, { ...limits, signal });
+      const response = await this.runOperation(operation, { ...limits, signal: readController.signal });
+      response.exchange.setSignal(limits.signal);
       if (nextGroup === undefined) return response;
       response.exchange.close();
     } catch (error) {
       if (nextGroup === undefined) throw error;
     } finally {
+      limits.signal?.removeEventListener("abort", forwardAbort);
       checkController.abort();
     }
     return this.runOperation({ group: nextGroup, action, isSigned }, limits);
@@ -315,7 +320,7 @@ export class Client {
 
   /**
    * Returns the group for `service` instead of `group`, which may be unable to report that the service has left it. If `group`
-   * has answered or failed before, the client follows the routes from the group to which the name hashes. The learned route
+   * has answered or failed, the client follows the routes from the group to which the name hashes. The learned route
    * stays unless they pass `group` or end at a host.
    */
   private async checkRoute(service: string, group: number, operationLimits: OperationLimits): Promise<number> {

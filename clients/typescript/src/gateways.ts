@@ -59,7 +59,7 @@ export class Gateways {
   private index = 0;
   /** The groups whose last request has ended without a certified outcome. */
   readonly failedGroups = new Set<number>();
-  /** The groups that have certified the outcome of any request. */
+  /** The groups that have certified an outcome since a signal last ended one of their requests. */
   readonly answeredGroups = new Set<number>();
 
   constructor(private readonly options: ConnectionOptions) {
@@ -94,7 +94,12 @@ export class Gateways {
         exchange.close();
         error = cause instanceof Error ? cause : new Error(String(cause));
       }
-      if (signal?.aborted) throw new UnknownOutcomeError(request, error);
+      if (signal?.aborted) {
+        // The signal may be the timeout of the caller, so the next operation checks its route.
+        this.answeredGroups.delete(request.group);
+        if (attemptCount > 1) this.failedGroups.add(request.group);
+        throw new UnknownOutcomeError(request, error);
+      }
       this.reportFault(index, error);
       if (error instanceof GatewayError) {
         retryAfterMs = Math.max(retryAfterMs, Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS));

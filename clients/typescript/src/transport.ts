@@ -24,8 +24,17 @@ export class Exchange {
   private bufferedBytes = 0;
   private readonly forwardAbort = () => this.close(this.signal?.reason);
 
-  constructor(private readonly signal: AbortSignal | undefined) {
+  constructor(private signal: AbortSignal | undefined) {
     signal?.addEventListener("abort", this.forwardAbort);
+  }
+
+  /** Replaces the signal that closes the exchange. */
+  setSignal(signal: AbortSignal | undefined): void {
+    if (this.controller.signal.aborted) return;
+    this.signal?.removeEventListener("abort", this.forwardAbort);
+    this.signal = signal;
+    if (signal?.aborted) this.forwardAbort();
+    else signal?.addEventListener("abort", this.forwardAbort);
   }
 
   /** Replaces the time at which the exchange fails. */

@@ -1,6 +1,7 @@
 /** What a lookup proves, when an operation ends, and how the client reaches a service while another group is down. */
 
 import assert from "node:assert/strict";
+import { getEventListeners } from "node:events";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { type TestContext, after, test } from "node:test";
@@ -88,6 +89,56 @@ test("a learned route to a stopped group is replaced only if the original group 
   stoppedGroups.add(1 - original).delete(original);
   assert.equal(await client.query(counter.getCount()), 1n);
   assert.equal(await client.update(counter.add(1n)), 2n);
+});
+
+test("operations that a signal ends make the client leave a route to a stopped group", async (context) => {
+  const counter = await deployCounter("dev/aborted");
+  const original = await ssc.routeService(clusterKeys, "dev/aborted");
+  for (const failureCount of [0, 1]) {
+    const controller = new AbortController();
+    let [isStopped, attemptCount] = [false, 0];
+    const onAttemptError = () => void attemptCount++;
+    const proxy = await startProxy(context, cluster.ready.gateway, async (relayRequest) => {
+      if (!isStopped) return new Response(Buffer.from(await relayRequest()));
+      if (attemptCount < failureCount) return new Response("", { status: 503 });
+      controller.abort();
+      return new Promise<undefined>(() => {});
+    });
+    const client = createClient({ gateways: [proxy], onAttemptError });
+    await cluster.runCommand("service", "move", "dev/aborted", `--group=${1 - original}`);
+    await client.update(counter.add(1n));
+    await cluster.runCommand("service", "move", "dev/aborted", `--group=${original}`);
+    const stoppedPid = cluster.ready.replicas[1 - original]!.pid;
+    process.kill(stoppedPid, "SIGSTOP");
+    try {
+      isStopped = true;
+      await assert.rejects(client.query(counter.getCount(), { signal: controller.signal }), ssc.UnknownOutcomeError);
+      isStopped = false;
+      await client.update(counter.add(1n), { onPrepared: ({ group }) => assert.equal(group, original) });
+    } finally {
+      process.kill(stoppedPid, "SIGCONT");
+    }
+  }
+});
+
+test("a finished read leaves nothing in its signal, which still ends a subscription", async (context) => {
+  const [counter, client, controller] = [await deployCounter("dev/signal"), createClient(), new AbortController()];
+  await cluster.runCommand(
+    "service",
+    "move",
+    "dev/signal",
+    `--group=${1 - (await ssc.routeService(clusterKeys, "dev/signal"))}`,
+  );
+  // Node 20 keeps an entry in each source signal of `AbortSignal.any`.
+  const [{ signal }, combineSignals] = [controller, context.mock.method(AbortSignal, "any")];
+  for (let count = 0; count < 3; count++) await client.query(counter.getCount(), { signal });
+  assert.deepEqual([combineSignals.mock.callCount(), getEventListeners(signal, "abort")], [0, []]);
+
+  await cluster.runCommand("deploy", "dev/emitter", join(ROOT, "examples/modules/test-service.wasm"));
+  const subscription = await client.subscribe("dev/emitter", { decode: (item) => item }, { signal });
+  const nextEvent = subscription[Symbol.asyncIterator]().next();
+  controller.abort();
+  assert.equal((await nextEvent).done, true);
 });
 
 test("a slow read of a moved service is sent once", async (context) => {

@@ -34,6 +34,7 @@ fn is_rejected_for(error: &ManagementError, reason: RejectionReason) -> bool {
 fn report_error(result: Result<ExitStatus>, printer: Printer) -> Result<ExitStatus> {
     let Err(error) = result else { return result };
     let Some(status) = error.downcast_ref().map(get_exit_status) else { return Err(error) };
+    let status = if error.is::<moves::MoveContinues>() { ExitStatus::Unknown } else { status };
     let message = format!("{error:#}");
     print_error(&message);
     printer.print_json(&serde_json::json!({ "error": message }));
@@ -73,5 +74,12 @@ mod tests {
             }))
         };
         assert!(matches!([false, true].map(get_status), [ExitStatus::Unknown, ExitStatus::NotExecuted]));
+    }
+
+    #[test]
+    fn failed_poll_of_a_started_move_is_an_unknown_outcome() {
+        let error = anyhow::Error::from(ManagementError::Client(ClientError::Expired { group: GroupId(0) }));
+        let status = report_error(Err(error.context(moves::MoveContinues)), Printer { is_json: false });
+        assert!(matches!(status, Ok(ExitStatus::Unknown)));
     }
 }

@@ -47,7 +47,7 @@ struct Shared {
     routes: std::sync::RwLock<RouteTable>,
     /// By group index: whether the last request to the group has ended without an answer.
     failed_groups: Box<[AtomicBool]>,
-    /// By group index: whether the group has certified the outcome of any request.
+    /// By group index: whether the group has certified an outcome since a caller last dropped one of its requests.
     answered_groups: Box<[AtomicBool]>,
     route_pages: route_certificates::RoutePageCache,
     /// The last search for an unknown group, unless it found that. It is locked during a search.
@@ -356,7 +356,7 @@ impl Client {
         let (signer, responder) = (signer.cloned().map(Box::new), Responder::Future(responder));
         let submission = Submission { request, signer, responder, responders, deadline, permit: None };
         self.send_command(group, Command::Submit(submission));
-        let result = response.await.map_err(build_worker_error)?;
+        let result = self.wait_for_answer(group, response).await.map_err(build_worker_error)?;
         drop(caller_permit);
         self.record_result(group, &result);
         if let Ok(CertifiedOutcome { outcome: RequestOutcome::Moved(route), .. }) = result {

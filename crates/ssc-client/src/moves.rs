@@ -24,6 +24,7 @@ impl Client {
     }
 
     /// Like [`Self::start_move`], but waits until the move has finished or failed, and passes each status to `observe`.
+    /// An error after the first status concerns a poll, and the move continues.
     pub async fn run_move(
         &self,
         key: &SigningKey,
@@ -36,7 +37,11 @@ impl Client {
             observe(&status);
             self.wait_for_duration(POLL_INTERVAL).await;
             let MoveStatus { id, source, .. } = status;
-            let next: Option<_> = self.run_inspection(key, source, Inspection::DescribeMove(id)).await?;
+            let next: Option<_> = match self.run_inspection(key, source, Inspection::DescribeMove(id)).await {
+                // A stall of `source` has outlasted the poll, which says nothing about the move.
+                Err(ManagementError::Client(ClientError::Expired { .. })) => continue,
+                result => result?,
+            };
             status = next.ok_or_else(|| ClientError::Internal(format!("group {source} has forgotten move {id}")))?;
         }
         if let (MovePhase::Finished, MoveScope::Service(_)) = (&status.phase, &order.scope) {

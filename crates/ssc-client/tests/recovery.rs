@@ -244,3 +244,36 @@ async fn slow_read_of_a_moved_service_is_signed_once() {
     client.run_observed_action(&key, group, action, |_| request_count += 1).await.unwrap();
     assert_eq!(request_count, 1);
 }
+
+#[tokio::test]
+async fn update_after_a_dropped_operation_leaves_the_route_to_a_stopped_group() {
+    let (registry, groups) = start_cluster(&[1, 1], BLOCK_INTERVAL);
+    let (client, key) = (create_client(&registry, ClientSettings::default()), SigningKey::from_seed([1; 32]));
+    let original = client.route_service(&build_echo().service);
+    let other = GroupId(1 - original.0);
+    groups[original.to_index()].lock_script().behaviours.fill(build_moved(other));
+    assert_eq!(client.update(&key, build_echo()).await.unwrap().group, other);
+    groups[original.to_index()].lock_script().behaviours.fill(Behaviour::Echo);
+    groups[other.to_index()].lock_script().behaviours.fill(Behaviour::Stall);
+    tokio::time::timeout(Duration::from_millis(50), client.query(None, build_echo())).await.unwrap_err();
+    let check_group = |request: &PreparedRequest| assert_eq!(request.get_group(), original);
+    client.run_update(&key, build_echo(), None, check_group).await.unwrap();
+}
+
+#[tokio::test]
+async fn move_is_polled_again_after_an_expired_poll() {
+    let (registry, groups) = start_cluster(&[1], BLOCK_INTERVAL);
+    let build_reply = |phase| {
+        let (source, destination) = (GroupId(0), GroupId(0));
+        let status =
+            MoveStatus { id: 1, source, destination, phase, service_count: 0, total_bytes: 0, copied_bytes: 0 };
+        Behaviour::Certify(RequestOutcome::Completed(CallOutcome::Replied(ssc_value::cbor::encode(&status).into())))
+    };
+    groups[0].lock_script().behaviours.fill(build_reply(MovePhase::Copying));
+    let mut next_behaviours = vec![build_reply(MovePhase::Finished), Behaviour::Certify(RequestOutcome::Expired)];
+    let scope = MoveScope::Slots { first: 0, last: 1 };
+    let order = MoveOrder { scope, destination: GroupId(0), max_bytes_per_second: 1 };
+    let observe = |_: &MoveStatus| groups[0].lock_script().behaviours.fill(next_behaviours.pop().unwrap());
+    let (client, key) = (create_client(&registry, ClientSettings::default()), SigningKey::from_seed([1; 32]));
+    assert_eq!(client.run_move(&key, GroupId(0), &order, observe).await.unwrap().phase, MovePhase::Finished);
+}

@@ -4,11 +4,21 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use ssc_client::{Client, ManagementError, SigningKey};
+use ssc_client::{Client, SigningKey};
 use ssc_types::{DEFAULT_MOVE_BYTES_PER_SECOND, GroupId, MoveOrder, MovePhase, MoveScope, MoveStatus, ServiceName};
 
 use super::service::ServiceArguments;
 use crate::output::{ExitStatus, Printer};
+
+/// The context of an error after the start of a move. Whatever that error proves about a poll, the move has no outcome yet.
+#[derive(Debug)]
+pub struct MoveContinues;
+
+impl std::fmt::Display for MoveContinues {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("the move continues, and the same command waits for it again")
+    }
+}
 
 #[derive(Args)]
 pub struct MoveArguments {
@@ -54,9 +64,7 @@ pub async fn complete_move(
         Ok(MoveStatus { phase: MovePhase::Failed(cause), source, destination, .. }) => {
             bail!("the move from group {source} to group {destination} has failed: {cause}")
         }
-        Err(error @ ManagementError::Client(_)) if has_started => {
-            Err(error).context("the move continues, and the same command waits for it again")
-        }
+        Err(error) if has_started => Err(error).context(MoveContinues),
         result => Ok(result?),
     }
 }

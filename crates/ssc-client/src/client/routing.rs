@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::future::pending;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, PoisonError};
 use std::time::{Duration, Instant};
@@ -37,6 +38,15 @@ enum RouteStep {
     Unknown,
 }
 
+/// Clears its flag if it is dropped before it has been emptied.
+struct ClearOnDrop<'a>(Option<&'a AtomicBool>);
+
+impl Drop for ClearOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|flag| flag.store(false, Relaxed));
+    }
+}
+
 /// The hops of one operation after [`ssc_types::RequestOutcome::Moved`].
 #[derive(Debug, Default)]
 pub struct Hops {
@@ -64,6 +74,15 @@ impl Client {
         if self.run_until_deadline(deadline, self.discover_group(route.group, source)).await == Some(Some(true)) {
             self.learn_route(source, route);
         }
+    }
+
+    /// Returns the output of `answer`. Dropping the future may be the timeout of the caller, so the next operation for `group` then
+    /// checks its route, like the first one.
+    pub(super) async fn wait_for_answer<T>(&self, group: GroupId, answer: impl Future<Output = T>) -> T {
+        let mut guard = ClearOnDrop(self.0.answered_groups.get(group.to_index()));
+        let output = answer.await;
+        guard.0.take();
+        output
     }
 
     /// Records whether `group` has answered the request that has ended with `result`.
@@ -101,8 +120,8 @@ impl Client {
 
     /// Returns the group for `service` instead of `group`, which may be unable to report that the service has left it.
     ///
-    /// If `group` has answered or failed before, it follows the routes from the group to which the name hashes, as a new client
-    /// does. The learned route stays unless they pass `group` or end at a host, so an outage of that first group costs no route.
+    /// It follows the routes from the group to which the name hashes, unless a `group` that has neither answered nor failed
+    /// knows one. The learned route stays unless they pass `group` or end at a host, so an outage of that first group costs no route.
     pub(super) async fn check_route(&self, service: &ServiceName, group: GroupId, deadline: Instant) -> GroupId {
         let is_single_group = || self.get_current_registry().groups.len() == 1;
         if is_single_group() {
@@ -114,13 +133,18 @@ impl Client {
             }
         }
         let is_new_group = !self.has_answered(group) && !self.has_failed(group) && self.route_service(service) == group;
-        let mut host = if is_new_group { group } else { self.0.registry.route_service(service) };
+        let slot_group = self.0.registry.route_service(service);
+        let mut host = if is_new_group { group } else { slot_group };
+        let mut may_restart = host != slot_group;
         let (mut visited_groups, mut is_hosted) = (BTreeSet::new(), false);
         let follow_routes = async {
             while visited_groups.insert(host) {
                 match self.find_next_step(service, host, host == group, deadline).await {
                     RouteStep::Moved(next_group) | RouteStep::Published(next_group, _) => host = next_group,
                     RouteStep::Hosted => return is_hosted = true,
+                    RouteStep::Unknown if host == group && std::mem::take(&mut may_restart) => {
+                        (host, visited_groups) = (slot_group, BTreeSet::new());
+                    }
                     RouteStep::Unknown => return,
                 }
             }
@@ -192,7 +216,7 @@ impl Client {
         self.run_operation(probe.with_flow(self.2), None, Responders::default(), deadline).await
     }
 
-    /// Checks the route of `service` after each step, and early if `group` has never answered. Returns its first other group.
+    /// Checks the route of `service` after each step, and early if `group` has not answered. Returns its first other group.
     pub(super) async fn wait_for_route_change(
         &self,
         service: &ServiceName,
