@@ -14,4 +14,4 @@ name, and then accepts its block as a lock. The same holds after a migration.
 **Test.** `a_restored_group_that_loses_two_disks_before_its_first_certificate_restarts` in `ssc-cli` fails if no member names its
 checkpoint. It has no migration; that case has only the script of admin-4.
 
-**Cost.** A new message. With at most f survivors, nobody can vouch for the state; the backup is then restored again, which loses nothing.
+**Cost.** A new message. At most f survivors need [the trust of the operators](bug-estate-2-recovery-fails-after-migration.md).

@@ -205,6 +205,12 @@ impl Recovery {
                 };
                 replicas.push(id);
             }
+            if (1..=self.quorum_size / 2).contains(&assessment.survivors.len()) {
+                for id in std::mem::take(&mut lagging) {
+                    let is_waiting = self.is_waiting_for_start_checkpoint(id, assessment.survivors.len()).await;
+                    if is_waiting { &mut assessment.recovering } else { &mut lagging }.push(id);
+                }
+            }
             let running_count = assessment.survivors.len() + assessment.recovering.len() + lagging.len();
             ensure!(
                 running_count >= self.quorum_size,
@@ -223,6 +229,15 @@ impl Recovery {
             );
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns whether only the restart can make `id` fetch the checkpoint of a restore or a migration from all survivors.
+    async fn is_waiting_for_start_checkpoint(&self, id: ReplicaId, survivor_count: usize) -> bool {
+        let (queues, count) = (
+            self.client.get_details(id).await.map(|details| details.queues).unwrap_or_default(),
+            Some(survivor_count as u64),
+        );
+        queues.iter().any(|queue| queue.name == "unconfirmed_start_checkpoints" && queue.count == count)
     }
 
     /// Makes just enough members vote for a quorum. The others rejoin through it.

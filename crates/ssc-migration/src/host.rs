@@ -76,12 +76,15 @@ pub fn migrate_host(
             member.history.merge(history);
         }
     }
-    let mut outcomes = Vec::new();
+    let (mut outcomes, mut errors) = (Vec::new(), Vec::new());
     for group_members in members.chunk_by(is_same_group) {
         let group = group_members[0].id.group;
-        let group_outcomes = migrate_group(arguments, &old_binary, group_members);
-        outcomes.extend(group_outcomes.with_context(|| format!("cannot migrate group {group}"))?);
+        match migrate_group(arguments, &old_binary, group_members, report_progress) {
+            Ok(group_outcomes) => outcomes.extend(group_outcomes),
+            Err(error) => errors.push(format!("cannot migrate group {group}: {error:#}")),
+        }
     }
+    ensure!(errors.is_empty(), "{}", errors.join("\n"));
     Ok(members.iter().map(|member| member.id).zip(outcomes).collect())
 }
 
@@ -165,6 +168,7 @@ fn migrate_group(
     arguments: &MigrateArguments,
     old_binary: &OldBinary,
     members: &[LocalMember],
+    report_progress: &(dyn Fn(String) + Sync),
 ) -> Result<Vec<Outcome>> {
     let is_included = |history: &RegistryHistory, member: &LocalMember| {
         !arguments.without.contains(&member.id)
@@ -201,7 +205,19 @@ fn migrate_group(
         if member.directory.read_migration_block()? == Some(plan.migration_block) {
             return Ok(Outcome::Unchanged);
         }
-        convert_member(old_binary, member, reports[&member.id.member], &plan).with_context(|| {
+        let was_reset = is_reset(member)?;
+        let result = convert_member(old_binary, member, reports[&member.id.member], &plan);
+        if let Err(error) = &result
+            && was_reset
+            && is_reset(member)?
+        {
+            report_progress(format!(
+                "replica {} still fetches the state, because its conversion fails: {error:#}",
+                member.id
+            ));
+            return Ok(Outcome::NeedsSync);
+        }
+        result.with_context(|| {
             format!(
                 "cannot convert replica {0} (if its files are damaged, run `ssc migrate --replica {0} --without {0}`)",
                 member.id
@@ -220,13 +236,18 @@ fn convert_member(old_binary: &OldBinary, member: &LocalMember, report: &Report,
     Ok(Outcome::Converted(checkpoint))
 }
 
+/// Returns whether `member`, which has a backup, has the files that [`reset_member`] leaves.
+fn is_reset(member: &LocalMember) -> Result<bool> {
+    Ok(!member.directory.is_pending()? && member.directory.read_migration_block()?.is_none())
+}
+
 /// Leaves `member` with its old tables alone, most of which its state sync reuses.
 ///
 /// It discards an earlier conversion, which the group may not share. A member that has applied a certified block of the
 /// new version has no backup any more, and keeps its state.
 fn reset_member(member: &LocalMember) -> Result<Outcome> {
     let directory = &member.directory;
-    if !directory.has_backup() || (!directory.is_pending()? && directory.read_migration_block()?.is_none()) {
+    if !directory.has_backup() || is_reset(member)? {
         return Ok(Outcome::Unchanged);
     }
     let output = member.directory.create_work_directory()?;

@@ -78,7 +78,11 @@ impl Recovery {
     /// Compares both ends of each stream. A group that is ahead has seen a lost block of the other.
     pub async fn list_broken_streams(&self, assessment: &Assessment) -> Result<Vec<String>> {
         // The streams of a member that is not recovering may include uncertified blocks.
-        let own_details = self.client.get_details(assessment.recovering[0]).await?;
+        let mut own_details = self.client.get_details(assessment.recovering[0]).await?;
+        // Before the first certificate after a restore or a migration, only the survivors have the state.
+        if let Some(survivor) = assessment.survivors.first().filter(|_| own_details.status.height < assessment.height) {
+            own_details = self.client.get_details(*survivor).await?;
+        }
         // The restart can certify those blocks, and they too can have seen lost blocks of a peer.
         let (mut survivor_details, mut texts) = (Vec::new(), Vec::new());
         let deadline = Instant::now() + self.timeout;

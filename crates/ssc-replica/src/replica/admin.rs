@@ -58,6 +58,7 @@ impl Replica {
                 {
                     let result = self.consensus.force_rejoin(now, survivors);
                     result.map_err(|error| AdminError::Failed(error.to_string()))?;
+                    self.membership.trusted_survivors.clone_from(survivors);
                 }
                 let is_finished = !self.consensus.get_safety_record().is_recovering;
                 if is_finished {

@@ -31,6 +31,8 @@ pub(super) struct Membership {
     pub fork_guard: ForkGuard,
     /// The checkpoint of a restore or a migration that each connected member has named.
     pub start_checkpoints: BTreeMap<MemberIndex, CheckpointId>,
+    /// The survivors of the last approved [`ssc_types::AdminCommand::ForceRejoin`], whose start checkpoint needs no other member.
+    pub trusted_survivors: Vec<MemberIndex>,
     /// The end of the log after the first safety record of the current epoch.
     epoch_record_end: Option<LogPosition>,
 }
@@ -43,6 +45,7 @@ impl Membership {
             lost_share: LostShare::default(),
             fork_guard: ForkGuard::default(),
             start_checkpoints: BTreeMap::new(),
+            trusted_survivors: Vec::new(),
             epoch_record_end: None,
         }
     }

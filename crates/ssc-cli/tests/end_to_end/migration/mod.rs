@@ -98,6 +98,8 @@ test_each_release!(
     interrupted_migration_gives_the_same_checkpoints_and_can_be_cancelled,
     freeze_that_was_interrupted_before_its_rename_can_be_cancelled,
     unsafe_migrations_are_refused,
+    failed_conversion_blocks_neither_other_groups_nor_a_repetition,
+    migrated_group_restarts_from_one_survivor_before_its_first_certificate,
     repeated_migration_does_not_wait_for_the_receipts_of_finished_hosts,
     host_that_has_missed_a_cancellation_takes_part_in_the_next_migration,
     reports_can_be_copied_and_an_absent_host_fetches_the_state_later
@@ -264,4 +266,41 @@ fn repeated_migration_does_not_wait_for_the_receipts_of_finished_hosts(release: 
     run_shell(&cluster, "rm .ssc/hosts/h3/data/migration/*.receipt");
     let output = run_migration(&cluster, &format!("{} --timeout-s 20", options[3]));
     assert!(output.exit_code == Some(0) && !output.stderr.contains("waits for"), "{output:?}");
+}
+
+fn failed_conversion_blocks_neither_other_groups_nor_a_repetition(release: Release) {
+    let (cluster, _ports) = extract_fixture(release);
+    run_shell(&cluster, "rm -r recordings/0.3");
+    run_migration(&cluster, "").assert_error(1, "ssc migrate --replica 0.3 --without 0.3");
+    assert!(cluster.get_path(".ssc/data/1.0/migration-block").exists(), "group 1 is not converted");
+    run_migration(&cluster, "--replica 0.3 --without 0.3").parse_json(0);
+    let outcomes = run_migration(&cluster, "").parse_json(0)["replicas"].take();
+    assert_eq!(["0.0", "0.3", "1.0"].map(|id| &outcomes[id]["outcome"]), ["unchanged", "needs_sync", "unchanged"]);
+}
+
+fn migrated_group_restarts_from_one_survivor_before_its_first_certificate(release: Release) {
+    let (cluster, _ports) = extract_fixture(release);
+    run_migration(&cluster, "").parse_json(0);
+    run_shell(&cluster, "rm -r .ssc/data/0.[123]");
+    let replicas = ["0.0", "0.1", "0.2", "0.3", "1.0", "1.1", "1.2", "1.3"];
+    let _processes =
+        replicas.map(|id| cluster.spawn_node(id, &format!("run --cluster .ssc/cluster.toml --replica {id}")));
+    wait_until("the members answer", || !cluster.fetch_statuses(0).iter().any(Value::is_null));
+    wait_until("group 1 serves", || cluster.fetch_statuses(1).iter().all(|status| status["phase"] == "serving"));
+    let line = "cluster recover --group 0 --key .ssc/operator.key";
+    let mut report = Value::Null;
+    wait_until("the command finds one survivor and no broken stream", || {
+        report = cluster.run_line(line).parse_json(0);
+        report["survivors"] == json!(["0.0"]) && report["broken_streams"] == json!([])
+    });
+    assert_ne!(
+        cluster.fetch_statuses(0)[1]["height"],
+        report["height"],
+        "a member trusts one survivor without the operators"
+    );
+    cluster
+        .run_line(&format!("{line} --confirm --accept-broken-streams --accept-loss-after-height {}", report["height"]))
+        .parse_json(0);
+    wait_until("group 0 serves", || cluster.fetch_statuses(0).iter().all(|status| status["phase"] == "serving"));
+    assert_eq!(cluster.open_service("counter", 0).call("add", json!([1])), 72);
 }
