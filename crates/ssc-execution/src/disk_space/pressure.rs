@@ -33,6 +33,7 @@ impl BlockContext<'_> {
         let mut pressure = DiskPressure::default();
         if !self.has_disk_space(DiskLevel::Files, 0) {
             pressure.lowest_file_bytes = Some(file_bytes.min(previous.lowest_file_bytes.unwrap_or(u64::MAX)));
+            self.tree.report_exhausted_space();
         }
         // Without a merge, waiting frees no space.
         if !self.tree.has_finished_merges() {

@@ -15,6 +15,7 @@ use super::job::{Output, Seal, Task};
 use super::memtable::Memtable;
 use super::plan::estimate_step_input;
 use super::retention::Retention;
+use super::schedule::Schedule;
 use crate::StoreError;
 use crate::checkpoint::{ChainState, Checkpoint, Forecast};
 
@@ -41,6 +42,7 @@ struct Frozen {
     chain: ChainState,
     forecast: Forecast,
     log_bytes: u64,
+    is_space_exhausted: bool,
     /// Set when the block at `chain.height` is committed.
     annotation: Option<Bytes>,
     flush: Progress,
@@ -104,13 +106,14 @@ impl Checkpointer {
         step_sizes.sum::<u64>() + flush.map_or(0, |frozen| frozen.memtable.get_size())
     }
 
-    pub fn freeze(&mut self, memtable: Memtable, chain: ChainState, forecast: Forecast, log_bytes: u64) {
+    pub fn freeze(&mut self, memtable: Memtable, chain: ChainState, forecast: Forecast, schedule: &Schedule) {
         assert!(self.frozen.is_none(), "height {} freezes before the previous checkpoint is sealed", chain.height);
         self.frozen = Some(Frozen {
             memtable: Arc::new(memtable),
             chain,
             forecast,
-            log_bytes,
+            log_bytes: schedule.log_bytes,
+            is_space_exhausted: schedule.is_space_exhausted,
             annotation: None,
             flush: Progress::Runnable,
             seal: Progress::Runnable,
@@ -177,6 +180,7 @@ impl Checkpointer {
                 forecast: frozen.forecast,
                 annotation,
                 log_bytes: frozen.log_bytes,
+                is_space_exhausted: frozen.is_space_exhausted,
                 entry_count: frozen.memtable.count_entries() as u64,
                 flush: flush.clone(),
                 steps,

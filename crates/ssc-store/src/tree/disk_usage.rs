@@ -46,6 +46,12 @@ impl StateTree {
         self.schedule.request_checkpoint(&self.limits);
     }
 
+    /// Makes the next checkpoint merge as little garbage as in an idle group. All replicas must call it in the same blocks.
+    pub fn report_exhausted_space(&mut self) {
+        assert!(self.open_block.is_some(), "exhausted space is reported outside a block");
+        self.schedule.is_space_exhausted = true;
+    }
+
     /// Adapts the checkpoints to disks of `capacity_bytes`, and shifts them against those of other groups. All replicas must
     /// call it with the same arguments in every block that executes. Returns the factor that applies to their sizes.
     pub fn adapt_checkpoints(&mut self, group: GroupId, capacity_bytes: u64) -> SizeScale {

@@ -57,6 +57,7 @@ pub(super) struct Seal {
     pub forecast: Forecast,
     pub annotation: Bytes,
     pub log_bytes: u64,
+    pub is_space_exhausted: bool,
     /// The number of entries of the flushed memtable.
     pub entry_count: u64,
     pub flush: RunExtension,
@@ -164,6 +165,7 @@ impl Seal {
         let planner = Planner {
             geometry,
             is_size_reduced: self.forecast.size_scale.is_reduced(),
+            is_space_exhausted: self.is_space_exhausted,
             previous_step_bytes: previous.step_bytes,
             garbage: estimate_garbage(directory, geometry, &levels, time, token)?,
             flushed_bytes: compute_run_bytes(&self.flush.tables),

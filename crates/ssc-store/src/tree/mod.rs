@@ -336,7 +336,7 @@ impl StateTree {
         if !block.executes_nothing && self.schedule.is_checkpoint_due(&self.limits, self.chain.time) {
             let memtable = Memtable::take_entries(buffers.map(|buffer| &mut buffer.memtable));
             let forecast = self.schedule.compute_forecast(&self.limits, self.chain.time);
-            self.checkpointer.freeze(memtable, self.chain, forecast, self.schedule.log_bytes);
+            self.checkpointer.freeze(memtable, self.chain, forecast, &self.schedule);
             self.schedule = Schedule::after_checkpoint(forecast);
             self.uncommitted_blocks.back_mut().expect("the block is uncommitted").has_frozen_memtable = true;
         }

@@ -81,6 +81,8 @@ pub(super) struct Planner {
     pub garbage: GarbageEstimate,
     /// See [`super::SizeScale::is_reduced`].
     pub is_size_reduced: bool,
+    /// See [`super::StateTree::report_exhausted_space`].
+    pub is_space_exhausted: bool,
     pub flushed_bytes: u64,
     pub flushed_entry_count: u64,
     pub previous_step_bytes: u64,
@@ -165,7 +167,9 @@ impl Planner {
         // While the oldest run is rewritten anyway, less garbage is worth including, and any once the writes have ended.
         let threshold_bytes = match range.end == levels.len() && is_oldest_merging(levels) {
             true if self.flushed_bytes < MAX_EMPTY_FLUSH_BYTES => compute_min_garbage_bytes(self.geometry),
-            restarts_oldest => self.compute_garbage_threshold(self.is_idle() || restarts_oldest),
+            restarts_oldest => {
+                self.compute_garbage_threshold(self.is_idle() || self.is_space_exhausted || restarts_oldest)
+            }
         };
         (self.garbage.get_unplanned_bytes() >= threshold_bytes + restart_bytes).then_some(range)
     }

@@ -52,6 +52,8 @@ pub(super) struct Schedule {
     follows_pause: bool,
     phase: u64,
     pub size_scale: SizeScale,
+    /// Whether a block since that checkpoint has reported exhausted space.
+    pub is_space_exhausted: bool,
     executing_block_count: u64,
     pub memtable_bytes: u64,
     pub log_bytes: u64,
@@ -76,6 +78,7 @@ impl Schedule {
             follows_pause: forecast.follows_pause,
             phase: 0,
             size_scale: forecast.size_scale,
+            is_space_exhausted: false,
             executing_block_count: 0,
             log_bytes: 0,
             memtable_bytes: 0,
