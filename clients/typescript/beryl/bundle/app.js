@@ -367,10 +367,10 @@ var DelegationExpiredError = class extends Error {
   name = "DelegationExpiredError";
 };
 var EventGapError = class extends Error {
-  /** @param isNewService Whether the service was created again, imported or restored from a backup. */
+  /** @param isNewService Whether the service was created again, imported or restored from a backup, possibly after `expectedIndex`. */
   constructor(expectedIndex, nextIndex, isNewService) {
     super(
-      isNewService ? `the service was created again, imported or restored from a backup; its events start at index ${nextIndex}` : nextIndex > expectedIndex ? `events ${expectedIndex} to ${nextIndex - 1} are no longer retained` : `the service has not reached index ${expectedIndex}; its next event is ${nextIndex}`
+      isNewService ? `the service was created again, imported or restored from a backup, and its events start at index ${nextIndex}; to resume at index ${expectedIndex} of the current service, pass its service ID with the index` : nextIndex > expectedIndex ? `events ${expectedIndex} to ${nextIndex - 1} are no longer retained` : `the service has not reached index ${expectedIndex}; its next event is ${nextIndex}`
     );
     this.expectedIndex = expectedIndex;
     this.nextIndex = nextIndex;
@@ -462,7 +462,10 @@ var Domain = {
   Details: 6,
   Body: 7,
   Header: 8,
+  StreamMessage: 10,
+  StreamHead: 11,
   Outcome: 14,
+  StreamAccumulator: 16,
   Delegation: 40,
   Events: 43
 };
@@ -502,7 +505,8 @@ function encodeDelegation(delegation) {
 }
 
 // src/request.ts
-var ActionKind = { Update: 0, Query: 1, Lookup: 2, Subscribe: 6, Inspect: 8 };
+var ActionKind = { Update: 0, Query: 1, Lookup: 2, Subscribe: 6, Inspect: 8, SubscribeWithoutServiceId: 15 };
+var SUBSCRIPTION_KINDS = [ActionKind.Subscribe, ActionKind.SubscribeWithoutServiceId];
 var MAX_ARGUMENT_BYTES = 1 << 20;
 var MAX_IDEMPOTENCY_KEY_BYTES = 128;
 async function computeNameHash(service) {
@@ -526,8 +530,8 @@ function encodeCall(kind, service, method, argument) {
   }
   return joinBytes([[kind], ...[encodeText(service), encodeText(method), argument].map(prefixLength)]);
 }
-function encodeSubscription(service, argument, startIndex) {
-  const call = encodeCall(ActionKind.Subscribe, service, "authorize_subscription", argument);
+function encodeSubscription(service, argument, startIndex, kind = ActionKind.Subscribe) {
+  const call = encodeCall(kind, service, "authorize_subscription", argument);
   return joinBytes([call, encodeOption(startIndex, encodeUint)]);
 }
 function encodeOption(value, encodeValue) {
@@ -552,7 +556,7 @@ function computeRequestId(keys, group, { signer, delegation }, reference) {
 function readService(request) {
   const reader = new Reader(request.body.subarray(request.nonce.length));
   reader.readUint();
-  const hasCall = [ActionKind.Update, ActionKind.Query, ActionKind.Subscribe].includes(reader.readUint());
+  const hasCall = [ActionKind.Update, ActionKind.Query, ...SUBSCRIPTION_KINDS].includes(reader.readUint());
   return hasCall ? decodeText(reader.readBytes()) : void 0;
 }
 async function prepareRequest(keys, group, authentication, action, expiryMs, nonce = crypto.getRandomValues(new Uint8Array(16))) {
@@ -589,8 +593,16 @@ var AddedGroups = class {
    * @throws VerificationError if another group has certified another key.
    */
   async learnGroup(group, certifier, limits) {
-    if (group < this.exportedCount || this.entries.get(group)?.certifiers.has(certifier)) return true;
-    const key = await this.fetchFirstKey(group, certifier, limits).catch(() => void 0);
+    if (!this.isAdded(group) || this.entries.get(group)?.certifiers.has(certifier)) return true;
+    return this.addGroup(group, certifier, await this.fetchFirstKey(group, certifier, limits).catch(() => void 0));
+  }
+  /** Returns whether the exported keys lack `group`. */
+  isAdded(group) {
+    return group >= this.exportedCount;
+  }
+  /** As `learnGroup`, with the first `key` that `certifier` has certified for `group`. */
+  addGroup(group, certifier, key) {
+    if (!this.isAdded(group)) return true;
     if (typeof key !== "string") return false;
     const entry = this.entries.get(group) ?? { firstKey: key, certifiers: /* @__PURE__ */ new Set() };
     if (entry.firstKey !== key) {
@@ -672,6 +684,14 @@ var Exchange = class {
   chunks = [];
   bufferedBytes = 0;
   forwardAbort = () => this.close(this.signal?.reason);
+  /** Replaces the signal that closes the exchange. */
+  setSignal(signal) {
+    if (this.controller.signal.aborted) return;
+    this.signal?.removeEventListener("abort", this.forwardAbort);
+    this.signal = signal;
+    if (signal?.aborted) this.forwardAbort();
+    else signal?.addEventListener("abort", this.forwardAbort);
+  }
   /** Replaces the time at which the exchange fails. */
   setTimeout(timeoutMs) {
     clearTimeout(this.timer);
@@ -824,11 +844,14 @@ async function verifyCertificate(keys, group, header, leaf, leafIndex, reader) {
   await verifyHeader(keys, group, header, replyRoot);
 }
 async function verifyHeader(keys, group, { epoch, height, timeMs, details, streamRoot, signature }, replyRoot) {
+  const body = computeHash(Domain.Body, encodeUint(height), encodeUint(timeMs), replyRoot, details);
+  await verifyHeaderParts(keys, group, { epoch, streamRoot, signature }, body);
+}
+async function verifyHeaderParts(keys, group, { epoch, streamRoot, signature }, bodyDigest) {
   const trusted = keys.groups[group];
   if (!trusted) throw new RangeError(`group ${group} is not in the cluster keys`);
   if (epoch !== trusted.epoch) throw new EpochError(epoch, trusted.epoch);
-  const body = await computeHash(Domain.Body, encodeUint(height), encodeUint(timeMs), replyRoot, details);
-  const header = await computeHash(Domain.Header, body, streamRoot);
+  const header = await computeHash(Domain.Header, await bodyDigest, streamRoot);
   const statement = buildStatement(keys, Purpose.Header, group, epoch, header);
   const key = await crypto.subtle.importKey("raw", joinBytes([decodeHex(trusted.key)]), "Ed25519", false, ["verify"]);
   if (!await crypto.subtle.verify("Ed25519", key, joinBytes([signature]), statement)) {
@@ -898,8 +921,97 @@ async function followHandovers(keys, group, response, source) {
   }
 }
 
+// src/route_certificate.ts
+var ROUTE_PAGE_TAG = 125;
+var DEFAULT_CONTINUITY_BYTES = 4;
+function skipSourceGroup(certificate) {
+  return refuseMalformed(() => {
+    const reader = new Reader(certificate);
+    reader.readUint();
+    return Promise.resolve(certificate.subarray(reader.offset));
+  });
+}
+function verifyRouteCertificate(keys, group, hash, certificate) {
+  return refuseMalformed(async () => {
+    const reader = new Reader(certificate);
+    const [, epoch] = [reader.readUint(), reader.readUint(), reader.readFixed(32)];
+    const [signature, bodyDigest, groupCount] = [reader.readFixed(64), reader.readFixed(32), reader.readUint()];
+    const headProof = new Reader(certificate.subarray(reader.offset));
+    readDigests(reader);
+    const { destination, endIndex, accumulator, leaf } = await readStreamHead(reader);
+    const [index, messages, rangeProof] = [reader.readUint(), new Reader(reader.readBytes()), readDigests(reader)];
+    const [message, , frontier] = [messages.readBytes(), reader.readUint(), readDigests(reader)];
+    [messages, reader].forEach((part) => part.expectEnd());
+    const nodes = [await computeHash(Domain.StreamMessage, message), ...rangeProof];
+    if (encodeHex(await computeAccumulator(frontier, index, nodes, endIndex)) !== encodeHex(accumulator)) {
+      throw new VerificationError(`message ${index} does not match the accumulator of its stream`);
+    }
+    const streamRoot = await computeRoot(leaf, destination, groupCount, headProof);
+    await verifyHeaderParts(keys, group, { epoch, streamRoot, signature }, bodyDigest);
+    return findRoute(message, epoch, hash);
+  });
+}
+function readList(reader, readElement) {
+  const elements = [];
+  for (let count = reader.readUint(); count > 0; count--) elements.push(readElement());
+  return elements;
+}
+function readDigests(reader) {
+  return readList(reader, () => reader.readFixed(32));
+}
+async function readStreamHead(reader) {
+  const startOffset = reader.offset;
+  const [destination, endIndex] = [reader.readUint(), reader.readUint(), reader.readUint()];
+  const accumulator = reader.readFixed(32);
+  const continuityOffset = reader.offset;
+  reader.readUint();
+  if (reader.readByte() !== 0) reader.readUint();
+  if (reader.readByte() !== 0) {
+    reader.readUint();
+    reader.readFixed(12);
+  }
+  reader.readUint();
+  const continuity = reader.bytes.subarray(continuityOffset, reader.offset);
+  const isDefault = continuity.length === DEFAULT_CONTINUITY_BYTES && continuity.every((byte) => byte === 0);
+  const encoding = reader.bytes.subarray(startOffset, isDefault ? continuityOffset : reader.offset);
+  return { destination, endIndex, accumulator, leaf: await computeHash(Domain.StreamHead, encoding) };
+}
+async function computeAccumulator(frontier, startIndex, nodes, endIndex) {
+  const roots = [...frontier];
+  if (roots.length !== startIndex.toString(2).replaceAll("0", "").length) {
+    throw new VerificationError(`a frontier at index ${startIndex} cannot have ${roots.length} roots`);
+  }
+  let index = startIndex;
+  for (let node of nodes) {
+    if (index >= endIndex) throw new VerificationError(`the range proof exceeds end index ${endIndex}`);
+    let size = 1;
+    while (index > startIndex && index % (2 * size) === 0 && index + 2 * size <= endIndex) size *= 2;
+    for (let nodeIndex = index / size; nodeIndex % 2 === 1; nodeIndex = (nodeIndex - 1) / 2) {
+      node = await computeHash(Domain.MerkleNode, roots.pop(), node);
+    }
+    roots.push(node);
+    index += size;
+  }
+  if (index !== endIndex) throw new VerificationError(`the range proof ends at index ${index}; expected ${endIndex}`);
+  return computeHash(Domain.StreamAccumulator, encodeUint(endIndex), encodeUint(roots.length), ...roots);
+}
+function findRoute(message, expectedEpoch, hash) {
+  const reader = new Reader(message);
+  if (reader.readByte() !== ROUTE_PAGE_TAG) throw new VerificationError("the certified message is not a route page");
+  const [epoch] = [reader.readUint(), reader.readUint()];
+  if (epoch !== expectedEpoch) throw new EpochError(epoch, expectedEpoch);
+  const starts = readList(reader, () => ({ firstHash: reader.readUint64(), group: reader.readUint() }));
+  const endHash = reader.readUint64() + 1n;
+  const firstKeys = new Map(readList(reader, () => [reader.readUint(), encodeHex(reader.readFixed(32))]));
+  reader.expectEnd();
+  const route = starts.map((start, index) => ({ ...start, lastHash: (starts[index + 1]?.firstHash ?? endHash) - 1n })).find(({ firstHash, lastHash }) => firstHash <= hash && hash <= lastHash);
+  if (!route) throw new VerificationError(`the route page does not contain the name hash ${hash}`);
+  return { route, firstKey: firstKeys.get(route.group) };
+}
+
 // src/gateways.ts
 var DEFAULT_TIMEOUT_MS = 6e4;
+var DEFAULT_ATTEMPT_TIMEOUT_MS = 15e3;
 var INITIAL_BACKOFF_MS = 50;
 var MAX_BACKOFF_MS = 2e3;
 var MAX_RETRY_AFTER_MS = 5e3;
@@ -912,8 +1024,10 @@ var Gateways = class {
   index = 0;
   /** The groups whose last request has ended without a certified outcome. */
   failedGroups = /* @__PURE__ */ new Set();
+  /** The groups that have certified an outcome since a signal last ended one of their requests. */
+  answeredGroups = /* @__PURE__ */ new Set();
   async sendRequest(request, options) {
-    const { gateways, attemptTimeoutMs = 15e3 } = this.options;
+    const { gateways, attemptTimeoutMs = DEFAULT_ATTEMPT_TIMEOUT_MS } = this.options;
     const { signal, deadlineMs, prepareRead, isStreamed = false } = options;
     const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
     if (getRemainingMs() <= 0) {
@@ -929,6 +1043,7 @@ var Gateways = class {
       try {
         const outcome = await this.runAttempt(exchange, attempt, request, isStreamed);
         this.failedGroups.delete(request.group);
+        this.answeredGroups.add(request.group);
         if (!isStreamed || outcome.kind !== "replied") exchange.close();
         const isTransient = outcome.kind === "unknown" && (outcome.reason === "Overloaded" || prepareRead !== void 0 && outcome.reason === "Replayed");
         if (!isTransient) return { request, outcome, exchange, reportFault: (error2) => this.reportFault(index, error2) };
@@ -937,7 +1052,11 @@ var Gateways = class {
         exchange.close();
         error = cause instanceof Error ? cause : new Error(String(cause));
       }
-      if (signal?.aborted) throw new UnknownOutcomeError(request, error);
+      if (signal?.aborted) {
+        this.answeredGroups.delete(request.group);
+        if (attemptCount > 1) this.failedGroups.add(request.group);
+        throw new UnknownOutcomeError(request, error);
+      }
       this.reportFault(index, error);
       if (error instanceof GatewayError) {
         retryAfterMs = Math.max(retryAfterMs, Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS));
@@ -954,6 +1073,34 @@ var Gateways = class {
       if (delayMs > 0) retryAfterMs = 0;
       request = await prepareRead?.() ?? request;
     }
+  }
+  /**
+   * Returns the route that `group` has certified for `service`, if a gateway gets no answer from that group. It tries each
+   * gateway once at most.
+   */
+  async fetchRoute(group, service, limits) {
+    const { clusterKeys, gateways, attemptTimeoutMs = DEFAULT_ATTEMPT_TIMEOUT_MS } = this.options;
+    const [{ signal, deadlineMs }, firstIndex] = [limits, this.index];
+    for (let attemptCount = 0; attemptCount < gateways.length; attemptCount++) {
+      const index = (firstIndex + attemptCount) % gateways.length;
+      const timeoutMs = Math.min(attemptTimeoutMs, Math.ceil(deadlineMs - performance.now()));
+      if (timeoutMs <= 0) break;
+      const [exchange, attempt] = [new Exchange(signal), { gateway: gateways[index], timeoutMs, signal }];
+      exchange.setTimeout(timeoutMs);
+      try {
+        await exchange.postRequest(attempt.gateway, `/v1/routes?group=${group}&service=${service}`, new Uint8Array());
+        const certificate = await exchange.readBody();
+        if (certificate.length === 0) break;
+        await followHandovers(clusterKeys, group, await skipSourceGroup(certificate), attempt);
+        return await verifyRouteCertificate(clusterKeys, group, await computeNameHash(service), certificate);
+      } catch (cause) {
+        if (signal?.aborted) break;
+        this.reportFault(index, cause instanceof Error ? cause : new Error(String(cause)));
+      } finally {
+        exchange.close();
+      }
+    }
+    return void 0;
   }
   async runAttempt(exchange, attempt, request, isStreamed) {
     const path = `/v1/${isStreamed ? "subscriptions" : "requests"}?group=${request.group}`;
@@ -1072,6 +1219,9 @@ var Subscription = class {
   get serviceId() {
     return this.knownServiceId ?? 0;
   }
+  get isIndexUnbound() {
+    return this.knownServiceId === void 0 && this.nextIndex > 0;
+  }
   /** Ends the iteration and closes the connection. */
   close() {
     this.options.signal?.removeEventListener("abort", this.forwardAbort);
@@ -1081,7 +1231,9 @@ var Subscription = class {
   async start() {
     try {
       while (!this.lease)
-        this.lease = await this.acceptGrant(await this.requestGrant(this.index, this.controller.signal));
+        this.lease = await this.acceptGrant(
+          await this.requestGrant(this.index, this.controller.signal, this.isIndexUnbound)
+        );
       return this;
     } catch (error) {
       this.close();
@@ -1153,7 +1305,7 @@ var Subscription = class {
     for (; ; ) {
       if (hasFailed) await waitForDelay(RETRY_DELAY_MS * (0.5 + Math.random()), signal);
       if (signal.aborted) return void 0;
-      const response = await this.requestGrant(this.index, signal).catch((error) => {
+      const response = await this.requestGrant(this.index, signal, this.isIndexUnbound).catch((error) => {
         if (!isTemporaryFailure(error)) throw error;
       });
       const lease = response && await this.acceptGrant(response);
@@ -1163,10 +1315,11 @@ var Subscription = class {
   }
   /** Reports a gap before the backlog. Returns `undefined` if the service is new, so that it needs another grant. */
   async acceptGrant(response) {
-    const [{ leaseEndMs = 0, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
-    response.exchange.setTimeout(Math.max(leaseEndMs - response.timeMs, 0) + LEASE_MARGIN_MS);
+    const [{ leaseEndMs, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
+    response.exchange.setTimeout(Math.max((leaseEndMs ?? 0) - response.timeMs, 0) + LEASE_MARGIN_MS);
     const expectedIndex = this.index ?? backlog.firstIndex;
-    const isNewService = (this.knownServiceId ?? backlog.serviceId) !== backlog.serviceId;
+    const isAmbiguous = this.isIndexUnbound && leaseEndMs === void 0 && backlog.events.length === 0;
+    const isNewService = isAmbiguous || (this.knownServiceId ?? backlog.serviceId) !== backlog.serviceId;
     const previousCursor = [this.index, this.knownServiceId];
     [this.index, this.knownServiceId] = [isNewService ? 0 : backlog.firstIndex, backlog.serviceId];
     if (isNewService || this.index !== expectedIndex) {
@@ -1215,6 +1368,7 @@ function leavesKeyFree(outcome) {
 var MIN_REFERENCE_BYTES = 16 + 1 + 32;
 var MAX_DELEGATION_LIFETIME_MS = 90 * 864e5;
 var STEP_TIMEOUT_DIVISOR = 4;
+var FIRST_CHECK_DELAY_MS = 250;
 var LAST_HOP_DIVISOR = 8;
 var Client = class {
   gateways;
@@ -1246,7 +1400,7 @@ var Client = class {
   /** Runs an update method at most once, and returns its certified reply. */
   async update(call, options = {}) {
     const limits = this.createLimits(options);
-    const operation = await this.describeUpdate(call, options.idempotencyKey, limits);
+    const operation = { ...await this.describeUpdate(call, options.idempotencyKey, limits), service: call.service };
     const { request, outcome } = await this.runOperation(operation, { ...limits, onPrepared: options.onPrepared });
     return decodeReply(request, outcome, call.reply);
   }
@@ -1261,8 +1415,9 @@ var Client = class {
    * and the subscription then has every later event. If it does not, that is a `RejectedError`, here or in the iteration.
    */
   subscribe(service, event, options = {}) {
-    const requestGrant = async (startIndex, signal) => {
-      const action = encodeSubscription(service, encodeCbor(options.argument ?? []), startIndex);
+    const requestGrant = async (startIndex, signal, isIndexUnbound) => {
+      const kind = isIndexUnbound ? ActionKind.SubscribeWithoutServiceId : ActionKind.Subscribe;
+      const action = encodeSubscription(service, encodeCbor(options.argument ?? []), startIndex, kind);
       const { request, outcome, ...response } = await this.runRead(service, action, { ...options, signal });
       return { ...response, group: outcome.group, timeMs: outcome.timeMs, value: getReplyValue(request, outcome) };
     };
@@ -1316,7 +1471,7 @@ var Client = class {
   async runRead(service, action, options) {
     const [limits, isSigned] = [this.createLimits(options), !options.isAnonymous && !!this.options.signer];
     const group = await this.routes.routeService(service);
-    if (this.gateways.failedGroups.has(group) || group === await routeService(this.options.clusterKeys, service)) {
+    if (this.gateways.failedGroups.has(group)) {
       return this.runOperation({ group: await this.findGroup(service, limits), action, isSigned }, limits);
     }
     const [operation, readController, checkController] = [
@@ -1326,25 +1481,30 @@ var Client = class {
     ];
     let nextGroup;
     const abortStaleRead = async () => {
-      const checkedGroup = operation.group;
-      const host = await this.checkRoute(service, checkedGroup, { ...limits, signal: checkController.signal });
-      if (host === operation.group || host === checkedGroup || checkController.signal.aborted) return;
-      nextGroup = host;
+      const [{ signal }, stepMs] = [checkController, this.timeoutMs / STEP_TIMEOUT_DIVISOR];
+      let delayMs = this.gateways.answeredGroups.has(group) ? stepMs : Math.min(stepMs, FIRST_CHECK_DELAY_MS);
+      for (; nextGroup === void 0; delayMs = stepMs) {
+        await waitForDelay(delayMs, signal);
+        if (signal.aborted) return;
+        const checkedGroup = operation.group;
+        const host = await this.checkRoute(service, checkedGroup, { ...limits, signal });
+        if (host !== operation.group && host !== checkedGroup && !signal.aborted) nextGroup = host;
+      }
       readController.abort();
     };
-    const timer = setTimeout(
-      () => void abortStaleRead().catch((error) => readController.abort(error)),
-      this.timeoutMs / STEP_TIMEOUT_DIVISOR
-    );
-    const signal = AbortSignal.any([readController.signal, ...limits.signal ? [limits.signal] : []]);
+    abortStaleRead().catch((error) => readController.abort(error));
+    const forwardAbort = () => readController.abort(limits.signal?.reason);
+    if (limits.signal?.aborted) forwardAbort();
+    limits.signal?.addEventListener("abort", forwardAbort);
     try {
-      const response = await this.runOperation(operation, { ...limits, signal });
+      const response = await this.runOperation(operation, { ...limits, signal: readController.signal });
+      response.exchange.setSignal(limits.signal);
       if (nextGroup === void 0) return response;
       response.exchange.close();
     } catch (error) {
       if (nextGroup === void 0) throw error;
     } finally {
-      clearTimeout(timer);
+      limits.signal?.removeEventListener("abort", forwardAbort);
       checkController.abort();
     }
     return this.runOperation({ group: nextGroup, action, isSigned }, limits);
@@ -1355,27 +1515,35 @@ var Client = class {
     return this.gateways.failedGroups.has(group) ? this.checkRoute(service, group, limits) : group;
   }
   /**
-   * Returns the group for `service`. A `group` that has failed cannot report that the service has left it, so the client
-   * follows the routes from the group to which the name hashes. The learned route stays unless they end at another group.
+   * Returns the group for `service` instead of `group`, which may be unable to report that the service has left it. If `group`
+   * has answered or failed, the client follows the routes from the group to which the name hashes. The learned route
+   * stays unless they pass `group` or end at a host.
    */
   async checkRoute(service, group, operationLimits) {
-    const keys = this.options.clusterKeys;
+    const [keys, { answeredGroups, failedGroups }] = [this.options.clusterKeys, this.gateways];
     const action = encodeCall(ActionKind.Query, service, "authorize_subscription", new Uint8Array());
-    const limits = this.createStepLimits(operationLimits);
-    let host = await routeService(keys, service);
-    for (let hopCount = 0; host !== group && hopCount < keys.groups.length; hopCount++) {
+    const [limits, visitedGroups] = [this.createStepLimits(operationLimits), /* @__PURE__ */ new Set()];
+    let host = answeredGroups.has(group) || failedGroups.has(group) ? await routeService(keys, service) : group;
+    let isHosted = false;
+    while (!visitedGroups.has(host)) {
+      visitedGroups.add(host);
+      const certified = await this.gateways.fetchRoute(host, service, limits);
+      if (certified && this.addedGroups.addGroup(certified.route.group, host, certified.firstKey)) {
+        this.routes.learnRoute(host, certified.route);
+        host = certified.route.group;
+        continue;
+      }
+      if (host === group) break;
       const probe = await prepareRequest(keys, host, void 0, action, 0);
       const outcome = (await this.gateways.sendRequest(probe, limits).catch(() => void 0))?.outcome;
-      if (!outcome) break;
-      if (outcome.kind !== "moved") {
-        const hash = await computeNameHash(service);
-        this.routes.learnRoute(group, { group: host, firstHash: hash, lastHash: hash });
-        return host;
-      }
-      if (!await this.addedGroups.learnGroup(outcome.route.group, host, limits)) break;
+      isHosted = outcome !== void 0 && outcome.kind !== "moved";
+      if (outcome?.kind !== "moved" || !await this.learnRoute(outcome, limits)) break;
       host = outcome.route.group;
     }
-    return group;
+    if (host === group || !(isHosted || visitedGroups.has(group))) return group;
+    const hash = await computeNameHash(service);
+    this.routes.learnRoute(group, { group: host, firstHash: hash, lastHash: hash });
+    return host;
   }
   computeExpiryMs(group) {
     const { clusterKeys, requestLifetimeMs = 3e4 } = this.options;
@@ -1428,10 +1596,15 @@ var Client = class {
     const [kind, signRequest] = [operation.action[0], () => this.signOperation(operation)];
     const [prepareRead, isStreamed] = [
       kind === ActionKind.Update ? void 0 : signRequest,
-      kind === ActionKind.Subscribe
+      SUBSCRIPTION_KINDS.includes(kind)
     ];
     const hopDeadlineMs = limits.deadlineMs - this.timeoutMs / LAST_HOP_DIVISOR;
     for (let hopCount = 0; ; hopCount++) {
+      const { answeredGroups, failedGroups } = this.gateways;
+      const isChecked = hopCount === 0 && failedGroups.has(operation.group);
+      if (operation.service !== void 0 && !answeredGroups.has(operation.group) && !isChecked) {
+        operation.group = await this.checkRoute(operation.service, operation.group, limits);
+      }
       const request = await signRequest();
       await onPrepared?.(request);
       const response = await this.gateways.sendRequest(request, { ...limits, prepareRead, isStreamed });
@@ -1454,6 +1627,11 @@ var Client = class {
   async learnRequestGroup(request, limits) {
     if (this.ownRequests.has(request)) return;
     try {
+      const service = this.addedGroups.isAdded(request.group) ? readService(request) : void 0;
+      if (service !== void 0) {
+        const slotGroup = await routeService(this.options.clusterKeys, service);
+        if (await this.checkRoute(service, slotGroup, limits) === request.group) return;
+      }
       if (await this.addedGroups.learnStoredGroup(request, limits)) return;
     } catch (error) {
       throw new UnknownOutcomeError(request, error);
