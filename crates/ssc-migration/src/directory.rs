@@ -12,15 +12,18 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use ssc_client::replace_file;
 use ssc_consensus::{BlockId, Lock};
-use ssc_node::{DirectoryVersion, build_backup_name, read_directory_version, retry_while_held, write_version_marker};
-use ssc_store::{OsFileSystem, ScratchFileSystem, read_state_file};
+use ssc_node::{
+    DirectoryVersion, build_backup_name, is_marker_name, read_directory_version, retry_while_held, write_version_marker,
+};
+use ssc_store::{
+    OsFileSystem, ScratchFileSystem, is_blob_name, is_log_name, is_spare_name, is_unfinished_name, read_state_file,
+};
 use ssc_types::{Bytes, CheckpointId, Digest, PROTOCOL_VERSION, codec};
 use tempfile::TempDir;
 
 use crate::release::Release;
 use crate::version1::{
-    BLOB_PREFIX, LOG_PREFIX, LogRecord, PARTIAL_BLOB_PREFIX, POINTER_NAME, encode_frozen_pointer, read_log,
-    read_pointer,
+    BLOB_PREFIX, LogRecord, PARTIAL_BLOB_PREFIX, POINTER_NAME, encode_frozen_pointer, read_log, read_pointer,
 };
 
 const WORK_PREFIX: &str = "migration-work-";
@@ -47,9 +50,15 @@ fn list_files(path: &Path) -> Result<Vec<String>> {
 
 /// Returns whether a replica or a migration of any version writes a file with `name`. No step removes another file.
 fn is_replica_file(name: &str) -> bool {
-    let prefixes = [BLOB_PREFIX, PARTIAL_BLOB_PREFIX, LOG_PREFIX, "spare-", "temporary-", "protocol-", ".tmp"];
+    // An interrupted `replace_file` leaves such a file.
+    let is_temporary = name
+        .strip_prefix(".tmp")
+        .is_some_and(|suffix| suffix.len() == 6 && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric()));
     [POINTER_NAME, MIGRATION_BLOCK_NAME, "syncing", "diverged"].contains(&name)
-        || prefixes.iter().any(|prefix| name.starts_with(prefix))
+        || is_temporary
+        || [is_blob, is_unfinished_name, is_log_name, is_spare_name, is_marker_name]
+            .iter()
+            .any(|is_match| is_match(name))
 }
 
 /// Durably links the files of `source` whose names pass `is_included` into `target`. It follows symbolic links.
@@ -80,7 +89,7 @@ pub fn link_blobs(source: &Path, target: &Path) -> Result<()> {
 }
 
 pub fn is_blob(name: &str) -> bool {
-    name.starts_with(BLOB_PREFIX)
+    is_blob_name(name)
 }
 
 /// Removes the directory at `path` with its content, if it exists.
@@ -248,7 +257,7 @@ impl DataDirectory {
         let Some(block) = self.read_migration_block()? else { return Ok(()) };
         if self.read_new_log()?.0.len() > 1 {
             remove_directory(&self.build_votes_path(block))?;
-            link_files(&self.path, &self.build_votes_path(block), |name| name.starts_with(LOG_PREFIX))?;
+            link_files(&self.path, &self.build_votes_path(block), is_log_name)?;
             self.sync_names()?;
         }
         Ok(())
@@ -258,10 +267,7 @@ impl DataDirectory {
     pub fn restore_votes(&self, block: BlockId, target: &Path) -> Result<()> {
         if self.build_votes_path(block).try_exists()? {
             let names = list_files(target)?;
-            names
-                .iter()
-                .filter(|name| name.starts_with(LOG_PREFIX))
-                .try_for_each(|name| fs::remove_file(target.join(name)))?;
+            names.iter().filter(|name| is_log_name(name)).try_for_each(|name| fs::remove_file(target.join(name)))?;
             link_files(&self.build_votes_path(block), target, |_| true)?;
         }
         Ok(())
@@ -301,18 +307,24 @@ mod tests {
     fn migration_and_its_cancellation_keep_foreign_files() {
         let [data, converted] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let read_file = |name: &str| fs::read_to_string(data.path().join(name)).ok();
-        for (name, content) in [(POINTER_NAME, "\x01\0\0\0"), ("state-old", "old"), ("0.1.key", "key")] {
+        let [old_name, new_name] = [1, 2].map(|byte| format!("{BLOB_PREFIX}{}", Digest([byte; 32])));
+        let foreign_names =
+            ["0.1.key", "log-1.txt", "state-notes", "partial-notes", "spare-key", "protocol-notes", ".tmp-notes"];
+        let files = [(POINTER_NAME, "\x01\0\0\0"), (&old_name, "old")];
+        for (name, content) in files.into_iter().chain(foreign_names.map(|name| (name, name))) {
             fs::write(data.path().join(name), content).unwrap();
         }
-        fs::write(converted.path().join("state-new"), "new").unwrap();
+        fs::write(converted.path().join(&new_name), "new").unwrap();
         let directory = DataDirectory::open(data.path().into(), None).unwrap();
         directory.freeze_files().unwrap();
         directory.install_files(converted.path()).unwrap();
-        let names = ["state-old", "state-new", "0.1.key", "notes.txt"];
-        assert_eq!(names.map(read_file), [None, Some("new".into()), Some("key".into()), None]);
+        let names = [&old_name, &new_name, "log-notes.txt"];
+        assert_eq!(names.map(read_file), [None, Some("new".into()), None]);
+        assert_eq!(foreign_names.map(read_file), foreign_names.map(|name| Some(name.into())));
 
-        fs::write(data.path().join("notes.txt"), "notes").unwrap();
+        fs::write(data.path().join("log-notes.txt"), "notes").unwrap();
         directory.restore_backup().unwrap();
-        assert_eq!(names.map(read_file), [Some("old".into()), None, Some("key".into()), Some("notes".into())]);
+        assert_eq!(names.map(read_file), [Some("old".into()), None, Some("notes".into())]);
+        assert_eq!(foreign_names.map(read_file), foreign_names.map(|name| Some(name.into())));
     }
 }

@@ -17,7 +17,6 @@ use crate::release::Release;
 pub const POINTER_NAME: &str = "checkpoint";
 pub const BLOB_PREFIX: &str = "state-";
 pub const PARTIAL_BLOB_PREFIX: &str = "partial-";
-pub const LOG_PREFIX: &str = "log-";
 
 #[derive(Serialize, Deserialize)]
 pub struct LogOwner {

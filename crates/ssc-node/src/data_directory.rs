@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ssc_store::{FileSystem, Log, LogSettings, MemoryFileSystem, OsFileSystem};
+use ssc_store::{FileSystem, Log, LogSettings, MemoryFileSystem, OsFileSystem, is_blob_name, is_log_name};
 use ssc_types::{Header, PROTOCOL_VERSION};
 
 /// The marker of the release with protocol version 2.
@@ -45,6 +45,14 @@ fn build_marker_name() -> String {
     format!("{MARKER_PREFIX}{PROTOCOL_VERSION}-{:016x}", get_execution_fingerprint())
 }
 
+/// Returns whether `name` is the version marker of any build.
+pub fn is_marker_name(name: &str) -> bool {
+    let fields = name.strip_prefix(MARKER_PREFIX).and_then(|suffix| suffix.split_once('-'));
+    fields.is_some_and(|(version, fingerprint)| {
+        version.parse::<u32>().is_ok() && <[u8; 8] as hex::FromHex>::from_hex(fingerprint).is_ok()
+    })
+}
+
 /// Returns the version of the data directory at `path`.
 pub fn read_directory_version(path: &Path) -> io::Result<DirectoryVersion> {
     let entries = match fs::read_dir(path) {
@@ -54,7 +62,7 @@ pub fn read_directory_version(path: &Path) -> io::Result<DirectoryVersion> {
     let mut names = Vec::new();
     for entry in entries {
         let name = entry?.file_name().to_string_lossy().into_owned();
-        if name.starts_with(MARKER_PREFIX) {
+        if is_marker_name(&name) {
             return Ok(if name == build_marker_name() {
                 DirectoryVersion::Current
             } else if name == VERSION_2_MARKER_NAME {
@@ -63,7 +71,7 @@ pub fn read_directory_version(path: &Path) -> io::Result<DirectoryVersion> {
                 DirectoryVersion::Other(name)
             });
         }
-        if name == "checkpoint" || name.starts_with("log-") {
+        if name == "checkpoint" || is_log_name(&name) {
             names.push(name);
         }
     }
@@ -144,7 +152,7 @@ pub(crate) fn archive_abandoned_history(path: &Path, height: ssc_types::Height) 
     let archive = open_data_directory(&path.join(&archive_name))?;
     // The names are sorted, so a crash leaves either the newest certificate, which repeats this step, or unused files.
     for name in file_system.list_files()? {
-        if name == "checkpoint" || name.starts_with("log-") || name.starts_with("state-") {
+        if name == "checkpoint" || is_log_name(&name) || is_blob_name(&name) {
             fs::rename(path.join(&name), path.join(&archive_name).join(&name))?;
         }
     }
@@ -186,6 +194,18 @@ impl MigrationBackup {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn foreign_files_have_no_version_and_stay_out_of_an_abandoned_history() {
+        let directory = tempfile::tempdir().unwrap();
+        let foreign_paths = ["log-notes", "state-notes", "protocol-notes"].map(|name| directory.path().join(name));
+        foreign_paths.iter().for_each(|path| fs::write(path, "notes").unwrap());
+        assert_eq!(read_directory_version(directory.path()).unwrap(), DirectoryVersion::Empty);
+        fs::write(directory.path().join("log-0000000000000001"), "").unwrap();
+        archive_abandoned_history(directory.path(), 1).unwrap();
+        assert!(directory.path().join("abandoned-1/log-0000000000000001").exists());
+        assert!(foreign_paths.iter().all(|path| path.exists()));
+    }
 
     #[test]
     fn directory_of_the_same_version_with_other_execution_rules_is_refused() {

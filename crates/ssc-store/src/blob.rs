@@ -43,6 +43,16 @@ pub(crate) fn parse_digest(name: &str, prefix: &str) -> Option<Digest> {
     name.strip_prefix(prefix)?.parse().ok()
 }
 
+/// Returns whether `name` is that of a complete table or manifest.
+pub fn is_blob_name(name: &str) -> bool {
+    parse_digest(name, BLOB_PREFIX).is_some()
+}
+
+/// Returns whether `name` is that of a table or manifest that is being fetched, or of the output of a running job.
+pub fn is_unfinished_name(name: &str) -> bool {
+    parse_digest(name, PARTIAL_PREFIX).is_some() || name.starts_with(TEMPORARY_PREFIX)
+}
+
 /// Deletes the complete and the partial blobs that are not in `live_blobs`.
 pub(crate) fn remove_unlisted_blobs(directory: &Directory, live_blobs: &BTreeSet<Digest>) -> Result<(), StoreError> {
     for name in directory.list_files()? {

@@ -18,12 +18,15 @@ mod table;
 mod tree;
 
 pub use archive::{OpenStateFile, StateFile, select_checkpoint};
+pub use blob::{is_blob_name, is_unfinished_name};
 pub use checkpoint::{SYNC_MARKER_NAME, has_readable_checkpoint, read_sync_target};
 pub use error::StoreError;
 pub use file_system::{
     DiskSpace, File, FileSystem, LockedFile, MemoryFileSystem, MemorySnapshot, OsFileSystem, ScratchFileSystem,
 };
-pub use log::{Log, LogJob, LogJobResult, LogPosition, LogRecovery, LogSettings, MAX_RECORD_BYTES};
+pub use log::{
+    Log, LogJob, LogJobResult, LogPosition, LogRecovery, LogSettings, MAX_RECORD_BYTES, is_log_name, is_spare_name,
+};
 pub use sync::{BlobPart, ServeJob, StateSync, SyncJob, SyncJobResult, SyncRequest, SyncResponse, SyncSettings};
 pub use tree::{
     BlockInfo, BlockSummary, CheckpointBacklog, RecordedWrite, SizeScale, StateEntry, StateTree, TreeJob,

@@ -20,7 +20,9 @@ use bytes::Bytes;
 use format::{RECORD_HEADER_BYTES, RecordHeader, RecordKind, SEGMENT_HEADER_BYTES, compute_record_size, decode_record};
 pub use job::{LogJob, LogJobResult};
 use job::{Output, Task};
+pub use recovery::is_log_name;
 use segment::Segment;
+pub use segment::is_spare_name;
 
 use crate::file_system::{Directory, NamedFile};
 use crate::{FileSystem, StoreError};

@@ -10,7 +10,7 @@ use super::format::{
     decode_segment_header,
 };
 use super::segment::{
-    SPARE_PREFIX, Segment, format_segment_name, parse_segment_name, prepare_segment, read_segment, write_zeros,
+    Segment, format_segment_name, is_spare_name, parse_segment_name, prepare_segment, read_segment, write_zeros,
 };
 use super::{LogPosition, LogRecovery, LogSettings};
 use crate::StoreError;
@@ -43,6 +43,11 @@ struct LoadedSegment {
     unreadable_pages: Vec<Range<usize>>,
 }
 
+/// Returns whether `name` is that of a segment of the log, or of its damage marker.
+pub fn is_log_name(name: &str) -> bool {
+    name == DAMAGE_MARKER_NAME || parse_segment_name(name).is_some()
+}
+
 pub(super) fn recover_log(
     directory: &Directory,
     settings: &LogSettings,
@@ -71,7 +76,7 @@ pub(super) fn recover_log(
 
     for name in &names {
         let is_after_end = parse_segment_name(name).is_some_and(|sequence| sequence > end.segment);
-        if is_after_end || name.starts_with(SPARE_PREFIX) {
+        if is_after_end || is_spare_name(name) {
             directory.remove_file(name)?;
         }
     }

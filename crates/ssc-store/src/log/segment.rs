@@ -7,7 +7,7 @@ use crate::StoreError;
 use crate::file_system::{Directory, NamedFile, SYNC_INTERVAL_BYTES};
 
 /// The prefix of segments that are being prepared or wait for recycling. They are not part of the log.
-pub(super) const SPARE_PREFIX: &str = "spare-";
+const SPARE_PREFIX: &str = "spare-";
 /// The unit in which the kernel reads a file.
 const PAGE_BYTES: usize = 4096;
 /// A segment may have this many unreadable pages, and one in this many.
@@ -33,6 +33,12 @@ pub(super) fn parse_segment_name(name: &str) -> Option<u64> {
 
 pub(super) fn format_spare_name(sequence: u64) -> String {
     format!("{SPARE_PREFIX}{sequence:016x}")
+}
+
+/// Returns whether `name` is that of a segment that is being prepared or waits for recycling.
+pub fn is_spare_name(name: &str) -> bool {
+    let sequence = name.strip_prefix(SPARE_PREFIX).and_then(|text| u64::from_str_radix(text, 16).ok());
+    sequence.is_some_and(|sequence| format_spare_name(sequence) == name)
 }
 
 /// Returns the contents of a segment, with zeros for its unreadable pages, and the ranges of those pages.
