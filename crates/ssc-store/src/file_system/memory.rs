@@ -299,6 +299,10 @@ impl FileSystem for MemoryFileSystem {
         Ok(())
     }
 
+    fn measure_available_bytes(&self) -> Option<u64> {
+        Some(self.measure_space(0).ok()??.available_bytes)
+    }
+
     fn measure_space(&self, _: u64) -> io::Result<Option<DiskSpace>> {
         let disk = lock(&self.0);
         let (used_bytes, file_count) = (disk.get_used_bytes(), disk.names.len() as u64);

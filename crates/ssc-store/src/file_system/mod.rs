@@ -50,6 +50,11 @@ pub trait FileSystem: Send + Sync {
     fn measure_space(&self, _required_bytes: u64) -> io::Result<Option<DiskSpace>> {
         Ok(None)
     }
+
+    /// Returns only [`DiskSpace::available_bytes`], in constant time, or `None` if it is unknown.
+    fn measure_available_bytes(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// An open file.

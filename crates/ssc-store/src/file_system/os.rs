@@ -51,9 +51,13 @@ impl OsFileSystem {
             }
             space.file_count += 1;
         }
+        Ok(self.read_available_bytes()?.map(|available_bytes| DiskSpace { available_bytes, ..space }))
+    }
+
+    /// Returns `None` if the file system has no size.
+    fn read_available_bytes(&self) -> io::Result<Option<u64>> {
         let disk = rustix::fs::fstatvfs(&*self.directory)?;
-        space.available_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
-        Ok((disk.f_blocks > 0).then_some(space))
+        Ok((disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize)))
     }
 }
 
@@ -101,6 +105,10 @@ impl FileSystem for OsFileSystem {
 
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all()
+    }
+
+    fn measure_available_bytes(&self) -> Option<u64> {
+        self.read_available_bytes().ok()?
     }
 
     fn measure_space(&self, required_bytes: u64) -> io::Result<Option<DiskSpace>> {

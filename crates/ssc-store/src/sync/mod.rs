@@ -50,7 +50,8 @@ pub struct SyncSettings {
     pub max_active_files: usize,
     /// No requests are sent while this many received bytes wait for the disk.
     pub max_buffered_bytes: usize,
-    /// Once this many bytes are stored, the sync deletes the files of the local checkpoint that the target lacks.
+    /// Once this many bytes are stored, the sync deletes the files of the local checkpoint that the target lacks. A disk
+    /// with little available space lowers it.
     pub max_duplicate_bytes: u64,
     /// After this delay, a peer with nothing else to send is asked for a part that another peer owes.
     pub hedging_delay: Duration,
@@ -129,9 +130,14 @@ impl StateSync {
     pub fn new(
         file_system: Arc<dyn FileSystem>,
         target: CheckpointId,
-        settings: SyncSettings,
+        mut settings: SyncSettings,
         limits: &Limits,
     ) -> Self {
+        // The buffered chunks are written before the deletion, and the log and the local merges need space too.
+        if let Some(available_bytes) = file_system.measure_available_bytes() {
+            let spare_bytes = available_bytes.saturating_sub(settings.max_buffered_bytes as u64) / 2;
+            settings.max_duplicate_bytes = settings.max_duplicate_bytes.min(spare_bytes);
+        }
         Self {
             directory: Directory(file_system),
             settings,

@@ -148,6 +148,21 @@ fn restarted_sync_keeps_what_it_has_fetched() {
 }
 
 #[test]
+fn sync_finishes_on_a_disk_without_space_for_both_checkpoints() {
+    for available_percent in [5, 20, 50, 90] {
+        let (mut source, file_system) = (create_large_source(3000), create_large_source(3000).file_system);
+        (0..100).for_each(|_| drop(overwrite_keys(&mut source, 3000, 40)));
+        let table_bytes = source.tree.get_statistics().table_bytes;
+        let size_bytes = file_system.get_used_bytes().max(table_bytes) + table_bytes * available_percent / 100;
+        file_system.set_capacity(Some(size_bytes));
+        file_system.set_reported_size(Some(size_bytes));
+        let mut sync = start_scaled_sync(&file_system, &source);
+        Network::new(&HONEST_PEERS, 0).complete_sync(&mut sync, &mut source);
+        assert_eq!(open_replica(&file_system).tree.get_durable_checkpoint(), source.tree.get_durable_checkpoint());
+    }
+}
+
+#[test]
 fn files_that_are_resumed_after_a_failed_fsync_survive_a_power_loss() {
     let mut source = create_large_source(300);
     for failure_tick in 0.. {
