@@ -22,6 +22,8 @@ const ERROR_REPLY_PREFIX: &[u8] = b"\xa1\x63Err";
 const MAX_CAUSE_BYTES: usize = 256;
 /// The distinct causes that a block logs per service and kind.
 const MAX_CAUSE_COUNT: usize = 8;
+/// A stored response up to this size is always read. The message of a panic is shorter.
+const MAX_SMALL_RESPONSE_BYTES: u64 = 2048;
 /// A service may handle its refusals, so they must not displace its own lines from the log.
 const REFUSAL_LOG_INTERVAL_MS: u64 = 1000;
 
@@ -133,6 +135,8 @@ impl BlockContext<'_> {
 
     /// Reports the errors in the responses that a transaction has dropped after they arrived, or left unread at the end
     /// of the invocation. Returns the number of rejections and failures.
+    ///
+    /// It reads no more large responses than the transaction could have taken itself. Each further one counts as an error.
     pub fn report_unread_responses(
         &mut self,
         name: &ServiceName,
@@ -140,13 +144,19 @@ impl BlockContext<'_> {
         slots: &Slots,
         is_ended: bool,
     ) -> Result<u64, StateError> {
-        let mut failure_count = 0;
+        let (mut failure_count, mut unchecked_count) = (0, 0);
+        let mut remaining_bytes = self.registry.limits.max_transaction_fuel / DATA_BYTE_FUEL;
         for slot in slots.entries.iter().filter(|slot| is_ended || slot.is_dropped) {
             let stored_outcome;
             let outcome = match &slot.state {
                 SlotState::Outcome(outcome) => outcome,
                 SlotState::ShortReply(value) => &CallOutcome::Replied(value.to_vec().into()),
+                SlotState::StoredOutcome { bytes } if *bytes > remaining_bytes.max(MAX_SMALL_RESPONSE_BYTES) => {
+                    unchecked_count += 1;
+                    continue;
+                }
                 SlotState::StoredOutcome { bytes: bytes @ 1.. } => {
+                    remaining_bytes = remaining_bytes.saturating_sub(*bytes);
                     self.charge_fuel(STATE_ENTRY_FUEL + bytes * DATA_BYTE_FUEL);
                     let blob_key = build_blob_key(key, slot.handle);
                     stored_outcome = decode_record(&blob_key, &read_required(self.tree, &blob_key)?)?;
@@ -158,6 +168,10 @@ impl BlockContext<'_> {
                 failure_count += u64::from(!matches!(outcome, CallOutcome::Replied(_)));
                 self.report_errors(name, key.service_id, ErrorKind::DiscardedError, cause, 1);
             }
+        }
+        if unchecked_count > 0 {
+            let cause = "may be an error: the dropped replies exceed max_transaction_fuel bytes, and were not read";
+            self.report_errors(name, key.service_id, ErrorKind::DiscardedError, cause.into(), unchecked_count);
         }
         self.output.statistics.failed_one_way_call_count += failure_count;
         Ok(failure_count)

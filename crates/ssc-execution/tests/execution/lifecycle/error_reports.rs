@@ -93,6 +93,25 @@ fn unread_errors_are_reported_whenever_the_call_is_dropped() {
 }
 
 #[test]
+fn transaction_that_drops_large_replies_reads_only_as_many_as_its_fuel_covers() {
+    const MAX_FUEL: u64 = 2_000_000;
+    let mut cluster = Cluster::new(1, Limits { max_transaction_fuel: MAX_FUEL, ..build_limits() });
+    let [caller, callee] = ["dev/caller", "dev/callee"].map(String::from);
+    let callee_text = r#"(module (import "ssc" "reply" (func $reply (param i32 i32 i32))) (memory (export "memory") 2)
+        (func (export "ssc_update_ship_order") (call $reply (i32.const 0) (i32.const 100000) (i32.const 0))))"#;
+    cluster.deploy_services(std::slice::from_ref(&caller), ORDERS_V1, ());
+    cluster.deploy_services(std::slice::from_ref(&callee), wat::parse_str(callee_text).unwrap().leak(), ());
+    for (call_count, expected_error_count) in [(20, 0), (100, 80)] {
+        cluster.call_update::<()>(&caller, "drop_calls", (&callee, vec![2; call_count], Some(3_000)));
+        let fuel_used = cluster.groups[0].statistics.fuel_used;
+        assert!((MAX_FUEL..2 * MAX_FUEL).contains(&fuel_used), "{call_count} dropped replies took {fuel_used} fuel");
+        assert_eq!(cluster.describe_service(&caller).errors.discarded_error_count, expected_error_count);
+    }
+    assert_logged(&mut cluster, &caller, "(80 now, 80 in total): may be an error");
+    cluster.finish_test();
+}
+
+#[test]
 fn calls_that_wait_for_credit_arrive_once_or_time_out() {
     let limits = Limits { callee_credit_count: 100, max_credit_waiter_count: 100, ..build_limits() };
     let (mut cluster, [caller, callee]) = start_pair(limits);
