@@ -9,8 +9,9 @@
 **Fix.** Each fragment of such a handoff is either unacknowledged in the source or inducted in the destination. So the source retains the unacknowledged ones at the
 repair, and the destination keeps its incomplete message until the retransmissions end (`moving/migrated_handoff.rs`).
 
-**Test.** `destination_gets_the_rest_of_its_batch_from_any_acknowledged_and_inducted_position` in `ssc-execution` covers the division and the reassembly. The
-script of the tester covers the whole case with real processes.
+**Test.** `destination_gets_the_rest_of_its_batch_from_any_acknowledged_and_inducted_position` in `ssc-execution` covers the division and the reassembly.
+`repair_keeps_a_service_whose_handoff_version_2_has_sent` covers the whole case, on groups whose migration block deletes the tables that version 2 lacks. It fails
+if the source retains nothing, and if the destination keeps no prefix.
 
 **Cost.** One more kind of message, and a copy of those fragments in each group during such a repair.
 

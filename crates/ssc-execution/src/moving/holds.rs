@@ -6,6 +6,9 @@
 //!
 //! A caller may move again while a hold has its calls. A handoff raises the sequence numbers of its destination, so the IDs of the
 //! holds of a caller increase. Each keeps only the calls that were made after its start, and the fences of later ones.
+//!
+//! After a rollback across a move, routes can form a cycle, in which each refresh holds a fence that it or another one awaits. So a
+//! repeated fence of a refresh has a *probe*, which no hold stops. It is answered only after [`MAX_HOP_COUNT`] hops.
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{GroupId, HashRanges, StateError, StateWrite, Timestamp};
@@ -13,7 +16,7 @@ use ssc_types::{GroupId, HashRanges, StateError, StateWrite, Timestamp};
 use super::arriving_calls::clear_arriving_calls;
 use super::build_prefix_end;
 use super::messages::{MoveMessage, send_move_message};
-use super::routes::{MAX_HOP_COUNT, RoutedCall, dispatch_routed_call, set_routes};
+use super::routes::{MAX_HOP_COUNT, RoutedCall, dispatch_routed_call, route_call, set_routes};
 use super::trust::{exchange_successors, may_speak_for};
 use crate::call_deferral::delay_fence;
 use crate::context::BlockContext;
@@ -25,6 +28,8 @@ const FENCE_INTERVAL_MS: u64 = 5_000;
 const MAX_FENCE_INTERVAL_MS: u64 = 60_000;
 /// A hold that is older probably waits for an outage or a pause.
 const OVERDUE_HOLD_AGE_MS: u64 = 1_000;
+/// The first `hop_count` of a probe, which tells it from a fence.
+const PROBE_HOP_OFFSET: u32 = 2 * MAX_HOP_COUNT;
 
 /// Why calls are held.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +139,10 @@ fn send_fence(context: &mut BlockContext, hold_id: u64, mut hold: Hold) {
     if hold.fence_interval_ms == FENCE_INTERVAL_MS || !context.state.counters.unavailable_groups.contains(&hold.peer) {
         let (callers, callees) = (hold.get_callers(), hold.callees.clone());
         let fence = Fence { owner: context.group, hold_id, callers, callees, hop_count: 0 };
+        if hold.kind == HoldKind::Refresh && hold.fence_interval_ms > FENCE_INTERVAL_MS {
+            let probe = Fence { hop_count: PROBE_HOP_OFFSET, ..fence.clone() };
+            send_move_message(context, hold.peer, &MoveMessage::Fence(probe));
+        }
         send_move_message(context, hold.peer, &MoveMessage::Fence(fence));
     }
     store_hold(context, hold_id, hold);
@@ -211,8 +220,26 @@ pub(super) fn handle_fence(context: &mut BlockContext, source: GroupId, mut fenc
     if !is_trusted {
         return Ok(());
     }
+    if fence.hop_count >= PROBE_HOP_OFFSET {
+        return forward_probe(context, fence);
+    }
     delay_fence(context, call_source, &mut fence);
     dispatch_fence(context, call_source, fence)
+}
+
+/// Forwards `probe` along the routes of those of its callees that this group does not host.
+fn forward_probe(context: &mut BlockContext, mut probe: Fence) -> Result<(), StateError> {
+    probe.hop_count = probe.hop_count.saturating_add(1);
+    let mut routes = context.state.moves.routes.split_by_group(&probe.callees);
+    routes.remove(&context.group);
+    for (group, callees) in routes {
+        if probe.hop_count < PROBE_HOP_OFFSET + MAX_HOP_COUNT {
+            send_move_message(context, group, &MoveMessage::Fence(probe.with_callees(callees)));
+        } else {
+            answer_fence(context, probe.with_callees(callees))?;
+        }
+    }
+    Ok(())
 }
 
 /// Holds, forwards or answers a fence that follows the calls from `source`.
@@ -236,11 +263,16 @@ pub fn dispatch_fence(context: &mut BlockContext, source: GroupId, mut fence: Fe
             continue;
         }
         context.state.scheduler.seal_call_lanes(|name| part.callees.contains_hash(name.compute_hash()));
-        if fence.owner == context.group {
-            handle_fence_answer(context, context.group, part)?;
-        } else if context.registry.get_group(fence.owner).is_some() {
-            send_move_message(context, fence.owner, &MoveMessage::FenceAnswer(part));
-        }
+        answer_fence(context, part)?;
+    }
+    Ok(())
+}
+
+fn answer_fence(context: &mut BlockContext, fence: Fence) -> Result<(), StateError> {
+    if fence.owner == context.group {
+        handle_fence_answer(context, context.group, fence)?;
+    } else if context.registry.get_group(fence.owner).is_some() {
+        send_move_message(context, fence.owner, &MoveMessage::FenceAnswer(fence));
     }
     Ok(())
 }
@@ -252,6 +284,8 @@ pub(super) fn handle_fence_answer(context: &mut BlockContext, host: GroupId, fen
     if !is_expected {
         return Ok(());
     }
+    // The group that answers a probe is no host.
+    let host = (fence.hop_count < PROBE_HOP_OFFSET).then_some(host);
     release_hold(context, fence.hold_id, host, &fence.callees)
 }
 
@@ -259,28 +293,34 @@ pub(super) fn handle_fence_answer(context: &mut BlockContext, host: GroupId, fen
 pub(super) fn end_refreshes(context: &mut BlockContext, names: &HashRanges, host: GroupId) -> Result<(), StateError> {
     let is_selected = |(_, hold): &(&u64, &Hold)| hold.kind == HoldKind::Refresh && hold.callees.has_overlap(names);
     while let Some((&hold_id, _)) = context.state.moves.holds.iter().find(is_selected) {
-        release_hold(context, hold_id, host, names)?;
+        release_hold(context, hold_id, Some(host), names)?;
     }
     Ok(())
 }
 
-/// Ends the hold `hold_id` for `names`, which `host` hosts.
-fn release_hold(context: &mut BlockContext, hold_id: u64, host: GroupId, names: &HashRanges) -> Result<(), StateError> {
+/// Ends the hold `hold_id` for `names`, which `host` hosts. It is `None` if their routes form a cycle.
+fn release_hold(
+    context: &mut BlockContext,
+    hold_id: u64,
+    host: Option<GroupId>,
+    names: &HashRanges,
+) -> Result<(), StateError> {
     let mut hold = context.state.moves.holds.remove(&hold_id).expect("the hold exists");
     let callees = hold.callees.take_intersection(names);
-    if hold.kind == HoldKind::Refresh && host != context.group {
+    if let Some(host) = host.filter(|host| hold.kind == HoldKind::Refresh && *host != context.group) {
         set_routes(context, &callees, host);
     } else if hold.kind == HoldKind::Arrival {
         clear_arriving_calls(context, &callees)?;
     }
     let fences = std::mem::take(&mut hold.fences);
     store_hold(context, hold_id, hold);
-    release_calls(context, &callees)?;
+    release_calls(context, &callees, host.is_none())?;
     fences.into_iter().try_for_each(|fence| dispatch_fence(context, context.group, fence))
 }
 
 /// Dispatches the held calls to `callees` in their order. Those to which another hold applies are stored again.
-fn release_calls(context: &mut BlockContext, callees: &HashRanges) -> Result<(), StateError> {
+/// If `is_cyclic`, the calls of other groups have reached the hop limit, because the next group would hold them again.
+fn release_calls(context: &mut BlockContext, callees: &HashRanges, is_cyclic: bool) -> Result<(), StateError> {
     let mut calls = Vec::<(Key, RoutedCall)>::new();
     for range in callees.get_ranges() {
         let end = build_prefix_end(&Table::HeldCall.build_key(&[range.last]));
@@ -295,7 +335,11 @@ fn release_calls(context: &mut BlockContext, callees: &HashRanges) -> Result<(),
     context.add_write_debt(released_bytes, context.compute_write_budget_bytes());
     for (key, routed) in calls {
         context.tree.delete(&key);
-        dispatch_routed_call(context, routed, Some(read_key_number(&key, 1)))?;
+        if is_cyclic && routed.expected_group.is_none() {
+            route_call(context, read_key_number(&key, 0), routed, MAX_HOP_COUNT)?;
+        } else {
+            dispatch_routed_call(context, routed, Some(read_key_number(&key, 1)))?;
+        }
     }
     Ok(())
 }

@@ -3,10 +3,12 @@
 mod clocks;
 mod fence_model;
 mod limits;
+mod migrated;
 mod queues;
 mod random;
 mod refusals;
 mod repairs;
+mod rollbacks;
 mod route_pages;
 mod state;
 

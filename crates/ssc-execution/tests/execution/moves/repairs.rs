@@ -15,7 +15,7 @@ const MOVE_ROUND_COUNT: u64 = 32;
 
 impl Cluster {
     /// Returns a repair of the streams between groups 0 and 1, which follows the records that group 2 has executed.
-    fn sign_next_repair(&mut self) -> RegistryRecord {
+    pub(super) fn sign_next_repair(&mut self) -> RegistryRecord {
         let change = RegistryChange::RepairStreams { group: GroupId(0), peers: vec![GroupId(1)] };
         let repair = sign_change(self.groups[2].replica.executor.get_registry(), change);
         self.run_block(2, Some(build_payload(&[&repair])));
@@ -161,7 +161,7 @@ fn source_keeps_the_service_if_a_rollback_of_the_destination_has_lost_its_copy()
 
 impl Cluster {
     /// Rolls `group` back to `height`, and returns the repair of its streams.
-    fn roll_back_group(&mut self, group: u16, height: Height) -> RegistryRecord {
+    pub(super) fn roll_back_group(&mut self, group: u16, height: Height) -> RegistryRecord {
         self.restore_group(group.into(), height);
         let peers = (0..3).filter(|peer| *peer != group).map(GroupId).collect();
         let registry = self.groups[(usize::from(group) + 1) % 3].replica.executor.get_registry();
