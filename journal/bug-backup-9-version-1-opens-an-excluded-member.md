@@ -8,3 +8,4 @@ Found by a model, as the tester "backup". The old binary wrote its log there, an
 It costs nothing.
 
 **Test.** `migration::lost_host::result_depends_only_on_the_last_command` requires the pointer.
+It fails for both releases without it.

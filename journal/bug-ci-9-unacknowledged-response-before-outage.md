@@ -6,7 +6,8 @@
 
 **Cause.** Group 0 was killed before it had acknowledged a response. After `acknowledgement_timeout_ms`, group 1 correctly refuses new calls to it.
 
-**Fix.** The test waits until both streams are idle before the kill.
+**Fix.** The test raises that timeout, so the kill may still precede the acknowledgement. A first version waited until both streams were idle, which a
+second reader found weaker.
 
 **Test.** That test.
 

@@ -10,5 +10,6 @@
 
 **Test.** `device_and_relayed_query_recover_from_a_wrong_clock` in `ssc-cli`, and "a device with a valid delegation" in
 `clients/typescript/test/recovery.test.ts`.
+The Rust test fails without that lookup.
 
 **Cost.** An expired delegation is reported after one round trip. No attempt failed.

@@ -9,5 +9,6 @@
 **Fix.** It calls `Client::relay_query`, which shares the loop of `query`.
 
 **Test.** `device_and_relayed_query_recover_from_a_wrong_clock` in `ssc-cli`.
+It fails if `relay_query` does not correct the clock. It calls that function, and no test gives a gateway process a wrong clock.
 
 **Cost.** A JSON query that is still `expired` or `moved` at its end gets 504. No attempt failed.

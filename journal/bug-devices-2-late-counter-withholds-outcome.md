@@ -4,4 +4,4 @@
 
 **Symptom.** The trial of the retry ended for lack of funds before it rewrote the entry, so it had one hit more than the record.
 
-The cause, the fix and the cost are those of [devices-1](bug-devices-1-revoked-device-reads-reply.md). The second case of its test covers this; only the tester's script was run without the fix.
+The cause, the fix and the cost are those of [devices-1](bug-devices-1-revoked-device-reads-reply.md). The second case of its test covers this, and fails without the fix.

@@ -10,6 +10,6 @@ members send a rejoin too. That takes more than f faults, and leaves no quorum t
 altogether was rejected for the halt above.
 
 **Tests.** `late_proofs.rs` in the simulation of consensus. `a_forgotten_vote_starts_a_recovery_even_if_a_certificate_supersedes_it`
-replaces a test that asserted the exception.
+replaces a test that asserted the exception. The model check forks the log if a late proof is ignored.
 
 **Cost.** A late proof ends a view, and the member counts as unavailable until its rejoin.

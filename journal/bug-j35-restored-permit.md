@@ -12,6 +12,7 @@ A peer kept its votes in memory, and after a restart knew only those in its newe
 member holds that vote, so it recovers. The same exposes an old copy of a disk.
 
 **Test.** `restarted_peers_prove_the_votes_of_a_member_that_is_initialized_again` in `ssc-replica` failed before.
+The model check forks the log if a peer keeps only its newest lock.
 
 **Cost.** About 110 bytes per member in each trim. If none of the 2f peers that answer has a vote of the member, it still counts as one of
 the f faults, so assumption A4 stays. Two options were rejected. A rejoin of every member that starts late would let one crash halt a group

@@ -9,5 +9,6 @@
 **Fix.** The migration also grants the module of each staged import.
 
 **Test.** `conversions::tests::migrated_state_records_its_last_request_and_the_namespaces_of_its_modules`.
+It fails without that grant.
 
 **Cost.** None.

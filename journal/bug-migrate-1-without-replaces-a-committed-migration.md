@@ -11,5 +11,6 @@ had not started converted again, so the group had no quorum.
 The command then fails, and keeps the earlier result.
 
 **Test.** `migration::lost_host::member_keeps_the_migration_block_on_which_its_group_has_committed`.
+It fails for both releases if the name omits the excluded members.
 
 **Cost.** After a change of `--without`, the hosts exchange their reports again.

@@ -5,4 +5,4 @@ Found by a model, as the tester "migrate". A keyed retry ran twice.
 **Cause.** The first fix of [seen-1](bug-seen-1-version-1-keys-block-moves.md) sent the unassigned keys only with a service that already looked
 them up. Any name can start to do so by an import.
 
-**Fix.** Every move sends them. That page has the cost and the test, which now has both orders.
+**Fix.** Every move sends them. That page has the cost and the test, which now has both orders and fails with the first fix.

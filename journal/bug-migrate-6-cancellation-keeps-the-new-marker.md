@@ -7,3 +7,4 @@ Found by a model, as the tester "migrate". An empty member had started once. Aft
 **Fix.** `--cancel` empties a directory that has no checkpoint and only safety records of a recovering member, and so holds nothing.
 
 **Test.** `migration::cancellation_empties_a_member_that_has_started_without_data`.
+It fails without that step.

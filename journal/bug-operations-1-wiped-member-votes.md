@@ -19,7 +19,7 @@ decides that, and every other case is recovering.
 
 **Tests.** `a_lost_disk_recovers_after_any_two_key_files` and `a_disk_from_an_earlier_epoch_recovers_without_a_proof_from_a_peer` in
 `ssc-replica`, and the simulator's recovery seeds. `a_new_epoch_is_recovering_unless_an_intact_record_precedes_its_share` replaces a test
-that asserted the faulty rule. The model check has one epoch, and shows only that each case forks the log if it yields a fresh record.
+that asserted the faulty rule. The model check has each pair of an old record and a key file, and forks the log without any one of these rules.
 
 **Cost.** A handover takes one more log sync and one more write of the key file. `pending_secret` has the optional field `start_height`.
 

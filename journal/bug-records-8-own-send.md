@@ -9,6 +9,7 @@
 **Fix.** It wraps a reference only where the function of the SDK needs that.
 
 **Test.** `reference_is_wrapped_only_where_the_function_needs_it`.
+It fails if each reference is wrapped.
 
 **Cost.** None at run time.
 

@@ -8,5 +8,6 @@ Found by a model, as the tester "retries". The wallet was created again after `s
 A conversion would not cover clusters on version 2, whose migration has dropped the name.
 
 **Test.** `version_1_keys::key_of_a_service_that_was_deleted_before_the_migration_does_not_run_again`, from both releases and through a growth.
+It fails without that lookup.
 
 **Cost.** One more read per new key, and two until the unassigned keys expire. Version 1 recorded no effects, so such a key with an `Err` does not run again either.

@@ -9,5 +9,6 @@
 **Fix.** Every alias counts as stored if a recorded opaque format lacks the field.
 
 **Test.** `alias_that_an_opaque_format_may_have_written_needs_a_complete_scan`.
+It fails without that rule.
 
 **Cost.** Removing such an alias needs a complete scan.

@@ -8,6 +8,6 @@
 
 **Fix.** It asks repeatedly, at the addresses of the newest registry that the answers have brought.
 
-**Test.** None in the suites, which cannot make a sector of a real process unreadable. The tester's script, which preloads a library for that, failed before and passes.
+**Test.** `unreadable_log::member_finds_a_peer_whose_address_has_changed` in `ssc-cli` fails if the member asks only once.
 
 **Cost.** None. No attempt failed.

@@ -9,5 +9,6 @@
 **Fix.** The command waits only for a repair that an answering group has yet to apply. If the decision depends on a silent group, it signs nothing and fails with that cause.
 
 **Test.** `repeated_repair_between_two_groups_signs_nothing_until_both_have_applied_the_first` in the end-to-end tests.
+It fails if a silent group counts as pending.
 
 **Cost.** A repetition while a group is down exits with 1, also if the first repair is still pending there. No attempt failed.

@@ -8,6 +8,7 @@
 
 **Fix.** It polls the peers for up to 10 s.
 
-**Test.** None in the suites, which cannot make a sector of a real process unreadable. The tester's script, which preloads a library for that, failed before and passes.
+**Test.** `unreadable_log::member_waits_for_a_quorum_of_peers_and_changes_nothing_without_one` in `ssc-cli` fails if the member asks only once.
+It starts the replicas singly, because `ssc dev` would race against the 10 s.
 
 **Cost.** Without a quorum, such a replica exits 10 s later. Peers that take longer to serve still fail the start of `ssc dev`. No attempt failed.

@@ -22,7 +22,7 @@ An export is incomplete if the service has `unassigned_key_time`, and an unassig
 ## Test
 
 `migration::live::version_1_keys::keys_follow_their_services_through_moves_and_a_growth` retries all keys after an import, a growth and
-each of a seeded sequence of moves. It migrates directly and through version 2.
+each of a seeded sequence of moves. It migrates directly and through version 2, and fails if a move sends no unassigned keys.
 
 ## Cost
 

@@ -9,3 +9,4 @@
 **Fix.** `set` and `insert` always read and decode it. See [services-2](bug-services-2-aliased-map-key.md) for the design and cost.
 
 **Test.** `unreadable_value_fails_its_write_with_the_cause` calls `set_narrow_count`, which succeeds with the SDK of version 2.
+The test fails with a module whose `set` does not read a stored scalar.

@@ -12,6 +12,6 @@ peers nor fetch their state, and the first certificate needed its vote.
 name, and then accepts its block as a lock. The same holds after a migration.
 
 **Test.** `a_restored_group_that_loses_two_disks_before_its_first_certificate_restarts` in `ssc-cli` fails if no member names its
-checkpoint. It has no migration; that case has only the script of admin-4.
+checkpoint. [admin-4](bug-admin-4-lagging-member-after-migration.md) has the test with a migration.
 
 **Cost.** A new message. At most f survivors need [the trust of the operators](bug-estate-2-recovery-fails-after-migration.md).

@@ -1,6 +1,6 @@
-//! An exhaustive search of the safety rules C1 to C3, C5, R2, R3 and M4 for a group of 4.
+//! An exhaustive search of the safety rules C1 to C3, C5, R2 to R4 and M4 for a group of 4.
 //!
-//! The model has three honest replicas. One may lose its disk once, and then have no record or one of an earlier epoch.
+//! The model has three honest replicas. One may lose its safety record once, in any [`DiskFault`] that it can detect.
 //! The fourth signs everything, so two honest signatures make a quorum. The adversary leads every view and controls the
 //! network: a replica may act on any certificate that the signatures so far can form. A leader equivocates by choosing
 //! different parents, or different variants of a block with the same parent.
@@ -11,6 +11,7 @@
 //!
 //! `SSC_MODEL_BOUNDS=VIEWS,HEIGHT,VARIANTS` overrides the bounds of the search with all rules.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use foldhash::HashSet;
@@ -38,12 +39,48 @@ enum Rule {
     InheritedRecovery,
     /// M4: a record of an earlier epoch beside the key share is an old copy.
     OutdatedRecord,
+    /// M4: a replica is recovering before it asks for a lost share.
+    ShareRecovery,
+    /// Each attempt of a key generation has its own secret, so that of a cancelled one gives no share.
+    FreshSecret,
+    /// R2: the log of a peer keeps the highest vote of a member in any of its locks, not only in the newest one.
+    StoredPeerVote,
+    /// R4: a late proof starts a recovery too.
+    LateProof,
     /// A lock shows a fork only against a block with its own certificate, not against an ancestor of one.
     OwnCertificate,
 }
 
-/// Each of these rules covers one way to start without the safety record of the epoch.
-const DISK_LOSS_RULES: [Rule; 3] = [Rule::Recovering, Rule::InheritedRecovery, Rule::OutdatedRecord];
+/// The record on a disk that is empty or from an earlier epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum OldRecord {
+    Missing,
+    Recovering,
+    Intact,
+}
+
+/// What a key file has for the current epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum KeyFile {
+    Share,
+    CurrentSecret,
+    CancelledSecret,
+    NoSecret,
+}
+
+#[derive(Clone, Copy, Debug)]
+#[allow(dead_code, reason = "the fields are read by Debug, in counterexamples")]
+enum DiskFault {
+    OldDisk(OldRecord, KeyFile),
+    /// The replica is initialized again. This peer has had a lock with its vote, restarts, and answers its probe.
+    Reinitialization {
+        peer: usize,
+    },
+    /// The replica is rolled back, repeats its vote for this certified block, and then gets the proof of a lower vote.
+    Rollback {
+        block: usize,
+    },
+}
 
 struct Block {
     rank: Rank,
@@ -88,7 +125,7 @@ enum Step {
     Vote { replica: usize, block: usize, rank: Rank, parent: usize },
     Share { replica: usize, block: usize },
     TimeOut { replica: usize, view: u8 },
-    Wipe(Rule),
+    Wipe(DiskFault),
     Rejoin { block: usize },
 }
 
@@ -207,8 +244,57 @@ impl Model {
         Some(next)
     }
 
-    fn wipe_disk(&self, mut state: State, rule: Rule) -> State {
-        state.replicas[0].safety = SafetyRecord { is_recovering: self.has_rule(rule), ..Default::default() };
+    /// Returns whether a replica is recovering by the time at which it has its share (M4).
+    fn detects_old_disk(&self, record: OldRecord, key_file: KeyFile) -> bool {
+        let shows_loss = match record {
+            OldRecord::Missing => self.has_rule(Rule::Recovering),
+            OldRecord::Recovering => self.has_rule(Rule::InheritedRecovery),
+            OldRecord::Intact => false,
+        };
+        shows_loss
+            || match key_file {
+                KeyFile::Share => self.has_rule(Rule::OutdatedRecord),
+                KeyFile::CurrentSecret => false,
+                KeyFile::CancelledSecret => self.has_rule(Rule::FreshSecret) && self.has_rule(Rule::ShareRecovery),
+                KeyFile::NoSecret => self.has_rule(Rule::ShareRecovery),
+            }
+    }
+
+    /// Returns each distinct record with which replica 0 can continue after a fault, with one such fault.
+    fn collect_disk_faults(&self, state: &State) -> BTreeMap<SafetyRecord, DiskFault> {
+        let mut faults = BTreeMap::new();
+        let mut add_fault = |fault, is_detected: bool, record| {
+            let record = if is_detected { SafetyRecord { is_recovering: true, ..Default::default() } } else { record };
+            faults.entry(record).or_insert(fault);
+        };
+        for record in [OldRecord::Missing, OldRecord::Recovering, OldRecord::Intact] {
+            for key_file in [KeyFile::Share, KeyFile::CurrentSecret, KeyFile::CancelledSecret, KeyFile::NoSecret] {
+                // These are the files of a member that was down during the handover, so such a copy counts as the one fault.
+                if (record, key_file) != (OldRecord::Intact, KeyFile::CurrentSecret) {
+                    let is_detected = self.detects_old_disk(record, key_file);
+                    add_fault(DiskFault::OldDisk(record, key_file), is_detected, SafetyRecord::default());
+                }
+            }
+        }
+        let own_votes = state.replicas[0].votes;
+        for peer in (1..3).filter(|peer| state.replicas[*peer].shares & own_votes != 0) {
+            let lock = state.replicas[peer].safety.lock;
+            let is_in_newest_lock = iter_blocks(own_votes).any(|block| self.blocks[block].rank == lock);
+            let is_detected = is_in_newest_lock || self.has_rule(Rule::StoredPeerVote);
+            add_fault(DiskFault::Reinitialization { peer }, is_detected, SafetyRecord::default());
+        }
+        for block in iter_blocks(own_votes & state.find_quorums(|replica| replica.shares)) {
+            let rank = self.blocks[block].rank;
+            if iter_blocks(own_votes).any(|vote| self.blocks[vote].rank < rank) {
+                let record = SafetyRecord { view: rank.0, highest_vote: rank, lock: rank, ..Default::default() };
+                add_fault(DiskFault::Rollback { block }, self.has_rule(Rule::LateProof), record);
+            }
+        }
+        faults
+    }
+
+    fn wipe_disk(&self, mut state: State, record: SafetyRecord) -> State {
+        state.replicas[0].safety = record;
         State { has_wiped: true, old_blocks: state.get_voted_blocks(), ..state }
     }
 
@@ -245,7 +331,8 @@ impl Model {
             }
         }
         if !state.has_wiped {
-            successors.extend(DISK_LOSS_RULES.map(|rule| (Step::Wipe(rule), self.wipe_disk(*state, rule))));
+            let faults = self.collect_disk_faults(state).into_iter();
+            successors.extend(faults.map(|(record, fault)| (Step::Wipe(fault), self.wipe_disk(*state, record))));
         } else if state.replicas[0].safety.is_recovering {
             let old_blocks = if self.has_rule(Rule::FreshRejoin) { state.old_blocks } else { 0 };
             let blocks = iter_blocks(state.find_quorums(|replica| replica.shares) & !old_blocks);
@@ -305,7 +392,7 @@ impl Model {
 
 #[test]
 fn no_reachable_state_has_a_fork() {
-    let bounds_list = std::env::var("SSC_MODEL_BOUNDS").unwrap_or_else(|_| "2,2,2 2,3,1 3,1,1".into());
+    let bounds_list = std::env::var("SSC_MODEL_BOUNDS").unwrap_or_else(|_| "2,2,2 2,3,1 3,1,1 1,3,2".into());
     for bounds in bounds_list.split(' ') {
         let values: Vec<u8> = bounds.split(',').map(|value| value.parse().unwrap()).collect();
         let mut model = Model::new(values.try_into().expect("bounds have the form VIEWS,HEIGHT,VARIANTS"), None);
@@ -317,8 +404,12 @@ fn no_reachable_state_has_a_fork() {
 
 #[test]
 fn removing_any_one_rule_forks_the_log() {
-    for rule in [Rule::FirstVote, Rule::IncreasingLock, Rule::FreshRejoin].into_iter().chain(DISK_LOSS_RULES) {
-        let mut steps = Model::new([2, 2, 1], Some(rule)).find_fork(&State::default()).expect("the log forks");
+    use Rule::*;
+    let epoch_rules = [Recovering, InheritedRecovery, OutdatedRecord, ShareRecovery, FreshSecret];
+    for rule in [FirstVote, IncreasingLock, FreshRejoin, StoredPeerVote, LateProof].into_iter().chain(epoch_rules) {
+        // A late proof needs two blocks, and the fork is above them.
+        let bounds = if rule == LateProof { [1, 3, 2] } else { [2, 2, 1] };
+        let mut steps = Model::new(bounds, Some(rule)).find_fork(&State::default()).expect("the log forks");
         steps.reverse();
         println!("without {rule:?}: {steps:?}");
     }

@@ -184,10 +184,9 @@ fn an_unreadable_sector_changes_nothing_by_default() {
         let file_system = create_default_log();
         file_system.make_sector_unreadable(FIRST_SEGMENT, offset).unwrap();
         let (names, written_bytes) = (file_system.list_files().unwrap(), file_system.get_written_bytes());
-        assert!(
-            Log::open(Arc::new(file_system.clone()), LogSettings::default(), |_, _| {}).is_err(),
-            "offset {offset}"
-        );
+        // Only this error makes the node ask its peers.
+        let error = Log::open(Arc::new(file_system.clone()), LogSettings::default(), |_, _| {}).err();
+        assert!(matches!(error, Some(StoreError::UnreadableSegment(_))), "offset {offset}: {error:?}");
         assert_eq!((file_system.list_files().unwrap(), file_system.get_written_bytes()), (names, written_bytes));
     }
 }

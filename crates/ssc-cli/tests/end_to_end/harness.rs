@@ -83,8 +83,12 @@ impl Process {
         BufReader::new(self.0.as_mut().unwrap().stdout.take().unwrap())
     }
 
+    pub fn has_exited(&mut self) -> bool {
+        self.0.as_mut().unwrap().try_wait().unwrap().is_some()
+    }
+
     pub fn wait_for_exit(mut self) -> Output {
-        wait_until("the process exits", || self.0.as_mut().unwrap().try_wait().unwrap().is_some());
+        wait_until("the process exits", || self.has_exited());
         self.0.take().unwrap().wait_with_output().unwrap().into()
     }
 

@@ -35,4 +35,5 @@ mod storage;
 mod stored_cluster;
 mod systemd;
 mod tutorial;
+mod unreadable_log;
 mod values;

@@ -43,7 +43,8 @@ fn get_fields<const COUNT: usize>(report: &Value, names: [&str; COUNT]) -> Value
 
 #[test]
 fn a_group_that_keeps_f_plus_one_disks_restarts_without_a_loss() {
-    let hosts = Hosts::create_with_limits("flush_log_bytes = 65536");
+    // The kill may precede an acknowledgement. After its timeout, group 1 would refuse further calls into the halted group.
+    let hosts = Hosts::create_with_limits("flush_log_bytes = 65536, acknowledgement_timeout_ms = 600000");
     let mut processes = hosts.start_all_hosts();
     let [local, remote] = [0, 1].map(|group| hosts.cluster.deploy("counter", group, COUNTER_MODULE));
     assert_eq!(run_recover(&hosts, &["--confirm", "--json"]).parse_json(0)["is_restarted"], false);
@@ -56,11 +57,6 @@ fn a_group_that_keeps_f_plus_one_disks_restarts_without_a_loss() {
     processes[0].take().unwrap().stop(Signal::KILL);
     assert_eq!(local.call("move_to", json!([remote.name, 10])), json!({ "Ok": 10 }));
     assert_eq!(local.call("add", json!([1])), 91);
-    // An unacknowledged message to a halted group would make group 1 refuse further calls into it.
-    wait_until("the streams are idle", || {
-        let report: Value = serde_json::from_str(&hosts.cluster.run(&["stream", "list", "--json"]).stdout).unwrap();
-        report["streams"].as_array().unwrap().iter().filter(|stream| stream["backlog"] == 0).count() == 2
-    });
     lose_disks(&hosts, &mut processes, &[2, 3], &[0, 1, 2, 3], || ());
 
     let report = run_recover(&hosts, &["--json"]).parse_json(0);

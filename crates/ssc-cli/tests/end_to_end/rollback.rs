@@ -291,24 +291,26 @@ fn repeated_repair_between_two_groups_signs_nothing_until_both_have_applied_the_
     let hosts = Hosts::create();
     let cluster = &hosts.cluster;
     (0..3).for_each(|host| drop(hosts.run_on_host(host, &["node", "init"]).parse_json(0)));
-    let start_group = |group: usize| {
-        let processes = [0, 1, 2].map(|host| {
-            let arguments = format!("node run --cluster .ssc/hosts/h{host}/cluster.toml --replica {group}.{host}");
-            let log_file = fs::File::create(cluster.get_path(&format!("{group}.{host}.log"))).unwrap();
-            Process::spawn(cluster.build_command().args(arguments.split(' ')).stderr(log_file))
-        });
-        wait_until("the group serves", || {
-            cluster.fetch_statuses(group).iter().filter(|status| status["phase"] == "serving").count() == 3
-        });
-        processes
+    let start_replica = |group: usize, host: usize| {
+        let arguments = format!("node run --cluster .ssc/hosts/h{host}/cluster.toml --replica {group}.{host}");
+        let log_file = fs::File::create(cluster.get_path(&format!("{group}.{host}.log"))).unwrap();
+        Process::spawn(cluster.build_command().args(arguments.split(' ')).stderr(log_file))
     };
     let repair_streams = |pair: &str| cluster.run_line(&format!("stream repair --between {pair}"));
-    let _first_group = start_group(0);
+    let _first_group = [0, 1, 2].map(|host| start_replica(0, host));
+    wait_until("group 0 serves", || cluster.fetch_statuses(0)[..3].iter().all(|status| status["phase"] == "serving"));
     assert_eq!(repair_streams("0 1").parse_json(0)["version"], 2);
     for pair in ["0 1", "1 0"] {
         repair_streams(pair).assert_error(1, "no repair was signed");
     }
-    let _second_group = start_group(1);
+    // These members show that their group has yet to apply the repair, and are no quorum for that.
+    let _first_members = [0, 1].map(|host| start_replica(1, host));
+    wait_until("the command waits for the pending repair", || {
+        let output = repair_streams("1 0 --timeout-s 5");
+        assert_eq!(cluster.run_line("registry show").parse_json(0)["registry"]["version"], 2, "{output:#?}");
+        !output.stderr.contains("no repair was signed")
+    });
+    let _last_member = start_replica(1, 2);
     wait_until("both groups apply the repair", || {
         let statuses = (0..2).flat_map(|group| cluster.fetch_statuses(group));
         statuses.filter(|status| status["registry_version"] == 2).count() == 6

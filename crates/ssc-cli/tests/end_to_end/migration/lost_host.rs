@@ -16,7 +16,8 @@ test_each_release!(
     member_keeps_the_migration_block_on_which_its_group_has_committed,
     reports_of_an_earlier_run_do_not_replace_the_migration_block,
     group_that_started_on_two_migration_blocks_can_cancel_and_repeat,
-    member_that_starts_on_a_cancelled_migration_fetches_the_state
+    member_that_starts_on_a_cancelled_migration_fetches_the_state,
+    group_with_an_unconverted_member_and_a_lost_host_recovers
 );
 
 /// Group 0 of a stored cluster, with one member per host. Each has the reports of all.
@@ -126,6 +127,17 @@ fn member_that_starts_on_a_cancelled_migration_fetches_the_state(release: Releas
     group.migrate_host(3, "");
     (0..3).for_each(|host| drop(group.migrate_host(host, WITHOUT)));
     group.check_return_of_host_3(|| {});
+}
+
+fn group_with_an_unconverted_member_and_a_lost_host_recovers(release: Release) {
+    let group = Group::extract(release);
+    let outcomes = [0, 1, 2, 3].map(|host| group.migrate_host(host, WITHOUT));
+    assert_eq!(outcomes, ["converted", "converted", "converted", "needs_sync"]);
+    let _processes = [0, 1, 3].map(|host| group.start_host(host));
+    wait_until("replica 0.3 has the state", || group.cluster.fetch_statuses(0)[3]["phase"] == "recovering");
+    let report = group.cluster.run_line("cluster recover --group 0 --key .ssc/operator.key --confirm").parse_json(0);
+    assert_eq!((&report["is_restarted"], &report["can_lose_updates"]), (&json!(true), &json!(false)));
+    group.check_update(72);
 }
 
 fn member_keeps_the_migration_block_on_which_its_group_has_committed(release: Release) {

@@ -2,7 +2,9 @@
 
 use ssc_consensus::{BlockId, Rank};
 use ssc_crypto::{SigningKey, sign_changes};
-use ssc_types::{Member, Operators, RegistryChange, Replacement, ReplicaPhase};
+use ssc_execution::{BlockInput, Executor, TimeQuality};
+use ssc_store::StateTree;
+use ssc_types::{Digest, Header, Member, Operators, RegistryChange, Replacement, ReplicaPhase};
 
 use super::*;
 use crate::MemberKeys;
@@ -216,4 +218,74 @@ fn an_unreadable_checkpoint_without_a_certificate_refuses_the_start() {
     disk.create_file("checkpoint").unwrap();
     let error = group.restart_target(&group.replicas[TARGET].config.keys.clone(), &disk).unwrap_err();
     assert!(matches!(error, ReplicaError::DamagedCheckpoint(_)), "{error}");
+}
+
+/// Writes a checkpoint that no certificate names to `disk`, as a restore does, and returns its header.
+fn write_restored_checkpoint(config: &ReplicaConfig, disk: &MemoryFileSystem) -> Header {
+    let limits = &config.registry.limits;
+    let tree = StateTree::open(Arc::new(disk.clone()), Default::default(), limits).unwrap();
+    let mut executor = Executor::open(config.registry.clone(), GroupId(0), tree).unwrap();
+    let input = BlockInput {
+        epoch: 0,
+        view: 0,
+        height: 1,
+        time: Timestamp(1_000_000),
+        time_quality: TimeQuality::Exact,
+        block_digest: Digest([1; 32]),
+        log_bytes: limits.flush_log_bytes,
+        executes_nothing: false,
+        payloads: &[&Payload::default()],
+    };
+    let mut header = executor.execute_block(&input).unwrap().header;
+    executor.commit_block(&header);
+    while let Some(job) = executor.get_tree_mut().poll_job() {
+        executor.get_tree_mut().handle_job_result(job.run()).unwrap();
+    }
+    let tree = executor.get_tree().begin_migration_at_checkpoint().unwrap().unwrap();
+    let build_annotation = |summary: ssc_store::BlockSummary| {
+        (header.parent_header_digest, header.height) = (header.compute_digest(), 2);
+        (header.block_digest, header.state_digest, header.checkpoint) =
+            (Digest([2; 32]), summary.state_digest, summary.checkpoint);
+        codec::encode(&header)
+    };
+    tree.finish_migration(build_annotation).unwrap();
+    header
+}
+
+#[test]
+fn a_restored_checkpoint_that_is_unreadable_after_a_repair_is_not_replaced_by_the_empty_state() {
+    let (mut group, disks) = (Group::start(), [(); 4].map(|()| MemoryFileSystem::new()));
+    let (now, mut restored_height) = (group.get_now(), 0);
+    for (index, (replica, disk)) in group.replicas.iter_mut().zip(&disks).enumerate() {
+        let (config, file_system) = (replica.config.clone(), Arc::new(disk.clone()));
+        restored_height = write_restored_checkpoint(&config, disk).height;
+        Replica::initialize(file_system.clone(), &config).unwrap();
+        *replica = Replica::open(config, file_system, RandomSource::from_seed([index as u8 + 4; 32]), now).unwrap();
+        (0..4).filter(|peer| *peer != index).for_each(|peer| replica.handle_peer_connected(now, build_id(peer)));
+        let names = disk.list_files().unwrap();
+        let digest = names.iter().find_map(|name| name.strip_prefix("state-")?.parse().ok()).unwrap();
+        replica.handle_execution_result(now, Err(ssc_types::StateError::CorruptFile(digest).into())).unwrap();
+        disk.rename_file("checkpoint", "saved").unwrap();
+        disk.create_file("checkpoint").unwrap();
+    }
+    assert!(
+        group.run_until(SECOND, |group| group.replicas.iter().all(|replica| replica.get_applied_height() == Some(0)))
+    );
+    for _ in 0..5 {
+        let (now, request) = (group.get_now(), group.build_query(0));
+        group.replicas[0].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag: 0, request });
+        group.run_until(SECOND, |_| false);
+    }
+    assert!(
+        group
+            .replicas
+            .iter()
+            .all(|replica| replica.get_applied_height() == Some(0) && !replica.availability.is_serving)
+    );
+    assert!(group.replicas.iter().all(|replica| replica.consensus.get_highest_certificate().is_none()));
+
+    disks.iter().for_each(|disk| disk.rename_file("saved", "checkpoint").unwrap());
+    assert!(group.run_until(30 * SECOND, |group| group.replicas.iter().all(|replica| replica.availability.is_serving)));
+    group.commit_blocks(1, 0);
+    assert!(group.get_height(0) > restored_height);
 }
