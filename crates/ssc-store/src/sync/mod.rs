@@ -133,9 +133,9 @@ impl StateSync {
         mut settings: SyncSettings,
         limits: &Limits,
     ) -> Self {
-        // The buffered chunks are written before the deletion, and the log and the local merges need space too.
+        // The buffered chunks are written before the deletion, and the log and the local merges get as much again.
         if let Some(available_bytes) = file_system.measure_available_bytes() {
-            let spare_bytes = available_bytes.saturating_sub(settings.max_buffered_bytes as u64) / 2;
+            let spare_bytes = available_bytes.saturating_sub(2 * settings.max_buffered_bytes as u64);
             settings.max_duplicate_bytes = settings.max_duplicate_bytes.min(spare_bytes);
         }
         Self {

@@ -1,0 +1,15 @@
+# ledger-1: a member with little free space never finishes a state sync
+
+**Found by** a model, by reading, and on real processes as the tester "ledger".
+
+**Symptom.** A member with a disk of 512 MiB was killed once during its sync. It then stayed in `disk_full`, although the disk had space for the new checkpoint.
+
+**Cause.** A sync gave up the old checkpoint only after it had fetched 96 MiB, counted from its last start. With less free space, no attempt got there.
+
+**Fix.** At each start, that threshold is at most the available space minus 64 MiB, for the buffered chunks, the log and the local merges.
+
+**Test.** `sync_finishes_on_a_disk_without_space_for_both_checkpoints` in `ssc-store` fails without it. The script of the tester passes.
+
+**Cost.** With less than 160 MiB available, a member gives up its old checkpoint earlier, and below 64 MiB as soon as it has the manifest of a certified one.
+
+**Limit.** A quota does not show in the available space. On a disk with space, each restart still allows another 96 MiB beside the old checkpoint.
