@@ -15,6 +15,9 @@ and fills in another, and the deployed module does not.
 
 **Cost.** Such a transaction does not adopt the result of a worker, and its opaque reads are decoded again.
 
+**Omitted fields.** With `skip_serializing_if`, the earlier module filled in nothing, so a rename looked like a new field. It now reports the
+names that it omits. It has misread a struct if it skips a field and omits one that the deployed module lacks
+(`resumed_transaction_fails_if_it_omits_a_renamed_field`).
+
 **Limit.** If no stored value shows the rename at the upgrade, it looks like a new field to a module with the SDK of version
-2, and to one that omits the old field with `skip_serializing_if`. Failing on every unknown field would abort invocations
-after a new optional field.
+2, and [beside a flattened field](bug-rollout-6-flattened-map-hides-misread.md) to one that omits the old field.

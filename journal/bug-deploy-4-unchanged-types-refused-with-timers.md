@@ -10,8 +10,7 @@
 
 **Test.** `unchanged_opaque_parameter_is_accepted_with_many_timers`.
 
-**Cost.** The scan can take 10 billion fuel in one block.
+**Cost.** The scan can take 10 billion fuel in one block, unless a request [spreads it](bug-rollout-9-timer-scan-stalls-group.md).
 
-**Limit.** The scan delays the group ([rollout-9](bug-rollout-9-timer-scan-stalls-group.md)).
-Beyond that fuel, opaque parameters and those of a module with the SDK of version 2 are still refused. Nothing
+**Limit.** Beyond that fuel, opaque parameters and those of a module with the SDK of version 2 are still refused. Nothing
 proves them unchanged, a pass would restore known-3, and an unbounded scan would stop the group.

@@ -12,4 +12,5 @@ deployed modules keep the quadratic query, and an abort skips the rest of a star
 
 **Test.** `optional_field_is_added_to_thousands_of_structs_in_one_opaque_value`.
 
-**Cost.** A value or timer beyond the fuel of that check commits unchecked, as in version 2.
+**Cost.** Beside a deployed module with the SDK of version 2, a value or timer beyond the fuel of that check commits unchecked. A rebuilt one
+[fails the transaction](bug-lead-32-exhausted-check-passes.md).

@@ -2,6 +2,8 @@
 
 **Found by** a model, as the tester "rollout".
 
+**Status.** Open. Only for a field that `skip_serializing_if` omits, and only if no stored value has its old name at the upgrade.
+
 **Symptom.** As in [deploy-2](bug-deploy-2-opaque-rename-while-suspended.md), beside a flattened map: the invocation read 0 for 500, and committed it.
 
 **Cause.** The earlier module kept `cents` in the map and added `amount: 0`, so its round trip lost no part.
@@ -11,4 +13,8 @@ names of one field, it does not. A new field that the map absorbs is no misread.
 
 **Test.** `opaque_value_or_named_argument_arrives_unchanged_unless_its_upgrade_or_transaction_fails`, with `Fee` and `Tip`.
 
-**Cost.** Up to two more decodings of a value that the earlier module does not reproduce. The limit of deploy-2 remains.
+**Cost.** Up to two more decodings of a value that the earlier module does not reproduce.
+
+**What remains.** serde reports no omitted field of a struct that has a flattened field or is flattened, and no alias of its fields. Both modules thus
+behave as after a new optional field, for each input that lacks the old name, and neither reveals that name. Aborting for each new field there would
+break the ordinary use of a flattened map. `resumed_transaction_fails_if_it_omits_a_renamed_field_beside_a_flattened_field` is expected to fail.

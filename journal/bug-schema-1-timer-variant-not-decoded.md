@@ -11,4 +11,4 @@ once a position had 512 values.
 
 **Test.** `last_of_many_opaque_timers_is_decoded`, `arguments_beyond_the_fuel_are_accepted_only_if_their_types_prove_it`.
 
-**Cost.** rollout-9 is open again.
+**Cost.** rollout-9 needed another fix.

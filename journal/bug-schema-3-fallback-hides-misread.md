@@ -14,4 +14,4 @@ to the same fallback without it and with an invalid item in it. A field with a d
 **Cost.** A stored value of a new flattened `Option`, or with a new required field of an untagged variant, aborts the invocation too: the
 deployed module differs from one with a rename only in an alias that serde does not show.
 
-**Limit.** Within one page of values, maps with the same keys at the same depth share the result of a probe.
+Maps of different types [shared the result of a probe](bug-lead-33-shared-fallback-probe.md).

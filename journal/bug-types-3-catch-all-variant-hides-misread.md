@@ -1,17 +1,20 @@
 # types-3: A suspended invocation reads a renamed field as a catch-all untagged variant, and commits
 
-**Found by** a model, as the tester "types".
-
-**Status.** Open. Version 2 has it too. Pausing the service before the rename avoids it. [catch_all_variant_hides_misread.py](../known-bugs/types/catch_all_variant_hides_misread.py) is expected to fail.
+**Found by** a model, as the tester "types". Version 2 has it too.
 
 **Symptom.** With the untagged `Priced(Price) | Other(BTreeMap<String, u64>)` and a rename with an alias in `Price`, the invocation read an
 offer of 500 as `Other`, removed it and replied 0.
 
 **Cause.** The round trip of the earlier module equals the value, so the check of [schema-3](bug-schema-3-fallback-hides-misread.md) has nothing to compare.
 
-**Options, examined by reading only.**
+**Fix.** CBOR does not record whether a text is a name or data, but serde tells a serializer. The earlier module reports the field names,
+variant names and tags of its round trip. A name of the deployed module that it writes as data is a misread, whatever the catch-all type is: a map,
+a JSON value, a `String` variant, or a flattened map beside a flattened `Option`. The exception is a name without a fallback in the deployed module, which
+refuses the value if that field is repeated or that variant is unknown. It is a new field beside a flattened map, or a text that has become an enum.
 
-- The duplicate keys of `NamedFieldSearch`, with the modules swapped, do not find it: the deployed module reads that probe as `Other` too.
-  They would also abort for a new optional field beside a flattened map.
-- An added unknown key would find it, because only the earlier module keeps it. But a probe of all maps at once does not decode beside an
-  integer key or an enum, and one per map costs fuel for every unchanged opaque value. It needs a bounded search, as in `NamedFieldSearch`.
+**Test.** `resumed_transaction_fails_if_a_catch_all_variant_reads_a_renamed_field`, and the seeded `value_is_misread_exactly_if_it_has_a_renamed_name`.
+
+**Cost.** A new variant that a catch-all reads aborts the invocation too, because serde shows no alias. Both modules annotate each opaque value that
+a resumed transaction reads. The check takes 10 to 15 times the fuel of the transaction for an unchanged type, and up to 47 times after a new field. A module grows by about 17 kB.
+
+**Rejected.** An added unknown key does not find a catch-all for a variant name, and costs a probe per map.

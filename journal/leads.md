@@ -6,5 +6,5 @@ A model found these by reading. The confirmed ones are `bug-lead-*`.
 |---|---|
 | lead-23: `reopen_state` discards `open_error` | Refuted. Unlike at a start, consensus keeps the restored block as its root, so the empty state executes nothing. In `a_restored_checkpoint_that_is_unreadable_after_a_repair_is_not_replaced_by_the_empty_state`, all four members are in that state, certify nothing, and continue once the checkpoint is readable |
 | A staged batch remains after a stream repair | Refuted for repairs by version 3: `no_batch_remains_after_a_rollback_during_a_copy_or_a_handoff` rolls either group back, and fails if the repair message discards nothing. By the code, one can remain if the source has applied the repair with version 2 and the destination applies it after the migration. Their next repair discards it |
-| The rest of [lead-26](bug-lead-26-set-drops-duplicates.md) | Not tested. By the code, a set still drops duplicates in values beyond the decoding budget, in elements that also lose a field, and in the arguments of pending timers and calls. No format tells a set from a list |
+| The cache of `is_alias` is keyed by the depth and two names, not by the type | Refuted by reading. It is consulted only if the item under the other name equals the stored one, so a shared result loses no data of a struct. The cache of the fallback probes did hide a misread ([lead-33](bug-lead-33-shared-fallback-probe.md)), and so did [exhausted fuel](bug-lead-32-exhausted-check-passes.md) |
 | `DiskCase::FullSender` with a sender's disk of one or two times `DISK_BYTES` instead of three | In seed 0, an update of the sender fails with `StorageFull` and commits nothing. With two, the deferred calls stop at 0.76 of 4.9 MB, so their share holds. The required space grows further with the updates, probably by their queued arguments before a merge |

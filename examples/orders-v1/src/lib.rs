@@ -193,6 +193,18 @@ impl Orders {
         }
     }
 
+    /// Sets one timer for `reserve_items` per ID.
+    #[update]
+    fn schedule_quantities(&self, start_id: u64, end_id: u64, item_ids: Vec<u32>, quantity: Quantity) {
+        for id in start_id..end_id {
+            let client = OrdersClient::schedule_after_ms(DAY_MS);
+            client.reserve_items(id, &item_ids, &quantity).expect("the timer is accepted");
+        }
+    }
+
+    #[update]
+    fn reserve_items(&self, _id: u64, _item_ids: Vec<u32>, _quantity: Quantity) {}
+
     #[update]
     fn change_quantity(&mut self, id: u64, quantity: Quantity) {
         self.carts.update_existing(&id, |cart| cart.2 = quantity);

@@ -736,7 +736,7 @@ fn last_value_of_a_large_read_is_checked() {
 }
 
 /// Stores or schedules `valid_count` carts of 1,000 distinct IDs and then `last_cart`, and upgrades their lists to sets.
-fn upgrade_carts(wasm: &'static [u8], method: &str, valid_count: u64, last_cart: Value) -> (Cluster, RequestOutcome) {
+fn upgrade_carts(wasm: &'static [u8], method: &str, valid_count: u64, last_cart: Value) -> RequestOutcome {
     let mut cluster = Cluster::new(1, Limits { reclaim_delay_ms: 86_400_000, ..build_limits() });
     cluster.is_recording = false;
     cluster.deploy_services(&[SERVICE.into()], wasm, ());
@@ -746,38 +746,57 @@ fn upgrade_carts(wasm: &'static [u8], method: &str, valid_count: u64, last_cart:
     }
     cluster.call_update::<()>(SERVICE, method, (valid_count, valid_count + 1, last_cart));
     let module = cluster.upload_module(patch_module(ORDERS_V1, TYPE_PATCH));
-    let outcome = cluster.run_deploy(SERVICE, module);
-    (cluster, outcome)
+    cluster.run_deploy(SERVICE, module)
 }
 
 #[test]
 fn set_may_not_drop_duplicates_that_also_lose_a_field() {
-    assert_conflict(upgrade_carts(ORDERS_V1, "set_carts", 1, json!([[], [1, 1], 1])).1, "duplicates");
-    decode_reply::<()>(&upgrade_carts(ORDERS_V1, "set_carts", 1, json!([[], [2, 1], 1])).1);
+    assert_conflict(upgrade_carts(ORDERS_V1, "set_carts", 1, json!([[], [1, 1], 1])), "duplicates");
+    decode_reply::<()>(&upgrade_carts(ORDERS_V1, "set_carts", 1, json!([[], [2, 1], 1])));
 }
 
 #[test]
 fn set_may_not_drop_duplicates_beyond_the_decoding_budget() {
-    assert_conflict(upgrade_carts(ORDERS_V1, "set_carts", 2000, json!([[1, 1], [], 1])).1, "duplicates");
+    assert_conflict(upgrade_carts(ORDERS_V1, "set_carts", 2000, json!([[1, 1], [], 1])), "duplicates");
 }
 
 #[test]
 #[should_panic(expected = "expected a conflict")]
 fn set_may_not_drop_duplicates_beyond_the_decoding_budget_after_the_sdk_of_version_2() {
-    let (_, outcome) =
-        upgrade_carts(remove_parameter_types(ORDERS_V1).leak(), "set_carts", 2000, json!([[1, 1], [], 1]));
+    let outcome = upgrade_carts(remove_parameter_types(ORDERS_V1).leak(), "set_carts", 2000, json!([[1, 1], [], 1]));
     assert!(format!("{outcome:?}").contains("duplicates"), "expected a conflict, got {outcome:?}");
 }
 
 #[test]
 fn set_may_not_drop_duplicates_of_a_pending_argument() {
-    assert_conflict(upgrade_carts(ORDERS_V1, "schedule_carts", 1, json!([[1, 1], [], 1])).1, "as another value");
-    decode_reply::<()>(&upgrade_carts(ORDERS_V1, "schedule_carts", 1, json!([[2, 1], [], 1])).1);
+    assert_conflict(upgrade_carts(ORDERS_V1, "schedule_carts", 1, json!([[1, 1], [], 1])), "as another value");
+    decode_reply::<()>(&upgrade_carts(ORDERS_V1, "schedule_carts", 1, json!([[2, 1], [], 1])));
+}
+
+/// Sets many timers with compatible types. Returns a module whose validation refuses only the last of them.
+fn schedule_invalid_quantity() -> (Cluster, Digest) {
+    let mut cluster = start_transfers();
+    cluster.is_recording = false;
+    for start_id in (0..10_000).step_by(10) {
+        cluster.call_update::<()>(SERVICE, "schedule_quantities", (start_id, start_id + 10, vec![1; 3000], 1));
+    }
+    cluster.call_update::<()>(SERVICE, "schedule_quantities", (0, 1, [0; 0], 0));
+    let module = upload_patched_module(&mut cluster, TYPE_PATCH);
+    (cluster, module)
 }
 
 #[test]
 fn stricter_validation_of_the_last_of_many_timers_refuses_the_upgrade() {
-    assert_conflict(upgrade_carts(ORDERS_V1, "schedule_carts", 4000, json!([[], [], 0])).1, "expected a nonzero u32");
+    let (mut cluster, module) = schedule_invalid_quantity();
+    assert_conflict(cluster.run_deploy(SERVICE, module), "expected a nonzero u32");
+}
+
+#[test]
+#[should_panic(expected = "expected a conflict")]
+fn stricter_validation_of_a_timer_beyond_an_expired_scan_refuses_the_upgrade() {
+    let (mut cluster, module) = schedule_invalid_quantity();
+    let outcome = run_expiring_deploy(&mut cluster, SERVICE, module);
+    assert!(format!("{outcome:?}").contains("expected a nonzero u32"), "expected a conflict, got {outcome:?}");
 }
 
 #[test]
