@@ -8,7 +8,8 @@
 
 **Fix.** At each start, that threshold is at most the available space minus 64 MiB, for the buffered chunks, the log and the local merges.
 
-**Test.** `sync_finishes_on_a_disk_without_space_for_both_checkpoints` in `ssc-store` fails without it. The script of the tester passes.
+**Test.** `sync_finishes_on_a_disk_without_space_for_both_checkpoints` in `ssc-store` fails without it. The script of the tester failed before, and passed in 5 of 6 runs.
+In the other, the directory never grew by the 80 MiB at which it kills the member. By the code, that happens with less than 144 MiB available.
 
 **Cost.** With less than 160 MiB available, a member gives up its old checkpoint earlier, and below 64 MiB as soon as it has the manifest of a certified one.
 
