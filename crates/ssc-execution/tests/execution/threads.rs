@@ -83,7 +83,11 @@ fn services_that_compete_for_shared_limits_get_the_results_of_one_thread() {
         match random.random_range(0..64) {
             0 => cluster.submit_update(name, "loop_forever", ()),
             1 => cluster.submit_delete(&names[0]),
-            2 | 3 => cluster.submit_deploy(&names[index % 2], Digest::hash_parts(Domain::Module, &[TEST_SERVICE]), ()),
+            2 | 3 => cluster.submit_forced_deploy(
+                &names[index % 2],
+                Digest::hash_parts(Domain::Module, &[TEST_SERVICE]),
+                ((),),
+            ),
             4 => cluster.submit_command(OWNER, name, Command::StartExport { allows_incomplete: true }),
             5 | 6 => cluster.submit_action(GroupId(0), None, build_subscription(name, None)),
             7..10 => cluster.submit_update(name, "send_with_credit", (peer, 3)),
