@@ -96,7 +96,9 @@ pub fn pin_module(
         Some(id) if has_module_access(context, id, &namespaces)? => id,
         _ => return Ok(build_rejection(RejectionReason::NoSuchModule, describe_missing_module(context, module))),
     };
-    grant_module(context, id, namespace);
+    if is_pinned {
+        grant_module(context, id, namespace);
+    }
     change_module(context, id, |record| {
         _ = if is_pinned { record.pins.insert(namespace.into()) } else { record.pins.remove(namespace) }
     })?;

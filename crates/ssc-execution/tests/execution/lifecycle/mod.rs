@@ -328,12 +328,14 @@ fn upload_for_one_namespace_gives_no_access_to_another_namespace_of_its_sender()
     let module = Digest::hash_parts(Domain::Module, &[TEST_SERVICE]);
     let upload = Action::UploadNamespaceModule { namespace: "dev".into(), wasm: TEST_SERVICE.into() };
     let build_pin = |namespace: &str| Action::PinModule { module, namespace: namespace.into(), is_pinned: true };
-    let actions = [(USER, upload.clone()), (OWNER, upload), (OWNER, build_pin("dev")), (USER, build_pin("shop"))];
-    let [foreign_upload, upload, pin, foreign_pin] = actions.map(|(sender, action)| {
+    let unpin = Action::PinModule { module, namespace: "shop".into(), is_pinned: false };
+    let actions =
+        [(USER, upload.clone()), (OWNER, upload), (OWNER, build_pin("dev")), (OWNER, unpin), (USER, build_pin("shop"))];
+    let [foreign_upload, upload, pin, unpin, foreign_pin] = actions.map(|(sender, action)| {
         let id = cluster.submit_action(GroupId(0), Some(sender), action);
         cluster.wait_for_outcome(id)
     });
-    [upload, pin].iter().for_each(decode_reply::<()>);
+    [upload, pin, unpin].iter().for_each(decode_reply::<()>);
     assert_eq!(expect_rejection(&foreign_upload), RejectionReason::NotAuthorized);
     assert_eq!(expect_rejection(&foreign_pin), RejectionReason::NoSuchModule);
     cluster.finish_test();
