@@ -15,10 +15,11 @@ the update or ends for a cause that is evidently not its device (`has_cause_besi
 
 | Evidence | Why the cause is not the device |
 |---|---|
-| A device has sent the update, the trial does not read the time, and each read has the value that the update got, or is of an entry that the update has rewritten | Only the update itself has changed an input |
+| A device has sent the update, no entry of the trial may expire, and each read has the value that the update got, or is of an entry that the update has rewritten | Only the update itself has changed an input |
 | It ends at the last read of the account key, after a read of its own or at an entry that the update has rewritten | That step follows the check |
 | The account key has sent the update, and gets the same error | That signer was admitted |
 
+[relay-3](bug-relay-3-expired-account-session-discloses-reply.md) limits the last two to an account key that is exempt from the check.
 Null and booleans name no cause, so they need a separate read or unchanged inputs. A missing fingerprint withholds. This replaces the comparisons of read
 counts and the exception for ambiguous replies. The probes of [known-10](bug-known-10-admitted-device-gets-failed.md) remain, for decisions that an await hides.
 
@@ -33,7 +34,7 @@ In each row, the two methods have identical trials. The left one refuses the dev
 | Keeps a flag, or a hash of the device, in the value that the update rewrites, and refuses the account key with the same reply | Fails for lack of funds in that value |
 | Refuses every signer with the writes and the reply type of a success | Succeeds |
 
-Withholding there would withhold from the methods on the right, which are ordinary.
+Withholding there would withhold from the methods on the right, which are ordinary. `refused_devices::generated::undecidable` has an expected failure for each row.
 
 ## Test
 

@@ -6,7 +6,7 @@
 
 **Cause.** The trial of [devices-6](bug-devices-6-device-list-discloses-reply.md) took unchanged storage for unchanged inputs. The time is an input too.
 
-**Fix.** A trace notes a read of the time. Its inputs then never count as those of the first update. If it has also read a shared value that contains the device,
+**Fix.** A trace notes a read of the time. Its inputs then do not count as those of the first update, if [an entry may expire](bug-relay-4-time-read-withholds-outcome.md). If it has also read a shared value that contains the device,
 and unknown devices get as far, the outcome is withheld, wherever the method acts on the check.
 
 **Test.** `refused_devices::generated` has sessions in maps and lists, which expire without a write.

@@ -12,6 +12,7 @@ mod former;
 mod moving;
 mod pace;
 mod quota;
+mod refusal;
 mod trace;
 mod transfer;
 mod trial;
@@ -25,11 +26,12 @@ use ssc_types::{
     StateWrite, Timestamp, UnknownReason, codec,
 };
 
-use self::device::{WITHHELD_OUTCOME, free_key_of_refused_device, has_missed_check, may_receive_outcome};
+use self::device::{WITHHELD_OUTCOME, has_missed_check, may_receive_outcome};
 pub use self::device::{build_request_outcome, classify_device_use};
 use self::former::find_former_outcome;
 pub use self::moving::{MovedKeyTotals, MovedKeyUsage, RunningKey};
 pub use self::quota::RECORD_OVERHEAD_BYTES;
+use self::refusal::{free_key_of_refused_device, may_replace_refusal};
 pub use self::trace::StorageTrace;
 pub use self::transfer::{erase_idempotency_keys, import_known_account};
 pub use self::trial::DeviceReads;
@@ -252,6 +254,14 @@ pub fn run_keyed_update(
     let record_key = reference.build_record_key();
     let record = open_key_store(context).find_key_record(service.id, &provenance, &key_digest)?;
     context.charge_fuel(record.as_ref().and_then(KeyRecord::get_outcome).map_or(0, measure_outcome) * DATA_BYTE_FUEL);
+    let record = match record {
+        Some(record)
+            if record.binding.call_digest == call_digest && may_replace_refusal(context, update, device, &record)? =>
+        {
+            None
+        }
+        record => record,
+    };
     let outcome = match record {
         _ if let Some(outcome) = find_former_outcome(context, &account, key, call, record.as_ref())? => outcome,
         None if let Some(refusal) = open_key_store(context).refuse_new_key(&reference)? => refusal,

@@ -9,16 +9,15 @@ use std::collections::BTreeSet;
 
 use ssc_types::{
     CallOutcome, DeviceUse, Digest, Domain, Failure, FailureReason, KeyBinding, PublicKey, ReadSummary, RequestOutcome,
-    StateWrite, UnknownReason,
+    UnknownReason,
 };
 
+use super::KeyRecord;
 use super::trace::get_field_name;
 use super::trial::{DeviceReads, Trial, TrialUpdate};
-use super::{KeyRecord, KeyReference};
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::host::Effects;
-use crate::keys::read_record;
 use crate::management::read_module_digest;
 
 /// Stands for [`UnknownReason::OutcomeWithheld`] in request records and relays. A real `OutcomeUnknown` has `has_committed`.
@@ -30,6 +29,22 @@ pub(super) const WITHHELD_OUTCOME: CallOutcome = CallOutcome::Failed(Failure {
 
 /// A *probe* is a device that no service knows: a real one XOR one of these. Any two bits differ among all four.
 const PROBE_MASKS: [u8; 3] = [0x55, 0xaa, 0xff];
+
+/// The start of the CBOR encoding of `Result::Ok`.
+const OK_HEADER: &[u8] = b"\xa1\x62Ok";
+
+fn build_probe(device: PublicKey, mask: u8) -> PublicKey {
+    // A zero byte is escaped in a storage key, which would shift the memory.
+    PublicKey(device.0.map(|byte| if byte == 0 || PROBE_MASKS.contains(&byte) { byte } else { byte ^ mask }))
+}
+
+pub(super) fn run_probe_trial(
+    context: &mut BlockContext,
+    update: TrialUpdate,
+    device: PublicKey,
+) -> Result<Trial, ExecutionError> {
+    update.run_trial(context, Some(build_probe(device, PROBE_MASKS[0])))
+}
 
 /// Returns what the group certifies for a request that has completed with `outcome`.
 pub fn build_request_outcome(outcome: CallOutcome) -> RequestOutcome {
@@ -85,6 +100,14 @@ pub(super) fn may_receive_outcome(
         return Ok(false);
     }
     let account_trial = update.run_trial(context, None)?;
+    if trial.has_shared_effects && !record.has_effects {
+        // The device passes the step at which the first update ended, unless its effect is a recorded refusal.
+        let probe = run_probe_trial(context, update, device)?;
+        return Ok(!probe.has_effects
+            || (trial.has_same_result(&probe)
+                && trial.trace.has_device_entries(&get_first_reads(record))
+                && !has_pending_decision(context, update, device, &trial, &account_trial, record)?));
+    }
     let has_passed_checks = if repeats_update(&trial, record) {
         // Only a device that completes the update may lack an entry that the first signer has.
         (trial.outcome.is_some() && !is_first_signer) || trial.trace.has_device_entries(&get_first_reads(record))
@@ -114,7 +137,7 @@ pub(super) fn may_receive_outcome(
             && has_pending_decision(context, update, first_device, &first_trial, &account_trial, record)?))
 }
 
-fn get_first_reads(record: &KeyRecord) -> ReadSummary {
+pub(super) fn get_first_reads(record: &KeyRecord) -> ReadSummary {
     match record.binding.device_use {
         DeviceUse::BeforeAwait { reads, .. } => reads,
         _ => ReadSummary::default(),
@@ -125,18 +148,29 @@ fn get_first_reads(record: &KeyRecord) -> ReadSummary {
 /// The caller checks that the account key gets the same result.
 fn has_cause_beside_device(trial: &Trial, account_trial: &Trial, record: &KeyRecord, is_first_signer: bool) -> bool {
     let (trace, first_reads) = (&trial.trace, get_first_reads(record));
-    // Null or a boolean may stand for a refusal as well as for any other cause.
-    let names_cause = !matches!(trial.outcome.as_ref().and_then(get_reply_variant), Some((_, 0xf4..=0xf7)));
-    // The service has admitted the account key, or this device under version 2, which recorded no reads.
-    let has_admitted_signer = (record.binding.device.is_none() && names_cause)
+    let (account_trace, names_cause) = (&account_trial.trace, names_cause(trial));
+    // A read that only the account key makes, or an entry that may expire, can refuse it like a device.
+    let is_account_exempt = !account_trace.has_additional_read(trace) && !account_trace.has_expirable_entry();
+    // The service still admits the account key, or has admitted this device under version 2, which recorded no reads.
+    let has_admitted_signer = (record.binding.device.is_none()
+        && names_cause
+        && is_account_exempt
+        && account_trace.has_first_inputs(&first_reads, true))
         || (is_first_signer && !is_use_counted(record.binding.device_use));
-    let has_later_step = trace.has_same_last_read(&account_trial.trace)
-        && (trace.has_additional_read(&account_trial.trace)
-            || (names_cause && trace.ends_at_rewritten_entry(&first_reads)));
+    let has_later_step = trace.has_same_last_read(account_trace)
+        && ((is_account_exempt && trace.has_additional_read(account_trace))
+            || (names_cause
+                && trace.ends_at_rewritten_entry(&first_reads)
+                && (is_account_exempt || !account_trace.ends_at_time_read())));
     // The inputs of the account key do not show whether a device is admitted.
     let has_first_inputs =
         record.binding.device.is_some() && trace.has_first_inputs(&first_reads, is_first_signer || names_cause);
     trace.has_device_entries(&first_reads) && (has_admitted_signer || has_later_step || has_first_inputs)
+}
+
+/// Null or a boolean may stand for a refusal as well as for any other cause.
+pub(super) fn names_cause(trial: &Trial) -> bool {
+    !matches!(trial.outcome.as_ref().and_then(get_reply_variant), Some((_, 0xf4..=0xf7)))
 }
 
 /// Returns whether a waiting retry, which [`may_receive_outcome`] has admitted, loses the outcome by a later check.
@@ -171,7 +205,10 @@ fn is_treated_equally(trial: &Trial, other: &Trial, record: &KeyRecord) -> bool 
 /// Returns whether `trial` awaits, or commits like the first update with the same variant of outcome.
 fn ends_like_update(trial: &Trial, record: &KeyRecord) -> bool {
     let Some(outcome) = &trial.outcome else { return true };
+    // Without effects, a refusal has the variant of any other error.
+    let is_ok = get_reply_variant(outcome).is_some_and(|(headers, _)| headers.starts_with(OK_HEADER));
     trial.has_effects == record.has_effects
+        && (trial.has_effects || is_ok)
         && record.get_outcome().is_none_or(|stored| get_reply_variant(stored) == get_reply_variant(outcome))
 }
 
@@ -221,13 +258,12 @@ fn has_pending_decision(
     let accepts_unchanged_values = is_first_signer || (trial.outcome.is_none() && record.binding.device.is_some());
     let mut continuations = Vec::new();
     for mask in PROBE_MASKS {
-        // A zero byte is escaped in a storage key, which would shift the memory.
-        let probe = device.0.map(|byte| if byte == 0 || PROBE_MASKS.contains(&byte) { byte } else { byte ^ mask });
+        let probe = build_probe(device, mask);
         // The first update has itself changed the entries that it rewrites for its signer.
-        let aliases = if is_first_signer { trial.trace.build_aliases(&PublicKey(probe)) } else { Default::default() };
-        let probe = update.run_aliased_trial(context, Some(PublicKey(probe)), aliases)?;
+        let aliases = if is_first_signer { trial.trace.build_aliases(&probe) } else { Default::default() };
+        let probe = update.run_aliased_trial(context, Some(probe), aliases)?;
         if !probe.has_same_result(trial) || is_refused_early(&probe, trial, account_trial) {
-            return Ok(probe.outcome.is_none());
+            return Ok(probe.outcome.is_none() || (repeats_update(&probe, record) && !repeats_update(trial, record)));
         }
         if probe.reads.hit_count != trial.reads.hit_count
             || trial.trace.has_other_device_values(&get_first_reads(record), accepts_unchanged_values)
@@ -291,23 +327,4 @@ pub(super) fn compute_effect_digest(
         let methods = BTreeSet::from_iter(effects.calls.iter().map(|call| call.payload.method.as_str()));
         Digest::hash_value(Domain::IdempotentCall, &(fields, methods))
     })
-}
-
-/// Frees the key of an update that has just run, if it had no effect only because of its device.
-pub(super) fn free_key_of_refused_device(
-    context: &mut BlockContext,
-    reference: &KeyReference,
-    update: TrialUpdate,
-) -> Result<(), ExecutionError> {
-    let record_key = reference.build_record_key();
-    if let Some(record) = read_record::<KeyRecord>(context.tree, &record_key)?
-        && !record.has_effects
-        && record.binding.device_use.is_read()
-    {
-        let trial = update.run_trial(context, None)?;
-        if trial.has_effects || trial.outcome.as_ref() != record.get_outcome() {
-            context.tree.delete(&record_key);
-        }
-    }
-    Ok(())
 }

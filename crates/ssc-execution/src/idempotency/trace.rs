@@ -16,7 +16,11 @@ const ACCESS_OVERHEAD_BYTES: u64 = 64;
 /// Returns the offset of the device of `caller` in `bytes`.
 pub(super) fn find_device_offset(caller: &Caller, bytes: &[u8]) -> Option<usize> {
     let Caller::Device { device, .. } = caller else { return None };
-    bytes.array_windows().position(|window| *window == device.0)
+    find_key_offset(device, bytes)
+}
+
+fn find_key_offset(key: &PublicKey, bytes: &[u8]) -> Option<usize> {
+    bytes.array_windows().position(|window| *window == key.0)
 }
 
 /// The SDK starts each key with the name of its field and a zero byte.
@@ -38,6 +42,8 @@ struct KeyAccess {
     value_digest: Digest,
     /// Whether one of those values, or a scanned key, contains the device.
     has_device_in_value: bool,
+    /// Whether one of them contains the account key, if that has signed.
+    has_account_in_value: bool,
     /// `Some` if a write followed a read, with whether the written value contains the device.
     has_device_in_write: Option<bool>,
 }
@@ -75,6 +81,8 @@ pub struct StorageTrace {
     aliases: KeyAliases,
     traced_bytes: u64,
     has_read_time: Cell<bool>,
+    /// Whether no read of the storage has followed a read of the time.
+    ends_at_time_read: Cell<bool>,
 }
 
 impl StorageTrace {
@@ -102,6 +110,7 @@ impl StorageTrace {
 
     pub fn record_time_read(&self) {
         self.has_read_time.set(true);
+        self.ends_at_time_read.set(true);
     }
 
     /// Records a read of `key`, or the start of a scan from it, whose `value` is then `None`.
@@ -113,6 +122,7 @@ impl StorageTrace {
         access.device_offset = find_device_offset(caller, key);
         access.hit_count += u32::from(value.is_some());
         self.last_read_key = Some(key.into());
+        self.ends_at_time_read.set(false);
         if let Some(value) = value {
             self.record_value(caller, value);
         }
@@ -127,6 +137,7 @@ impl StorageTrace {
         if let Some(access) = access.filter(|access| !access.is_rewritten()) {
             access.value_digest = Digest::hash_parts(Domain::IdempotentCall, &[&access.value_digest.0, value]);
             access.has_device_in_value |= find_device_offset(caller, value).is_some();
+            access.has_account_in_value |= matches!(caller, Caller::User(key) if find_key_offset(key, value).is_some());
         }
     }
 
@@ -182,13 +193,24 @@ impl StorageTrace {
     }
 
     /// Returns whether each read has the value that the first update got, or is of an entry that it has rewritten.
-    /// Unless `includes_shared_entries`, only a lookup counts as unchanged. The time never does.
+    /// Unless `includes_shared_entries`, only a lookup counts as unchanged. An entry that may expire never does.
     pub(super) fn has_first_inputs(&self, first_reads: &ReadSummary, includes_shared_entries: bool) -> bool {
-        !self.has_read_time.get()
+        !self.has_expirable_entry()
             && self.accesses.iter().all(|(key, access)| {
                 self.is_rewritten_by(first_reads, key)
                     || ((includes_shared_entries || access.is_lookup()) && self.is_unchanged_since(first_reads, key))
             })
+    }
+
+    /// Returns whether the transaction has read the time, and an entry of its device or a value that contains its signer.
+    pub(super) fn has_expirable_entry(&self) -> bool {
+        self.has_read_time.get()
+            && (self.count_device_entries(|_| true) > 0
+                || self.accesses.values().any(|access| access.has_account_in_value))
+    }
+
+    pub(super) fn ends_at_time_read(&self) -> bool {
+        self.ends_at_time_read.get()
     }
 
     /// Returns whether the transaction has read the time and a shared value that contains the device, such as a list of sessions.
@@ -212,6 +234,12 @@ impl StorageTrace {
     /// Returns whether the last read is of an entry that the first update has rewritten.
     pub(super) fn ends_at_rewritten_entry(&self, first_reads: &ReadSummary) -> bool {
         self.last_read_key.as_ref().is_some_and(|key| self.is_rewritten_by(first_reads, key))
+    }
+
+    /// Returns whether the last read is a lookup, or of a value that contains the device.
+    pub(super) fn ends_at_device_entry(&self) -> bool {
+        let last_access = self.last_read_key.as_ref().map(|key| &self.accesses[key]);
+        last_access.is_some_and(|access| access.is_lookup() || access.has_device_in_value)
     }
 
     pub(super) fn has_same_last_read(&self, other: &Self) -> bool {

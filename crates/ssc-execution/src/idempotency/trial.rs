@@ -49,7 +49,7 @@ pub(super) struct Trial {
     pub continuation: Bytes,
     pub has_effects: bool,
     /// Whether it has an effect beside writes whose key contains the device.
-    has_shared_effects: bool,
+    pub has_shared_effects: bool,
     calls: Vec<(ServiceName, CallPayload)>,
 }
 

@@ -35,10 +35,14 @@ const PRELUDE: &str = r#"
       (else (call $delete (i32.const 257) (local.get $key_length))))
     (call $reply (i32.const 0) (i32.const 1) (i32.const 0)))
   (func $read_device (result i32) (i32.gt_s (call $get_device (i32.const 99) (i32.const 32)) (i32.const 0)))
+  ;; Reads the device, or else the account key, whose bytes are 2.
+  (func $read_signer (result i32)
+    (if (i32.eqz (call $read_device)) (then (memory.fill (i32.const 99) (i32.const 2) (i32.const 32))))
+    (i32.const 1))
   ;; The value of a field is at 256 times its number.
   (func $load (param $field i32) (param $key_length i32) (result i32)
     (i32.store8 (i32.const 97) (local.get $field))
-    (call $get (i32.const 96) (local.get $key_length) (i32.mul (local.get $field) (i32.const 256)) (i32.const 128)))
+    (call $get (i32.const 96) (local.get $key_length) (i32.mul (local.get $field) (i32.const 256)) (i32.const 133)))
   (func $store (param $field i32) (param $key_length i32) (param $length i32)
     (i32.store8 (i32.const 97) (local.get $field))
     (call $put (i32.const 96) (local.get $key_length) (i32.mul (local.get $field) (i32.const 256)) (local.get $length)))
@@ -54,7 +58,7 @@ const PRELUDE: &str = r#"
                    (i32.eq (i32.load offset=1 (local.get $address)) (i32.load (i32.const 99))))
         (then (return (i32.load8_u offset=33 (local.get $address)))))
       (local.set $address (i32.add (local.get $address) (i32.const 33)))
-      (br_if $next (i32.lt_u (local.tee $index (i32.add (local.get $index) (i32.const 1))) (i32.const 3))))
+      (br_if $next (i32.lt_u (local.tee $index (i32.add (local.get $index) (i32.const 1))) (i32.const 4))))
     (i32.const 0))
   ;; Returns whether the entry exists, and its period, which is `$flag` modulo 128, is in the future.
   (func $is_unexpired (param $flag i32) (result i32)
@@ -85,6 +89,16 @@ enum Layout {
     ListInBalance,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum AccountAccess {
+    Admitted,
+    Refused,
+    /// The policy applies to it as to a device, and admits it as long as the phone.
+    LikePhone,
+    /// Likewise, as long as the laptop.
+    LikeLaptop,
+}
+
 /// Where the method acts on the check.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Position {
@@ -100,7 +114,7 @@ struct Method {
     policy: Policy,
     layout: Layout,
     position: Position,
-    admits_account_key: bool,
+    account_access: AccountAccess,
     /// Whether the account key skips the read of a list.
     skips_list: bool,
     /// Whether both a refusal and a lack of funds reply null.
@@ -112,13 +126,19 @@ struct Method {
     has_await: bool,
     /// Whether a deny list also contains the admitted devices, with another flag.
     lists_admitted_devices: bool,
+    /// Whether the check of an existing entry reads a shared setting, such as the lifetime of sessions.
+    has_setting_read: bool,
+    /// Whether the method reads the time after the check.
+    has_timestamp: bool,
+    /// Whether the last read before the funds check is of an entry that the method does not write.
+    has_fee_read: bool,
     /// With 1, a second run lacks funds.
     balance: u8,
 }
 
 impl Method {
     fn generate_method(index: u8, random: &mut StdRng) -> Self {
-        use {Layout::*, Policy::*, Position::*};
+        use {AccountAccess::*, Layout::*, Policy::*, Position::*};
         let policy = *[Deny, Allow, Flag, Expiry].choose(random).unwrap();
         // A flag that takes effect late, or in the value of the balance, leaves no evidence in any trial.
         let (layouts, positions): (&[_], &[_]) = match policy {
@@ -129,12 +149,18 @@ impl Method {
         // In a list that only the check reads, the continuation of the first signer shows a late check.
         let has_late_flag = matches!(policy, Flag | Expiry) && layout == List && random.random_bool(0.3);
         let position = if has_late_flag { AfterAwait } else { position };
+        let account_accesses: &[_] = match (policy, layout) {
+            (Deny, _) => &[Admitted, Admitted, Admitted, Refused],
+            // The record of an update does not show whether a rewritten value has lost the account key.
+            (_, ListInBalance) => &[Admitted, Refused],
+            _ => &[Admitted, Admitted, Refused, Refused, LikePhone, LikeLaptop],
+        };
         Self {
             index,
             policy,
             layout,
             position,
-            admits_account_key: policy == Deny || random.random(),
+            account_access: *account_accesses.choose(random).unwrap(),
             skips_list: random.random(),
             has_null_replies: random.random_bool(0.3),
             has_audit_write: random.random_bool(0.3),
@@ -142,8 +168,15 @@ impl Method {
             has_last_use: layout == Map && matches!(policy, Allow | Flag) && random.random(),
             lists_admitted_devices: policy == Deny && layout == List && random.random(),
             has_await: position == AfterAwait || random.random_bool(0.3),
+            has_setting_read: matches!(policy, Flag | Expiry) && random.random_bool(0.3),
+            has_timestamp: random.random_bool(0.3),
+            has_fee_read: random.random_bool(0.3),
             balance: *[1, 1, 100].choose(random).unwrap(),
         }
+    }
+
+    fn has_early_check(&self) -> bool {
+        matches!(self.position, Position::First | Position::AfterBalanceRead)
     }
 
     fn build_source(&self) -> String {
@@ -170,31 +203,39 @@ impl Method {
             Layout::ListInBalance => "(local.set $flag (call $find_flag (i32.const 512)))".to_owned(),
         };
         let read_flag = read_flag
+            + &get_step(
+                self.has_setting_read,
+                "(if (local.get $flag) (then (drop (call $load (i32.const 6) (i32.const 3)))))",
+            )
             + &get_step(self.policy == Policy::Expiry, "(local.set $flag (call $is_unexpired (local.get $flag)))");
         let comparison = if self.policy == Policy::Deny { "i32.eq" } else { "i32.ne" };
         let refusal = build_exit("(i32.load (i32.const 32))", 2);
         let is_balance_first = self.layout == Layout::ListInBalance || self.position == Position::AfterBalanceRead;
+        let checks_account_key = matches!(self.account_access, AccountAccess::LikePhone | AccountAccess::LikeLaptop);
+        let read_signer = if checks_account_key { "$read_signer" } else { "$read_device" };
         let steps = [
             format!("(i32.store8 (i32.const 96) (i32.const {}))", self.index),
             get_step(self.has_audit_write, "(call $increment (i32.const 3) (i32.const 3))"),
             get_step(is_balance_first, read_balance),
             get_step(self.layout == Layout::List && !self.skips_list, read_list),
             format!(
-                "(if (call $read_device)
+                "(if (call {read_signer})
                    (then {read_flag} (i32.store (i32.const 32) ({comparison} (local.get $flag) (i32.const 1))))
                    (else (i32.store (i32.const 32) (i32.const {}))))",
-                u8::from(!self.admits_account_key)
+                u8::from(self.account_access == AccountAccess::Refused)
             ),
-            get_step(matches!(self.position, Position::First | Position::AfterBalanceRead), &refusal),
+            get_step(self.has_early_check(), &refusal),
             get_step(
                 self.has_counter,
                 "(if (call $read_device) (then (call $increment (i32.const 4) (i32.const 35))))",
             ),
+            get_step(self.has_timestamp, "(drop (call $get_time))"),
             get_step(!is_balance_first, read_balance),
+            get_step(self.has_fee_read, "(drop (call $load (i32.const 5) (i32.const 3)))"),
             build_exit("(i32.eqz (i32.load8_u (i32.const 512)))", 3),
             get_step(self.position == Position::AfterFundsCheck, &refusal),
             "(i32.store8 (i32.const 512) (i32.sub (i32.load8_u (i32.const 512)) (i32.const 1)))
-             (call $store (i32.const 2) (i32.const 3) (i32.const 100))"
+             (call $store (i32.const 2) (i32.const 3) (i32.const 133))"
                 .to_owned(),
             match self.has_await {
                 true => {
@@ -218,7 +259,13 @@ impl Method {
     /// Stores `balance`, and what admits exactly `admitted_devices`. The refused tablet has a flag only for a late check.
     fn write_state(&self, cluster: &mut Cluster, balance: u8, admitted_devices: &[Option<PublicKey>]) {
         let mut list = Vec::new();
-        for (device, period_count) in DEVICES.into_iter().zip([2, 4, 0]) {
+        let signers = DEVICES.into_iter().zip([2, 4, 0]).map(|(device, count)| (device.unwrap(), device, count));
+        let account_signer = match self.account_access {
+            AccountAccess::LikePhone => Some((USER, PHONE, 2)),
+            AccountAccess::LikeLaptop => Some((USER, LAPTOP, 4)),
+            AccountAccess::Admitted | AccountAccess::Refused => None,
+        };
+        for (PublicKey(key), device, period_count) in signers.chain(account_signer) {
             let expiry = [(cluster.time.0 / PERIOD_MS + period_count) as u8 | 0x80];
             let flag: &[u8] = match (self.policy, admitted_devices.contains(&device)) {
                 (Policy::Expiry, true) => &expiry,
@@ -227,7 +274,6 @@ impl Method {
                 (Policy::Flag, false) if device != TABLET || self.position == Position::AfterAwait => &[2],
                 _ => &[],
             };
-            let key = device.unwrap().0;
             if self.layout == Layout::Map {
                 self.write_entry(cluster, CHECK_FIELD, &key, flag);
             } else if !flag.is_empty() {
@@ -243,7 +289,7 @@ impl Method {
     /// Returns whether `docs/identity.md` promises the outcome to every admitted device.
     fn is_ordinary(&self) -> bool {
         self.position == Position::First
-            && self.admits_account_key
+            && matches!(self.account_access, AccountAccess::Admitted | AccountAccess::LikeLaptop)
             && !self.has_null_replies
             && (self.layout != Layout::ListInBalance || (self.policy == Policy::Deny && !self.has_counter))
     }
@@ -253,23 +299,46 @@ impl Method {
         let has_funds = self.balance > 1;
         !self.lists_admitted_devices
             || (has_funds && !self.has_await)
-            || (is_unchanged && (device == first_signer || (has_funds && first_signer.is_some())))
+            || (is_unchanged
+                && !self.has_timestamp
+                && (device == first_signer || (has_funds && first_signer.is_some())))
     }
+
+    /// Returns whether a trial that lacks funds can differ from that of a method whose check refuses every signer.
+    fn has_evident_cause(&self, first_signer: Option<PublicKey>, is_unchanged: bool) -> bool {
+        let may_expire = self.policy == Policy::Expiry
+            || (self.has_timestamp && (self.policy != Policy::Deny || self.lists_admitted_devices));
+        let is_exempt = self.account_access == AccountAccess::Admitted;
+        self.balance > 1
+            || !self.has_fee_read
+            || (is_exempt && (self.layout == Layout::Map || (self.layout == Layout::List && self.skips_list)))
+            || (is_unchanged && !may_expire && !self.has_counter && (first_signer.is_some() || is_exempt))
+    }
+}
+
+fn deploy_generated_methods(random: &mut StdRng) -> (Cluster, Vec<Method>) {
+    let methods = Vec::from_iter((1..=METHOD_COUNT).map(|index| Method::generate_method(index, random)));
+    (deploy_methods(&methods), methods)
+}
+
+fn deploy_methods(methods: &[Method]) -> Cluster {
+    let source = format!("(module {PRELUDE} {})", String::from_iter(methods.iter().map(Method::build_source)));
+    let mut cluster = Cluster::new(1, build_limits());
+    cluster.deploy_services(&[SERVICE.into()], wat::parse_str(source).unwrap().leak(), ());
+    cluster
 }
 
 #[test]
 fn generated_method_gives_its_outcome_to_no_refused_device_and_if_ordinary_to_each_admitted_one() {
     let mut violations = String::new();
     for seed in read_seeds(64) {
-        let (mut cluster, mut random) = (Cluster::new(1, build_limits()), StdRng::seed_from_u64(seed));
-        let methods = Vec::from_iter((1..=METHOD_COUNT).map(|index| Method::generate_method(index, &mut random)));
-        let source = format!("(module {PRELUDE} {})", String::from_iter(methods.iter().map(Method::build_source)));
-        cluster.deploy_services(&[SERVICE.into()], wat::parse_str(source).unwrap().leak(), ());
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut cluster, methods) = deploy_generated_methods(&mut random);
         for method in methods {
             let name = format!("pay_{}", method.index);
             // After an update of the account key, a late check of an allow list looks like that of a deny list.
-            let is_early = matches!(method.position, Position::First | Position::AfterBalanceRead);
-            let may_use_account_key = method.admits_account_key && (is_early || method.policy == Policy::Deny);
+            let may_use_account_key = method.account_access != AccountAccess::Refused
+                && (method.has_early_check() || method.policy == Policy::Deny);
             let first_signer = if may_use_account_key && random.random_bool(0.3) { ACCOUNT_KEY } else { PHONE };
             let mut admitted_devices = vec![LAPTOP, PHONE];
             method.write_state(&mut cluster, method.balance, &admitted_devices);
@@ -278,8 +347,10 @@ fn generated_method_gives_its_outcome_to_no_refused_device_and_if_ordinary_to_ea
                 for device in DEVICES {
                     let (outcome, is_admitted) =
                         (run_from(&mut cluster, device, &name), admitted_devices.contains(&device));
-                    let is_promised =
-                        method.is_ordinary() && method.is_decidable(device, first_signer, admitted_devices.len() == 2);
+                    let is_unchanged = admitted_devices.len() == 2;
+                    let is_promised = method.is_ordinary()
+                        && method.is_decidable(device, first_signer, is_unchanged)
+                        && method.has_evident_cause(first_signer, is_unchanged);
                     let is_allowed = match is_admitted {
                         true => outcome == PAID || (outcome == WITHHELD && !is_promised),
                         false => outcome == WITHHELD,
@@ -303,4 +374,179 @@ fn generated_method_gives_its_outcome_to_no_refused_device_and_if_ordinary_to_ea
         cluster.finish_test();
     }
     assert!(violations.is_empty(), "(seed, device, first signer, admitted count, is released):\n{violations}");
+}
+
+#[test]
+fn error_of_an_admitted_signer_stays_the_outcome_of_its_key() {
+    let mut violations = String::new();
+    for seed in read_seeds(32) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut cluster, methods) = deploy_generated_methods(&mut random);
+        // A null reply commits the writes before it, and a refusal that commits is the outcome of its key.
+        for method in methods.into_iter().filter(|method| !method.has_null_replies || !method.has_audit_write) {
+            let name = format!("pay_{}", method.index);
+            method.write_state(&mut cluster, 0, &[LAPTOP, PHONE]);
+            let error = run_from(&mut cluster, PHONE, &name);
+            for (balance, admitted_devices) in [(0, &[LAPTOP, PHONE][..]), (1, &[LAPTOP, PHONE]), (1, &[LAPTOP])] {
+                method.write_state(&mut cluster, balance, admitted_devices);
+                for signer in [TABLET, LAPTOP, ACCOUNT_KEY, PHONE] {
+                    let outcome = run_from(&mut cluster, signer, &name);
+                    let is_allowed = if signer == ACCOUNT_KEY {
+                        outcome == error
+                    } else if admitted_devices.contains(&signer) {
+                        let is_promised = method.position == Position::First
+                            && !method.has_null_replies
+                            && !method.lists_admitted_devices;
+                        outcome == error || (outcome == WITHHELD && !is_promised)
+                    } else {
+                        // The method itself gives a refused device that outcome if it has null replies or checks late.
+                        let is_public = method.has_null_replies || !method.has_early_check();
+                        outcome == WITHHELD || (outcome == error && is_public)
+                    };
+                    if !is_allowed {
+                        let case = (seed, signer.map(|key| key.0[0]), balance, admitted_devices.len(), outcome);
+                        writeln!(violations, "{case:?} {method:?}").unwrap();
+                    }
+                }
+            }
+        }
+        cluster.finish_test();
+    }
+    assert!(violations.is_empty(), "(seed, signer, balance, admitted count, outcome):\n{violations}");
+}
+
+#[test]
+fn refusal_without_an_effect_leaves_the_key_to_an_admitted_device() {
+    let mut violations = String::new();
+    for seed in read_seeds(32) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut cluster, methods) = deploy_generated_methods(&mut random);
+        for method in methods {
+            let commits_refusal = method.has_null_replies && (method.has_audit_write || method.has_last_use);
+            if commits_refusal || !method.has_early_check() {
+                continue;
+            }
+            let (name, refused_device) =
+                (format!("pay_{}", method.index), *[PHONE, TABLET].choose(&mut random).unwrap());
+            // Without funds, only a further read shows that the device is the refused signer.
+            let has_further_read = method.is_ordinary()
+                && method.layout != Layout::ListInBalance
+                && !method.has_setting_read
+                && (method.layout == Layout::Map || !method.skips_list);
+            let balance = u8::from(!has_further_read || random.random());
+            method.write_state(&mut cluster, balance, &[LAPTOP, PHONE]);
+            if method.policy == Policy::Expiry {
+                cluster.time = cluster.time.add_ms(2 * PERIOD_MS);
+            } else {
+                method.write_state(&mut cluster, balance, &[LAPTOP]);
+            }
+            let refusals = [(); 2].map(|()| run_from(&mut cluster, refused_device, &name));
+            // After a change of the inputs of a null reply, or the removal of an entry, a refusal can have a new cause.
+            if balance == 0 || (!method.has_null_replies && method.policy != Policy::Expiry) {
+                method.write_state(&mut cluster, 100, &[LAPTOP]);
+            }
+            let outcome = run_from(&mut cluster, LAPTOP, &name);
+            if refusals[0] == PAID || refusals[1] != refusals[0] || outcome != PAID {
+                let outcomes = (refusals, outcome);
+                writeln!(violations, "{:?} {method:?}", (seed, refused_device.map(|key| key.0[0]), outcomes)).unwrap();
+            }
+        }
+        cluster.finish_test();
+    }
+    assert!(violations.is_empty(), "(seed, refused device, outcomes):\n{violations}");
+}
+
+/// Known issues: each method has the trials of an ordinary one that needs the opposite answer.
+mod undecidable {
+    use super::*;
+
+    const ALLOW_MAP: Method = Method {
+        index: 1,
+        policy: Policy::Allow,
+        layout: Layout::Map,
+        position: Position::First,
+        account_access: AccountAccess::Admitted,
+        skips_list: false,
+        has_null_replies: false,
+        has_audit_write: false,
+        has_counter: false,
+        has_last_use: false,
+        has_await: false,
+        lists_admitted_devices: false,
+        has_setting_read: false,
+        has_timestamp: false,
+        has_fee_read: false,
+        balance: 100,
+    };
+
+    fn assert_revoked_phone_is_withheld(method: Method, first_signer: Option<PublicKey>) {
+        let mut cluster = deploy_methods(&[method]);
+        method.write_state(&mut cluster, method.balance, &[LAPTOP, PHONE]);
+        assert_eq!(run_from(&mut cluster, first_signer, "pay_1"), PAID);
+        method.write_state(&mut cluster, method.balance - 1, &[LAPTOP]);
+        assert_eq!(run_from(&mut cluster, PHONE, "pay_1"), WITHHELD, "the reply is disclosed");
+    }
+
+    #[test]
+    #[should_panic(expected = "the reply is disclosed")]
+    fn flag_that_takes_effect_after_an_await_withholds_the_reply() {
+        let method = Method { policy: Policy::Flag, has_last_use: true, ..ALLOW_MAP };
+        assert_revoked_phone_is_withheld(Method { position: Position::AfterAwait, has_await: true, ..method }, PHONE);
+    }
+
+    #[test]
+    #[should_panic(expected = "the reply is disclosed")]
+    fn late_check_of_a_missing_entry_withholds_the_reply_of_the_account_key() {
+        let method = Method { position: Position::AfterAwait, has_await: true, ..ALLOW_MAP };
+        assert_revoked_phone_is_withheld(method, ACCOUNT_KEY);
+    }
+
+    #[test]
+    #[should_panic(expected = "the reply is disclosed")]
+    fn flag_in_the_rewritten_value_withholds_the_reply() {
+        let method = Method { policy: Policy::Flag, layout: Layout::ListInBalance, ..ALLOW_MAP };
+        assert_revoked_phone_is_withheld(Method { account_access: AccountAccess::Refused, ..method }, PHONE);
+    }
+
+    #[test]
+    #[should_panic(expected = "the reply is disclosed")]
+    fn refusal_with_the_writes_and_the_reply_type_of_a_success_withholds_the_reply() {
+        let (mut cluster, method) = (start_cluster(), "admit_phone_once_and_rewrite_payment");
+        assert_eq!(run_from(&mut cluster, PHONE, method), PAID);
+        assert_eq!(run_from(&mut cluster, TABLET, method), WITHHELD, "the reply is disclosed");
+    }
+
+    fn assert_refusal_leaves_key(method: Method, balance: u8, retry_signer: Option<PublicKey>) {
+        let mut cluster = deploy_methods(&[method]);
+        method.write_state(&mut cluster, balance, &[LAPTOP]);
+        assert_ne!(run_from(&mut cluster, PHONE, "pay_1"), PAID);
+        method.write_state(&mut cluster, 1, &[LAPTOP, PHONE]);
+        assert_eq!(run_from(&mut cluster, retry_signer, "pay_1"), PAID, "the refusal has used up the key");
+    }
+
+    #[test]
+    #[should_panic(expected = "the refusal has used up the key")]
+    fn device_that_was_refused_like_the_account_key_runs_after_its_registration() {
+        assert_refusal_leaves_key(Method { account_access: AccountAccess::Refused, ..ALLOW_MAP }, 1, PHONE);
+    }
+
+    #[test]
+    #[should_panic(expected = "the refusal has used up the key")]
+    fn refusal_at_the_last_read_of_a_failing_account_key_leaves_the_key_free() {
+        assert_refusal_leaves_key(
+            Method { policy: Policy::Deny, layout: Layout::ListInBalance, ..ALLOW_MAP },
+            0,
+            LAPTOP,
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "the error has left the key free")]
+    fn error_keeps_its_key_if_refusals_commit_after_the_same_reads() {
+        let (mut cluster, method) = (start_cluster(), "admit_phone_and_record_refusals");
+        run_from(&mut cluster, LAPTOP, "refuse_with_error");
+        let error = run_from(&mut cluster, PHONE, method);
+        run_from(&mut cluster, ACCOUNT_KEY, "add_funds");
+        assert_eq!(run_from(&mut cluster, PHONE, method), error, "the error has left the key free");
+    }
 }
