@@ -51,10 +51,10 @@ impl Fixture {
         codec::encode(&destination.build_message_certificate(&slice, 1))
     }
 
-    /// Makes `group` answer its next request with `certificate`.
+    /// Makes `group` answer every request with `certificate`.
     fn serve_certificate(&self, group: usize, certificate: Bytes) {
         let outcome = CallOutcome::Replied(ssc_value::cbor::encode(&Some(certificate)).into());
-        self.groups[group].lock_script().next_behaviours.push(Behaviour::Certify(RequestOutcome::Completed(outcome)));
+        self.groups[group].lock_script().behaviours.fill(Behaviour::Certify(RequestOutcome::Completed(outcome)));
     }
 
     fn create_client(&self, fail_fast: bool) -> Client {
