@@ -1,6 +1,6 @@
-# ledger-1: a member with little free space never finishes a state sync
+# annals-1: a member with little free space never finishes a state sync
 
-**Found by** a model, by reading, and on real processes as the tester "ledger".
+**Found by** a model, by reading, and on real processes as the tester "annals".
 
 **Symptom.** A member with a disk of 512 MiB was killed once during its sync. It then stayed in `disk_full`, although the disk had space for the new checkpoint.
 
