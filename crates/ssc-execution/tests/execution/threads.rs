@@ -64,6 +64,22 @@ fn exact_scan_passes_a_large_value_that_a_worker_has_written_in_the_same_turn() 
 }
 
 #[test]
+fn counters_that_the_turn_of_another_service_changes_are_read_again() {
+    // The small blocks leave a backlog, so the rejections of calls share their waves with the reads of the counters.
+    let limits = Limits { max_block_fuel: 2_000_000, max_transaction_fuel: 1_000_000, ..build_limits() };
+    let (mut cluster, names) = Cluster::with_services(limits, [0; SERVICE_COUNT]);
+    for _ in 0..100 {
+        for (name, peer) in names.iter().zip(names.iter().rev()) {
+            cluster.submit_update(name, "send_one_way", (peer, "missing"));
+            cluster.submit_update(name, "get_one_way_failure_count", ());
+        }
+    }
+    cluster.drain_work();
+    let counts = compare_variants(&cluster);
+    assert!(counts.conflict_count > 0 && counts.adopted_count > 0, "{counts:?}");
+}
+
+#[test]
 fn services_that_compete_for_shared_limits_get_the_results_of_one_thread() {
     let limits = Limits {
         max_block_fuel: 6_000_000,
