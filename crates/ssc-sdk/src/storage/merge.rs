@@ -10,6 +10,7 @@
 //! 4. An item with unknown data may be removed, unless the write adds one that may be its continuation.
 //! 5. Anything else fails, and so does a result that does not decode to `new`.
 
+mod entries;
 mod loss;
 mod moves;
 #[cfg(test)]
@@ -17,11 +18,15 @@ mod ownership_tests;
 mod probe;
 #[cfg(test)]
 mod properties;
+mod reduction;
+#[cfg(test)]
+mod reduction_tests;
 mod tree;
 
 use self::loss::{Loss, Parts, find_loss};
 use self::moves::Changes;
 use self::probe::{Outcome, Prober};
+use self::reduction::{DEFAULT_OPTIONS, merge_reduced};
 use self::tree::{Index, Node};
 use super::{Value, try_decode_value};
 use crate::cbor::{self, Error, Fingerprint, ItemKind, NULL, hash_integer};
@@ -33,6 +38,9 @@ const BREAK: u8 = 0xff;
 /// Decodes a value with the current type, and returns its fingerprint, on request with annotations.
 pub type Reencode = fn(&[u8], bool) -> Result<Fingerprint, Error>;
 
+/// Like [`Reencode`], but returns only the encoding, which takes less fuel.
+pub type ReencodeBytes = fn(&[u8]) -> Result<Vec<u8>, Error>;
+
 pub fn reencode<T: Value>(encoded: &[u8], is_annotated: bool) -> Result<Fingerprint, Error> {
     Fingerprint::with_annotations(&try_decode_value::<T>(encoded)?, is_annotated)
 }
@@ -43,19 +51,38 @@ pub fn keep_unknown_fields(
     known: &[u8],
     new: &[u8],
     reencode: Reencode,
+    reencode_bytes: ReencodeBytes,
 ) -> Result<Option<Vec<u8>>, Error> {
-    if cbor::are_bytes_equal(stored, known) { Ok(None) } else { merge_checked(stored, known, new, reencode) }
+    if cbor::are_bytes_equal(stored, known) {
+        Ok(None)
+    } else {
+        merge_checked(stored, known, new, reencode, reencode_bytes)
+    }
 }
 
 #[cold]
 #[inline(never)]
-fn merge_checked(stored: &[u8], known: &[u8], new: &[u8], reencode: Reencode) -> Result<Option<Vec<u8>>, Error> {
+fn merge_checked(
+    stored: &[u8],
+    known: &[u8],
+    new: &[u8],
+    reencode: Reencode,
+    reencode_bytes: ReencodeBytes,
+) -> Result<Option<Vec<u8>>, Error> {
     // A hash table decodes in another order, which loses nothing.
     if cbor::is_contained(stored, known)
         || (stored.len() == known.len() && cbor::compute_digest(stored)? == cbor::compute_digest(known)?)
     {
         return Ok(None);
     }
+    match merge_reduced([stored, known, new], reencode, reencode_bytes, DEFAULT_OPTIONS) {
+        Some(merged) => Ok(Some(merged)),
+        None => merge_complete(stored, new, reencode),
+    }
+}
+
+#[inline(never)]
+fn merge_complete(stored: &[u8], new: &[u8], reencode: Reencode) -> Result<Option<Vec<u8>>, Error> {
     let known = reencode(stored, true)?;
     let (stored_tree, known_tree) =
         (Node::parse_item(stored, &[])?, Node::parse_item(&known.encoded, &known.annotations)?);
@@ -290,6 +317,7 @@ mod tests {
     use serde::{Deserialize, Serialize};
 
     use super::*;
+    use crate::storage::reencode_stored;
 
     #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
     struct Old {
@@ -313,7 +341,8 @@ mod tests {
         let known = cbor::encode(&value);
         change(&mut value);
         let new = cbor::encode(&value);
-        cbor::decode(&keep_unknown_fields(&stored, &known, &new, reencode::<T>)?.unwrap_or(new))
+        super::reduction_tests::check_reductions::<S, T>([&stored, &known, &new]);
+        cbor::decode(&keep_unknown_fields(&stored, &known, &new, reencode::<T>, reencode_stored::<T>)?.unwrap_or(new))
     }
 
     #[test]
@@ -416,6 +445,9 @@ mod tests {
     fn value_that_lacks_only_default_fields_is_not_decoded_again() {
         let (stored, known) = (cbor::encode(&[Old { id: 1 }]), cbor::encode(&[build_new(1, 0)]));
         let new = cbor::encode(&[build_new(200, 2), build_new(3, 3)]);
-        assert_eq!(keep_unknown_fields(&stored, &known, &new, |_, _| panic!("decoded")), Ok(None));
+        assert_eq!(
+            keep_unknown_fields(&stored, &known, &new, |_, _| panic!("decoded"), |_| panic!("decoded")),
+            Ok(None)
+        );
     }
 }

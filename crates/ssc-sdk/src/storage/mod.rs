@@ -79,7 +79,13 @@ fn merge_stored<T: Value>(stored: &[u8], encoded: &[u8]) -> Result<Option<Vec<u8
     if cbor::always_round_trips::<T>() {
         return try_decode_value::<T>(stored).map(|_| None).map_err(describe_undecodable);
     }
-    merge::keep_unknown_fields(stored, &reencode_stored::<T>(stored)?, encoded, merge::reencode::<T>)
+    merge::keep_unknown_fields(
+        stored,
+        &reencode_stored::<T>(stored)?,
+        encoded,
+        merge::reencode::<T>,
+        reencode_stored::<T>,
+    )
 }
 
 #[cold]
@@ -155,8 +161,9 @@ fn write_changed<T: Value, R>(key: &[u8], stored: Option<&[u8]>, mut value: T, c
     let encoded = encode_value(key, &value).into_bytes();
     match stored {
         Some((stored, known)) => {
-            let merged =
-                known.and_then(|known| merge::keep_unknown_fields(stored, &known, &encoded, merge::reencode::<T>));
+            let merged = known.and_then(|known| {
+                merge::keep_unknown_fields(stored, &known, &encoded, merge::reencode::<T>, reencode_stored::<T>)
+            });
             write_merged(key, &encoded, merged);
         }
         None => host::put_value(key, &encoded),

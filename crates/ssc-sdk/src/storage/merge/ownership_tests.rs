@@ -169,7 +169,7 @@ fn hash_map_that_is_encoded_as_pairs_is_writable() {
 #[test]
 fn value_that_differs_only_in_order_is_not_decoded_again() {
     let [stored, known, new] = [100, 100, 101].map(|count| cbor::encode(&HashSet::<u8>::from_iter(0..count)));
-    assert_eq!(keep_unknown_fields(&stored, &known, &new, |_, _| panic!("decoded")), Ok(None));
+    assert_eq!(keep_unknown_fields(&stored, &known, &new, |_, _| panic!("decoded"), |_| panic!("decoded")), Ok(None));
 }
 
 #[test]

@@ -1,0 +1,32 @@
+# evolve-3: After an accepted field change, a value of 90 kB cannot be written
+
+**Found by** a model, as the tester "evolve". Version 2 has it too.
+
+**Symptom.** A struct with a list of 2,000 lines failed each write with `OutOfFuel` once a line had an unknown field. A suspended transfer lost its refund.
+
+**Cause.** The merge took two annotated fingerprints, three trees and several probes of the whole value, although the list was unchanged.
+
+**Fix.** The merge runs on values that omit the unchanged entries of large collections. One decoding proves that the type ignores their lost fields.
+`crates/ssc-sdk/src/storage/merge/reduction.rs` lists the conditions. If one does not hold, the complete merge decides as before.
+
+| Fuel per line of four integers, 2,000 lines | Before | After |
+|---|---|---|
+| No type change | 3,200 | 3,200 |
+| A new `Option` field | 7,700 | 7,700 |
+| An unknown field | 47,100 | 15,600 |
+| The same, and the write appends a line | 52,200 | 16,500 |
+| The same, and it removes the first line | 51,900 | 19,600 |
+| The same, and it reverses the list | 52,000 | 55,200 |
+| An unknown and a new field | 53,500 | 19,800 |
+| A field renamed with an alias | 38,900 | 19,300 |
+| An unknown field in a `HashMap` (21,900 without it) | 72,600 | 33,600 |
+
+**Tests.** `unchanged_entries_are_not_merged` counts the work. Every merge test also compares the reduced merge with the complete one, and
+`reduced_merge_agrees_with_the_complete_one` does so for seeded writes.
+
+**Cost.** About 22 kB per module that stores a struct, and up to a third more fuel where the reduction fails after its scan.
+
+**Limit.** The aim, that each writable value stays writable, is not reached: the default fuel now writes 3,100 such lines instead of 1,050, and 15,000 without a type
+change. Any decoding of unknown fields takes the general decoder, so no merge can cost nothing. The manual states the sizes.
+
+**Rejected.** Copying each part whose known bytes are unchanged: that restores a `skip_serializing` field that the code has consumed, and hides a move of the struct around it.
