@@ -139,6 +139,7 @@ fn continuations_hold_only_live_memory() {
     for (actual, (max_bytes, handle_count)) in [
         (measure_suspension(COUNTER, "move_to", &("dev/b", 0)), (400, 1)),
         (measure_suspension(TEST_SERVICE, "sleep_without_payload", &(ssc_sdk::Bytes(vec![1; 500_000]),)), (400, 1)),
+        (measure_suspension(TEST_SERVICE, "sleep_without_texts", &(10_000,)), (700, 1)),
         (measure_suspension(TEST_SERVICE, "append_to_all", &(["dev/b"], 75)), (1100, 75)),
     ] {
         assert!(

@@ -402,6 +402,16 @@ impl TestService {
         sleep(duration_ms).await
     }
 
+    /// Sleeps `count` times while the result of a call to `method` remains untaken.
+    #[update]
+    async fn poll_with_result(&self, peer: ServiceName, method: String, count: u32) -> Result<(), Refusal> {
+        let _call = ssc_sdk::call::<()>(peer, &method, ());
+        for _ in 0..count {
+            sleep(100).await?;
+        }
+        Ok(())
+    }
+
     #[update]
     fn send_one_way(&self, peer: ServiceName, method: String) -> Result<(), Refusal> {
         ssc_sdk::send(peer, &method, ())
@@ -433,6 +443,13 @@ impl TestService {
     #[update]
     async fn sleep_without_payload(&self, payload: Bytes) -> Result<usize, Refusal> {
         let length = black_box(payload).len();
+        sleep(0).await.map(|()| length)
+    }
+
+    /// Drops `count` small allocations, then awaits.
+    #[update]
+    async fn sleep_without_texts(&self, count: usize) -> Result<usize, Refusal> {
+        let length = black_box(Vec::from_iter((0..count).map(|index| "x".repeat(1 + index % 40)))).len();
         sleep(0).await.map(|()| length)
     }
 
