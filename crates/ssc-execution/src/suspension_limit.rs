@@ -17,7 +17,8 @@ pub struct SuspendedUsage {
 
 impl SuspendedUsage {
     /// Returns whether an invocation may suspend with `bytes`. `previous_bytes` is `None` for a new invocation, and otherwise
-    /// the size of its last suspension without outcomes, because those have arrived without this check.
+    /// the size of its last suspension with only the outcomes that are still untaken. Outcomes arrive without this check, so
+    /// an invocation that kept each in its memory could otherwise grow without a limit.
     pub fn admits_suspension(self, max_bytes: u64, bytes: u64, previous_bytes: Option<u64>) -> bool {
         let (total_bytes, service_bytes) = (self.total_bytes + bytes, self.service_bytes + bytes);
         let Some(previous_bytes) = previous_bytes else { return total_bytes + service_bytes <= max_bytes };

@@ -384,6 +384,9 @@ impl BlockContext<'_> {
             End::Suspended { continuation, handles, mode } => match transaction.slots.await_handles(&handles, mode) {
                 Ok(missing_count) => {
                     let bytes = transaction.slots.compute_suspended_bytes(&continuation);
+                    // An outcome is counted when it arrives, so keeping it is no growth.
+                    let outcome_bytes = bytes - transaction.slots.compute_bytes_without_outcomes(&continuation);
+                    let previous_bytes = previous_bytes.map(|previous_bytes| previous_bytes + outcome_bytes);
                     if let Err(message) = self.check_suspension(limits, transaction.service.id, bytes, previous_bytes) {
                         return discard(FailureReason::LimitExceeded, message);
                     }

@@ -230,6 +230,22 @@ fn new_invocations_of_other_services_fail_no_started_invocation() {
 }
 
 #[test]
+fn untaken_result_is_no_growth_of_its_invocation() {
+    let limits = Limits { max_suspended_bytes: 200_000, ..build_limits() };
+    let (mut cluster, [caller, callee]) = Cluster::with_services(limits, [0, 1]);
+    cluster.call_update::<u64>(&callee, "append", ("x".repeat(150_000),));
+    cluster.groups[1].is_down = true;
+    let id = cluster.submit_update(&caller, "poll_with_result", (&callee, "list_lines", 20));
+    cluster.run_rounds(500 / BLOCK_INTERVAL_MS);
+    cluster.groups[1].is_down = false;
+    cluster.run_rounds(10);
+    let outcome = cluster.run_update(&caller, "append_after_sleep", ("", 0));
+    assert_eq!(expect_failure(&outcome), (FailureReason::LimitExceeded, false));
+    assert_eq!(cluster.wait_for_reply::<Result<(), Refusal>>(id), Ok(()));
+    cluster.finish_test();
+}
+
+#[test]
 fn ended_invocation_keeps_no_slots_for_answered_calls() {
     let (mut cluster, [caller, live, dead]) = Cluster::with_services(build_limits(), [0, 1, 2]);
     cluster.groups[2].is_down = true;
