@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use ssc_sdk::{Bytes, CallError, Cell, Log, Map, ModuleDigest, Refusal, ServiceName};
 
-use self::transfers::{Audience, ItemIds, Items, NewItem, Payee, Priority, Quantity, Reminder, Status, Transfer};
+use self::transfers::{
+    Audience, ItemIds, Items, NewItem, OldReceipt, Payee, Priority, Quantity, Receipt, Reminder, Status, Transfer,
+};
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type")]
@@ -65,6 +67,7 @@ pub struct Orders {
     statuses: Map<u64, Vec<Status>>,
     documents: Map<u64, (Status, Priority, Bytes, Option<Reminder>)>,
     carts: Map<u64, (ItemIds, Items, Quantity)>,
+    receipts: Cell<Vec<Receipt>>,
 }
 
 #[ssc_sdk::service]
@@ -97,6 +100,15 @@ impl Orders {
     #[update]
     fn create_invoice(&mut self, comment: String) {
         self.invoice.set(&Invoice { payment: Payment::Cash, comment });
+    }
+
+    #[update]
+    fn set_receipts(&mut self, transfers: Vec<Transfer>) {
+        let references = [None, Some("reference")].into_iter().cycle();
+        let build_receipt = |(transfer, reference): (Transfer, Option<&str>)| {
+            Receipt::Old(OldReceipt { reference: reference.map(String::from), transfer })
+        };
+        self.receipts.set(&transfers.into_iter().zip(references).map(build_receipt).collect());
     }
 
     #[update]

@@ -30,6 +30,7 @@ pub type Priority = Versioned<OldPriority, NewPriority>;
 pub type Payee = Versioned<OldPayee, NewPayee>;
 pub type ItemIds = Versioned<Vec<u32>, BTreeSet<u32>>;
 pub type Items = Versioned<Vec<NewItem>, BTreeSet<OldItem>>;
+pub type Receipt = Versioned<OldReceipt, NewReceipt>;
 pub type Quantity = Versioned<u32, std::num::NonZeroU32>;
 
 #[derive(Serialize, Deserialize)]
@@ -274,6 +275,18 @@ pub struct OldPayee {
 pub struct NewPayee {
     name: PayeeName,
     account_ids: Vec<u64>,
+}
+
+/// Its format shows the field that [`NewReceipt`] lacks.
+#[derive(Serialize, Deserialize)]
+pub struct OldReceipt {
+    pub reference: Option<String>,
+    pub transfer: Transfer,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NewReceipt {
+    transfer: Transfer,
 }
 
 /// All its fields are required.

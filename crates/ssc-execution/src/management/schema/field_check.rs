@@ -19,7 +19,7 @@ use super::compatibility::{
 };
 use super::defaults::DefaultSearch;
 use super::named_fields::NamedFieldSearch;
-use super::values::check_value;
+use super::values::{UnknownFieldSearch, check_value};
 use super::{
     Budget, CHECK_FUEL, apply_defaults, build_field_range, decode_format, find_schema, get_field_name,
     has_complete_formats,
@@ -46,6 +46,8 @@ struct FieldCheck<'a> {
     /// The old and the new module.
     module_ids: [u64; 2],
     prefix: &'a str,
+    /// With the format of the new module.
+    unknown_fields: UnknownFieldSearch,
     is_opaque: bool,
     /// Whether a list of the old module is a set for the new one.
     has_new_set: bool,
@@ -325,6 +327,7 @@ impl<'a> FieldCheck<'a> {
             name,
             module_ids,
             prefix,
+            unknown_fields: UnknownFieldSearch::new(reader.nodes.clone()),
             is_opaque,
             has_new_set: false,
             is_log,
@@ -518,13 +521,32 @@ impl<'a> FieldCheck<'a> {
             *used_fuel += fuel;
             Ok(result)
         };
+        let (mut budget, mut has_removed_field) = (Budget(DECODING_FUEL), false);
         for value in values {
-            if self.named_fields.has_removed_field(value, &mut is_decodable)? && is_decodable(0, value)? != Some(false)
+            let list_ignored_ranges = || self.unknown_fields.list_ranges(value, &mut budget);
+            if self.named_fields.has_removed_field(value, list_ignored_ranges, &mut is_decodable)?
+                && is_decodable(0, value)? != Some(false)
             {
-                return Ok(true);
+                has_removed_field = true;
+                break;
             }
         }
-        Ok(false)
+        context.charge_fuel(DECODING_FUEL - budget.0);
+        Ok(has_removed_field)
+    }
+
+    /// Returns whether the new module loses nothing of `values` but struct fields outside the opaque types. The formats
+    /// decide about those, as they do without such a type, and writes keep them.
+    fn loses_only_removed_fields(&self, context: &mut BlockContext, values: &[&Bytes]) -> CommandResult<bool> {
+        let &Self { name, prefix, metric, max_fuel, .. } = self;
+        let fuel = max_fuel.map_or(DECODING_FUEL, |fuel| fuel.saturating_sub(context.output.statistics.fuel_used));
+        let mut budget = Budget(fuel);
+        let known_values: Option<Vec<_>> =
+            values.iter().map(|value| self.unknown_fields.remove_fields(value, &mut budget)).collect();
+        context.charge_fuel(fuel - budget.0);
+        let Some(known_values) = known_values else { return Ok(false) };
+        let losses = measure_losses(context, name, self.module_ids[1], prefix, &known_values, metric, max_fuel)?;
+        Ok(losses.is_ok_and(|losses| losses.iter().all(|loss| *loss == 0)))
     }
 
     /// Describes one of `values` that the new module reads worse than the old one.
@@ -554,7 +576,13 @@ impl<'a> FieldCheck<'a> {
             return Ok(Some(VALUE_TOO_LARGE));
         }
         let pairs = losses.into_iter().zip(old_losses.unwrap_or_else(|_| vec![0; values.len()]));
-        Ok(pairs.filter(|(loss, old_loss)| *loss >= min_loss && loss > old_loss).max().map(|(loss, _)| match loss {
+        let new_losses = pairs.zip(values).filter(|((loss, old_loss), _)| *loss >= min_loss && loss > old_loss);
+        let (losses, values): (Vec<_>, Vec<_>) = new_losses.map(|((loss, _), value)| (loss, value)).unzip();
+        let Some(loss) = losses.into_iter().max() else { return Ok(None) };
+        if loss < DROPPED_DUPLICATES && self.loses_only_removed_fields(context, &values)? {
+            return Ok(None);
+        }
+        Ok(Some(match loss {
             UNDECODABLE_VALUE => "a value that the module cannot decode",
             DROPPED_DUPLICATES => "a list with duplicates or other elements that the module would drop",
             _ if metric == LossMetric::LostOrRenamed => {

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use minicbor::Decoder;
 use minicbor::data::Type;
+use minicbor::{Decoder, Encoder};
+use ssc_types::Bytes;
 use ssc_value::schema::{Node, NodeIndex, StructField};
 
 use super::Budget;
@@ -25,7 +26,11 @@ pub struct Findings {
     pub structs: BTreeMap<NodeIndex, StructLayout>,
     /// Each list or map with more than one element, after those within it.
     pub collections: Vec<CollectionLayout>,
+    removals: Vec<Removal>,
 }
+
+/// The byte range of an unknown field, or that of the head of its struct with the number of known fields.
+type Removal = (Range<usize>, Option<u64>);
 
 /// The byte ranges of a struct within a value.
 pub struct StructLayout {
@@ -53,6 +58,45 @@ struct Checker<'a> {
 pub fn check_value(nodes: &[Node], mismatch: &Mismatch, value: &[u8], budget: &mut Budget) -> Option<Findings> {
     let mut checker = Checker { nodes, mismatch, decoder: Decoder::new(value), budget, findings: Findings::default() };
     checker.check_item(0, 0).map(|()| checker.findings)
+}
+
+/// Finds the struct fields of a value that a format does not list. It does not look into a [`Node::Any`].
+pub struct UnknownFieldSearch {
+    nodes: Vec<Node>,
+    mismatch: Mismatch,
+}
+
+impl UnknownFieldSearch {
+    pub fn new(nodes: Vec<Node>) -> Self {
+        let keeps_fields = (0..nodes.len()).map(|index| (index, true)).collect();
+        Self { nodes, mismatch: Mismatch { keeps_fields, ..Mismatch::default() } }
+    }
+
+    fn list_removals(&self, value: &[u8], budget: &mut Budget) -> Option<Vec<Removal>> {
+        let mut removals = check_value(&self.nodes, &self.mismatch, value, budget)?.removals;
+        removals.sort_by_key(|(range, _)| range.start);
+        Some(removals)
+    }
+
+    /// Returns the ascending byte ranges of those fields, and none if [`check_value`] fails.
+    pub fn list_ranges(&self, value: &[u8], budget: &mut Budget) -> Vec<Range<usize>> {
+        let removals = self.list_removals(value, budget).unwrap_or_default().into_iter();
+        removals.filter(|(_, field_count)| field_count.is_none()).map(|(range, _)| range).collect()
+    }
+
+    /// Returns `value` without those fields, or `None` as [`check_value`] does.
+    pub fn remove_fields(&self, value: &[u8], budget: &mut Budget) -> Option<Bytes> {
+        let (mut output, mut offset) = (Vec::new(), 0);
+        for (range, field_count) in self.list_removals(value, budget)? {
+            output.extend_from_slice(&value[offset..range.start]);
+            if let Some(field_count) = field_count {
+                Encoder::new(&mut output).map(field_count).ok()?;
+            }
+            offset = range.end;
+        }
+        output.extend_from_slice(&value[offset..]);
+        Some(output.into())
+    }
 }
 
 fn check_condition(condition: bool) -> Option<()> {
@@ -149,6 +193,7 @@ impl Checker<'_> {
         let mut entries = (!self.findings.structs.contains_key(&node_index)).then(Vec::new);
         let (count, mut is_present, mut has_unknown_field) =
             (self.decoder.map().ok()?, vec![false; fields.len()], false);
+        let head = start..self.decoder.position();
         self.check_each(count, |this| {
             check_condition(this.budget.take_steps(name_count))?;
             let entry_start = this.decoder.position();
@@ -160,7 +205,9 @@ impl Checker<'_> {
                 Some(index) => this.check_item(fields[index].node, depth),
                 None => {
                     has_unknown_field = true;
-                    check_condition(!denies_unknown).and_then(|()| this.skip_item())
+                    check_condition(!denies_unknown).and_then(|()| this.skip_item())?;
+                    this.findings.removals.push((entry_start..this.decoder.position(), None));
+                    Some(())
                 }
             }?;
             if let Some(entries) = &mut entries {
@@ -172,6 +219,10 @@ impl Checker<'_> {
         let range = start..self.decoder.position();
         self.findings.structs.extend(entries.map(|entries| (node_index, StructLayout { range, entries })));
         self.findings.has_unknown_field |= has_unknown_field;
+        if has_unknown_field && count.is_some() {
+            let known_count = is_present.iter().filter(|is_present| **is_present).count();
+            self.findings.removals.push((head, Some(known_count as u64)));
+        }
         let missing_indices = (0..fields.len()).filter(|index| fields[*index].is_required && !is_present[*index]);
         self.findings.missing_fields.extend(missing_indices.map(|index| (node_index, index)));
         let keeps_fields = self.mismatch.keeps_fields.get(&node_index) == Some(&true);

@@ -467,6 +467,22 @@ fn optional_field_is_added_to_thousands_of_structs_in_one_opaque_value() {
 }
 
 #[test]
+fn field_beside_an_opaque_type_is_removed_unless_that_type_loses_data() {
+    let upgrade_receipts = |currency: &str| {
+        let mut cluster = start_transfers();
+        let transfers = ["Euro", currency].map(|currency| json!({"type": "Split", "shares": {currency: 1}}));
+        cluster.call_update::<()>(SERVICE, "set_receipts", (transfers,));
+        let module = upload_patched_module(&mut cluster, TYPE_PATCH);
+        cluster.run_deploy(SERVICE, module)
+    };
+    decode_reply::<()>(&upgrade_receipts("Euro"));
+    assert_conflict(
+        upgrade_receipts("Pound"),
+        "`receipts` holds a value of which the module ignores or changes a part",
+    );
+}
+
+#[test]
 fn removed_default_beside_a_validated_field_needs_every_value_to_decode() {
     for (page_count, audience_count) in [(1, 0), (100, 0), (100, 1), (100, 40)] {
         let with_sample = patch_module(ORDERS_V1, NAME_RULE_PATCH);
