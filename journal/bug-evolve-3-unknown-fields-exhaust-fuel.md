@@ -22,7 +22,8 @@
 | An unknown field in a `HashMap` (21,900 without it) | 72,600 | 33,600 |
 
 **Tests.** `unchanged_entries_are_not_merged` counts the work. Every merge test also compares the reduced merge with the complete one, and
-`reduced_merge_agrees_with_the_complete_one` does so for seeded writes.
+`reduced_merge_agrees_with_the_complete_one` does so for seeded writes. With more seeds, it found that the first attempt accepted
+a shifted duplicate, which the complete merge refuses.
 
 **Cost.** About 22 kB per module that stores a struct, and up to a third more fuel where the reduction fails after its scan.
 

@@ -7,7 +7,8 @@
 **Cause.** One leaf that calls `deserialize_any` makes the storage field opaque, and the check of its values counted each skipped field as a loss, also one that the format shows.
 
 **Fix.** Before it refuses a value, the group removes the struct fields outside the opaque types that the new format lacks. It accepts the value if the new module
-loses nothing of the rest. The rules for formats decide about the removed fields, as they do without an opaque type.
+loses nothing of the rest. The rules for formats decide about the removed fields, as they do without an opaque type. The search for a field that becomes a map entry
+skips them too.
 
 **Test.** `field_beside_an_opaque_type_is_removed_unless_that_type_loses_data`.
 

@@ -15,4 +15,5 @@
 
 **Limit.** Each gap between live values keeps a link for each power of two in its size.
 
-**Rejected.** Discarding the free lists: a loop with an await would then grow its memory for ever.
+**Rejected.** Discarding the free lists: a loop with an await would then grow its memory for ever. The first attempt did too, because allocations filled each page
+that it added for its bitmap; the seeded test found that.
