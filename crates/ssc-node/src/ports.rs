@@ -11,13 +11,15 @@ use std::ops::Range;
 use socket2::{Domain, Socket, Type};
 
 const PORT_RANGE: Range<u16> = 10_240..16_384;
-const BLOCK_SIZE: u16 = 32;
 
 /// Keeps other clusters from choosing a set of ports.
 #[derive(Debug, Default)]
 pub struct PortReservation(Vec<UdpSocket>);
 
 impl PortReservation {
+    /// The number of ports in a block. Its first port is a multiple of that.
+    pub const BLOCK_SIZE: u16 = 32;
+
     /// Returns `count` free ports: consecutive ones from `base_port`, or any if it is 0.
     pub fn allocate_ports(base_port: u16, count: usize) -> io::Result<(Self, Vec<u16>)> {
         if base_port == 0 {
@@ -36,17 +38,17 @@ impl PortReservation {
     /// Reserves the blocks of `ports` that nobody else holds.
     pub fn reserve_ports(ports: &[u16]) -> Self {
         let ports_in_range = ports.iter().filter(|port| PORT_RANGE.contains(port));
-        Self(ports_in_range.filter_map(|port| reserve_block(port - port % BLOCK_SIZE)).collect())
+        Self(ports_in_range.filter_map(|port| reserve_block(port - port % Self::BLOCK_SIZE)).collect())
     }
 
     fn choose_ports(count: usize) -> io::Result<(Self, Vec<u16>)> {
-        let mut blocks = Vec::from_iter(PORT_RANGE.step_by(BLOCK_SIZE.into()));
+        let mut blocks = Vec::from_iter(PORT_RANGE.step_by(Self::BLOCK_SIZE.into()));
         let first_index = rand::random_range(0..blocks.len());
         blocks.rotate_left(first_index);
         let (mut reservation, mut ports) = (Self::default(), Vec::new());
         for first_port in blocks {
             let Some(socket) = reserve_block(first_port) else { continue };
-            let block = first_port..first_port + BLOCK_SIZE;
+            let block = first_port..first_port + Self::BLOCK_SIZE;
             if block.clone().all(is_port_free) {
                 reservation.0.push(socket);
                 ports.extend(block.take(count - ports.len()));

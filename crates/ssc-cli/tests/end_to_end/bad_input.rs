@@ -7,7 +7,6 @@ use std::time::{Duration, SystemTime};
 
 use serde_json::json;
 use ssc_client::{ClientError, PreparedRequest, SigningKey, build_call, save_signing_key};
-use ssc_cluster::ClusterDirectory;
 use ssc_types::{Action, ClusterId, GroupId, Limits, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, Nonce, Timestamp};
 
 use crate::harness::{COUNTER_MODULE, Cluster, ROOT, TEST_MODULE, wait_until};
@@ -32,7 +31,7 @@ fn bad_options_and_files_are_named() {
     fs::write(cluster.get_path("workload.toml"), format!("sead = 1\n{workload}")).unwrap();
     cluster.run(&["bench", "workload.toml"]).assert_error(1, "sead");
 
-    ClusterDirectory::create(cluster.get_path(".ssc"), &[1], 0, Limits::default()).unwrap();
+    cluster.create_directory(&[1], Limits::default());
     cluster.run(&["call", "dev/a", "add", "--key=absent.key"]).assert_error(1, "absent.key");
     cluster.run(&["node", "run", "--cluster=.ssc/cluster.toml", "--replica=0.1"]).assert_error(1, "0.1");
     let registry = fs::read_to_string(cluster.get_path(".ssc/cluster.toml")).unwrap();

@@ -116,7 +116,7 @@ pub struct Cluster {
     pub dev_environment: Vec<(&'static str, PathBuf)>,
     directory: TempDir,
     added_ports: std::sync::OnceLock<ssc_node::PortReservation>,
-    idle_ports: std::sync::Mutex<Vec<ssc_node::PortReservation>>,
+    block_listeners: std::sync::Mutex<Vec<std::net::TcpListener>>,
 }
 
 impl Cluster {
@@ -128,7 +128,7 @@ impl Cluster {
             dev_environment: Vec::new(),
             directory: TempDir::new().unwrap(),
             added_ports: Default::default(),
-            idle_ports: Default::default(),
+            block_listeners: Default::default(),
         }
     }
 
@@ -140,7 +140,7 @@ impl Cluster {
 
     pub fn start_with_limits(group_sizes: &[usize], limits: Limits) -> Self {
         let mut cluster = Self::prepare();
-        ClusterDirectory::create(cluster.get_path(".ssc"), group_sizes, 0, limits).unwrap();
+        cluster.create_directory(group_sizes, limits);
         cluster.start_dev(&[]);
         cluster
     }
@@ -159,6 +159,7 @@ impl Cluster {
         let replicas = event["replicas"].as_array().unwrap().iter();
         self.replica_pids = replicas.filter_map(|replica| Pid::from_raw(replica["pid"].as_i64()? as i32)).collect();
         self.dev_process = Some(process);
+        self.hold_port_blocks();
     }
 
     /// Keeps other tests from the ports of the groups up to the added `last_group` while their replicas are down.
@@ -171,19 +172,25 @@ impl Cluster {
     }
 
     pub fn stop_dev(&mut self, signal: Signal) -> Output {
-        let output = self.dev_process.take().unwrap().stop(signal);
-        self.reserve_idle_ports();
-        output
+        self.dev_process.take().unwrap().stop(signal)
     }
 
-    /// Takes over the reservation of a process that has exited, so that no other test gets these ports before the next start.
-    fn reserve_idle_ports(&self) {
-        if self.dev_process.is_none()
-            && let Ok(registry) = ssc_client::load_registry(self.get_path(".ssc/cluster.toml"))
+    pub fn create_directory(&self, group_sizes: &[usize], limits: Limits) {
+        let _directory = ClusterDirectory::create(self.get_path(".ssc"), group_sizes, 0, limits).unwrap();
+        self.hold_port_blocks();
+    }
+
+    /// Listens on the last port of each block of the cluster. Unlike a reservation, that can overlap with the process that
+    /// has chosen the block, and no other cluster chooses a block with a used port.
+    pub fn hold_port_blocks(&self) {
+        let mut listeners = self.block_listeners.lock().unwrap();
+        if listeners.is_empty()
+            && let Ok(registry) = load_registry(self.get_path(".ssc/cluster.toml"))
         {
-            let ports =
-                registry.iter_replicas().filter_map(|(_, member)| member.address.rsplit_once(':')?.1.parse().ok());
-            self.idle_ports.lock().unwrap().push(ssc_node::PortReservation::reserve_ports(&Vec::from_iter(ports)));
+            let members = registry.iter_replicas();
+            let ports = members.filter_map(|(_, member)| member.address.rsplit_once(':')?.1.parse::<u16>().ok());
+            let last_ports = ports.map(|port| port | (ssc_node::PortReservation::BLOCK_SIZE - 1));
+            listeners.extend(last_ports.filter_map(|port| std::net::TcpListener::bind(("127.0.0.1", port)).ok()));
         }
     }
 
@@ -197,7 +204,7 @@ impl Cluster {
 
     pub fn run(&self, arguments: &[&str]) -> Output {
         let output: Output = run_ssc(self.directory.path(), arguments);
-        self.reserve_idle_ports();
+        self.hold_port_blocks();
         output
     }
 

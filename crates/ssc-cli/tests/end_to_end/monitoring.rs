@@ -8,7 +8,6 @@ use std::process::Stdio;
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 use ssc_client::{Client, ClientError, ClientSettings, SigningKey, load_signing_key, save_registry, save_signing_key};
-use ssc_cluster::ClusterDirectory;
 use ssc_types::{AdminCommand, AdminError, Limits, Operators};
 
 use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, ROOT, TEST_MODULE, build_command, wait_until};
@@ -192,7 +191,7 @@ fn lost_quorum_shows_in_metrics_status_and_streams() {
 #[test]
 fn supervisor_passes_on_the_token_file_and_logs_only_json() {
     let cluster = Cluster::prepare();
-    ClusterDirectory::create(cluster.get_path(".ssc"), &[1], 0, Limits::default()).unwrap();
+    cluster.create_directory(&[1], Limits::default());
     ssc_client::create_private_file(&cluster.get_path("my token"), b"short").unwrap();
     let build_node_command = |log_format| {
         let mut command = cluster.build_command();
@@ -222,7 +221,7 @@ fn supervisor_passes_on_the_token_file_and_logs_only_json() {
 #[test]
 fn admin_keys_see_only_what_their_role_allows() {
     let mut cluster = Cluster::prepare();
-    ClusterDirectory::create(cluster.get_path(".ssc"), &[1], 0, Limits::default()).unwrap();
+    cluster.create_directory(&[1], Limits::default());
     let [monitor, operator, tenant, _] = ["monitor", "operator", "tenant", "unlisted"].map(|name| {
         let key = SigningKey::generate();
         save_signing_key(cluster.get_path(name), &key).unwrap();

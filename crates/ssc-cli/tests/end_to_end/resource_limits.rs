@@ -6,7 +6,6 @@ use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
-use ssc_cluster::ClusterDirectory;
 use ssc_types::Limits;
 
 use crate::harness::{Cluster, Process, SSC, build_command, wait_until};
@@ -15,7 +14,7 @@ const RUN_ARGUMENTS: [&str; 4] = ["node", "run", "--cluster", ".ssc/cluster.toml
 
 fn create_cluster() -> Cluster {
     let cluster = Cluster::prepare();
-    ClusterDirectory::create(cluster.get_path(".ssc"), &[1], 0, Limits::default()).unwrap();
+    cluster.create_directory(&[1], Limits::default());
     cluster
 }
 

@@ -4,7 +4,6 @@ use std::io::BufRead;
 use std::process::Command;
 
 use serde_json::json;
-use ssc_cluster::ClusterDirectory;
 use ssc_types::Limits;
 
 use crate::harness::{Cluster, Process, SSC, TEST_MODULE, build_command, wait_until};
@@ -27,7 +26,7 @@ impl SmallDiskCluster {
         );
         let cluster = Cluster::prepare();
         let limits = Limits { flush_bytes: 1 << 20, ..Limits::default() };
-        ClusterDirectory::create(cluster.get_path(".ssc"), &[4], 0, limits).unwrap();
+        cluster.create_directory(&[4], limits);
         let mut command = build_command("unshare", &cluster.get_path(""));
         let mut namespace_holder = Process::spawn(command.args(["-rm", "sh", "-c", MOUNT_SCRIPT]));
         assert_eq!(namespace_holder.take_stdout().lines().next().unwrap().unwrap(), "mounted");

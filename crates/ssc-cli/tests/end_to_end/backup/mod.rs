@@ -104,7 +104,11 @@ fn backup_under_load_restores_money_and_unfinished_work_under_a_new_identity() {
     wait_until("a restore finishes before it is killed", || {
         let process = Process::spawn(new.build_command().args(restore_line.split(' ')));
         delay += delay / 2;
-        std::thread::sleep(delay);
+        let kill_time = std::time::Instant::now() + delay;
+        while std::time::Instant::now() < kill_time {
+            std::thread::sleep(Duration::from_millis(1));
+            new.hold_port_blocks();
+        }
         let exit_code = process.stop(Signal::KILL).exit_code;
         exit_code.inspect(|code| assert_eq!(*code, 0)).is_some()
     });
@@ -305,13 +309,7 @@ fn create_backup_client(cluster: &Cluster) -> ssc_client::Client {
 #[test]
 fn pin_takes_a_bounded_number_of_descriptors() {
     let (cluster, runtime) = (Cluster::prepare(), create_runtime());
-    ssc_cluster::ClusterDirectory::create(
-        cluster.get_path(".ssc"),
-        &[1],
-        0,
-        Limits { flush_bytes: 16 << 10, ..Limits::default() },
-    )
-    .unwrap();
+    cluster.create_directory(&[1], Limits { flush_bytes: 16 << 10, ..Limits::default() });
     let script =
         format!("ulimit -n 1024 && exec '{}' node run --cluster .ssc/cluster.toml --replica 0.0", crate::harness::SSC);
     let replica = Process::spawn(crate::harness::build_command("sh", &cluster.get_path("")).args(["-c", &script]));
