@@ -441,6 +441,17 @@ export class TestServiceCalls {
     };
   }
 
+  /** Sleeps `count` times while the result of a call to `method` remains untaken. */
+  pollWithResult(peer: string, method: string, count: number): ssc.Call<"update", ssc.Result<null, Refusal>> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "poll_with_result",
+      argument: [ssc.codec.text.encode(peer), ssc.codec.text.encode(method), ssc.codec.u32.encode(count)],
+      reply: ssc.codec.defineResult(ssc.codec.unit, RefusalCodec),
+    };
+  }
+
   sendOneWay(peer: string, method: string): ssc.Call<"update", ssc.Result<null, Refusal>> {
     return {
       kind: "update",
@@ -498,6 +509,17 @@ export class TestServiceCalls {
       service: this.#service,
       method: "sleep_without_payload",
       argument: [ssc.codec.bytes.encode(payload)],
+      reply: ssc.codec.defineResult(ssc.codec.u32, RefusalCodec),
+    };
+  }
+
+  /** Drops `count` small allocations, then awaits. */
+  sleepWithoutTexts(count: number): ssc.Call<"update", ssc.Result<number, Refusal>> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "sleep_without_texts",
+      argument: [ssc.codec.u32.encode(count)],
       reply: ssc.codec.defineResult(ssc.codec.u32, RefusalCodec),
     };
   }
