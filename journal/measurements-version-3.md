@@ -31,3 +31,9 @@ They offer 42,000 and 90,000 operations/s for 12 s, beyond the latency objective
 | `beryl_peak` | Peak replica memory, MiB | 179, 179, 179 | 201, 194, 194 |
 
 Beryl takes 5 to 9% more CPU per operation, so it saturates earlier. The difference of `peer_mix` is within the spread of the runs.
+
+## A third of the groups without quorum
+
+`ssc bench workloads/lost_quorum.toml --groups 30 --replicas 1 --rate-scale 0.5` ran once at `658eb71c`, beside other work, and was valid. During the
+outage of 300 s, the other groups refused none of their own operations and met the latency objective. No operation was unanswered, the peak memory
+of a replica was 124 MiB, and commits resumed 1.8 s after the restart.
