@@ -1,5 +1,7 @@
 # devices-6: a method that admits only a list of devices discloses the reply to revoked and unknown devices
 
+**Status.** Open. Only for the methods that [no trial can decide](#what-no-trial-can-decide). `refused_devices::generated::undecidable` has an expected failure for each.
+
 **Found by** a model, as the tester "devices".
 
 **Symptom.** The method refused every signer outside a `Cell<Vec<PublicKey>>`, also the account key. A removed phone and an unknown tablet got the stored reply.

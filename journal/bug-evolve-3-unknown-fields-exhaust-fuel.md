@@ -1,5 +1,7 @@
 # evolve-3: After an accepted field change, a value of 90 kB cannot be written
 
+**Status.** Open. The reported size of 2,000 lines is fixed. [unknown_fields_exhaust_fuel.py](../known-bugs/evolve/unknown_fields_exhaust_fuel.py) now has 4,000, and is expected to fail.
+
 **Found by** a model, as the tester "evolve". Version 2 has it too.
 
 **Symptom.** A struct with a list of 2,000 lines failed each write with `OutOfFuel` once a line had an unknown field. A suspended transfer lost its refund.
