@@ -1,9 +1,8 @@
 """An accepted upgrade must leave a value of 2,000 lines (about 90 kB) writable. The control has 200 lines.
 
-It covers a removed field, and a new `Option` field while an invocation is suspended. $LINE_COUNT overrides the length.
+It covers a removed field, and a new `Option` field while an invocation is suspended.
 """
 
-import os
 import sys
 
 sys.dont_write_bytecode = True
@@ -13,7 +12,7 @@ from harness import run_case
 def find_fault(context):
     v1, v2, v3 = context.build_versions("statement", 3)
     context.start_cluster()
-    faults, line_count = [], int(os.environ.get("LINE_COUNT", 200 if context.is_control else 4000))
+    faults, line_count = [], 200 if context.is_control else 4000
     for service in ("dev/removed", "dev/added"):
         context.deploy_module(service, v1).require_success()
         context.run_update(service, "append_lines", line_count).require_success()

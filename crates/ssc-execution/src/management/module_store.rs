@@ -96,7 +96,8 @@ pub fn pin_module(
         Some(id) if has_module_access(context, id, &namespaces)? => id,
         _ => return Ok(build_rejection(RejectionReason::NoSuchModule, describe_missing_module(context, module))),
     };
-    if is_pinned {
+    // A migrated pin has no grant, and an unused module without grants is open to all.
+    if is_pinned || read_module_record(context, id)?.pins.contains(namespace) {
         grant_module(context, id, namespace);
     }
     change_module(context, id, |record| {

@@ -221,3 +221,20 @@ fn later_upgrade_aborts_a_migrated_invocation_only_for_a_new_loss() {
         hosts.cluster.run_line(&build_call(name)).parse_json(exit_code);
     }
 }
+
+#[test]
+#[ignore = "needs the old binaries; run scripts/test-migration"]
+fn removal_of_a_migrated_pin_opens_the_module_to_no_other_namespace() {
+    let old = OldCluster::create(VERSION_2);
+    let pin = VERSION_2.run_line(&old.hosts.cluster, &format!("module pin dev {ROOT}/examples/modules/counter.wasm"));
+    let digest = pin["module"].as_str().unwrap();
+    let mut hosts = old.kill_processes();
+    migrate_cluster(VERSION_2, &hosts, "");
+    hosts.cluster.start_dev(&[]);
+    let run_line = |line: &str| hosts.cluster.run_line(line).parse_json(0);
+    let key = run_line("key generate shop.key");
+    run_line(&format!("registry set-namespace shop {}", key["public_key"].as_str().unwrap()));
+    run_line(&format!("module unpin dev {digest}"));
+    assert!(run_line("module list").to_string().contains(digest));
+    assert!(!run_line("module list --key shop.key").to_string().contains(digest));
+}
