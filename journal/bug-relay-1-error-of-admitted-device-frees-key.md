@@ -1,5 +1,8 @@
 # relay-1: the `Err` of an admitted device frees its idempotency key
 
+**Status.** Open. The reported case is fixed. The key is still freed if the method refuses the account key only after a read, or admits
+unknown devices. See [What no trial can decide](#what-no-trial-can-decide).
+
 **Found by** a model, as the tester "relay".
 
 **Symptom.** A method admitted only registered devices. One got `Err(InsufficientFunds)`, and after a deposit its retry with the same key paid.
@@ -8,27 +11,23 @@
 
 ## Fix
 
-`idempotency/refusal.rs` takes an outcome without effects for a refusal only if another signer gets *further* in the same state:
+In `idempotency/refusal.rs`, an outcome without effects frees the key if the account key gets another result. The only exception needs both of these:
 
-| When | Evidence | Result |
-|---|---|---|
-| After the update | The account key has effects, unless unknown devices have the same result without reaching the last read of the device | The key is free |
-| After the update | The account key reads beyond the device, and unknown devices reach the last read of the device | The key is free |
-| At the retry of another device | It has effects and reaches the last read of the first signer, which still gets the stored outcome. The account key has no effects | [The retry runs](bug-relay-2-refusal-uses-up-key.md) |
-
-Otherwise the key keeps the outcome. A device whose trial now has effects gets it, unless those may be the record of a refusal.
+- The account key is *refused unconditionally*. It gets an error without a read of the storage or the time, so it can never succeed with this call.
+- The device has passed the check. An unknown device gets an error before its last read, and no read of the time follows that.
 
 The new test also found that a refused device got the stored `Err` of an admitted one, because any two errors counted as the same end. Without effects,
 only an `Ok` now repeats an update.
 
 ## What no trial can decide
 
-In each row, the two methods have identical trials. Keeping a key costs only a new key, so it is preferred, unless that would break an ordinary method.
+In each row, the two methods have identical trials. The choice favours the method that admits the account key.
 
 | The device was refused | The device was admitted | Choice |
 |---|---|---|
 | It is not registered, nor is the account key. It retries after its registration | Each signer has its own balance, and this one is empty. It retries after a deposit | It gets the stored error |
-| The value of the balance lists it as lost, and the account key lacks funds | That value lists it as a terminal, it lacks funds, and the account key is refused | The key keeps the error |
+| It is lost, and its refusal reads a reason. The account key lacks funds | It lacks funds, and the account key is refused after a read | The key is free |
+| It is not registered, and the account key gets another error | Unknown devices are admitted, it lacks funds, and the account key is refused | The key is free |
 | The value of the balance lists it as lost, or does not list it, and another signer pays | It lacks funds, and another signer commits a refusal after the same reads | The key is free |
 
 An error that only one device gets, such as that of a limit or a balance per device, counts as a refusal if another signer would have effects.
@@ -36,5 +35,11 @@ An error that only one device gets, such as that of a limit or a balance per dev
 **Test.** `refused_devices::generated::error_of_an_admitted_signer_stays_the_outcome_of_its_key` had 3,150 violations before. `generated::undecidable` has
 an expected failure for each row.
 
-**Cost.** An update without effects runs two more trials if the account key has another result, and the retry of another device up to four more.
-The second row left the key free before. No attempt failed.
+**Cost.** If the account key is refused unconditionally, an update without effects runs two more trials.
+An admitted device whose retry would now succeed may get `withheld` instead of its stored error.
+An argument that the method rejects before any read looks like an unconditional refusal. For such a call, which no signer can complete, a refusal with a second read
+keeps the key.
+
+**Failed attempt.** The first fix freed the key only if another signer got further, judged by the last reads. That broke methods that admit the account key:
+[tokens-1](bug-tokens-1-recorded-refusal-discloses-reply.md), [tokens-2](bug-tokens-2-refusal-with-second-read-keeps-key.md) and
+[tokens-3](bug-tokens-3-refusal-without-funds-keeps-key.md).

@@ -1,7 +1,6 @@
 # relay-2: a refusal without an effect uses up the key, and the admitted device is told that its payment has run
 
-**Status.** Open. The reported case is fixed. If the method refuses the account key too, the refused device itself cannot use the key after its
-registration: it gets its stored refusal. [No trial can decide](bug-relay-1-error-of-admitted-device-frees-key.md#what-no-trial-can-decide) that case.
+**Status.** Open. Nothing runs twice, and a new key works.
 
 **Found by** a model, as the tester "relay".
 
@@ -9,9 +8,10 @@ registration: it gets its stored refusal. [No trial can decide](bug-relay-1-erro
 
 **Cause.** The account key got the same refusal, so the key was kept. The trial of the terminal had effects and the record had none, which withheld the outcome.
 
-**Fix.** The retry of another device runs if it would have effects in a state in which the first signer still gets the stored outcome.
-[relay-1](bug-relay-1-error-of-admitted-device-frees-key.md) has the whole rule and its cost. A retry that would fail too, for example for lack of funds, is still
-withheld, because it looks like that of a refused device after the error of an admitted one. A later retry can run.
+**Failed attempt.** The retry of another device ran if it would have effects in a state in which the first signer still got the stored outcome. That is undone,
+because a completed key must never change. The effect may be the record of a refusal, which then replaced a success
+([tokens-4](bug-tokens-4-lost-device-replaces-success.md)), and an export omitted the replaced key ([tokens-6](bug-tokens-6-export-omits-replaced-key.md)).
+When the refusal completes, [no trial can decide](bug-relay-1-error-of-admitted-device-frees-key.md#what-no-trial-can-decide) that it is one.
 
-**Test.** `refused_devices::generated::refusal_without_an_effect_leaves_the_key_to_an_admitted_device` had 382 violations before.
-`generated::undecidable::device_that_was_refused_like_the_account_key_runs_after_its_registration` is expected to fail.
+**Test.** In `refused_devices::generated::undecidable`, `refusal_that_the_account_key_gets_too_leaves_the_key_to_an_admitted_device` and
+`device_that_was_refused_like_the_account_key_runs_after_its_registration` are expected to fail.

@@ -31,7 +31,7 @@ pub use self::device::{build_request_outcome, classify_device_use};
 use self::former::find_former_outcome;
 pub use self::moving::{MovedKeyTotals, MovedKeyUsage, RunningKey};
 pub use self::quota::RECORD_OVERHEAD_BYTES;
-use self::refusal::{free_key_of_refused_device, may_replace_refusal};
+use self::refusal::free_key_of_refused_device;
 pub use self::trace::StorageTrace;
 pub use self::transfer::{erase_idempotency_keys, import_known_account};
 pub use self::trial::DeviceReads;
@@ -254,14 +254,6 @@ pub fn run_keyed_update(
     let record_key = reference.build_record_key();
     let record = open_key_store(context).find_key_record(service.id, &provenance, &key_digest)?;
     context.charge_fuel(record.as_ref().and_then(KeyRecord::get_outcome).map_or(0, measure_outcome) * DATA_BYTE_FUEL);
-    let record = match record {
-        Some(record)
-            if record.binding.call_digest == call_digest && may_replace_refusal(context, update, device, &record)? =>
-        {
-            None
-        }
-        record => record,
-    };
     let outcome = match record {
         _ if let Some(outcome) = find_former_outcome(context, &account, key, call, record.as_ref())? => outcome,
         None if let Some(refusal) = open_key_store(context).refuse_new_key(&reference)? => refusal,

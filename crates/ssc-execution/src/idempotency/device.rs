@@ -100,14 +100,6 @@ pub(super) fn may_receive_outcome(
         return Ok(false);
     }
     let account_trial = update.run_trial(context, None)?;
-    if trial.has_shared_effects && !record.has_effects {
-        // The device passes the step at which the first update ended, unless its effect is a recorded refusal.
-        let probe = run_probe_trial(context, update, device)?;
-        return Ok(!probe.has_effects
-            || (trial.has_same_result(&probe)
-                && trial.trace.has_device_entries(&get_first_reads(record))
-                && !has_pending_decision(context, update, device, &trial, &account_trial, record)?));
-    }
     let has_passed_checks = if repeats_update(&trial, record) {
         // Only a device that completes the update may lack an entry that the first signer has.
         (trial.outcome.is_some() && !is_first_signer) || trial.trace.has_device_entries(&get_first_reads(record))
@@ -137,7 +129,7 @@ pub(super) fn may_receive_outcome(
             && has_pending_decision(context, update, first_device, &first_trial, &account_trial, record)?))
 }
 
-pub(super) fn get_first_reads(record: &KeyRecord) -> ReadSummary {
+fn get_first_reads(record: &KeyRecord) -> ReadSummary {
     match record.binding.device_use {
         DeviceUse::BeforeAwait { reads, .. } => reads,
         _ => ReadSummary::default(),
@@ -169,7 +161,7 @@ fn has_cause_beside_device(trial: &Trial, account_trial: &Trial, record: &KeyRec
 }
 
 /// Null or a boolean may stand for a refusal as well as for any other cause.
-pub(super) fn names_cause(trial: &Trial) -> bool {
+fn names_cause(trial: &Trial) -> bool {
     !matches!(trial.outcome.as_ref().and_then(get_reply_variant), Some((_, 0xf4..=0xf7)))
 }
 

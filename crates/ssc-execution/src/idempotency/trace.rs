@@ -236,10 +236,9 @@ impl StorageTrace {
         self.last_read_key.as_ref().is_some_and(|key| self.is_rewritten_by(first_reads, key))
     }
 
-    /// Returns whether the last read is a lookup, or of a value that contains the device.
-    pub(super) fn ends_at_device_entry(&self) -> bool {
-        let last_access = self.last_read_key.as_ref().map(|key| &self.accesses[key]);
-        last_access.is_some_and(|access| access.is_lookup() || access.has_device_in_value)
+    /// Returns whether the transaction has accessed the storage or read the time.
+    pub(super) fn has_inputs(&self) -> bool {
+        !self.accesses.is_empty() || self.has_read_time.get()
     }
 
     pub(super) fn has_same_last_read(&self, other: &Self) -> bool {

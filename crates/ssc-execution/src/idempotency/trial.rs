@@ -45,11 +45,13 @@ pub(super) struct Trial {
     pub shared_effect_digest: Option<Digest>,
     /// `None` if it suspended.
     pub outcome: Option<CallOutcome>,
+    /// Whether it replied with an `Err` or failed.
+    pub is_error: bool,
     /// Empty unless it suspended.
     pub continuation: Bytes,
     pub has_effects: bool,
     /// Whether it has an effect beside writes whose key contains the device.
-    pub has_shared_effects: bool,
+    has_shared_effects: bool,
     calls: Vec<(ServiceName, CallPayload)>,
 }
 
@@ -103,6 +105,7 @@ impl TrialUpdate<'_> {
         context.output.statistics.refused_call_count = refused_call_count;
         context.charge_fuel(fuel_used + argument.len() as u64 * DATA_BYTE_FUEL);
         let effects = &transaction.effects;
+        let is_error = matches!(end, End::Replied { is_error: true, .. } | End::Failed { .. });
         let (outcome, has_effects, continuation) = match end {
             End::Replied { value, is_error } => {
                 (Some(CallOutcome::Replied(value)), !is_error && !effects.is_empty(), Bytes::new())
@@ -125,6 +128,7 @@ impl TrialUpdate<'_> {
                 find_device_offset(&caller, key).is_none()
             }),
             outcome,
+            is_error,
             continuation,
             has_effects,
             calls: effects.calls.iter().map(|call| (call.service.clone(), call.payload.clone())).collect(),

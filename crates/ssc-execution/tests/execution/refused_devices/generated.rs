@@ -132,6 +132,10 @@ struct Method {
     has_timestamp: bool,
     /// Whether the last read before the funds check is of an entry that the method does not write.
     has_fee_read: bool,
+    /// Whether a refusal reads a second entry, such as its reason.
+    has_reason_read: bool,
+    /// Whether a refusal increments a shared counter and commits.
+    has_recorded_refusal: bool,
     /// With 1, a second run lacks funds.
     balance: u8,
 }
@@ -171,12 +175,27 @@ impl Method {
             has_setting_read: matches!(policy, Flag | Expiry) && random.random_bool(0.3),
             has_timestamp: random.random_bool(0.3),
             has_fee_read: random.random_bool(0.3),
+            has_reason_read: false,
+            has_recorded_refusal: false,
             balance: *[1, 1, 100].choose(random).unwrap(),
         }
     }
 
     fn has_early_check(&self) -> bool {
         matches!(self.position, Position::First | Position::AfterBalanceRead)
+    }
+
+    fn admits_account_key(&self) -> bool {
+        matches!(self.account_access, AccountAccess::Admitted | AccountAccess::LikeLaptop)
+    }
+
+    /// Returns whether the account key gets an `Err` before any read.
+    fn refuses_account_key_unconditionally(&self) -> bool {
+        self.account_access == AccountAccess::Refused
+            && self.position == Position::First
+            && !self.has_null_replies
+            && !self.has_audit_write
+            && (self.layout == Layout::Map || (self.layout == Layout::List && self.skips_list))
     }
 
     fn build_source(&self) -> String {
@@ -209,7 +228,15 @@ impl Method {
             )
             + &get_step(self.policy == Policy::Expiry, "(local.set $flag (call $is_unexpired (local.get $flag)))");
         let comparison = if self.policy == Policy::Deny { "i32.eq" } else { "i32.ne" };
-        let refusal = build_exit("(i32.load (i32.const 32))", 2);
+        let refusal = format!(
+            "(if (i32.load (i32.const 32)) (then {} {} {}))",
+            get_step(self.has_reason_read, "(drop (call $load (i32.const 7) (i32.const 3)))"),
+            get_step(
+                self.has_recorded_refusal,
+                "(call $increment (i32.const 8) (i32.const 3)) (return (call $reply (i32.const 2) (i32.const 1) (i32.const 0)))"
+            ),
+            build_exit("(i32.const 1)", 2)
+        );
         let is_balance_first = self.layout == Layout::ListInBalance || self.position == Position::AfterBalanceRead;
         let checks_account_key = matches!(self.account_access, AccountAccess::LikePhone | AccountAccess::LikeLaptop);
         let read_signer = if checks_account_key { "$read_signer" } else { "$read_device" };
@@ -316,8 +343,12 @@ impl Method {
     }
 }
 
-fn deploy_generated_methods(random: &mut StdRng) -> (Cluster, Vec<Method>) {
-    let methods = Vec::from_iter((1..=METHOD_COUNT).map(|index| Method::generate_method(index, random)));
+fn deploy_generated_methods(
+    random: &mut StdRng,
+    modify_method: impl Fn(&mut Method, &mut StdRng),
+) -> (Cluster, Vec<Method>) {
+    let mut methods = Vec::from_iter((1..=METHOD_COUNT).map(|index| Method::generate_method(index, random)));
+    methods.iter_mut().for_each(|method| modify_method(method, random));
     (deploy_methods(&methods), methods)
 }
 
@@ -333,7 +364,7 @@ fn generated_method_gives_its_outcome_to_no_refused_device_and_if_ordinary_to_ea
     let mut violations = String::new();
     for seed in read_seeds(64) {
         let mut random = StdRng::seed_from_u64(seed);
-        let (mut cluster, methods) = deploy_generated_methods(&mut random);
+        let (mut cluster, methods) = deploy_generated_methods(&mut random, |_, _| {});
         for method in methods {
             let name = format!("pay_{}", method.index);
             // After an update of the account key, a late check of an allow list looks like that of a deny list.
@@ -381,9 +412,19 @@ fn error_of_an_admitted_signer_stays_the_outcome_of_its_key() {
     let mut violations = String::new();
     for seed in read_seeds(32) {
         let mut random = StdRng::seed_from_u64(seed);
-        let (mut cluster, methods) = deploy_generated_methods(&mut random);
+        let (mut cluster, methods) = deploy_generated_methods(&mut random, |method, random| {
+            method.has_recorded_refusal = method.account_access == AccountAccess::Admitted
+                && method.has_early_check()
+                && !method.has_null_replies
+                && random.random();
+        });
         // A null reply commits the writes before it, and a refusal that commits is the outcome of its key.
         for method in methods.into_iter().filter(|method| !method.has_null_replies || !method.has_audit_write) {
+            // `undecidable` has the other methods that refuse the account key.
+            let is_account_refused = method.account_access == AccountAccess::Refused;
+            if is_account_refused && (!method.refuses_account_key_unconditionally() || method.policy == Policy::Deny) {
+                continue;
+            }
             let name = format!("pay_{}", method.index);
             method.write_state(&mut cluster, 0, &[LAPTOP, PHONE]);
             let error = run_from(&mut cluster, PHONE, &name);
@@ -396,7 +437,8 @@ fn error_of_an_admitted_signer_stays_the_outcome_of_its_key() {
                     } else if admitted_devices.contains(&signer) {
                         let is_promised = method.position == Position::First
                             && !method.has_null_replies
-                            && !method.lists_admitted_devices;
+                            && !method.lists_admitted_devices
+                            && balance == 0;
                         outcome == error || (outcome == WITHHELD && !is_promised)
                     } else {
                         // The method itself gives a refused device that outcome if it has null replies or checks late.
@@ -420,20 +462,19 @@ fn refusal_without_an_effect_leaves_the_key_to_an_admitted_device() {
     let mut violations = String::new();
     for seed in read_seeds(32) {
         let mut random = StdRng::seed_from_u64(seed);
-        let (mut cluster, methods) = deploy_generated_methods(&mut random);
+        let (mut cluster, methods) = deploy_generated_methods(&mut random, |method, random| {
+            method.has_reason_read = random.random();
+        });
         for method in methods {
             let commits_refusal = method.has_null_replies && (method.has_audit_write || method.has_last_use);
-            if commits_refusal || !method.has_early_check() {
+            // `undecidable` has the methods that refuse the account key.
+            if commits_refusal || !method.has_early_check() || !method.admits_account_key() {
                 continue;
             }
             let (name, refused_device) =
                 (format!("pay_{}", method.index), *[PHONE, TABLET].choose(&mut random).unwrap());
-            // Without funds, only a further read shows that the device is the refused signer.
-            let has_further_read = method.is_ordinary()
-                && method.layout != Layout::ListInBalance
-                && !method.has_setting_read
-                && (method.layout == Layout::Map || !method.skips_list);
-            let balance = u8::from(!has_further_read || random.random());
+            // Without funds, a null reply is also the outcome of the account key.
+            let balance = u8::from(method.has_null_replies || random.random());
             method.write_state(&mut cluster, balance, &[LAPTOP, PHONE]);
             if method.policy == Policy::Expiry {
                 cluster.time = cluster.time.add_ms(2 * PERIOD_MS);
@@ -442,7 +483,9 @@ fn refusal_without_an_effect_leaves_the_key_to_an_admitted_device() {
             }
             let refusals = [(); 2].map(|()| run_from(&mut cluster, refused_device, &name));
             // After a change of the inputs of a null reply, or the removal of an entry, a refusal can have a new cause.
-            if balance == 0 || (!method.has_null_replies && method.policy != Policy::Expiry) {
+            if method.policy == Policy::Expiry && balance == 0 {
+                method.write_entry(&mut cluster, BALANCE_FIELD, &[], &[100]);
+            } else if !method.has_null_replies && method.policy != Policy::Expiry {
                 method.write_state(&mut cluster, 100, &[LAPTOP]);
             }
             let outcome = run_from(&mut cluster, LAPTOP, &name);
@@ -476,6 +519,8 @@ mod undecidable {
         has_setting_read: false,
         has_timestamp: false,
         has_fee_read: false,
+        has_reason_read: false,
+        has_recorded_refusal: false,
         balance: 100,
     };
 
@@ -532,12 +577,28 @@ mod undecidable {
 
     #[test]
     #[should_panic(expected = "the refusal has used up the key")]
-    fn refusal_at_the_last_read_of_a_failing_account_key_leaves_the_key_free() {
-        assert_refusal_leaves_key(
-            Method { policy: Policy::Deny, layout: Layout::ListInBalance, ..ALLOW_MAP },
-            0,
-            LAPTOP,
-        );
+    fn refusal_that_the_account_key_gets_too_leaves_the_key_to_an_admitted_device() {
+        assert_refusal_leaves_key(Method { account_access: AccountAccess::Refused, ..ALLOW_MAP }, 1, LAPTOP);
+    }
+
+    #[test]
+    #[should_panic(expected = "the error has left the key free")]
+    fn error_keeps_its_key_if_the_account_key_is_refused_after_a_read() {
+        assert_error_keeps_key(Method { account_access: AccountAccess::Refused, layout: Layout::List, ..ALLOW_MAP });
+    }
+
+    #[test]
+    #[should_panic(expected = "the error has left the key free")]
+    fn error_keeps_its_key_if_the_account_key_is_refused_and_unknown_devices_are_admitted() {
+        assert_error_keeps_key(Method { account_access: AccountAccess::Refused, policy: Policy::Deny, ..ALLOW_MAP });
+    }
+
+    fn assert_error_keeps_key(method: Method) {
+        let mut cluster = deploy_methods(&[method]);
+        method.write_state(&mut cluster, 0, &[PHONE]);
+        assert_ne!(run_from(&mut cluster, PHONE, "pay_1"), PAID);
+        method.write_state(&mut cluster, 1, &[PHONE]);
+        assert_ne!(run_from(&mut cluster, PHONE, "pay_1"), PAID, "the error has left the key free");
     }
 
     #[test]
