@@ -202,9 +202,13 @@ export class Operations {
     const startIndex = this.record.services[service]!.initial.position.length;
     const subscription: Subscription = { service, startIndex, events: [] };
     this.record.subscriptions.push(subscription);
+    let serviceId: number | undefined;
     while (!signal.aborted) {
-      const options = { startIndex: startIndex + subscription.events.length, isAnonymous: service % 2 === 0, signal };
       try {
+        // In a restored cluster, an index without the service ID is a gap.
+        serviceId ??= await this.fetchServiceId(service, signal);
+        const [index, isAnonymous] = [startIndex + subscription.events.length, service % 2 === 0];
+        const options = { startIndex: index, serviceId, isAnonymous, signal };
         await receiveEvents(await this.subscribeToService(service, options), subscription, 2000);
       } catch (error) {
         if (!signal.aborted) throw error;
@@ -252,6 +256,13 @@ export class Operations {
   private async readBlockTimeMs(service: number): Promise<number> {
     const request = await this.signUpdate({ signer: this.account }, this.getCalls(service).trimLog(0));
     return (await this.clients[0]!.submit(request)).timeMs;
+  }
+
+  private async fetchServiceId(service: number, signal: AbortSignal): Promise<number> {
+    const controller = new AbortController();
+    const events = await this.subscribeToService(service, { signal: AbortSignal.any([signal, controller.signal]) });
+    controller.abort();
+    return events.serviceId;
   }
 
   private subscribeToService(service: number, options: Parameters<Client["subscribe"]>[2]) {

@@ -107,5 +107,5 @@ pub use key_owner::{KeyOwner, find_key_owner, is_storage_key};
 pub use modules::{CompileJob, CompileResult, ModuleCache};
 pub use requests::validate_request;
 pub use restoration::delete_cluster_records;
-pub use reused_indices::record_first_restore;
+pub use reused_indices::{list_next_event_indices, record_first_restore};
 pub use speculation::SpeculationCounts;

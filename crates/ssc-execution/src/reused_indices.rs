@@ -6,12 +6,15 @@
 //!
 //! A record belongs to the hash of a name. It outlives its service, never expires, and moves with the name.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
 use ssc_types::{Event, EventIndex, HashRanges, ServiceName, StateError, StateWrite};
 
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
+use crate::idempotency::open_key_store;
 use crate::keys::{Key, Table, build_record_error, decode_record, read_key_number, read_record, scan_records};
 use crate::moving::build_prefix_end;
 use crate::services::Service;
@@ -42,17 +45,28 @@ fn build_record_key(name_hash: u64) -> Key {
     Table::AmbiguousIndices.build_key(&[name_hash])
 }
 
-/// Records the next event index of each service in the backup of a cluster that was not itself restored. A later restore
-/// changes nothing, because no `first_reused_index` exceeds the next index of its service.
-pub fn record_first_restore(tree: &mut StateTree) -> Result<(), StateError> {
-    let mut next_indices = Vec::new();
+/// Returns the next event index of each service that has events, by the hash of its name and its ID.
+pub fn list_next_event_indices(tree: &StateTree) -> Result<BTreeMap<(u64, u64), EventIndex>, StateError> {
+    let mut next_indices = BTreeMap::new();
     scan_records(tree, &Table::Service.build_key(&[]), &Table::Service.get_end_key(), |key, value| {
         let name = String::from_utf8_lossy(&key[1..]).parse::<ServiceName>();
         let name_hash = name.map_err(|error| build_record_error(key, error))?.compute_hash();
-        next_indices.push((name_hash, decode_record::<Service>(key, value)?.events.next_index));
+        let Service { id, events, .. } = decode_record(key, value)?;
+        next_indices.extend((events.next_index > 0).then_some(((name_hash, id), events.next_index)));
         Ok(true)
     })?;
-    for (name_hash, next_index) in next_indices.into_iter().filter(|(_, next_index)| *next_index > 0) {
+    Ok(next_indices)
+}
+
+/// Records the `cut_indices` of the backup of a cluster that was not itself restored, for the services that `tree` still has
+/// after the blocks of the restore. A later restore changes nothing, because no `first_reused_index` exceeds the next index
+/// of its service.
+pub fn record_first_restore(
+    tree: &mut StateTree,
+    cut_indices: &BTreeMap<(u64, u64), EventIndex>,
+) -> Result<(), StateError> {
+    for service @ (name_hash, _) in list_next_event_indices(tree)?.into_keys() {
+        let Some(&next_index) = cut_indices.get(&service) else { continue };
         let key = build_record_key(name_hash);
         let indices = AmbiguousIndices::for_copy(next_index).compute_union(read_record(tree, &key)?);
         tree.put_record(&key, &indices, false);
@@ -106,10 +120,12 @@ impl BlockContext<'_> {
         if let Some(replaced) = self.state.services.find_service(self.tree, name)?
             && let Some(index) = first_reused_index.min(replaced.events.next_index).checked_sub(1)
         {
-            // An event has the time of its block, so an equal one shows that both services have one history up to it.
+            // An event has the time of its block, so an equal one shows that two services of one name have one history up to it.
+            let provenance = open_key_store(self).find_provenance(imported.id)?;
+            let has_same_name = provenance.is_some_and(|provenance| provenance.source == *name);
             let read_event = |service| read_record::<Event>(self.tree, &self.build_event_key(service, index));
             let event = read_event(imported)?;
-            if event.is_none() || event != read_event(&replaced)? {
+            if !has_same_name || event.is_none() || event != read_event(&replaced)? {
                 first_reused_index = 0;
             }
         }

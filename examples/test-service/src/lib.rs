@@ -150,6 +150,14 @@ impl TestService {
         (0..event_count).fold(None, |_, _| Some(ssc_sdk::emit_event(&event)))
     }
 
+    /// Emits one event per transaction, and never returns.
+    #[update]
+    async fn emit_continuously(&mut self) {
+        while sleep(0).await.is_ok() {
+            ssc_sdk::emit_event("continuous");
+        }
+    }
+
     #[update]
     fn emit_and_fail(&mut self, should_panic: bool) -> TextResult<()> {
         ssc_sdk::emit_event("discarded");

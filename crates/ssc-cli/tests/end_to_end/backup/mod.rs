@@ -297,6 +297,27 @@ fn subscriber_whose_index_is_after_the_cut_gets_a_gap_and_all_events() {
 }
 
 /// Returns a client with which the test can send backup commands.
+#[test]
+fn events_that_a_restore_emits_after_the_cut_need_the_service_id() {
+    let mut old = start_cluster(&[1]);
+    let name = old.deploy("service", 0, TEST_MODULE).name.to_string();
+    let subscribe =
+        |cluster: &Cluster, index: u64| cluster.run_line(&format!("subscribe {name} --from {index} --count 1"));
+    let _caller = Process::spawn(old.build_command().args(["call", &name, "emit_continuously"]));
+    wait_until("the service has emitted events", || subscribe(&old, 1).exit_code == Some(0));
+    let id = create_backup(&old);
+    old.stop_dev(Signal::TERM);
+    let stop_time_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let mut new = Cluster::prepare();
+    new.run_line(&(build_restore_line(&old, &id) + " --local .ssc")).parse_json(0);
+    new.start_dev(&[]);
+    let indices = Vec::from_iter(0..1 << 16);
+    let first_reused_index = indices.partition_point(|index| subscribe(&new, *index).exit_code == Some(0)) as u64 - 1;
+    // The restore has emitted this event, at the time of the cut.
+    let event = subscribe(&new, first_reused_index).parse_json(0);
+    assert!(event["time_ms"].as_u64().unwrap() < stop_time_ms, "{event}");
+}
+
 fn create_backup_client(cluster: &Cluster) -> ssc_client::Client {
     let admin_key = Some(ssc_client::load_signing_key(cluster.get_path(".ssc/operator.key")).unwrap());
     ssc_client::Client::new(

@@ -448,6 +448,21 @@ fn index_without_a_service_id_is_ambiguous_only_where_indices_were_reused() {
 }
 
 #[test]
+fn equal_last_event_of_another_service_does_not_show_one_history() {
+    let (mut cluster, [replaced, other]) = Cluster::with_services(build_limits(), [0, 0]);
+    for service in [&replaced, &other] {
+        cluster.run_update(service, "emit_events", (service, 1, 2));
+    }
+    let ids = [&replaced, &other].map(|service| cluster.submit_update(service, "emit_events", ("broadcast", 1, 1)));
+    ids.into_iter().for_each(|id| drop(cluster.wait_for_outcome(id)));
+    let export = export_pages(&mut cluster, &other);
+    let checksum = stage_export(&mut cluster, &replaced, &export).checksum;
+    cluster.call_command::<()>(&replaced, Command::ForceImport { checksum, is_paused: false });
+    assert!(is_index_ambiguous(&mut cluster, &replaced, 2));
+    cluster.finish_test();
+}
+
+#[test]
 fn index_of_an_earlier_service_is_ambiguous_across_deletions_imports_and_moves() {
     for seed in read_seeds(8) {
         let (mut cluster, [service, origin]) = Cluster::with_services(build_limits(), [0, 1]);
