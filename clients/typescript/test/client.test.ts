@@ -37,6 +37,32 @@ async function catchUnknown(operation: Promise<unknown>): Promise<ssc.UnknownOut
   return error;
 }
 
+test("a first update runs once although the check of its route hangs or fails", async (context) => {
+  const service = new TestServiceCalls(await deployModule("test-service", "dev/route-faults"));
+  const faults = {
+    hang: () => new Promise<undefined>(() => undefined),
+    close: () => Promise.resolve(undefined),
+    status: () => Promise.resolve(new Response("", { status: 503 })),
+    garbage: () => Promise.resolve(buildResponse(Uint8Array.of(1, 2, 3))),
+  };
+  for (const [name, injectFault] of Object.entries(faults)) {
+    let checkCount = 0;
+    const handleRouteCheck = () => {
+      checkCount++;
+      return injectFault();
+    };
+    const proxy = await startProxy(
+      context,
+      gateway,
+      async (relayRequest) => buildResponse(await relayRequest()),
+      handleRouteCheck,
+    );
+    await createClient({ gateways: [proxy] }).update(service.append(name));
+    assert.ok(checkCount > 0, `the client has not checked the route for fault ${name}`);
+  }
+  assert.deepEqual(await client.query(service.listLines()), ["init", ...Object.keys(faults)]);
+});
+
 test("bindings carry every kind of value", async () => {
   const service = new TestServiceCalls(await deployModule("test-service", "dev/values"));
   const sample: Sample = {

@@ -99,8 +99,13 @@ export class Cluster {
 /** What a proxy does with a request: respond, or close the connection with `undefined`. */
 export type ProxyHandler = (relayRequest: () => Promise<Uint8Array>, body: Buffer) => Promise<Response | undefined>;
 
-/** Returns the URL of a proxy in front of `gateway`. It relays the checks of routes without `handleRequest`. */
-export function startProxy(context: TestContext, gateway: string, handleRequest: ProxyHandler): Promise<string> {
+/** Returns the URL of a proxy in front of `gateway`. The checks of routes go to `handleRouteCheck`, which relays them by default. */
+export function startProxy(
+  context: TestContext,
+  gateway: string,
+  handleRequest: ProxyHandler,
+  handleRouteCheck: ProxyHandler = async (relayRequest) => new Response(Buffer.from(await relayRequest())),
+): Promise<string> {
   return startHttpServer(context, (request, response) => {
     const respond = async () => {
       const body = await buffer(request);
@@ -111,9 +116,7 @@ export function startProxy(context: TestContext, gateway: string, handleRequest:
         return upstream.status > 500 ? relayRequest() : bytes;
       };
       const isRouteCheck = request.url!.startsWith("/v1/routes?");
-      const result = isRouteCheck
-        ? new Response(Buffer.from(await relayRequest()))
-        : await handleRequest(relayRequest, body);
+      const result = await (isRouteCheck ? handleRouteCheck : handleRequest)(relayRequest, body);
       if (!result) return response.destroy();
       return response.writeHead(result.status, [...result.headers].flat()).end(Buffer.from(await result.arrayBuffer()));
     };

@@ -84,6 +84,23 @@ async fn first_operation_follows_a_certified_route_and_no_update_goes_to_the_ori
 }
 
 #[tokio::test]
+async fn silent_unrelated_group_does_not_discard_a_certified_route_under_a_short_timeout() {
+    let fixture = Fixture::start_groups(3);
+    let message = fixture.build_page(1).encode_message();
+    fixture.serve_certificate(1, fixture.certify_message(&message, &fixture.original_key));
+    [0, 2].into_iter().for_each(|group| fixture.groups[group].lock_script().behaviours.fill(Behaviour::Stall));
+    let settings = ClientSettings { timeout: Duration::from_millis(4900), ..Default::default() };
+    // The unlimited delays of a hop always exceed a quarter of this timeout. The retries allow for an overloaded machine.
+    for _ in 0..5 {
+        let client = Client::new(fixture.registry.clone().into(), settings.clone()).unwrap();
+        if let Ok(certified) = client.update(&SigningKey::from_seed([1; 32]), fixture.call.clone()).await {
+            return assert_eq!(certified.group, GroupId(1));
+        }
+    }
+    panic!("no client has followed the certified route");
+}
+
+#[tokio::test]
 async fn group_that_claims_a_name_without_the_signature_of_its_original_group_gets_no_request_for_it() {
     let fixture = Fixture::start_groups(2);
     let message = fixture.build_page(1).encode_message();

@@ -62,7 +62,7 @@ impl Client {
             asked_count = registry.groups.len();
             match self.run_until_deadline(deadline, answers.next()).await.flatten() {
                 Some(Some(answer)) => {
-                    deadline = deadline.min(Instant::now() + NEWER_VERSION_TIMEOUT);
+                    deadline = deadline.min(Instant::now() + self.limit_hop_delay(NEWER_VERSION_TIMEOUT));
                     newest = newest.into_iter().chain([answer]).max_by_key(|answer| answer.page.version);
                 }
                 Some(None) => {}

@@ -25,6 +25,8 @@ const INITIAL_DELAY: Duration = Duration::from_millis(5);
 const MAX_DELAY: Duration = Duration::from_millis(500);
 /// A step that another one may have to follow gets the timeout divided by this.
 const STEP_TIMEOUT_DIVISOR: u32 = 4;
+/// Each of the two optional delays of a hop gets at most the timeout divided by this, so a step has time for three hops.
+const HOP_DELAY_DIVISOR: u32 = 8 * STEP_TIMEOUT_DIVISOR;
 /// How long a group has to answer before the client also asks the other groups for its routes.
 const ROUTE_PAGE_DELAY: Duration = Duration::from_millis(250);
 
@@ -187,7 +189,7 @@ impl Client {
         .shared();
         let follow_page_after_delay = async {
             if !self.has_failed(group) {
-                self.wait_for_duration(ROUTE_PAGE_DELAY).await;
+                self.wait_for_duration(self.limit_hop_delay(ROUTE_PAGE_DELAY)).await;
             }
             match follow_page.clone().await {
                 Some(step) => step,
@@ -232,6 +234,11 @@ impl Client {
                 return host;
             }
         }
+    }
+
+    /// Returns `delay`, shortened so that the deadline of [`Self::check_route`] does not discard a verified page.
+    pub(super) fn limit_hop_delay(&self, delay: Duration) -> Duration {
+        delay.min(self.0.settings.timeout / HOP_DELAY_DIVISOR)
     }
 
     /// Returns the deadline of a step that must leave time for another one before `deadline`.
