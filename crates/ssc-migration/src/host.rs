@@ -62,7 +62,9 @@ pub fn migrate_host(
     let mut senders = Vec::new();
     for group_members in members.chunk_by(is_same_group) {
         for member in group_members {
-            if freeze_member(arguments, member, group_members).with_context(|| format!("replica {}", member.id))? {
+            if freeze_member(arguments, member, group_members, report_progress)
+                .with_context(|| format!("replica {}", member.id))?
+            {
                 senders.push((member, group_members));
             }
         }
@@ -106,7 +108,12 @@ fn run_in_threads<T: Sync, R: Send>(items: &[T], run: impl Fn(&T) -> Result<R> +
 }
 
 /// Freezes the directory of `member`. If other hosts need its report, stores that and returns true.
-fn freeze_member(arguments: &MigrateArguments, member: &LocalMember, group_members: &[LocalMember]) -> Result<bool> {
+fn freeze_member(
+    arguments: &MigrateArguments,
+    member: &LocalMember,
+    group_members: &[LocalMember],
+    report_progress: &dyn Fn(String),
+) -> Result<bool> {
     if member.directory.is_pending()? {
         member.directory.freeze_files()?;
     }
@@ -115,9 +122,28 @@ fn freeze_member(arguments: &MigrateArguments, member: &LocalMember, group_membe
         && !member.directory.has_new_blocks()?;
     if is_sender {
         let path = build_report_path(arguments, member.id, member.get_key(), member.directory.release);
-        Report::read_member(member)?.save_file(&path)?;
+        let report = Report::read_member(member)?;
+        if member.directory.is_pending()? && Report::load_file(&path).is_ok_and(|stored| !stored.has_same_log(&report))
+        {
+            report_progress(format!(
+                "replica {} discards the stored reports of its group, because its own is from an earlier migration. Run \
+                 `ssc migrate --cancel` on each host that has missed it, before you copy the reports again",
+                member.id
+            ));
+            delete_peer_reports(arguments, group_members)?;
+        }
+        report.save_file(&path)?;
     }
     Ok(is_sender)
+}
+
+/// Deletes the receipts, markers and reports of the group of `group_members`, except for their own reports.
+fn delete_peer_reports(arguments: &MigrateArguments, group_members: &[LocalMember]) -> Result<()> {
+    let build_path =
+        |member: &LocalMember| build_report_path(arguments, member.id, member.get_key(), member.directory.release);
+    let (own_paths, prefix) =
+        (Vec::from_iter(group_members.iter().map(build_path)), format!("{}.", group_members[0].id.group));
+    delete_reports(arguments, |name| name.starts_with(&prefix) && !own_paths.iter().any(|path| path.ends_with(name)))
 }
 
 /// Returns the newest history that the reports prove, and the reports by member key.

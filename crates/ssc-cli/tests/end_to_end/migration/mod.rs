@@ -102,6 +102,7 @@ test_each_release!(
     migrated_group_restarts_from_one_survivor_before_its_first_certificate,
     repeated_migration_does_not_wait_for_the_receipts_of_finished_hosts,
     host_that_has_missed_a_cancellation_takes_part_in_the_next_migration,
+    offline_migration_rejects_the_reports_of_a_cancelled_one,
     reports_can_be_copied_and_an_absent_host_fetches_the_state_later
 );
 
@@ -253,6 +254,24 @@ fn host_that_has_missed_a_cancellation_takes_part_in_the_next_migration(release:
         assert_eq!(get_outcome(host, process), outcomes[host]);
     }
     assert_eq!(get_outcome(3, last)["outcome"], "unchanged");
+}
+
+fn offline_migration_rejects_the_reports_of_a_cancelled_one(release: Release) {
+    let (cluster, _ports) = extract_fixture(release);
+    split_into_hosts(&cluster);
+    let options = [0, 1, 2, 3].map(|host| format!("--cluster .ssc/hosts/h{host}/cluster.toml --timeout-s 0"));
+    options.iter().for_each(|option| run_migration(&cluster, option).assert_error(1, "are missing"));
+    // The copy of the own report differs from the log of replica 0.0, as if the old version had run again.
+    run_shell(
+        &cluster,
+        "cd .ssc/hosts/h0/data/migration; cp ../../../h[123]/data/migration/*.report .; cp 1.0-*.report 0.0-*.report",
+    );
+    let output = run_migration(&cluster, &options[0]);
+    assert!(output.exit_code == Some(1) && output.stderr.contains("reports of 0.1,0.2,0.3 are missing"), "{output:?}");
+    assert!(output.stderr.contains("from an earlier migration"), "{output:?}");
+
+    run_shell(&cluster, "cd .ssc/hosts/h0/data/migration; cp ../../../h[123]/data/migration/*.report .");
+    run_migration(&cluster, &options[0]).parse_json(0);
 }
 
 fn repeated_migration_does_not_wait_for_the_receipts_of_finished_hosts(release: Release) {
