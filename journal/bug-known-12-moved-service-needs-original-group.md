@@ -31,5 +31,4 @@ from the other groups, and follows it like `Moved`, through any number of failed
 - A handoff sends one message per affected page and group. A new key sends at most 64 to each group. A group stores at most 64 pages per other group, of about 1 KiB and 12 bytes per route.
 - A compromised former host can answer for the service while the group of its slot does not answer, because nobody can then prove a later move. A new key of that group voids its old pages.
 
-**What remains.** A group that was itself down during a move has not passed its fence through the old group. If that is down when it returns, its calls wait, as P5 allows for calls
-into that group. A page cannot replace the fence: an earlier call may be in the stream to the old group, and a direct one would overtake it (P3). A shortcut for groups without such a call was not built.
+**What remains.** [known-12b](bug-known-12b-caller-that-missed-a-move-needs-the-old-group.md).

@@ -89,3 +89,22 @@ fn caller_in_a_group_that_started_after_a_move_does_not_need_the_original_group(
     cluster.groups[0].is_down = false;
     cluster.finish_test();
 }
+
+/// See journal/bug-known-12b-caller-that-missed-a-move-needs-the-old-group.md.
+#[test]
+#[should_panic(expected = "the call waits for the original group")]
+fn caller_in_a_group_that_was_down_during_a_move_does_not_need_the_original_group() {
+    let (mut cluster, [callee, caller]) = Cluster::with_services(build_limits(), [0, 2]);
+    // A move does not start while a group is down.
+    cluster.start_move(GroupId(0), super::build_order(super::build_scope(&callee), 1));
+    cluster.wait_for_handoff(&callee);
+    cluster.groups[2].is_down = true;
+    cluster.run_rounds(50);
+    assert_eq!(cluster.route_name(&callee), GroupId(1));
+    cluster.groups[0].is_down = true;
+    cluster.groups[2].is_down = false;
+    cluster.run_rounds(50);
+    cluster.submit_update(&caller, "append_to_all", ([&callee], 1));
+    cluster.run_rounds(200);
+    assert_eq!(cluster.list_lines(&callee), ["0"], "the call waits for the original group");
+}
