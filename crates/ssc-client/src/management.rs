@@ -56,7 +56,7 @@ impl Client {
     }
 
     /// Submits `action`, which names the module `wasm`. If the group of `service` lacks it, uploads it and tries again.
-    /// The reference in an error always names a request with `action`.
+    /// It repeats the upload if the service moves meanwhile. The reference in an error always names a request with `action`.
     pub async fn submit_with_module(
         &self,
         key: &SigningKey,
@@ -64,25 +64,32 @@ impl Client {
         wasm: Bytes,
         action: Action,
     ) -> Result<CertifiedOutcome, ClientError> {
-        let group = self.route_service(service);
-        let mut reference = None;
-        let on_prepared = |request: &crate::PreparedRequest| reference = Some(request.get_reference());
-        let outcome = self.run_observed_action(key, group, action.clone(), on_prepared).await?;
-        if !outcome.is_rejected_for(RejectionReason::NoSuchModule) {
-            return Ok(outcome);
-        }
-        let upload = self.manage_service(key, service.clone(), Command::UploadModule(wasm)).await;
-        let upload = upload.map_err(|error| match error {
-            ClientError::Unknown { .. } | ClientError::Unavailable { .. } | ClientError::ClockSkew { .. } => {
-                let cause = format!("the command never ran, because its module may not have been uploaded: {error}");
-                let reference = reference.expect("a request has been rejected");
-                ClientError::Unavailable { group: outcome.group, reference, cause }
+        let (mut upload_group, mut hops) = (None, crate::Hops::default());
+        loop {
+            let (group, mut reference) = (upload_group.unwrap_or_else(|| self.route_service(service)), None);
+            let on_prepared = |request: &crate::PreparedRequest| reference = Some(request.get_reference());
+            let outcome = self.run_observed_action(key, group, action.clone(), on_prepared).await?;
+            // A service that moves does not take along a module that it does not use yet.
+            if !outcome.is_rejected_for(RejectionReason::NoSuchModule)
+                || upload_group == Some(outcome.group)
+                || !self.wait_for_next_hop(&mut hops).await
+            {
+                return Ok(outcome);
             }
-            error => error,
-        })?;
-        match upload.outcome {
-            CallOutcome::Replied(_) => self.run_action(key, upload.group, action).await,
-            _ => Ok(upload),
+            let upload = self.manage_service(key, service.clone(), Command::UploadModule(wasm.clone())).await;
+            let upload = upload.map_err(|error| match error {
+                ClientError::Unknown { .. } | ClientError::Unavailable { .. } | ClientError::ClockSkew { .. } => {
+                    let cause =
+                        format!("the command never ran, because its module may not have been uploaded: {error}");
+                    let reference = reference.expect("a request has been rejected");
+                    ClientError::Unavailable { group: outcome.group, reference, cause }
+                }
+                error => error,
+            })?;
+            if !matches!(upload.outcome, CallOutcome::Replied(_)) {
+                return Ok(upload);
+            }
+            upload_group = Some(upload.group);
         }
     }
 

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures_util::future::join_all;
 use ssc_crypto::SigningKey;
-use ssc_types::{Bytes, Command, Digest, GroupId, ServiceDescription, ServiceName, Upgrade};
-use tokio::sync::Semaphore;
+use ssc_types::{Action, Bytes, Command, Digest, GroupId, RejectionReason, ServiceDescription, ServiceName, Upgrade};
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::{Client, ManagementError};
 
@@ -171,7 +171,7 @@ impl Client {
                 return vec![(name, Err(error))];
             }
         }
-        let is_stopped = &AtomicBool::new(false);
+        let (is_stopped, upload_lock) = (&AtomicBool::new(false), &Mutex::new(()));
         let apply_change = |(name, current_module, module): Change| async move {
             let Some(module) = module else {
                 return (
@@ -185,7 +185,7 @@ impl Client {
                 RolloutDirection::Upgrade { .. } => upgrade.into_command(is_forced),
                 RolloutDirection::Undo(_) => Command::Undo { upgrade, is_forced },
             };
-            let result = self.require_success(key, name.clone(), command).await;
+            let result = self.upgrade_service(key, &name, command, &rollout.direction, upload_lock).await;
             is_stopped.fetch_or(matches!(result, Err(ManagementError::Client(_))), Ordering::Relaxed);
             (name, result)
         };
@@ -194,6 +194,27 @@ impl Client {
         };
         let tasks = changes.into_iter().map(|(change, permit_count)| (try_change(change), permit_count)).collect();
         run_with_permits(tasks).await.into_iter().flatten().collect()
+    }
+
+    /// Runs `command`, and uploads the module of `direction` if `service` has moved to a group that lacks it.
+    async fn upgrade_service(
+        &self,
+        key: &SigningKey,
+        service: &ServiceName,
+        command: Command,
+        direction: &RolloutDirection,
+        upload_lock: &Mutex<()>,
+    ) -> Result<(), ManagementError> {
+        let mut outcome = self.manage_service(key, service.clone(), command.clone()).await?;
+        if let RolloutDirection::Upgrade { wasm, .. } = direction
+            && outcome.is_rejected_for(RejectionReason::NoSuchModule)
+        {
+            // Services that have moved together share one upload.
+            let _guard = upload_lock.lock().await;
+            let action = Action::Manage { service: service.clone(), command };
+            outcome = self.submit_with_module(key, service, wasm.clone(), action).await?;
+        }
+        Ok(outcome.get_reply().map(drop)?)
     }
 }
 

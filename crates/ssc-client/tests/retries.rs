@@ -6,7 +6,10 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use mock::{Behaviour, MockGroup, start_cluster};
-use ssc_client::{CertifiedOutcome, Client, ClientError, ClientSettings, SigningKey, build_call, encode_cbor};
+use ssc_client::{
+    CertifiedOutcome, Client, ClientError, ClientSettings, Rollout, RolloutDirection, SigningKey, build_call,
+    encode_cbor,
+};
 use ssc_types::*;
 use tokio::task::JoinSet;
 
@@ -405,6 +408,66 @@ async fn unknown_upload_gives_the_reference_of_its_deployment() {
         panic!("{result:?}")
     };
     assert_eq!(reference.nonce, fixture.take_attempts()[0].1.nonce);
+}
+
+#[tokio::test]
+async fn module_is_uploaded_again_if_its_service_moves_before_the_deployment() {
+    let build_reply = |reply| RequestOutcome::Completed(CallOutcome::Replied(reply));
+    let rejection = Rejection { reason: RejectionReason::NoSuchModule, message: String::new() };
+    let no_such_module = RequestOutcome::Completed(CallOutcome::Rejected(rejection));
+    for (is_rollout, is_module_usable) in [(false, true), (false, false), (true, true), (true, false)] {
+        let (registry, groups) = start_cluster(&[1, 1], Duration::from_millis(1));
+        let (service, key) = ("dev/echo".parse::<ServiceName>().unwrap(), SigningKey::from_seed([1; 32]));
+        let client = Client::new(registry.clone().into(), build_settings()).unwrap();
+        let old_group = registry.route_service(&service);
+        let route = Route { group: GroupId(1 - old_group.0), range: HashRange::ALL };
+        // After this answer, the client sends no probe of the route.
+        client.query(None, build_echo(1)).await.unwrap();
+        let mut old_outcomes = vec![no_such_module.clone(), build_reply(Bytes::new()), RequestOutcome::Moved(route)];
+        let mut new_outcomes = vec![no_such_module.clone(); if is_rollout { 2 } else { 1 }];
+        new_outcomes.push(build_reply(Bytes::new()));
+        new_outcomes.extend((!is_module_usable).then(|| no_such_module.clone()));
+        if is_rollout {
+            let description = ServiceDescription {
+                name: service.clone(),
+                group: old_group,
+                service_type: String::new(),
+                module: Digest::default(),
+                previous_module: None,
+                is_paused: false,
+                controllers: Vec::new(),
+                deployed_time_ms: 0,
+                storage_bytes: 0,
+                timer_count: 0,
+                suspended_bytes: 0,
+                queued_call_count: 0,
+                errors: Default::default(),
+            };
+            let build_page =
+                |services| build_reply(encode_cbor(&ServicePage { services, next: None, host_checksum: 0 }).unwrap());
+            old_outcomes[0] = build_page(vec![description]);
+            new_outcomes.insert(0, build_page(Vec::new()));
+        } else {
+            client.upload_module(&key, route.group, Bytes::new()).await.unwrap();
+        }
+        for (group, outcomes) in [(old_group, old_outcomes), (route.group, new_outcomes)] {
+            groups[group.to_index()].lock_script().next_behaviours =
+                outcomes.into_iter().rev().map(Behaviour::Certify).collect();
+        }
+        let (wasm, argument) = (Bytes::new(), Bytes::new());
+        let is_deployed = if is_rollout {
+            let direction = RolloutDirection::Upgrade { wasm, percent: 100.0, service_type: None, from_module: None };
+            let rollout = Rollout { prefix: "dev/".into(), direction, argument, unchecked_fields: Vec::new() };
+            client.run_rollout(&key, &rollout).await.unwrap().changed_count == 1
+        } else {
+            client.deploy(&key, service, wasm, argument).await.unwrap().get_reply().is_ok()
+        };
+        let attempts = groups[route.group.to_index()].lock_script().attempts.take().unwrap();
+        let upload_count = (attempts.iter())
+            .filter(|(_, request)| matches!(request.action, Action::Manage { command: Command::UploadModule(_), .. }))
+            .count();
+        assert_eq!((is_deployed, upload_count), (is_module_usable, 1), "is_rollout: {is_rollout}");
+    }
 }
 
 #[tokio::test]

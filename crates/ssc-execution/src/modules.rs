@@ -1,7 +1,10 @@
 //! The bounded cache of compiled modules, and the replicated model of it by which loads are charged.
 //!
 //! The cache survives rollbacks, and affects neither results nor fuel. [`ResidentModules`] has the same capacity and
-//! the same eviction order. So a replica loads a module without a charge only after a restart or a rollback.
+//! the same eviction order. So a replica loads a module without a charge only after a restart or a rollback. Its estimates
+//! exceed the size of most modules, and the difference holds the code of evicted ones, whose next load compiles nothing.
+
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use ssc_runtime::{Module, Runtime};
@@ -19,6 +22,8 @@ const MAX_RESIDENT_BYTES: u64 = 512 << 20;
 const MAX_FORK_BYTES: u64 = 512 << 20;
 /// A module loses those instances once other modules have been used this many times since its last use.
 const MAX_FORK_IDLE_USE_COUNT: u64 = 1 << 20;
+/// The least size with which an evicted module counts. It bounds the number of their memory mappings.
+const MIN_EVICTED_BYTES: u64 = 1 << 20;
 
 /// The ID and the memory bytes of each module that runs without a charge for its load, least recently used first.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -138,6 +143,8 @@ impl WorkerModules {
 pub struct ModuleCache {
     runtime: Runtime,
     modules: Vec<CachedModule>,
+    /// Modules without an instance, most recently evicted first.
+    evicted_modules: VecDeque<(Digest, Box<Module>)>,
     use_count: u64,
     /// A compilation cannot be cancelled, so no other one queues behind it.
     is_compiling: bool,
@@ -150,6 +157,7 @@ impl ModuleCache {
         Ok(Self {
             runtime: Runtime::new()?,
             modules: Vec::new(),
+            evicted_modules: VecDeque::new(),
             use_count: 0,
             is_compiling: false,
             preloads: Preloads::default(),
@@ -210,7 +218,7 @@ impl ModuleCache {
     }
 
     pub(crate) fn preload_module(&mut self, digest: Digest, wasm: Bytes) {
-        if self.modules.iter().all(|cached| cached.digest != digest) {
+        if self.modules.iter().all(|cached| cached.digest != digest) && self.find_evicted_index(digest).is_none() {
             self.preloads.add_module(&self.runtime, digest, wasm);
         }
     }
@@ -240,7 +248,13 @@ impl ModuleCache {
         if let Some(cached) = self.modules.iter_mut().find(|cached| cached.digest == digest) {
             cached.module.install(result);
             cached.forks.clear();
+        } else if let Some(index) = self.find_evicted_index(digest) {
+            self.evicted_modules[index].1.install(result);
         }
+    }
+
+    fn find_evicted_index(&self, digest: Digest) -> Option<usize> {
+        self.evicted_modules.iter().position(|entry| entry.0 == digest)
     }
 
     fn read_module(&mut self, state: &impl StateRead, id: u64) -> Result<usize, ExecutionError> {
@@ -250,24 +264,66 @@ impl ModuleCache {
             self.modules[index].id = Some(id);
             return Ok(index);
         }
-        let module = Box::new(match self.preloads.take_module(digest) {
-            Some(result) => result?,
-            None => self.runtime.load_module(&read_required(state, &Table::ModuleCode.build_key(&[id]))?)?,
-        });
+        let module = match self.find_evicted_index(digest).and_then(|index| self.evicted_modules.remove(index)) {
+            Some((_, module)) => module,
+            None => Box::new(match self.preloads.take_module(digest) {
+                Some(result) => result?,
+                None => self.runtime.load_module(&read_required(state, &Table::ModuleCode.build_key(&[id]))?)?,
+            }),
+        };
         self.modules.sort_unstable_by_key(|cached| std::cmp::Reverse(cached.last_use));
         let mut total_bytes = module.get_load_cost().memory_bytes;
-        self.modules.retain(|cached| {
+        let evicted = self.modules.extract_if(.., |cached| {
             total_bytes += cached.module.get_load_cost().memory_bytes;
+            total_bytes > MAX_RESIDENT_BYTES
+        });
+        for CachedModule { digest, mut module, .. } in evicted {
+            module.drop_instance();
+            self.evicted_modules.push_front((digest, module));
+        }
+        self.modules.push(CachedModule { id: Some(id), digest, last_use: 0, module, forks: Vec::new() });
+        self.trim_evicted_modules();
+        Ok(self.modules.len() - 1)
+    }
+
+    /// Drops the evicted modules that do not fit into [`MAX_RESIDENT_BYTES`] beside the resident ones and their instances.
+    fn trim_evicted_modules(&mut self) {
+        let measure_bytes = |module: &Module| module.measure_code_bytes() + module.estimate_instance_bytes();
+        let mut total_bytes: u64 = self.modules.iter().map(|cached| measure_bytes(&cached.module)).sum();
+        self.evicted_modules.retain(|(_, module)| {
+            total_bytes += module.measure_code_bytes().max(MIN_EVICTED_BYTES);
             total_bytes <= MAX_RESIDENT_BYTES
         });
-        self.modules.push(CachedModule { id: Some(id), digest, last_use: 0, module, forks: Vec::new() });
-        Ok(self.modules.len() - 1)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use ssc_types::{MemoryState, StateWrite, codec};
+
     use super::*;
+
+    /// Loads `module_count` modules of 16 MiB in turn, each with an image of `image_bytes`. Returns how many of them then
+    /// load without their code in the state.
+    fn count_cached_modules(module_count: u64, image_bytes: u64) -> usize {
+        let (mut cache, mut state) = (ModuleCache::new().unwrap(), MemoryState::default());
+        for id in 0..module_count {
+            let text = format!(r#"(module (memory (export "memory") 256) (data (i32.const {image_bytes}) "{id}"))"#);
+            state.put(&Table::ModuleDigest.build_key(&[id]), codec::encode(&Digest([id as u8; 32])));
+            state.put(&Table::ModuleCode.build_key(&[id]), wat::parse_str(text).unwrap().into());
+            cache.load_module(&state, id).unwrap();
+            state.delete(&Table::ModuleCode.build_key(&[id]));
+        }
+        (0..module_count).filter(|id| cache.load_module(&state, *id).is_ok()).count()
+    }
+
+    #[test]
+    fn evicted_modules_keep_their_code_within_the_memory_of_the_cache() {
+        // 28 modules are resident, and leave 4 MiB.
+        assert_eq!(count_cached_modules(31, 0), 31);
+        assert_eq!(count_cached_modules(60, 0), 32);
+        assert_eq!(count_cached_modules(20, 16_000_000), 15);
+    }
 
     #[test]
     fn modules_are_ordered_by_their_first_item() {

@@ -71,6 +71,15 @@ impl InstanceTemplate {
             can_resume: module.entry_points.iter().any(|(entry_point, _)| *entry_point == EntryPoint::Resume),
         }
     }
+
+    pub fn get_initial_bytes(&self) -> usize {
+        self.image.size_bytes
+    }
+
+    /// Returns the size of the memory image and the table.
+    pub fn measure_bytes(&self) -> usize {
+        self.image.content.len() + size_of_val(&*self.table)
+    }
 }
 
 /// The input of [`Instance::run`].

@@ -17,12 +17,16 @@ pub struct LoadCost {
     pub memory_bytes: u64,
 }
 
+/// Returns the resident memory of an idle instance with `initial_bytes` of guest memory, if the guest has touched all of it.
+pub(crate) fn estimate_instance_bytes(initial_bytes: usize) -> usize {
+    initial_bytes + RETAINED_GROWN_BYTES + COUNTER_BYTES + DIRTY_MAP_BYTES
+}
+
 impl LoadCost {
     pub(crate) fn new(module: &ParsedModule, wasm_bytes: usize) -> Self {
         let element_count: usize = module.elements.iter().map(|(_, items)| items.len()).sum();
         let image_bytes = module.data.iter().map(|(address, data)| address + data.len()).max().unwrap_or(0);
-        let instance_bytes =
-            module.initial_pages as usize * PAGE_BYTES + RETAINED_GROWN_BYTES + COUNTER_BYTES + DIRTY_MAP_BYTES;
+        let instance_bytes = estimate_instance_bytes(module.initial_pages as usize * PAGE_BYTES);
         Self {
             fuel: fuel::MODULE_LOAD
                 + module.compile_cost * fuel::COMPILE_COST_UNIT

@@ -117,6 +117,25 @@ impl Module {
         }
     }
 
+    /// Frees the instance. The next transaction creates another one.
+    pub fn drop_instance(&mut self) {
+        self.instance = None;
+    }
+
+    /// Returns the part of [`LoadCost::memory_bytes`] that [`Self::drop_instance`] frees.
+    pub fn estimate_instance_bytes(&self) -> u64 {
+        crate::load_cost::estimate_instance_bytes(self.template.get_initial_bytes()) as u64
+    }
+
+    /// Returns the memory of the module without its instance. It depends on the machine and on the optimized functions.
+    pub fn measure_code_bytes(&self) -> u64 {
+        let images = self.code.optimized.iter().chain([&self.code.baseline]).map(|code| code.module().image_range());
+        let machine_code_bytes: usize = images.map(|range| range.end.addr() - range.start.addr()).sum();
+        let source_bytes = self.source.as_ref().map_or(0, |source| source.wasm.len());
+        let interface_bytes = self.get_interface().map_or(0, str::len);
+        (machine_code_bytes + source_bytes + interface_bytes + self.template.measure_bytes()) as u64
+    }
+
     /// Returns the update or query with this name.
     pub fn find_method(&self, name: &str) -> Option<Method> {
         self.methods.get(name).copied()

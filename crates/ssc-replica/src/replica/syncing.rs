@@ -233,6 +233,10 @@ impl Replica {
                 // their replay writes those again, so no claim of a peer may interrupt it.
                 let can_replay =
                     self.log.find_certified_key(applied_height + 1).is_some_and(|key| self.log.has_batches(key));
+                // Peers that have opened an empty state too cannot tell that their logs are trimmed, and stay silent.
+                if applied_height == 0 && newest.height > 0 && !can_replay {
+                    self.catch_up.report_trimmed(now.monotonic, self.config.id.member, 1, applied_height);
+                }
                 newest.height > applied_height
                     && ((!can_replay && self.catch_up.is_sync_needed(now.monotonic, fault_tolerance))
                         || self.log.is_trimmed(applied_height + 1))
@@ -299,8 +303,8 @@ impl Replica {
         (self.state, checkpoint, _) = State::open(&self.file_system, &self.config, now)?;
         tracing::info!(checkpoint_height = checkpoint.height, "the state is complete");
         if checkpoint.height > self.log.get_certified_height() {
-            // The log continues a local checkpoint that was unreadable at the start.
-            let root = if was_syncing { checkpoint.clone() } else { self.log.recover_chain(&checkpoint)? };
+            // The log continues a checkpoint that was unreadable at the start, and the peers may be unable to send those blocks.
+            let root = self.log.recover_chain(&checkpoint)?;
             self.consensus.restore_root(now, &root, checkpoint.height);
         }
         if was_syncing {

@@ -332,7 +332,10 @@ fn find_missing_field(position: &Position, writer: &Part) -> Option<String> {
     position.reader.get_fields().iter().filter(|field| field.is_required).find_map(|field| {
         match field.names.iter().filter_map(|name| written.get(name)).max() {
             Some(true) => None,
-            Some(false) => Some(format!("requires the field `{}`, which was optional", field.names[0])),
+            Some(false) => Some(format!(
+                "requires the field `{}`, which was optional, or validates another field so that the schema does not show its default",
+                field.names[0]
+            )),
             None => Some(format!(
                 "has the new field `{}` without a default that the schema shows (beside a validated field, use an Option)",
                 field.names[0]

@@ -439,3 +439,41 @@ fn a_member_that_f_plus_one_members_count_as_forked_abandons_its_history_instead
         assert_eq!(network.list_abandoning_members().contains(&6), expected, "{forked_count} {is_syncing}");
     }
 }
+
+#[test]
+fn members_whose_checkpoints_are_all_incomplete_restore_them_from_each_other() {
+    for seed in 0..12 {
+        let mut network = Network::create(4, seed);
+        for (config, disk) in network.configs.iter_mut().zip(&mut network.disks) {
+            (config.settings.log.min_segment_bytes, config.settings.log.max_segment_bytes) = (8192, 8192);
+            *disk = MemoryFileSystem::new();
+            Replica::initialize(Arc::new(disk.clone()), config).unwrap();
+        }
+        network.start_members(0..4, 0);
+        network.commit_blocks(0..4, 30 + seed);
+        network.run_until(SECOND / 5, |_| false);
+        network.trim_logs();
+        network.commit_blocks(0..4, 1);
+        let height = network.get_header(0).height;
+        network.stop_members(0..4);
+        // Each member loses another one of the files without which its checkpoint does not open.
+        let disk = &network.disks[3];
+        let snapshot = disk.take_snapshot();
+        let mut names = disk.list_files().unwrap();
+        names.retain(|name| {
+            disk.remove_file(name).unwrap();
+            let is_required = !ssc_store::has_readable_checkpoint(Arc::new(disk.clone()));
+            disk.restore_snapshot(&snapshot);
+            is_required
+        });
+        assert!(names.len() >= 3, "seed {seed}: {names:?}");
+        for (disk, name) in network.disks[..3].iter().zip(names.iter().cycle().skip(seed as usize)) {
+            disk.remove_file(name).unwrap();
+        }
+        network.start_members(0..3, 20);
+        assert!(network.replicas.values().all(|replica| replica.log.get_certified_height() == 0), "seed {seed}");
+        let is_restored = |network: &Network| (0..3).all(|index| network.get_header(index).height >= height);
+        assert!(network.run_until(10 * SECOND, is_restored), "seed {seed}: {names:?}");
+        network.commit_blocks(0..3, 2);
+    }
+}
