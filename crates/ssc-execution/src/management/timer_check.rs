@@ -127,6 +127,12 @@ impl<'a> ArgumentScan<'a> {
     /// Returns whether the fuel has covered all timers.
     fn examine_timers(&mut self, context: &mut BlockContext, change: &ModuleChange) -> CommandResult<bool> {
         let [start, end] = [0, 1].map(|offset| Table::MethodTimer.build_key(&[change.service.id + offset]));
+        // A scan ends at its objection, so that timer gets fuel before those that were set meanwhile.
+        let mut scan_cursor = change.checked_timers.map(|checked| checked.end_key.build_method_key(change.service.id));
+        if let Some((key, value)) = read_value_page(context, &mut scan_cursor, &end)?.into_iter().flatten().next() {
+            let timer = MethodTimer::decode(&key, &value)?;
+            self.examine_argument(context, "pending timer", timer.method, timer.argument)?;
+        }
         let mut cursor = Some(start);
         while let Some(page) = read_value_page(context, &mut cursor, &end)? {
             for (key, value) in page {

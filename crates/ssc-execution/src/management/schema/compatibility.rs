@@ -1,7 +1,7 @@
 //! Decides whether one type reads every value that others can write.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::slice;
+use std::{mem, slice};
 
 use ssc_value::schema::{FieldSchema, Node, NodeIndex, StructField};
 
@@ -67,7 +67,7 @@ pub fn find_mismatch(
     }
     let (mut description, mut misread_names) = (None, BTreeMap::<_, BTreeSet<_>>::new());
     let opaque_indices = Vec::from_iter((0..writers.len()).filter(|index| writers[*index].nodes.contains(&Node::Any)));
-    let (mut alias_description, mut keeps_fields) = (None, BTreeMap::new());
+    let (mut alias_description, mut keeps_fields, mut has_unpaired_parts) = (None, BTreeMap::new(), false);
     let mut compare_positions = || {
         for position in list_positions(reader, writers, budget)? {
             let is_deployed = |writer: &&Part| Some(writer.format_index) == deployed_index && *writer.node != Node::Any;
@@ -77,6 +77,8 @@ pub fn find_mismatch(
                 let resolved = list_name_conflicts(deployed, &position.writers, &opaque_indices, budget)?;
                 conflicts.retain(|conflict, _| !resolved.contains_key(conflict));
             }
+            let mut deployed_parts = position.writers.iter().filter(|part| Some(part.format_index) == deployed_index);
+            has_unpaired_parts |= deployed_parts.any(|old| is_other_container(position.reader.node, old.node));
             *keeps_fields.entry(position.reader.index).or_insert(true) &= !deployed.is_empty()
                 && (iter_unknown_fields(&position.reader, &deployed).next().is_none()
                     || deployed.iter().all(|old| iter_unknown_fields(old, &[position.reader]).next().is_none()));
@@ -101,6 +103,10 @@ pub fn find_mismatch(
     };
     if compare_positions().is_none() {
         description = Some(TOO_LARGE.into());
+        has_unpaired_parts = true;
+    }
+    // The positions of one struct share its node, so an unpaired one may belong to any entry.
+    if has_unpaired_parts {
         keeps_fields.clear();
     }
     let has_only_unused_aliases = description.is_none();
@@ -111,6 +117,12 @@ pub fn find_mismatch(
         misread_names,
         keeps_fields,
     })
+}
+
+/// Returns whether `reader` has children, and `writer` is another kind of node, such as the map of a flattened struct.
+fn is_other_container(reader: &Node, writer: &Node) -> bool {
+    matches!(reader, Node::List(_) | Node::Tuple(_) | Node::Map(..) | Node::Struct(..) | Node::Enum(_))
+        && mem::discriminant(reader) != mem::discriminant(writer)
 }
 
 /// Returns each conflict with its description, or `None` if `budget` is used up. `opaque_indices` are those of the formats
@@ -200,6 +212,37 @@ pub fn may_drop_duplicates(reader: &FieldSchema, writer: &FieldSchema, budget: &
         new_sets.contains(&position.reader.index) && position.writers.iter().any(|old| !old_sets.contains(&old.index))
     };
     list_positions(reader, slice::from_ref(writer), budget).is_none_or(|positions| positions.iter().any(is_new_set))
+}
+
+/// Returns whether `reader` may skip a field of `writer` within a map key or a set element.
+pub fn may_merge_keys(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) -> bool {
+    let set_nodes = BTreeSet::from_iter(&reader.set_nodes);
+    let mut pending = Vec::from_iter(reader.nodes.iter().enumerate().filter_map(|(index, node)| match node {
+        Node::Map(key, _) => Some(*key),
+        Node::List(element) if set_nodes.contains(&index) => Some(*element),
+        _ => None,
+    }));
+    let mut key_nodes = BTreeSet::new();
+    while let Some(index) = pending.pop() {
+        match &reader.nodes[index] {
+            _ if !key_nodes.insert(index) => {}
+            Node::Option(content) | Node::List(content) => pending.push(*content),
+            Node::Tuple(elements) => pending.extend(elements),
+            Node::Map(key, value) => pending.extend([key, value]),
+            Node::Struct(fields, _) => pending.extend(fields.iter().map(|field| field.node)),
+            Node::Enum(variants) => pending.extend(variants.iter().filter_map(|variant| variant.1)),
+            _ => {}
+        }
+    }
+    if !key_nodes.iter().any(|index| matches!(reader.nodes[*index], Node::Struct(..))) {
+        return false;
+    }
+    let skips_key_field = |Position { reader, writers, .. }: &Position| {
+        writers.iter().any(|old| is_other_container(reader.node, old.node))
+            || (key_nodes.contains(&reader.index) && iter_unknown_fields(reader, writers).next().is_some())
+    };
+    list_positions(reader, slice::from_ref(writer), budget)
+        .is_none_or(|positions| positions.iter().any(skips_key_field))
 }
 
 /// Returns whether `reader` writes a field of `writer` under another name, or has other aliases for it.

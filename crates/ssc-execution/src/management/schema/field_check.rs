@@ -10,12 +10,12 @@ use ssc_runtime::End;
 use ssc_types::{Bytes, Caller, FailureReason, FieldFormat, ServiceName};
 use ssc_value::cbor;
 use ssc_value::schema::{
-    CHECK_VALUES_METHOD, DROPPED_DUPLICATES, FieldSchema, LOG_KEY_LAYOUT, LossMetric, Node, ROUND_TRIP_CHECK_MODE,
-    ROUND_TRIP_MODE, UNDECODABLE_VALUE,
+    CHECK_VALUES_METHOD, DROPPED_DUPLICATES, FieldSchema, LOG_KEY_LAYOUT, LossMetric, Node, NodeIndex,
+    ROUND_TRIP_CHECK_MODE, ROUND_TRIP_MODE, UNDECODABLE_VALUE,
 };
 
 use super::compatibility::{
-    Mismatch, find_concurrent_conflict, find_renamed_field, list_renamed_variants, may_drop_duplicates,
+    Mismatch, find_concurrent_conflict, find_renamed_field, list_renamed_variants, may_drop_duplicates, may_merge_keys,
 };
 use super::defaults::DefaultSearch;
 use super::named_fields::NamedFieldSearch;
@@ -39,6 +39,7 @@ const MAX_REPORTED_FIELD_COUNT: usize = 16;
 const VALUE_MISREAD: &str = "a value that the earlier module misreads";
 const VALUE_TOO_LARGE: &str = "a type that the schema check cannot see into, and a value that is too large to check";
 const NEW_SET_UNCHECKED: &str = "a list that becomes a set, and too much data to check for duplicates";
+const KEYS_UNCHECKED: &str = "map keys or set elements that lose a struct field, and that the group cannot all compare";
 
 /// Compares how two modules read the values of one storage field.
 struct FieldCheck<'a> {
@@ -51,6 +52,8 @@ struct FieldCheck<'a> {
     is_opaque: bool,
     /// Whether a list of the old module is a set for the new one.
     has_new_set: bool,
+    /// The set nodes of the new format, if it may skip a field of a map key or a set element.
+    merged_set_nodes: Option<BTreeSet<NodeIndex>>,
     is_log: bool,
     /// The fuel of the block at which each query ends. Without it, each has [`DECODING_FUEL`].
     max_fuel: Option<u64>,
@@ -115,6 +118,11 @@ pub(in crate::management) fn list_field_objections(
         {
             check.has_new_set = may_drop_duplicates(&reader, &writer, &mut budget);
         }
+        let last_format = old.or(history.iter().rfind(|format| format.prefix == prefix));
+        let last_writer = last_format.filter(|_| old != Some(new)).and_then(decode_format);
+        if let Some(writer) = &last_writer {
+            check.compare_key_formats(&reader, writer, &mut budget);
+        }
         if suspended_formats.contains_key(prefix) {
             check.metric = LossMetric::LostOrRenamed;
         }
@@ -124,9 +132,8 @@ pub(in crate::management) fn list_field_objections(
         let suspended = suspended_formats.remove(prefix).into_iter().flatten().filter(|schema| *schema != new.schema);
         let mut suspended =
             suspended.filter_map(|schema| decode_format(&FieldFormat { prefix: prefix.into(), schema }));
-        if old != Some(new)
-            && let Some(writer) = old.or(history.iter().rfind(|format| format.prefix == prefix)).and_then(decode_format)
-            && let Some(renaming) = find_renamed_field(&reader, &writer, &mut budget)
+        if let Some(writer) = &last_writer
+            && let Some(renaming) = find_renamed_field(&reader, writer, &mut budget)
             && let Some(usage) = describe_field_usage(context, change, prefix)?
         {
             causes.insert(prefix, format!("{usage}, and {renaming}"));
@@ -141,6 +148,11 @@ pub(in crate::management) fn list_field_objections(
         }
     }
     context.charge_fuel(CHECK_FUEL - budget.0);
+    let mut key_budget = Budget(DECODING_FUEL);
+    for check in &checks {
+        let cause = check.scan_keys(context, change, &mut key_budget)?;
+        causes.extend(cause.map(|cause| (check.prefix, format!("holds {cause}"))));
+    }
     causes.extend(list_unread_fields(context, change, checks)?);
     let describe_cause =
         |(prefix, cause)| format!("the storage field `{}` {cause}", get_field_name(prefix).escape_debug());
@@ -220,9 +232,8 @@ pub(in crate::management) fn find_unsafe_access(
     (access, values): (Access, &BTreeMap<Vec<u8>, Bytes>),
     AccessLimit { max_fuel, is_strict }: AccessLimit,
 ) -> CommandResult<Option<String>> {
-    let has_reads = access == Access::Read && !values.is_empty();
     let old_formats =
-        if has_reads { find_schema(context, module_ids[0])?.unwrap_or_default().formats } else { Vec::new() };
+        if values.is_empty() { Vec::new() } else { find_schema(context, module_ids[0])?.unwrap_or_default().formats };
     let old_formats = BTreeMap::from_iter(old_formats.iter().map(|format| (&format.prefix, format)));
     for format in formats {
         let prefix = format.prefix.as_bytes();
@@ -230,15 +241,15 @@ pub(in crate::management) fn find_unsafe_access(
         let Some(reader) = entries.peek().and_then(|_| decode_format(format)) else { continue };
         context.charge_fuel(format.schema.len() as u64 * SCHEMA_STEP_FUEL);
         let check = FieldCheck::new(name, module_ids, &format.prefix, &reader);
-        let check = FieldCheck { max_fuel: is_strict.then_some(max_fuel), ..check };
+        let mut check = FieldCheck { max_fuel: is_strict.then_some(max_fuel), ..check };
         let values =
             Vec::from_iter(entries.filter(|(key, _)| !check.is_log || *key != prefix).map(|(_, value)| value.clone()));
         let describe_cause = |cause| {
             let verb = if access == Access::Read { "holds" } else { "would hold" };
             Some(format!("the storage field `{}` {verb} {cause}", get_field_name(&format.prefix).escape_debug()))
         };
+        let old = old_formats.get(&format.prefix).filter(|old| **old != format).and_then(|old| decode_format(old));
         if access == Access::Read {
-            let old = old_formats.get(&format.prefix).filter(|old| **old != format).and_then(|old| decode_format(old));
             if let Some(old) = &old
                 && check.has_renamed_variant(context, [old, &reader], &values, max_fuel)?
             {
@@ -246,6 +257,14 @@ pub(in crate::management) fn find_unsafe_access(
             }
             if !check.is_opaque && !old.is_some_and(|old| old.nodes.contains(&Node::Any)) {
                 continue;
+            }
+        } else if let Some(old) = &old {
+            let mut budget = Budget(DECODING_FUEL);
+            check.compare_key_formats(&reader, old, &mut budget);
+            let cause = values.iter().find_map(|value| check.find_merged_key(value, &mut budget));
+            context.charge_fuel(DECODING_FUEL - budget.0);
+            if let Some(cause) = cause {
+                return Ok(describe_cause(cause));
             }
         }
         let max_value_bytes = values.iter().map(Bytes::len).fold(1, usize::max);
@@ -330,12 +349,51 @@ impl<'a> FieldCheck<'a> {
             unknown_fields: UnknownFieldSearch::new(reader.nodes.clone()),
             is_opaque,
             has_new_set: false,
+            merged_set_nodes: None,
             is_log,
             max_fuel: None,
             metric,
             named_fields,
             defaults,
         }
+    }
+
+    /// Sets [`Self::merged_set_nodes`].
+    fn compare_key_formats(&mut self, reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) {
+        self.merged_set_nodes =
+            may_merge_keys(reader, writer, budget).then(|| reader.set_nodes.iter().copied().collect());
+    }
+
+    /// Describes the entries of `value` that the new module may read as one, because it skips a field of their keys.
+    fn find_merged_key(&self, value: &[u8], budget: &mut Budget) -> Option<&'static str> {
+        match self.unknown_fields.has_equal_keys(value, self.merged_set_nodes.as_ref()?, budget) {
+            Some(false) => None,
+            Some(true) => Some("map keys or set elements that differ only in a removed struct field"),
+            None => Some(KEYS_UNCHECKED),
+        }
+    }
+
+    /// Applies [`Self::find_merged_key`] to each stored value.
+    fn scan_keys(
+        &self,
+        context: &mut BlockContext,
+        change: &ModuleChange,
+        budget: &mut Budget,
+    ) -> CommandResult<Option<&'static str>> {
+        let (start, end) = build_field_range(&change.service, self.prefix);
+        let mut cursor = self.merged_set_nodes.is_some().then(|| start.clone());
+        while let Some(page) = read_value_page(context, &mut cursor, &end)? {
+            for (_, value) in page.into_iter().filter(|(key, _)| !self.is_log || *key != start) {
+                budget.take_fuel(STATE_ENTRY_FUEL + value.len() as u64 * DATA_BYTE_FUEL);
+                let start_fuel = budget.0;
+                let cause = self.find_merged_key(&value, budget);
+                context.charge_fuel(start_fuel - budget.0);
+                if cause.is_some() {
+                    return Ok(cause);
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Describes a struct field that may be optional for the old module only. It reads values for up to `search_fuel`, and

@@ -1,6 +1,6 @@
 //! Decides whether a type reads one stored value.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use minicbor::data::Type;
@@ -27,6 +27,7 @@ pub struct Findings {
     /// Each list or map with more than one element, after those within it.
     pub collections: Vec<CollectionLayout>,
     removals: Vec<Removal>,
+    has_equal_keys: bool,
 }
 
 /// The byte range of an unknown field, or that of the head of its struct with the number of known fields.
@@ -49,6 +50,8 @@ pub struct CollectionLayout {
 struct Checker<'a> {
     nodes: &'a [Node],
     mismatch: &'a Mismatch,
+    /// With the set nodes of the format, it compares the elements of each set and the keys of each map.
+    set_nodes: Option<&'a BTreeSet<NodeIndex>>,
     decoder: Decoder<'a>,
     budget: &'a mut Budget,
     findings: Findings,
@@ -56,7 +59,8 @@ struct Checker<'a> {
 
 /// Returns `None` if the first of `nodes` does not read `value`, or if `budget` is used up.
 pub fn check_value(nodes: &[Node], mismatch: &Mismatch, value: &[u8], budget: &mut Budget) -> Option<Findings> {
-    let mut checker = Checker { nodes, mismatch, decoder: Decoder::new(value), budget, findings: Findings::default() };
+    let (decoder, findings) = (Decoder::new(value), Findings::default());
+    let mut checker = Checker { nodes, mismatch, set_nodes: None, decoder, budget, findings };
     checker.check_item(0, 0).map(|()| checker.findings)
 }
 
@@ -97,13 +101,22 @@ impl UnknownFieldSearch {
         output.extend_from_slice(&value[offset..]);
         Some(output.into())
     }
+
+    /// Returns whether two keys of a map or two elements of a set in `value` are equal without those fields, or `None` as
+    /// [`check_value`] does.
+    pub fn has_equal_keys(&self, value: &[u8], set_nodes: &BTreeSet<NodeIndex>, budget: &mut Budget) -> Option<bool> {
+        let (Self { nodes, mismatch }, known_value) = (self, self.remove_fields(value, budget)?);
+        let (decoder, findings) = (Decoder::new(&known_value), Findings::default());
+        let mut checker = Checker { nodes, mismatch, set_nodes: Some(set_nodes), decoder, budget, findings };
+        checker.check_item(0, 0).map(|()| checker.findings.has_equal_keys)
+    }
 }
 
 fn check_condition(condition: bool) -> Option<()> {
     condition.then_some(())
 }
 
-impl Checker<'_> {
+impl<'a> Checker<'a> {
     fn check_item(&mut self, index: NodeIndex, depth: u32) -> Option<()> {
         let node = &self.nodes[index];
         check_condition(depth < MAX_DEPTH && self.budget.take_steps(1))?;
@@ -128,7 +141,8 @@ impl Checker<'_> {
             }
             Node::List(element) => {
                 let (start, count) = (decoder.position(), decoder.array().ok()?);
-                self.check_collection(start, count, |this| this.check_item(*element, depth))
+                let mut keys = self.set_nodes.filter(|nodes| nodes.contains(&index)).map(|_| BTreeSet::new());
+                self.check_collection(start, count, |this| this.check_key(*element, depth, &mut keys))
             }
             Node::Tuple(elements) => {
                 let (count, mut elements) = (decoder.array().ok()?, elements.iter());
@@ -137,8 +151,9 @@ impl Checker<'_> {
             }
             Node::Map(key, value) => {
                 let (start, count) = (decoder.position(), decoder.map().ok()?);
+                let mut keys = self.set_nodes.map(|_| BTreeSet::new());
                 self.check_collection(start, count, |this| {
-                    this.check_item(*key, depth).and_then(|()| this.check_item(*value, depth))
+                    this.check_key(*key, depth, &mut keys).and_then(|()| this.check_item(*value, depth))
                 })
             }
             Node::Struct(fields, denies_unknown) => {
@@ -155,6 +170,16 @@ impl Checker<'_> {
                 }
             }
         }
+    }
+
+    /// Like [`Self::check_item`], and adds the encoding of the item to `keys` unless that is `None`.
+    fn check_key(&mut self, index: NodeIndex, depth: u32, keys: &mut Option<BTreeSet<&'a [u8]>>) -> Option<()> {
+        let start = self.decoder.position();
+        self.check_item(index, depth)?;
+        let Some(keys) = keys else { return Some(()) };
+        let key = &self.decoder.input()[start..self.decoder.position()];
+        self.findings.has_equal_keys |= !keys.insert(key);
+        check_condition(self.budget.take_steps(keys.len().ilog2() as usize + key.len() / 4))
     }
 
     fn skip_item(&mut self) -> Option<()> {

@@ -149,6 +149,79 @@ fn data_of_a_removed_field_does_not_refuse_a_later_scan() {
 }
 
 #[test]
+fn flattened_field_is_replaced_only_with_an_alias() {
+    #[derive(Serialize, Deserialize)]
+    struct Flattened<T> {
+        #[serde(flatten)]
+        content: T,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Outer<T> {
+        inner: T,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Replaced {
+        number: Option<u32>,
+    }
+    fn upgrade_unchecked_value<Old: Value, New: Value>(value: Old) -> Result<(), String> {
+        let cluster = &mut Cluster::new(1, build_limits());
+        deploy_field::<Cell<Old>>(cluster, "dev/a").unwrap();
+        cluster.call_update::<()>("dev/a", "put", &value);
+        deploy_field::<Cell<New>>(cluster, "dev/a")
+    }
+    upgrade_unchecked_value::<_, Renamed>(Flattened { content: Base { id: 25 } }).unwrap();
+    assert_refused(upgrade_unchecked_value::<_, Replaced>(Flattened { content: Base { id: 25 } }), "does not decode");
+    // `Replaced` is one node of the format, which the deployed format shows at only one of its positions.
+    let value = (Replaced { number: None }, Flattened { content: Outer { inner: Base { id: 25 } } });
+    assert_refused(upgrade_unchecked_value::<_, (Replaced, Outer<Replaced>)>(value), "does not decode");
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+struct RegionalKey {
+    id: u32,
+    region: u32,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+struct GlobalKey {
+    id: u32,
+}
+
+#[test]
+fn field_of_a_key_is_removed_exactly_if_no_keys_collide() {
+    use std::collections::{BTreeSet, HashMap, HashSet};
+
+    fn check_removal<Old: Value, New: Value>(cluster: &mut Cluster, value: Old, has_collision: bool) {
+        cluster.submit_delete("dev/a");
+        deploy_field::<Cell<Old>>(cluster, "dev/a").unwrap();
+        cluster.call_update::<()>("dev/a", "put", &value);
+        let module = upload_field::<Cell<New>>(cluster);
+        let outcome = cluster.run_deploy("dev/a", module);
+        match has_collision {
+            true => super::deployment_checks::assert_conflict(outcome, "keys or set elements that differ only in"),
+            false => decode_reply::<()>(&outcome),
+        }
+    }
+    let cluster = &mut Cluster::new(1, build_limits());
+    // The digits of `case` in base 3 are the IDs of three keys.
+    for case in 0..27 {
+        let keys = [0, 1, 2].map(|region| RegionalKey { id: case / 3u32.pow(region) % 3, region });
+        let has_collision = BTreeSet::from_iter(keys.iter().map(|key| key.id)).len() < keys.len();
+        let entries = keys.clone().map(|key| (key, 7u8));
+        check_removal::<_, BTreeMap<GlobalKey, u8>>(cluster, BTreeMap::from(entries.clone()), has_collision);
+        check_removal::<_, HashMap<GlobalKey, u8>>(cluster, HashMap::from(entries.clone()), has_collision);
+        check_removal::<_, BTreeSet<GlobalKey>>(cluster, BTreeSet::from(keys.clone()), has_collision);
+        check_removal::<_, HashSet<GlobalKey>>(cluster, HashSet::from(keys.clone()), has_collision);
+        let nested_keys = BTreeMap::from(keys.clone().map(|key| ((1u8, vec![Some(key)]), 7u8)));
+        check_removal::<_, BTreeMap<(u8, Vec<Option<GlobalKey>>), u8>>(cluster, nested_keys, has_collision);
+        let nested_maps = BTreeMap::from([(keys[0].clone(), BTreeMap::from(entries))]);
+        check_removal::<_, BTreeMap<GlobalKey, BTreeMap<GlobalKey, u8>>>(cluster, nested_maps, has_collision);
+        let map_values = BTreeMap::from(keys.clone().map(|key| (key.region, key)));
+        check_removal::<_, (Vec<GlobalKey>, BTreeMap<u32, GlobalKey>)>(cluster, (keys.to_vec(), map_values), false);
+    }
+}
+
+#[test]
 fn upgrade_is_refused_exactly_if_a_stored_value_does_not_decode() {
     let cluster = &mut Cluster::new(1, build_limits());
     upgrade_value::<_, Option<i64>>(cluster, u32::MAX).unwrap();

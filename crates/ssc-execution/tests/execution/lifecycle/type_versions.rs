@@ -589,6 +589,18 @@ fn timer_that_is_set_before_the_cursor_of_a_scan_is_decoded() {
 }
 
 #[test]
+fn objection_of_a_scan_refuses_the_upgrade_after_many_newer_timers() {
+    let (_, outcome) = interrupt_timer_scan(|cluster| {
+        let item_ids = Vec::from_iter(0..1000);
+        for start_id in (0..8000).step_by(20) {
+            cluster.submit_update(SERVICE, "schedule_quantities", (start_id, start_id + 20, &item_ids, 1));
+        }
+        cluster.submit_update(SERVICE, "schedule_quantities", (8000, 8001, &item_ids, 0));
+    });
+    assert_conflict(outcome, "expected a nonzero u32");
+}
+
+#[test]
 fn upgrade_does_not_override_a_command_that_ran_during_its_timer_scan() {
     let interruptions: [fn(&mut Cluster); 2] = [
         |cluster| _ = cluster.submit_delete(SERVICE),
