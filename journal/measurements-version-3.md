@@ -37,3 +37,8 @@ Beryl takes 5 to 9% more CPU per operation, so it saturates earlier. The differe
 `ssc bench workloads/lost_quorum.toml --groups 30 --replicas 1 --rate-scale 0.5` ran once at `658eb71c`, beside other work, and was valid. During the
 outage of 300 s, the other groups refused none of their own operations and met the latency objective. No operation was unanswered, the peak memory
 of a replica was 124 MiB, and commits resumed 1.8 s after the restart.
+
+## Soak
+
+`scripts/audit --soak --duration-s 1800 --max-hold-ms 2000 --concurrency 4` passed once at `658eb71c`, beside other work, without a violation. The medians of the
+three thirds were 114, 119 and 118 MiB of memory and 94, 96 and 99 descriptors for the largest replica, and 84, 93 and 94 MiB for the largest directory.

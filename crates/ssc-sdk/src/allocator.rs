@@ -1,9 +1,8 @@
 //! The guest allocator: a bump pointer and one free list per power of two.
 //!
-//! The host resets memory after every invocation, so freeing does not coalesce. The allocator reuses the most recently
+//! The host resets memory after every invocation, so the allocator does not coalesce. It reuses the most recently
 //! freed block first, which keeps the dirty memory small. A continuation holds the bytes that differ from the initial
-//! memory, so an invocation that can suspend zeroes what it frees. Each free block still has a link, so many of them are
-//! coalesced before a suspension.
+//! memory, so an invocation that can suspend zeroes what it frees.
 
 use std::alloc::Layout;
 use std::ptr;
@@ -11,10 +10,6 @@ use std::ptr;
 const MIN_BLOCK_BYTES: usize = 16;
 /// Blocks range from 16 bytes to 1 GiB.
 const CLASS_COUNT: usize = 27;
-/// The links of fewer free blocks take about 1 kB of a continuation at most.
-const MIN_COALESCED_COUNT: usize = 128;
-/// Coalescing visits at most this many blocks per block that the transaction has freed, which bounds its fuel.
-const MAX_VISITS_PER_FREED_BLOCK: usize = 4;
 
 /// Makes the memory up to an address accessible. Returns the new end of the heap, or `None` if that is impossible.
 type GrowMemory = fn(required_end: usize) -> Option<usize>;
@@ -26,10 +21,6 @@ struct Heap {
     /// The end of the memory that is known to be accessible.
     end: *mut u8,
     is_zeroing: bool,
-    /// Whether a free block may consist of smaller ones.
-    has_coalesced: bool,
-    /// With `is_zeroing`, the number of blocks that were freed since the last suspension.
-    freed_count: usize,
     /// The first word of a free block points to the next one.
     free_lists: [*mut u8; CLASS_COUNT],
 }
@@ -42,14 +33,7 @@ fn compute_class(size: usize) -> usize {
 
 impl Heap {
     const fn new(start: *mut u8, end: *mut u8) -> Self {
-        Self {
-            top: start,
-            end,
-            is_zeroing: false,
-            has_coalesced: false,
-            freed_count: 0,
-            free_lists: [ptr::null_mut(); CLASS_COUNT],
-        }
+        Self { top: start, end, is_zeroing: false, free_lists: [ptr::null_mut(); CLASS_COUNT] }
     }
 
     /// Moves `top` to the end of a block of `class` at `block`.
@@ -84,115 +68,11 @@ impl Heap {
 
     fn allocate(&mut self, layout: Layout, grow_memory: GrowMemory) -> Option<*mut u8> {
         let (class, mask) = (compute_class(layout.size()), layout.align() - 1);
-        if self.has_coalesced && self.free_lists.get(class)?.is_null() && mask < MIN_BLOCK_BYTES {
-            self.split_block(class);
-        }
         let free_block = *self.free_lists.get(class)?;
         if !free_block.is_null() && free_block.addr() & mask == 0 {
             return self.take_block(layout.size());
         }
         self.extend_top(self.top.with_addr(self.top.addr().checked_add(mask)? & !mask), class, grow_memory)
-    }
-
-    /// Divides the smallest free block above `class`, if there is one, until a part has that class.
-    #[cold]
-    fn split_block(&mut self, class: usize) {
-        let Some(larger_class) = (class + 1..CLASS_COUNT).find(|larger| !self.free_lists[*larger].is_null()) else {
-            return;
-        };
-        let Some(block) = self.take_block(MIN_BLOCK_BYTES << larger_class) else { return };
-        // SAFETY: the parts are disjoint, and within the block that has left its free list.
-        unsafe {
-            (class..larger_class).for_each(|part| self.push_block(block.add(MIN_BLOCK_BYTES << part), part));
-            self.push_block(block, class);
-        }
-    }
-
-    /// # Safety
-    ///
-    /// `block` is unused memory of this heap with the size of `class`, and is in no free list.
-    #[inline(always)]
-    unsafe fn push_block(&mut self, block: *mut u8, class: usize) {
-        if let Some(free_list) = self.free_lists.get_mut(class) {
-            // SAFETY: every block has the size and alignment of at least one pointer.
-            unsafe { block.cast::<*mut u8>().write(std::mem::replace(free_list, block)) };
-        }
-    }
-
-    /// Returns the number of free blocks and the lowest one, or `None` if there are more than `max_count`.
-    fn count_free_blocks(&self, max_count: usize) -> Option<(usize, *mut u8)> {
-        let (mut remaining_count, mut lowest_block) = (max_count, self.top);
-        for mut block in self.free_lists {
-            while !block.is_null() {
-                (remaining_count, lowest_block) = (remaining_count.checked_sub(1)?, lowest_block.min(block));
-                // SAFETY: a block in a free list starts with the link to the next one.
-                block = unsafe { block.cast::<*mut u8>().read() };
-            }
-        }
-        Some((max_count - remaining_count, lowest_block))
-    }
-
-    /// Replaces adjacent free blocks with few large ones, if the transaction has freed many. Returns `None` if it does not.
-    fn coalesce_blocks(&mut self, grow_memory: GrowMemory) -> Option<()> {
-        const WORD_BITS: usize = usize::BITS as usize;
-        let freed_count = Some(std::mem::take(&mut self.freed_count)).filter(|count| *count >= MIN_COALESCED_COUNT)?;
-        let (count, start) = self.count_free_blocks(freed_count.saturating_mul(MAX_VISITS_PER_FREED_BLOCK))?;
-        let word_count = (self.top.addr() - start.addr()) / MIN_BLOCK_BYTES / WORD_BITS + 1;
-        // For few blocks in a large heap, the scan of the bitmap would take most of the fuel.
-        if count < MIN_COALESCED_COUNT.max(word_count / 16) {
-            return None;
-        }
-        let bitmap_end = self.top.addr().checked_add(word_count * size_of::<usize>())?;
-        if bitmap_end > self.end.addr() {
-            // If `end` moved, allocations would fill the new page, and each later bitmap would need another.
-            grow_memory(bitmap_end)?;
-        }
-        // SAFETY: the memory from `top` to `bitmap_end` is accessible, aligned and unused, and no free block is in it.
-        let boundaries = unsafe { std::slice::from_raw_parts_mut(self.top.cast::<usize>(), word_count) };
-        boundaries.fill(0);
-        // Each block inverts the bits of its start and its end. Those between two free blocks cancel.
-        for (class, free_list) in self.free_lists.iter_mut().enumerate() {
-            let mut block = std::mem::replace(free_list, ptr::null_mut());
-            while !block.is_null() {
-                let index = block.addr().wrapping_sub(start.addr()) / MIN_BLOCK_BYTES;
-                for boundary in [index, index.wrapping_add(1 << class)] {
-                    boundaries[boundary / WORD_BITS] ^= 1 << (boundary % WORD_BITS);
-                }
-                // SAFETY: a block in a free list starts with the link to the next one.
-                block = unsafe { block.cast::<*mut u8>().replace(ptr::null_mut()) };
-            }
-        }
-        let mut range_start = None;
-        for (word_index, word) in boundaries.iter_mut().enumerate() {
-            while *word != 0 {
-                let index = word_index * WORD_BITS + word.trailing_zeros() as usize;
-                *word &= *word - 1;
-                let boundary = start.wrapping_add(index * MIN_BLOCK_BYTES);
-                match range_start.take() {
-                    // SAFETY: the range consists of blocks that have left their free lists.
-                    Some(range_start) => unsafe { self.release_range(range_start, boundary) },
-                    None => range_start = Some(boundary),
-                }
-            }
-        }
-        Some(())
-    }
-
-    /// # Safety
-    ///
-    /// The memory from `start` to `end` consists of unused blocks of this heap that are in no free list.
-    unsafe fn release_range(&mut self, mut start: *mut u8, end: *mut u8) {
-        if end == self.top {
-            self.top = start;
-            return;
-        }
-        self.has_coalesced = true;
-        while start < end {
-            let class = (((end.addr() - start.addr()) / MIN_BLOCK_BYTES).ilog2() as usize).min(CLASS_COUNT - 1);
-            // SAFETY: the block is within the range.
-            unsafe { self.push_block(start, class) };
-            start = start.wrapping_add(MIN_BLOCK_BYTES << class);
-        }
     }
 
     /// # Safety
@@ -203,14 +83,13 @@ impl Heap {
         if self.is_zeroing {
             // SAFETY: the block has `size` bytes.
             unsafe { block.write_bytes(0, size) };
-            self.freed_count = self.freed_count.wrapping_add(1);
         }
         let class = compute_class(size);
         if block.wrapping_add(MIN_BLOCK_BYTES.wrapping_shl(class as u32)) == self.top {
             self.top = block;
-        } else {
-            // SAFETY: the caller gives up the block.
-            unsafe { self.push_block(block, class) };
+        } else if let Some(free_list) = self.free_lists.get_mut(class) {
+            // SAFETY: every block has the size and alignment of at least one pointer.
+            unsafe { block.cast::<*mut u8>().write(std::mem::replace(free_list, block)) };
         }
     }
 
@@ -245,7 +124,7 @@ impl Heap {
 }
 
 #[cfg(target_arch = "wasm32")]
-pub use global::{coalesce_free_blocks, enable_zeroing};
+pub use global::enable_zeroing;
 
 #[cfg(target_arch = "wasm32")]
 mod global {
@@ -277,12 +156,6 @@ mod global {
     pub fn enable_zeroing() {
         // SAFETY: a service has one thread, and no method of the heap is running.
         unsafe { (*ALLOCATOR.0.get()).is_zeroing = true };
-    }
-
-    /// Keeps the links of most free blocks out of the continuation.
-    pub fn coalesce_free_blocks() {
-        // SAFETY: a service has one thread, and no method of the heap is running.
-        unsafe { (*ALLOCATOR.0.get()).coalesce_blocks(grow_memory) };
     }
 
     #[inline(never)]
@@ -400,44 +273,6 @@ mod tests {
                 }
             }
             prop_assert!(arena == vec![0; ARENA_BYTES]);
-        }
-    }
-
-    #[test]
-    fn coalescing_leaves_few_links_keeps_live_blocks_and_reuses_memory() {
-        for seed in 0..20 {
-            let (mut arena, mut state) = (vec![0u8; ARENA_BYTES], seed);
-            let mut heap = create_heap(&mut arena);
-            // Only the bitmap may use the end of the arena.
-            heap.end = heap.end.wrapping_sub(1 << 16);
-            let mut generate_number = |limit: usize| {
-                state = crate::cbor::hash_integer(state, 1);
-                state as usize % limit
-            };
-            let mut live_blocks: Vec<(*mut u8, usize)> = Vec::new();
-            // Without reuse, the transactions would exceed the arena.
-            for _ in 0..40 {
-                let (mut blocks, max_size) = (std::mem::take(&mut live_blocks), 16 << generate_number(5));
-                // SAFETY: every access stays within a live block of the arena.
-                unsafe {
-                    for _ in 0..2000 {
-                        let size = 1 + generate_number(max_size);
-                        let layout = Layout::from_size_align(size, 1).unwrap();
-                        let block = heap.take_block(size).or_else(|| heap.allocate(layout, refuse_growth)).unwrap();
-                        assert!(std::slice::from_raw_parts(block, size).iter().all(|byte| *byte == 0), "seed {seed}");
-                        block.write_bytes(1, size);
-                        blocks.push((block, size));
-                    }
-                    live_blocks.extend(blocks.pop());
-                    while !blocks.is_empty() {
-                        let (block, size) = blocks.swap_remove(generate_number(blocks.len()));
-                        assert!(std::slice::from_raw_parts(block, size).iter().all(|byte| *byte == 1), "seed {seed}");
-                        if blocks.len() < 4 { live_blocks.push((block, size)) } else { heap.deallocate(block, size) }
-                    }
-                }
-                heap.coalesce_blocks(Some);
-                assert!(heap.count_free_blocks(MIN_COALESCED_COUNT).is_some(), "seed {seed}");
-            }
         }
     }
 

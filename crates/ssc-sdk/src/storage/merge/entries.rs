@@ -116,6 +116,8 @@ pub fn pair_keys(entries: &[Entry], sources: &[Entry]) -> Vec<Option<usize>> {
 /// Returns a hash of `item` that ignores the order of its bytes, and so that of the entries of each hash table in it.
 #[inline(never)]
 pub fn hash_unordered(item: &[u8]) -> u64 {
+    #[cfg(test)]
+    super::reduction_tests::HASHED_BYTES.with(|bytes| bytes.set(bytes.get() + item.len()));
     item.iter().fold(0, |sum: u64, byte| {
         let product = u64::from(!*byte).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         sum.wrapping_add(product ^ product >> 29)

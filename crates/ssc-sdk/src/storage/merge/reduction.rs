@@ -21,6 +21,8 @@ use crate::cbor::{INVALID_ITEM, ItemKind, are_bytes_equal, compute_digest, hash_
 
 /// Serde has no longer tuple or array, and few structs have more fields.
 const MAX_FIXED_COUNT: usize = 32;
+/// More changed names are rather the texts of a hash table in another order.
+const MAX_ALIAS_COUNT: usize = 32;
 /// The difference that all lost fields share.
 const LOST_FIELD: u64 = 1;
 /// The difference that each entry has, so that no collection becomes empty.
@@ -50,7 +52,7 @@ pub fn merge_reduced(
     loop {
         let mut reducer = Reducer::new(options);
         let (plan, [stored, known, new]) = reducer.reduce_items(values, 0)?;
-        if reducer.has_copied_collection() {
+        if reducer.aliases.len() > MAX_ALIAS_COUNT || reducer.has_copied_collection() {
             return None;
         }
         let decodes_to = |encoded: &[u8], expected: &[u8]| {
@@ -170,6 +172,9 @@ impl<'a> Reducer<'a> {
             (Vec::with_capacity(new.len()), Vec::new(), vec![false; known.len()]);
         let (mut is_reduced, mut has_changed_element) = (false, false);
         for (index, entry) in new.iter().enumerate() {
+            if self.aliases.len() > MAX_ALIAS_COUNT {
+                return None;
+            }
             let Some((origin, source)) = origins[index].and_then(|origin| Some((origin, sources[origin]?))) else {
                 self.record_entry(entry);
                 steps.push(Step::Kept);
@@ -230,9 +235,14 @@ impl<'a> Reducer<'a> {
         self.append_bytes(entry.key);
         if self.append_merged(stored, entry.value, 0).is_some() {
             for (difference, alias) in &self.differences {
+                #[cfg(test)]
+                super::reduction_tests::COMPARISON_COUNT.with(|count| count.set(count.get() + samples.len()));
                 if !samples.contains(difference) {
                     samples.push(*difference);
                     self.aliases.extend(alias);
+                    if self.aliases.len() > MAX_ALIAS_COUNT {
+                        break;
+                    }
                 }
             }
             if samples.len() == sample_count {
@@ -351,14 +361,22 @@ impl<'a> Reducer<'a> {
     }
 
     fn has_copied_collection(&self) -> bool {
-        self.containers.iter().filter(|container| container.is_reduced).any(|collection| {
-            let mut digest = None;
-            self.containers.iter().any(|other| {
-                other.owner != collection.owner
-                    && other.bytes.len() == collection.bytes.len()
-                    && hash_unordered(other.bytes) == *digest.get_or_insert_with(|| hash_unordered(collection.bytes))
-            })
-        })
+        let containers = &self.containers;
+        let has_other_owner = |entries: &[(u64, usize)], container: &Container| {
+            entries.iter().any(|(_, index)| containers[*index].owner != container.owner)
+        };
+        let sizes = Index::new(containers.iter().map(|container| container.bytes.len() as u64).collect());
+        let digests = Vec::from_iter(containers.iter().map(|container| {
+            let size = container.bytes.len() as u64;
+            let entries = sizes.find_entries(size);
+            // Most sizes occur only in the two sides of one item, which need no hash.
+            let needs_hash = entries.len() > 2 || has_other_owner(entries, container);
+            hash_integer(size, if needs_hash { hash_unordered(container.bytes) } else { 0 })
+        }));
+        let index = Index::new(digests.clone());
+        let mut containers = containers.iter().zip(digests);
+        containers
+            .any(|(container, digest)| container.is_reduced && has_other_owner(index.find_entries(digest), container))
     }
 }
 

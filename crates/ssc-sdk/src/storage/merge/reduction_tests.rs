@@ -26,7 +26,9 @@ derive_traits! {
 }
 
 thread_local! {
+    pub(super) static COMPARISON_COUNT: Cell<usize> = const { Cell::new(0) };
     static DECODED_BYTES: Cell<usize> = const { Cell::new(0) };
+    pub(super) static HASHED_BYTES: Cell<usize> = const { Cell::new(0) };
     static REDUCTION_COUNT: Cell<usize> = const { Cell::new(0) };
 }
 
@@ -91,6 +93,36 @@ fn unchanged_entries_are_not_merged() {
     let change =
         |lines: &mut BTreeMap<String, OldLine>| keys.iter().for_each(|key| lines.get_mut(*key).unwrap().amount += 1);
     check_cost(&by_name, change, &expected);
+}
+
+/// Returns how often the reduction hashes the size of `new`, and how many samples it compares.
+fn measure_reduction<T: Value>(stored: &impl Serialize, known: &T, new: &T) -> [usize; 2] {
+    let values = [cbor::encode(stored), cbor::encode(known), cbor::encode(new)];
+    [&HASHED_BYTES, &COMPARISON_COUNT].iter().for_each(|count| count.set(0));
+    merge_reduced(values.each_ref().map(Vec::as_slice), reencode::<T>, reencode_stored::<T>, DEFAULT_OPTIONS);
+    [HASHED_BYTES.get() / values[2].len(), COMPARISON_COUNT.get()]
+}
+
+#[test]
+fn search_for_a_copy_is_linear_in_the_changed_entries() {
+    for count in [30, 300] {
+        let build_accounts = |balance| {
+            let build_account = |id: u64| (id, Statement { balance, lines: vec![(1 << 40) + id; 40] });
+            BTreeMap::from_iter((0..count).map(build_account))
+        };
+        let [known, new] = [1, 2].map(build_accounts);
+        let [hash_factor, _] = measure_reduction(&known, &known, &new);
+        assert!(hash_factor <= 8, "{count} entries are hashed {hash_factor} times");
+    }
+}
+
+#[test]
+fn search_for_samples_is_linear_in_reordered_texts() {
+    let lines = Vec::from_iter((0..1500).map(|index| format!("name {index}")));
+    let stored = Statement { balance: 1, lines: Vec::from_iter(lines.iter().rev().cloned()) };
+    let [known, new] = [1, 2].map(|balance| Statement { balance, lines: lines.clone() });
+    let [_, comparison_count] = measure_reduction(&stored, &known, &new);
+    assert!(comparison_count < 10 * lines.len(), "{comparison_count} comparisons");
 }
 
 #[test]
