@@ -18,3 +18,5 @@ names of one field, it does not. A new field that the map absorbs is no misread.
 **What remains.** serde reports no omitted field of a struct that has a flattened field or is flattened, and no alias of its fields. Both modules thus
 behave as after a new optional field, for each input that lacks the old name, and neither reveals that name. Aborting for each new field there would
 break the ordinary use of a flattened map. `resumed_transaction_fails_if_it_omits_a_renamed_field_beside_a_flattened_field` is expected to fail.
+Since [revise-2](bug-revise-2-added-option-aborts-invocation.md), this includes a struct that gains its flattened field together with the rename
+(`omitted_field_that_is_renamed_beside_a_new_flattened_struct_is_a_misread`, also expected to fail).

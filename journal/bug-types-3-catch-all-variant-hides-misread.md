@@ -9,8 +9,8 @@ offer of 500 as `Other`, removed it and replied 0.
 
 **Fix.** CBOR does not record whether a text is a name or data, but serde tells a serializer. The earlier module reports the field names,
 variant names and tags of its round trip. A name of the deployed module that it writes as data is a misread, whatever the catch-all type is: a map,
-a JSON value, a `String` variant, or a flattened map beside a flattened `Option`. The exception is a name without a fallback in the deployed module, which
-refuses the value if that field is repeated or that variant is unknown. It is a new field beside a flattened map, or a text that has become an enum.
+a JSON value, a `String` variant, or a flattened map beside a flattened `Option`. The deployed module must have such a catch-all too, and the earlier module must
+lack each name that this catch-all loses; see [revise-1](bug-revise-1-typed-value-aborts-invocation.md). Each name is probed in [16 contexts](bug-revise-3-tree-exhausts-resumption-check.md).
 
 **Test.** `resumed_transaction_fails_if_a_catch_all_variant_reads_a_renamed_field`, and the seeded `value_is_misread_exactly_if_it_has_a_renamed_name`.
 

@@ -10,6 +10,13 @@ use crate::cbor::{self, Annotation, Error, Fingerprint, Head, ItemKind, Reader, 
 /// The text `"\0"`, which is assumed to name no variant.
 const UNKNOWN_NAME: &[u8] = &[0x61, 0];
 const ROOT_INDEX: usize = 0;
+/// The maximum number of type contexts in which one name or one set of keys is probed. Each probe decodes the value, and a
+/// recursive type has a context per path.
+pub const MAX_CONTEXT_COUNT: usize = 16;
+const MAP_MAJOR_TYPE: u8 = 0xa0;
+
+/// Returns the annotated round trip of an item, unless it does not decode.
+type Annotate<'a> = &'a dyn Fn(&[u8]) -> Option<Fingerprint>;
 
 /// How often one module writes and omits a name.
 #[derive(Clone, Copy, Default)]
@@ -22,6 +29,8 @@ struct NameCounts {
 enum FallbackProbe {
     /// Repeats this entry of a struct with a flattened field.
     RepeatEntry(Range<usize>),
+    /// Repeats an entry of another struct, whose head has the number of its entries.
+    RepeatField { head: Range<usize>, entry_count: usize, entry: Range<usize> },
     /// Replaces this name of a variant with [`UNKNOWN_NAME`].
     ReplaceName(Range<usize>),
 }
@@ -35,8 +44,18 @@ struct NameNode {
     name: Vec<u8>,
     own: NameCounts,
     other: NameCounts,
-    /// One per type context. A field of a struct without a flattened field has no probe.
-    probes: Vec<(u64, Option<FallbackProbe>)>,
+    /// One per type context.
+    probes: Vec<(u64, FallbackProbe)>,
+}
+
+/// What the whole value shows about one name.
+struct NameSummary<'a> {
+    name: &'a [u8],
+    /// See [`NameTree::is_read_as_data`].
+    is_read_as_data: bool,
+    /// Whether the round trip of the other module has fewer occurrences than the value.
+    is_skipped: bool,
+    probe_count: usize,
 }
 
 /// The names in a round trip of this module.
@@ -79,14 +98,25 @@ impl<'a> NameTree<'a> {
     }
 
     /// Returns whether the other module, whose round trip of `value` is `read`, misreads a name of this one.
-    pub fn has_misread_name(&self, value: &[u8], read: &[u8], is_decodable: &dyn Fn(&[u8]) -> bool) -> bool {
+    pub fn has_misread_name(&self, value: &[u8], read: &[u8], annotate: Annotate) -> bool {
         let is_unknown = |node: &NameNode| node.own.written > node.other.written;
         let mut first_unknown_nodes =
             self.nodes.iter().filter(|node| is_unknown(node) && !is_unknown(&self.nodes[node.parent_index]));
+        let mut summaries = Vec::<NameSummary>::new();
         first_unknown_nodes.any(|node| {
-            let read_count = count_occurrences(read, &node.name);
-            (self.is_read_as_data(&node.name, read_count) && self.has_fallback(node, is_decodable))
-                || (self.replaces_omitted_field(node) && read_count < count_occurrences(value, &node.name))
+            let name = &node.name[..];
+            let index = summaries.iter().position(|summary| summary.name == name).unwrap_or_else(|| {
+                let read_count = count_occurrences(read, name);
+                let (is_read_as_data, is_skipped) =
+                    (self.is_read_as_data(name, read_count), read_count < count_occurrences(value, name));
+                summaries.push(NameSummary { name, is_read_as_data, is_skipped, probe_count: 0 });
+                summaries.len() - 1
+            });
+            let summary = &mut summaries[index];
+            let probes = &node.probes[..node.probes.len().min(MAX_CONTEXT_COUNT - summary.probe_count)];
+            summary.probe_count += probes.len();
+            (summary.is_read_as_data && probes.iter().any(|(_, probe)| self.is_fallback_read(name, probe, annotate)))
+                || (summary.is_skipped && self.replaces_omitted_field(node))
         })
     }
 
@@ -98,20 +128,48 @@ impl<'a> NameTree<'a> {
         read_count > other_count && read_count + own_count > count_occurrences(self.encoded, name) + other_count
     }
 
-    /// Without a fallback, the name is a new field beside a flattened map, or a text that has become an enum.
-    fn has_fallback(&self, node: &NameNode, is_decodable: &dyn Fn(&[u8]) -> bool) -> bool {
-        node.probes.iter().any(|(_, probe)| {
-            let (range, replacement) = match probe {
-                Some(FallbackProbe::RepeatEntry(entry)) => (entry.start..entry.start, &self.encoded[entry.clone()]),
-                Some(FallbackProbe::ReplaceName(name)) => (name.clone(), UNKNOWN_NAME),
-                None => return true,
-            };
-            is_decodable(&[&self.encoded[..range.start], replacement, &self.encoded[range.end..]].concat())
+    /// Returns whether `probe` of `name` selects a catch-all of this module, and the other module reads like that catch-all.
+    /// Otherwise the name is a new field beside a flattened map, or part of an untyped value that has got a type.
+    fn is_fallback_read(&self, name: &[u8], probe: &FallbackProbe, annotate: Annotate) -> bool {
+        let encoded = self.encoded;
+        let edited = match probe {
+            FallbackProbe::RepeatEntry(entry) => [&encoded[..entry.end], &encoded[entry.start..]].concat(),
+            FallbackProbe::RepeatField { head, entry_count, entry } => {
+                let mut new_head = cbor::encode(&(entry_count + 1));
+                new_head[0] |= MAP_MAJOR_TYPE;
+                [&encoded[..head.start], &new_head, &encoded[head.end..entry.end], &encoded[entry.start..]].concat()
+            }
+            FallbackProbe::ReplaceName(range) => {
+                [&encoded[..range.start], UNKNOWN_NAME, &encoded[range.end..]].concat()
+            }
+        };
+        let Some(round_trip) = annotate(&edited) else { return false };
+        let compare_counts = |text| count_occurrences(&round_trip.encoded, text).cmp(&count_occurrences(encoded, text));
+        let keeps_data = match probe {
+            // A flattened `Option` consumes its entries also if it becomes `None`.
+            FallbackProbe::RepeatEntry(_) => true,
+            FallbackProbe::RepeatField { .. } => compare_counts(name).is_ge(),
+            FallbackProbe::ReplaceName(_) => compare_counts(UNKNOWN_NAME).is_gt(),
+        };
+        keeps_data && NameTree::new(&round_trip).is_ok_and(|fallback| self.lacks_names_of_fallback(fallback))
+    }
+
+    /// Returns whether the other module lacks each name of this one that `fallback`, the tree of a probe, lacks.
+    fn lacks_names_of_fallback(&self, mut fallback: NameTree) -> bool {
+        let mut indices = vec![ROOT_INDEX];
+        self.nodes[1..].iter().all(|node| {
+            let index = fallback.insert_name(indices[node.parent_index], &node.name);
+            indices.push(index);
+            fallback.nodes[index].own.written >= node.own.written.min(node.other.written)
         })
     }
 
-    /// Returns whether the other module skips a field of the struct of `node`, and omits one that this module lacks.
+    /// Returns whether the other module skips a field of the struct of `node`, and omits one that this module lacks. Beside
+    /// a flattened field, serde does not report which fields this module omits.
     fn replaces_omitted_field(&self, node: &NameNode) -> bool {
+        if node.probes.iter().all(|(_, probe)| matches!(probe, FallbackProbe::RepeatEntry(_))) {
+            return false;
+        }
         let fields = self.nodes[node.parent_index].child_indices.iter().map(|index| &self.nodes[*index]);
         let is_removed = |&NameNode { own, other, .. }: &NameNode| {
             other.omitted > 0 && other.written + other.omitted > own.written + own.omitted
@@ -140,7 +198,7 @@ impl<'a> NameTree<'a> {
         index
     }
 
-    fn add_probe(&mut self, index: usize, context: u64, probe: Option<FallbackProbe>) {
+    fn add_probe(&mut self, index: usize, context: u64, probe: FallbackProbe) {
         let probes = &mut self.nodes[index].probes;
         if probes.iter().all(|(other_context, _)| *other_context != context) {
             probes.push((context, probe));
@@ -173,7 +231,7 @@ impl<'a> NameTree<'a> {
             _ => {
                 let range = start..self.get_offset(reader);
                 let index = self.count_name(parent_index, range.clone());
-                self.add_probe(index, context, Some(FallbackProbe::ReplaceName(range)));
+                self.add_probe(index, context, FallbackProbe::ReplaceName(range));
                 return Ok(Some(index));
             }
         }
@@ -190,6 +248,7 @@ impl<'a> NameTree<'a> {
         mut context: u64,
     ) -> Result<(), Error> {
         let (is_flattened, map_index) = (remaining_count.is_none(), self.map_contexts.len());
+        let (head, entry_count) = (annotation.offset..self.get_offset(reader), remaining_count);
         let has_only_names = annotation.kind != ItemKind::Map && !is_flattened;
         self.map_contexts.push((annotation.offset, 0));
         while reader.has_next(&mut remaining_count) {
@@ -208,9 +267,12 @@ impl<'a> NameTree<'a> {
             let value_index =
                 self.read_item(reader, key_index, cbor::hash_bytes(context, &self.encoded[start..key_end]))?;
             let end = self.get_offset(reader);
-            let probe = match annotation.kind {
-                ItemKind::Variant => Some(FallbackProbe::ReplaceName(start..key_end)),
-                _ => is_flattened.then_some(FallbackProbe::RepeatEntry(start..end)),
+            let probe = match (annotation.kind, entry_count) {
+                (ItemKind::Variant, _) => FallbackProbe::ReplaceName(start..key_end),
+                (_, Some(entry_count)) => {
+                    FallbackProbe::RepeatField { head: head.clone(), entry_count, entry: start..end }
+                }
+                (_, None) => FallbackProbe::RepeatEntry(start..end),
             };
             self.add_probe(key_index, context, probe);
             if let Some(tag_index) = value_index.filter(|_| is_tag) {

@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 
 use serde::de::DeserializeOwned;
 
-use super::name_check::{NameTree, count_occurrences};
+use super::name_check::{MAX_CONTEXT_COUNT, NameTree, count_occurrences};
 use super::{Value, merge, reencode_stored};
 use crate::cbor::{self, Encodable, Error, Head, Reader, hash_bytes, sort_hashes};
 use crate::macro_support::{ArgumentReader, get_argument, send_reply};
@@ -128,7 +128,7 @@ pub fn reencode_argument<T: DeserializeOwned>(item: &[u8], reencode: cbor::Reenc
 struct MisreadCheck {
     codec: Codec,
     /// See [`LossCounter::fallbacks`].
-    fallbacks: Vec<(u64, bool)>,
+    fallbacks: Vec<(u64, u64, bool)>,
 }
 
 impl MisreadCheck {
@@ -139,7 +139,7 @@ impl MisreadCheck {
         let Ok(mut tree) = NameTree::new(&round_trip) else { return true };
         let other_round_trip = if read.is_empty() { value } else { read };
         if tree.add_other_names(names).is_none()
-            || tree.has_misread_name(value, other_round_trip, &|probe| reencode(probe).is_ok())
+            || tree.has_misread_name(value, other_round_trip, &|probe| annotate(probe, true).ok())
         {
             return true;
         }
@@ -176,8 +176,8 @@ struct LossCounter<'a> {
     aliases: Vec<(u64, bool)>,
     /// With the [`NameTree::map_contexts`] of the value, a skipped field counts if its absence selects a fallback.
     map_contexts: Option<&'a [(usize, u64)]>,
-    /// The results of [`Self::has_fallback_entry`], by the hash of the type context, the keys and the removed keys.
-    fallbacks: Vec<(u64, bool)>,
+    /// The results of [`Self::has_fallback_entry`], by the hash of the keys and the removed keys, and by the type context.
+    fallbacks: Vec<(u64, u64, bool)>,
 }
 
 impl<'a> LossCounter<'a> {
@@ -273,9 +273,13 @@ impl<'a> LossCounter<'a> {
         let Some(contexts) = self.map_contexts else { return false };
         let map_offset = map.as_ptr().addr() - self.value.as_ptr().addr();
         let (_, context) = contexts[contexts.partition_point(|(offset, _)| *offset < map_offset)];
-        let hash = entries.iter().chain(removed.iter().copied()).fold(context, |hash, [key, _]| hash_bytes(hash, key));
-        if let Some((_, is_fallback)) = self.fallbacks.iter().find(|known| known.0 == hash) {
+        let hash = entries.iter().chain(removed.iter().copied()).fold(0, |hash, [key, _]| hash_bytes(hash, key));
+        let results = self.fallbacks.iter().filter(|known| known.0 == hash);
+        if let Some((_, _, is_fallback)) = results.clone().find(|known| known.1 == context) {
             return *is_fallback;
+        }
+        if results.count() >= MAX_CONTEXT_COUNT {
+            return false;
         }
         let mut pruned = Vec::new();
         let offset = copy_pruned_item(self.value, map, &mut pruned);
@@ -287,7 +291,7 @@ impl<'a> LossCounter<'a> {
         };
         let counter = LossCounter { value, ..LossCounter::new(self.reencode, self.metric) };
         let is_fallback = removed.iter().any(|[key, _]| counter.selects_fallback(map, entries, key, &read));
-        self.fallbacks.push((hash, is_fallback));
+        self.fallbacks.push((hash, context, is_fallback));
         is_fallback
     }
 
@@ -785,10 +789,7 @@ mod tests {
             let is_renamed_misread = is_misread::<original::Records, renamed::Records>(&value);
             assert_eq!(is_renamed_misread, has_renamed_name, "seed {seed}: {value}");
             assert!(!is_misread::<renamed::Records, original::Records>(&value), "seed {seed}: {value}");
-            // The probe of a new field beside a flattened map finds the flattened `Option` around it.
-            if !value.to_string().contains(r#""invoice":{"amount""#) {
-                assert!(!is_misread::<original::Records, extended::Records>(&value), "seed {seed}: {value}");
-            }
+            assert!(!is_misread::<original::Records, extended::Records>(&value), "seed {seed}: {value}");
             misread_count += usize::from(is_renamed_misread);
         }
         assert!((500..1500).contains(&misread_count), "{misread_count}");
@@ -803,6 +804,109 @@ mod tests {
         let price = serde_json::json!({"amount": 500, "rank": 1, "tax": 1});
         assert!(!is_misread::<original::Extensible<original::Price>, extended::Extensible<extended::Price>>(&price));
         assert!(!is_misread::<String, Currency>(&"Euro".into()));
+    }
+
+    #[test]
+    fn untyped_value_that_gets_a_type_is_no_misread() {
+        #[derive(Serialize, Deserialize)]
+        enum Status {
+            Open,
+            #[serde(other)]
+            Unknown,
+        }
+        #[derive(Serialize, Deserialize)]
+        #[serde(untagged)]
+        enum Offer {
+            Priced(original::Price),
+            Free {},
+        }
+        let price = serde_json::json!({"amount": 500});
+        assert!(!is_misread::<serde_json::Value, original::Price>(&price));
+        assert!(!is_misread::<BTreeMap<String, u64>, original::Price>(&price));
+        assert!(!is_misread::<serde_json::Value, Offer>(&price));
+        assert!(!is_misread::<String, Status>(&"Open".into()));
+    }
+
+    #[test]
+    #[should_panic(expected = "the untyped value counts as misread")]
+    fn untyped_value_that_gets_a_type_with_a_catch_all_is_no_misread() {
+        assert!(!is_misread::<String, original::Status>(&"Open".into()), "the untyped value counts as misread");
+    }
+
+    #[test]
+    fn new_field_beside_a_flattened_map_is_no_misread_within_a_catch_all() {
+        type Old = original::CatchAll<original::Extensible<original::Price>>;
+        let price = serde_json::json!({"amount": 500, "rank": 1, "tax": 1});
+        assert!(!is_misread::<Old, extended::CatchAll<extended::Extensible<extended::Price>>>(&price));
+        assert!(is_misread::<Old, renamed::CatchAll<renamed::Extensible<renamed::Price>>>(&price));
+    }
+
+    #[derive(Serialize, Deserialize)]
+    struct OptionalNote {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        note: Option<u8>,
+    }
+
+    #[test]
+    fn new_flattened_struct_is_no_misread_beside_an_omitted_field() {
+        #[derive(Serialize, Deserialize)]
+        struct PricedNote {
+            #[serde(skip_serializing_if = "Option::is_none")]
+            note: Option<u8>,
+            #[serde(flatten)]
+            price: original::Price,
+        }
+        assert!(!is_misread::<OptionalNote, PricedNote>(&serde_json::json!({"amount": 500})));
+    }
+
+    #[test]
+    #[should_panic(expected = "the renamed field reads as None")]
+    fn omitted_field_that_is_renamed_beside_a_new_flattened_struct_is_a_misread() {
+        #[derive(Serialize, Deserialize)]
+        struct PricedComment {
+            #[serde(alias = "note", skip_serializing_if = "Option::is_none")]
+            comment: Option<u8>,
+            #[serde(flatten)]
+            price: original::Price,
+        }
+        let value = serde_json::json!({"comment": 1, "amount": 500});
+        assert!(is_misread::<OptionalNote, PricedComment>(&value), "the renamed field reads as None");
+    }
+
+    #[test]
+    fn probe_count_of_a_tree_does_not_grow_with_its_paths() {
+        #[derive(Serialize, Deserialize)]
+        #[serde(tag = "type")]
+        enum Tree<T> {
+            Leaf { content: T },
+            Split { left: Box<Tree<T>>, right: Box<Tree<T>> },
+        }
+        thread_local!(static DECODING_COUNT: Cell<usize> = const { Cell::new(0) });
+        fn count_decodings<Old: Value, New: Value>(depth: u32) -> usize {
+            let leaf = serde_json::json!({"type": "Leaf", "content": {"amount": 500, "rank": 1}});
+            let tree =
+                (0..depth).fold(leaf, |tree, _| serde_json::json!({"type": "Split", "left": tree, "right": tree}));
+            let value = reencode_stored::<Tree<New>>(&encode(&tree)).unwrap();
+            let [read, names] = Codec::new::<Tree<Old>>().describe_round_trip(&value).unwrap();
+            let codec = Codec {
+                reencode: |item| {
+                    DECODING_COUNT.set(DECODING_COUNT.get() + 1);
+                    reencode_stored::<Tree<New>>(item)
+                },
+                annotate: |item, is_annotated| {
+                    DECODING_COUNT.set(DECODING_COUNT.get() + 1);
+                    merge::reencode::<Tree<New>>(item, is_annotated)
+                },
+            };
+            assert!(!MisreadCheck { codec, fallbacks: Vec::new() }.is_misread(&value, &read, &names));
+            DECODING_COUNT.take()
+        }
+        for count_decodings in [
+            count_decodings::<original::Price, extended::Price>,
+            count_decodings::<original::Extensible<original::Price>, extended::Extensible<extended::Price>>,
+        ] {
+            assert_eq!(count_decodings(5), count_decodings(8));
+        }
     }
 
     #[test]

@@ -1,4 +1,4 @@
-# An upgrade is accepted although its timer scan has found an invalid argument
+# revise-4: An upgrade is accepted although its timer scan has found an invalid argument
 
 **Found by** a model, as the tester "revise". The scan came with d8a14b0d, and was never released.
 
