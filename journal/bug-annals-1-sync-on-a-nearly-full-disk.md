@@ -6,7 +6,8 @@
 
 **Cause.** A sync gave up the old checkpoint only after it had fetched 96 MiB, counted from its last start. With less free space, no attempt got there.
 
-**Fix.** At each start, that threshold is at most the available space minus 64 MiB, for the buffered chunks, the log and the local merges.
+**Fix.** It also gives it up once less than 64 MiB are available, which the buffered chunks, the log and the local merges need. Measuring that only at the start
+[did not suffice](bug-steward-2-concurrent-syncs-fill-shared-disk.md).
 
 **Test.** `sync_finishes_on_a_disk_without_space_for_both_checkpoints` in `ssc-store` fails without it. The script of the tester failed before, and passed in 5 of 6 runs.
 In the other, the directory never grew by the 80 MiB at which it kills the member. By the code, that happens with less than 144 MiB available.

@@ -121,7 +121,8 @@ pub async fn run_recover(arguments: RecoverArguments, printer: Printer) -> Resul
     assessment.is_restarted = true;
     printer.print_text(format_args!("Group {group} certifies blocks again."));
     recovery.verify_streams(&mut assessment).await?;
-    printer.print_result(&assessment, describe_verified_streams(&assessment).join("\n"));
+    describe_verified_streams(&assessment).iter().for_each(|line| printer.print_text(line));
+    printer.print_json(&assessment);
     let is_expected = assessment.broken_streams.is_empty() || arguments.accept_broken_streams;
     Ok(if is_expected { ExitStatus::Success } else { ExitStatus::Error })
 }

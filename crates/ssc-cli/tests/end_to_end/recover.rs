@@ -137,6 +137,7 @@ fn a_restart_from_a_backup_names_the_loss_and_the_broken_streams() {
         let output = run_recover(&hosts, &options);
         assert_eq!(output.exit_code, Some(0), "{output:?}");
         assert_eq!(output.stdout.contains("All streams of the group continue"), !breaks_streams, "{output:?}");
+        assert!(!output.stdout.contains("\\u000a"), "{output:?}");
         hosts.wait_until_serving(&[0, 1, 2, 3]);
         assert_eq!(local.query("get_count", json!([])), 90);
         if !breaks_streams {

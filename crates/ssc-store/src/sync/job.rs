@@ -14,7 +14,7 @@ use crate::blob::{
     ChunkList, StagedBlob, format_blob_name, format_partial_name, remove_temporary_files, remove_unlisted_blobs,
 };
 use crate::checkpoint::{
-    Checkpoint, SYNC_MARKER_NAME, read_pointer, remove_pointer, write_checkpoint_id, write_pointer,
+    Checkpoint, SYNC_MARKER_NAME, read_pointer, read_sync_target, remove_pointer, write_checkpoint_id, write_pointer,
 };
 use crate::file_system::{Directory, NamedFile};
 use crate::job_scope::{JobToken, ScopedResult};
@@ -135,7 +135,10 @@ impl Task {
                     .map(Output::Merged)
             }
             Self::Collect { target, needed_blobs, keeps_local_checkpoint } => {
-                write_checkpoint_id(directory, SYNC_MARKER_NAME, target)?;
+                // A resumed sync may have no space for another marker.
+                if read_sync_target(directory.0.clone())? != Some(target) {
+                    write_checkpoint_id(directory, SYNC_MARKER_NAME, target)?;
+                }
                 collect_garbage(directory, needed_blobs, keeps_local_checkpoint).map(|()| Output::Collected)
             }
             Self::Publish(id) => {

@@ -50,8 +50,8 @@ pub struct SyncSettings {
     pub max_active_files: usize,
     /// No requests are sent while this many received bytes wait for the disk.
     pub max_buffered_bytes: usize,
-    /// Once this many bytes are stored, the sync deletes the files of the local checkpoint that the target lacks. A disk
-    /// with little available space lowers it.
+    /// Once this many bytes are stored, the sync deletes the files of the local checkpoint that the target lacks. It
+    /// also does so once the disk has less than twice `max_buffered_bytes` available.
     pub max_duplicate_bytes: u64,
     /// After this delay, a peer with nothing else to send is asked for a part that another peer owes.
     pub hedging_delay: Duration,
@@ -91,6 +91,8 @@ pub struct StateSync {
     job_scope: JobScope,
     phase: Phase,
     target: Option<Target>,
+    /// The checkpoint with which the sync has started.
+    first_target: CheckpointId,
     /// The newest certified checkpoint.
     newest: CheckpointId,
     /// When it was reported.
@@ -130,14 +132,9 @@ impl StateSync {
     pub fn new(
         file_system: Arc<dyn FileSystem>,
         target: CheckpointId,
-        mut settings: SyncSettings,
+        settings: SyncSettings,
         limits: &Limits,
     ) -> Self {
-        // The buffered chunks are written before the deletion, and the log and the local merges get as much again.
-        if let Some(available_bytes) = file_system.measure_available_bytes() {
-            let spare_bytes = available_bytes.saturating_sub(2 * settings.max_buffered_bytes as u64);
-            settings.max_duplicate_bytes = settings.max_duplicate_bytes.min(spare_bytes);
-        }
         Self {
             directory: Directory(file_system),
             settings,
@@ -145,6 +142,7 @@ impl StateSync {
             job_scope: JobScope::default(),
             phase: Phase::Fetching,
             target: None,
+            first_target: target,
             newest: target,
             newest_time: MonotonicTime::ZERO,
             candidate: None,
@@ -446,11 +444,26 @@ impl StateSync {
             self.phase = Phase::Publishing;
             return;
         }
-        if self.keeps_local_checkpoint && self.fetched_bytes + self.merged_bytes > self.settings.max_duplicate_bytes {
+        if self.keeps_local_checkpoint
+            && (self.fetched_bytes + self.merged_bytes > self.settings.max_duplicate_bytes || self.is_space_short())
+        {
             self.keeps_local_checkpoint = false;
             self.collect_garbage();
+            // A resumed sync has that manifest, so it frees space before it writes a newer one.
+            if self.target.is_none() && self.candidate.is_none() {
+                self.load_candidate(self.first_target, true);
+            }
         }
         self.steer_target();
+    }
+
+    /// Other replicas may share the disk, so this is measured before each job. The buffered chunks are written before a
+    /// deletion, and the log and the local merges get as much again.
+    fn is_space_short(&self) -> bool {
+        self.directory
+            .0
+            .measure_available_bytes()
+            .is_some_and(|bytes| bytes < 2 * self.settings.max_buffered_bytes as u64)
     }
 
     /// Forgets the blobs that neither the target nor the candidate needs, and returns the others. No job may be in flight.

@@ -145,7 +145,7 @@ impl StateSync {
         }
     }
 
-    fn load_candidate(&mut self, id: CheckpointId, is_jumping: bool) {
+    pub(super) fn load_candidate(&mut self, id: CheckpointId, is_jumping: bool) {
         (self.candidate, self.is_jumping) = (Some(id), is_jumping);
         if is_jumping {
             self.convergence = Convergence::default();

@@ -163,6 +163,42 @@ fn sync_finishes_on_a_disk_without_space_for_both_checkpoints() {
 }
 
 #[test]
+fn sync_finishes_if_another_process_takes_its_space_after_the_start() {
+    for available_percent in [5, 20, 50] {
+        let (mut source, file_system) = (create_large_source(3000), create_large_source(3000).file_system);
+        (0..100).for_each(|_| drop(overwrite_keys(&mut source, 3000, 40)));
+        let (table_bytes, mut sync) =
+            (source.tree.get_statistics().table_bytes, start_scaled_sync(&file_system, &source));
+        let size_bytes = file_system.get_used_bytes().max(table_bytes) + table_bytes * available_percent / 100;
+        file_system.set_capacity(Some(size_bytes));
+        file_system.set_reported_size(Some(size_bytes));
+        Network::new(&HONEST_PEERS, 0).complete_sync(&mut sync, &mut source);
+        assert_eq!(open_replica(&file_system).tree.get_durable_checkpoint(), source.tree.get_durable_checkpoint());
+    }
+}
+
+#[test]
+fn resumed_sync_frees_a_full_disk_before_its_first_write() {
+    let (mut source, file_system) = (create_large_source(3000), create_large_source(3000).file_system);
+    (0..100).for_each(|_| drop(overwrite_keys(&mut source, 3000, 40)));
+    let (mut network, mut sync) = (Network::new(&HONEST_PEERS, 0), start_scaled_sync(&file_system, &source));
+    while sync.get_fetched_bytes() < source.tree.get_statistics().table_bytes * 2 / 3 {
+        network.run_tick(&mut sync, &mut source).unwrap();
+    }
+    let size_bytes = file_system.get_used_bytes();
+    file_system.set_capacity(Some(size_bytes));
+    file_system.set_reported_size(Some(size_bytes));
+    let mut sync = start_scaled_sync(&file_system, &source);
+    let old_checkpoint = source.tree.get_durable_checkpoint();
+    while source.tree.get_durable_checkpoint() == old_checkpoint {
+        overwrite_keys(&mut source, 3000, 4);
+    }
+    sync.set_target(source.tree.get_durable_checkpoint());
+    Network::new(&HONEST_PEERS, 1).complete_sync(&mut sync, &mut source);
+    assert_eq!(open_replica(&file_system).tree.get_durable_checkpoint(), sync.get_target());
+}
+
+#[test]
 fn files_that_are_resumed_after_a_failed_fsync_survive_a_power_loss() {
     let mut source = create_large_source(300);
     for failure_tick in 0.. {
