@@ -134,6 +134,17 @@ export class TestServiceCalls {
     };
   }
 
+  /** Emits one event per transaction, and never returns. */
+  emitContinuously(): ssc.Call<"update", null> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "emit_continuously",
+      argument: [],
+      reply: ssc.codec.unit,
+    };
+  }
+
   emitAndFail(shouldPanic: boolean): ssc.Call<"update", ssc.CborValue> {
     return {
       kind: "update",
