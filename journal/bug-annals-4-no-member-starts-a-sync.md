@@ -11,4 +11,6 @@ After the sync it continues with the blocks of that log, which its peers may be 
 
 **Test.** `members_whose_checkpoints_are_all_incomplete_restore_them_from_each_other` in `ssc-replica` is seeded, and fails without the fix.
 
-**Cost.** A wiped member may sync the state where its peers could have sent all blocks. No attempt failed.
+**Cost.** A wiped member may sync the state where its peers could have sent all blocks.
+
+**Failed attempt.** The first half of the fix alone did not pass that test.

@@ -11,3 +11,6 @@
 **Test.** `pin_takes_a_bounded_number_of_descriptors`.
 
 **Cost.** Under a low limit, a large group under overwrites may need several cuts.
+
+**Limit.** In 4 of 12 runs on a loaded machine, the backup of the script ran out of cuts, and failed with a clear error while all members kept serving. That has the cause of
+[tools-9](bug-tools-9-backup-fails-on-full-group.md).

@@ -8,10 +8,10 @@
 
 **Fix.** The difference now holds the code of evicted modules, without their instances. Fuel, results and the bound of 512 MiB are unchanged.
 
-**Test.** `evicted_modules_keep_their_code_within_the_memory_of_the_cache` fails without the fix. The script passes.
+**Test.** `evicted_modules_keep_their_code_within_the_memory_of_the_cache` fails without the fix. The script passed in two runs.
 
 **Cost.** A replica with many modules uses more of those 512 MiB.
 
-**Limit.** A cycle whose machine code exceeds that bound still compiles in blocks.
+**Limit.** A cycle whose machine code exceeds that bound still compiles in blocks. By calculation, the threshold moves from about 32 to about 80 modules of 620 kB.
 
 **Failed attempt.** Spacing the loads of a service was emulated with an interval of 1 s. The median was still 583 ms, because one compilation cannot be divided.

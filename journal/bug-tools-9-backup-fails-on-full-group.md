@@ -16,3 +16,6 @@
 
 **Attempt.** The error now says that a merge has replaced the file, and that a member keeps such files only with spare disk space. The backup of the script still fails, after 288 s.
 Its disks have no room for the replaced tables, and the merges rewrite more than the 2 MB/s that it reads, so a new cut does not help either.
+
+**Not tried.** A member could release each pinned file once it is copied, and the pins could be spread over the members. A shortage of descriptors has
+[the same effect](bug-backup-6-backup-exhausts-descriptors.md) on a loaded machine.

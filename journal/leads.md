@@ -8,3 +8,10 @@ A model found these by reading. The confirmed ones are `bug-lead-*`.
 | A staged batch remains after a stream repair | Refuted for repairs by version 3: `no_batch_remains_after_a_rollback_during_a_copy_or_a_handoff` rolls either group back, and fails if the repair message discards nothing. By the code, one can remain if the source has applied the repair with version 2 and the destination applies it after the migration. Their next repair discards it |
 | The cache of `is_alias` is keyed by the depth and two names, not by the type | Refuted by reading. It is consulted only if the item under the other name equals the stored one, so a shared result loses no data of a struct. The cache of the fallback probes did hide a misread ([lead-33](bug-lead-33-shared-fallback-probe.md)), and so did [exhausted fuel](bug-lead-32-exhausted-check-passes.md) |
 | `DiskCase::FullSender` with a sender's disk of one or two times `DISK_BYTES` instead of three | In seed 0, an update of the sender fails with `StorageFull` and commits nothing. With two, the deferred calls stop at 0.76 of 4.9 MB, so their share holds. The required space grows further with the updates, probably by their queued arguments before a merge |
+| A refused upgrade with many timers stalled a neighbour for 3.8 s, in one run | Not repeated. By reading, the scan ends at its first objection, and one block then decodes the remaining timers |
+| A scan of timers during a move, a restart or another upgrade | Not tested on real processes |
+| `prepare_update` in a new client checks no route; audit lines on nearly full disks; route pages after `cluster recover` | Not tested |
+| A group on disks of 150 MiB, below the minimum, halted in `disk_full` during a backup | Seen once. With 512 MiB it held |
+| On a nearly full disk, a sync gives up its checkpoint once it has the manifest of its target. If no member still has that target, the last usable checkpoint may go | Not reached in 36 rounds with missing tables and short disks |
+| Two of 19 rollouts under faults exited with 1 and asked for a repetition | The cause was not examined |
+| Map keys that differ only in an absent and a null field may escape the check for colliding keys | Not tested |

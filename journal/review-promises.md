@@ -13,3 +13,6 @@ contradictions are corrected, or the bug behind them is fixed. This is the state
 | The assumptions behind f faults; no background scrub | They stay. No protocol survives a cause that all members share |
 | Outcomes beside a result and a reject; dropped and aborted calls; waits for a paused callee | They stay, because each follows from an act of the service or of its operator |
 | Sizes and retention; the order of starts; calls that were not awaited; requests accepted before an outage; shares of a block | They stay, as documented limits |
+
+Two pages were narrowed because no system can keep the wider reading: a restored cluster cannot know whether its original has fired a timer, and a process
+cannot refuse a signal for lack of a quorum, because its supervisor then kills it.

@@ -24,3 +24,16 @@ Removing any of these rules forks the log. With them, each fault leads to the re
 
 The rules are restated in the model, and the tests of `ssc-consensus` and `ssc-replica` tie them to the code. Three cases have more than f faults beside the Byzantine
 member, so the model cannot express them: new votes before a proof arrives, the end of a recovery after f other rejoins (R4), and a forced rejoin (R5).
+
+## Later edits
+
+Models that had not written these edits read them, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| The three tests that this review changed | As strict. `repeated_repair_between…` does not check the exit code of the command that waits |
+| `last_of_many_opaque_timers_is_decoded` | Stricter |
+| `arguments_beyond_the_fuel…` | The same assertions, but only for a request that expires, because others now scan all timers |
+| The tests that deployed one module twice ([evolve-2](bug-evolve-2-repeated-deploy-repeats-migration.md)) | They now force that or use another module. `ssc-test` is slightly weaker: it tests a failing `post_upgrade` only when forced |
+| `startProxy` of the TypeScript tests | It was weaker, because `/v1/routes` bypassed its faults. That route now has a test with four faults |
+| `refused_devices::generated` | As strict for refused devices and for the earlier kinds of method, which it now samples half as often. Its two tests of freed keys skip most methods that refuse the account key, and allow a withheld outcome after a deposit |

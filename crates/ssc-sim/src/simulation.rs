@@ -126,6 +126,10 @@ impl Simulation {
         // Latency estimates and backoffs from the fault phase expire first.
         self.run_for(IDLE_STREAM_AGE)?;
         let (sender, recipient) = self.random.draw_item(&[(0, 1), (1, 0)]);
+        // A cluster that has grown from one group may have a single permanent service.
+        if self.scenario.is_transient(1) {
+            return Ok(());
+        }
         let (source, destination) = (self.find_host(sender)?, self.find_host(recipient)?);
         if source == destination {
             return Ok(());

@@ -486,7 +486,8 @@ fn load_durable_checkpoint(directory: &Directory) -> Result<Checkpoint, StoreErr
     // The previous process may have stopped between renaming the pointer and syncing the directory.
     directory.sync()?;
     let checkpoint = Checkpoint::read_durable(directory)?;
-    if directory.open_file(SYNC_MARKER_NAME)?.is_none() {
+    // If the pointer is lost, the blobs may be the last copies. The next durable checkpoint deletes those that it lacks.
+    if checkpoint.id.height > 0 && directory.open_file(SYNC_MARKER_NAME)?.is_none() {
         remove_unlisted_blobs(directory, &checkpoint.iter_blobs().collect())?;
     }
     Ok(checkpoint)

@@ -129,6 +129,16 @@ fn sync_survives_random_faults_while_the_group_writes() {
 }
 
 #[test]
+fn sync_reuses_the_tables_of_a_directory_without_a_pointer() {
+    let (mut source, file_system) = (create_large_source(3000), create_large_source(3000).file_system);
+    file_system.remove_file("checkpoint").unwrap();
+    assert_eq!(open_replica(&file_system).tree.get_durable_checkpoint(), CheckpointId::default());
+    let mut sync = start_sync(&file_system, &source);
+    Network::new(&HONEST_PEERS, 0).complete_sync(&mut sync, &mut source);
+    assert_eq!(sync.get_fetched_bytes(), 0);
+}
+
+#[test]
 fn restarted_sync_keeps_what_it_has_fetched() {
     let (mut source, file_system) = (create_large_source(5000), MemoryFileSystem::new());
     let mut network = Network::new(&HONEST_PEERS, 0);

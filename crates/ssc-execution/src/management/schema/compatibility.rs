@@ -120,9 +120,11 @@ pub fn find_mismatch(
 }
 
 /// Returns whether `reader` has children, and `writer` is another kind of node, such as the map of a flattened struct.
+/// The elements of a list and a tuple are paired.
 fn is_other_container(reader: &Node, writer: &Node) -> bool {
     matches!(reader, Node::List(_) | Node::Tuple(_) | Node::Map(..) | Node::Struct(..) | Node::Enum(_))
         && mem::discriminant(reader) != mem::discriminant(writer)
+        && !matches!((reader, writer), (Node::List(_), Node::Tuple(_)) | (Node::Tuple(_), Node::List(_)))
 }
 
 /// Returns each conflict with its description, or `None` if `budget` is used up. `opaque_indices` are those of the formats
@@ -411,6 +413,19 @@ fn describe_node(node: &Node) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn tuple_that_becomes_a_list_merges_no_keys() {
+        let build_schema = |samples| {
+            let key = Node::Struct(vec![StructField { names: vec!["x".into()], node: 4, is_required: true }], false);
+            let nodes = vec![Node::Tuple(vec![1, 2]), samples, Node::Map(3, 4), key, Node::Bool];
+            FieldSchema { nodes, ..FieldSchema::default() }
+        };
+        let [list, tuple] = [Node::List(4), Node::Tuple(vec![4, 4])].map(build_schema);
+        for (reader, writer) in [(&list, &tuple), (&tuple, &list)] {
+            assert!(!may_merge_keys(reader, writer, &mut Budget(super::super::CHECK_FUEL)));
+        }
+    }
 
     #[test]
     fn queued_paths_cost_fuel() {
