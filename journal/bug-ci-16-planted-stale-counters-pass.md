@@ -9,4 +9,4 @@ which put a deleted line back at an outdated position, so that the next build fa
 |---|---|
 | `adoption-with-stale-counters` | `counters_that_the_turn_of_another_service_changes_are_read_again` aims at the case, and fails with the fault |
 | `no-checkpoint-retry` | Its patch now names an existing test of the replica, which fails with the fault |
-| `fence-before-announcements` | Still missed, also by the tests of route pages. Whether those pages make the fault harmless is not known |
+| `fence-before-announcements` | `added_group_refreshes_its_routes_once_a_delayed_announcement_arrives` delays one announcement, and fails with the fault |

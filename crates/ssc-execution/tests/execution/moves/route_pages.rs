@@ -66,8 +66,8 @@ fn page_that_a_repair_discards_is_sent_again() {
     cluster.finish_test();
 }
 
-#[test]
-fn caller_in_a_group_that_started_after_a_move_does_not_need_the_original_group() {
+/// Returns a cluster whose group 3 has never run, with a callee in group 0 and a caller in group 2.
+fn build_cluster_with_unstarted_group() -> (Cluster, [String; 2]) {
     let mut cluster = Cluster::new(4, build_limits());
     // A group without slots behaves like an added one.
     Arc::make_mut(&mut cluster.registry).groups[3].first_slot = 0;
@@ -75,9 +75,15 @@ fn caller_in_a_group_that_started_after_a_move_does_not_need_the_original_group(
         group.replica = Replica::open(&cluster.registry, GroupId(index), MemoryFileSystem::new());
     }
     let services = [0, 2].map(|group| cluster.find_name(group, "dev/s"));
-    let [callee, caller] = &services;
     cluster.deploy_services(&services, TEST_SERVICE, ());
     cluster.groups[3].is_down = true;
+    (cluster, services)
+}
+
+#[test]
+fn caller_in_a_group_that_started_after_a_move_does_not_need_the_original_group() {
+    let (mut cluster, services) = build_cluster_with_unstarted_group();
+    let [callee, caller] = &services;
     cluster.move_service(callee, 1);
     cluster.groups[3].is_down = false;
     cluster.move_service(caller, 3);
@@ -86,6 +92,32 @@ fn caller_in_a_group_that_started_after_a_move_does_not_need_the_original_group(
     cluster.groups[0].is_down = true;
     cluster.run_update(caller, "append_to_all", ([callee], 1));
     assert_eq!(cluster.list_lines(callee), ["0"]);
+    cluster.groups[0].is_down = false;
+    cluster.finish_test();
+}
+
+/// Only the announcement of group 1 lets group 3 trust a fence answer of group 2. An earlier answer would be discarded.
+#[test]
+fn added_group_refreshes_its_routes_once_a_delayed_announcement_arrives() {
+    let (mut cluster, services) = build_cluster_with_unstarted_group();
+    let [callee, caller] = &services;
+    [1, 2].into_iter().for_each(|destination| cluster.move_service(callee, destination));
+    cluster.groups[3].is_down = false;
+    for _ in 0..20 {
+        cluster.start_round();
+        cluster.groups[3].payload.slices.retain(|slice| slice.get_source() != GroupId(1));
+        for index in 0..cluster.groups.len() {
+            let payload = std::mem::take(&mut cluster.groups[index].payload);
+            cluster.run_block(index, Some(payload));
+        }
+    }
+    cluster.run_rounds(20);
+    cluster.move_service(caller, 3);
+
+    cluster.groups[0].is_down = true;
+    cluster.submit_update(caller, "append_to_all", ([callee], 1));
+    cluster.run_rounds(400);
+    assert_eq!(cluster.list_lines(callee), ["0"], "group 3 has not refreshed the route of {callee}");
     cluster.groups[0].is_down = false;
     cluster.finish_test();
 }
