@@ -83,5 +83,6 @@ Each file `bug-ID-TITLE.md` records one bug, and [measurements-version-3](measur
 | [load-generator](load-generator.md) | An open-loop generator on the public client |
 | [history-checker](history-checker.md) | Checking every benchmark run |
 | [audit](audit.md) | A black-box check that shares no code with the benchmark |
+| [suspected-bugs](suspected-bugs.md) | Which suspected bugs of version 2 were reproduced, and which were not tried |
 | [leads](leads.md) | Suspected bugs that are untested or refuted |
 | Reviews of [consensus](review-consensus.md), [membership](review-membership.md), [messaging](review-messaging.md), [operations](review-operations.md), [services](review-services.md), [storage](review-storage.md), [promises](review-promises.md), [version 2](review-version-2.md) and [version 3](review-version-3.md) | What reviews by a model found |
