@@ -10,7 +10,7 @@
 compatibility; see [services-18](bug-services-18-timer-check-passes-without-fuel.md).
 
 **Test.** `timer_that_the_new_module_would_lose_or_misread_refuses_the_upgrade`,
-`arguments_beyond_the_fuel_are_accepted_only_if_their_types_prove_it` and
+`large_arguments_are_decoded_after_the_request_has_expired` and
 `unchanged_signatures_are_accepted_with_the_maximum_number_of_timers`.
 
 **Cost.** With 65,536 distinct arguments of non-standard types, each of the two budgets allows 2.3 billion fuel in one block.

@@ -16,7 +16,7 @@ also finds a stricter validation. It is rejected if a later command has deployed
 **Cost.** A queued request has the new variant `ScanTimers`. Later requests to the service can run before the upgrade, and its own tasks share
 their fuel with the scan.
 
-**Limit.** One block still decodes the queued calls, the timers of an upgrade by a service, and those that remain when the request expires.
+**Later.** [lead-34](bug-lead-34-stricter-validation-beyond-budget.md) extended the scan to queued calls, upgrades by a service and expired requests.
 
 **Failed attempt.** The group decoded only an argument with a key, name, item type, length or integer width that no earlier one had.
 That lost a timer ([schema-1](bug-schema-1-timer-variant-not-decoded.md)), and was undone. No sample is sound, because an encoding does not

@@ -9,6 +9,6 @@ once a position had 512 values.
 
 **Fix.** That fix is undone. Each argument is decoded unless its types prove that it is read, and exhausted fuel refuses the upgrade.
 
-**Test.** `last_of_many_opaque_timers_is_decoded`, `arguments_beyond_the_fuel_are_accepted_only_if_their_types_prove_it`.
+**Test.** `last_of_many_opaque_timers_is_decoded`, `large_arguments_are_decoded_after_the_request_has_expired`.
 
 **Cost.** rollout-9 needed another fix.

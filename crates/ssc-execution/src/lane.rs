@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, Direction, StateError, StateRead, StateWrite, Timestamp, codec, prefetch_value};
 
 use crate::keys::{Table, build_record_error, read_key_number, read_required};
-use crate::task::{LaneId, QueuedCall, Task};
+use crate::task::{CallOrigin, LaneId, QueuedCall, Task};
 
 /// The size at which a segment is closed.
 const SEGMENT_BYTES: usize = 16 << 10;
@@ -113,18 +113,54 @@ pub struct Lane {
     deferred_count: usize,
 }
 
+/// Identifies a stored call across blocks. Its offset cannot, because an expiry rewrites a segment and may free its index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneBookmark {
+    segment_id: SegmentId,
+    origin: CallOrigin,
+}
+
 /// Reads the tasks of a lane without taking them.
 pub struct LaneCursor {
     serial: u64,
     end_segment: u64,
     reader: SegmentReader,
     tail: VecDeque<Task>,
+    bookmark: Option<LaneBookmark>,
 }
 
 impl LaneCursor {
     pub fn new(lane: &Lane) -> Self {
         let reader = SegmentReader { position: (lane.first_segment, lane.offset_bytes), ..SegmentReader::default() };
-        Self { serial: lane.serial, end_segment: lane.end_segment, reader, tail: lane.tail.clone() }
+        Self { serial: lane.serial, end_segment: lane.end_segment, reader, tail: lane.tail.clone(), bookmark: None }
+    }
+
+    /// Moves a new cursor behind the call of one of `bookmarks`, if the lane still has that call.
+    pub fn seek_bookmark(&mut self, state: &impl StateRead, bookmarks: &[LaneBookmark]) -> Result<(), StateError> {
+        let start = self.reader.position;
+        let is_in_lane = |LaneBookmark { segment_id: [serial, index], .. }: &&LaneBookmark| {
+            *serial == self.serial && (start.0..self.end_segment).contains(index)
+        };
+        let Some(&bookmark) = bookmarks.iter().find(is_in_lane) else { return Ok(()) };
+        let segment_index = bookmark.segment_id[1];
+        self.reader.position = start.max((segment_index, 0));
+        while self.reader.position.0 == segment_index {
+            self.read_task(state)?;
+            if self.bookmark == Some(bookmark) {
+                return Ok(());
+            }
+        }
+        (self.reader, self.bookmark) = (SegmentReader { position: start, ..SegmentReader::default() }, None);
+        Ok(())
+    }
+
+    /// Returns the last stored call before the cursor.
+    pub fn get_bookmark(&self) -> Option<LaneBookmark> {
+        self.bookmark
+    }
+
+    pub fn is_at_end(&self) -> bool {
+        self.reader.position.0 == self.end_segment && self.tail.is_empty()
     }
 
     pub fn read_task(&mut self, state: &impl StateRead) -> Result<Option<Task>, StateError> {
@@ -133,7 +169,12 @@ impl LaneCursor {
         }
         self.reader.decode_task(state, self.serial)?;
         self.reader.end_positions.clear();
-        Ok(self.reader.tasks.pop_front())
+        let (task, (segment_index, offset_bytes)) = (self.reader.tasks.pop_front(), self.reader.position);
+        if let Some(Task::Call(call)) = &task {
+            let segment_id = [self.serial, segment_index - u64::from(offset_bytes == 0)];
+            self.bookmark = Some(LaneBookmark { segment_id, origin: call.origin });
+        }
+        Ok(task)
     }
 }
 
@@ -237,6 +278,25 @@ impl Lane {
     pub fn push_task(&mut self, task: Task, is_deferred: bool) {
         self.tail.push_back(task);
         self.deferred_count += usize::from(is_deferred);
+    }
+
+    /// Reverts the [`Self::pop_task`] that has returned `task`.
+    pub fn return_task(&mut self, state: &mut impl StateWrite, task: Task) -> Result<(), StateError> {
+        if !self.has_segments() {
+            self.tail.push_front(task);
+            return Ok(());
+        }
+        self.drop_reader();
+        let mut buffer = Vec::new();
+        codec::encode_into(&task, &mut buffer);
+        // At offset 0, the task has ended a segment, which is deleted.
+        self.first_segment -= u64::from(self.offset_bytes == 0);
+        let key = Table::Segment.build_key(&[self.serial, self.first_segment]);
+        if self.offset_bytes > 0 {
+            buffer.extend_from_slice(&read_required(state, &key)?[std::mem::take(&mut self.offset_bytes)..]);
+        }
+        state.put(&key, buffer.into());
+        Ok(())
     }
 
     /// Returns the task that [`Self::pop_task`] takes next.
@@ -348,5 +408,87 @@ impl Lane {
                 buffer.clear();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use ssc_types::{GroupId, MemoryState};
+
+    use super::*;
+    use crate::task::{CallPayload, InvocationKey};
+
+    fn build_call(id: u64, argument_bytes: usize, start_deadline: Option<Timestamp>) -> Task {
+        let invocation = InvocationKey { service_id: 1, invocation_id: id };
+        let origin = CallOrigin { group: GroupId(0), invocation, handle: 1, is_one_way: false, generation: 0 };
+        let payload =
+            CallPayload { method: "run".parse().unwrap(), argument: vec![0; argument_bytes].into(), start_deadline };
+        Task::Call(QueuedCall { origin, caller: "a/b".parse().unwrap(), depth: 1, payload })
+    }
+
+    fn get_id(task: &Task) -> u64 {
+        let Task::Call(call) = task else { panic!("{task:?} is no call") };
+        call.origin.invocation.invocation_id
+    }
+
+    #[test]
+    fn bookmark_skips_only_calls_that_were_read_and_returned_task_stays_first() {
+        let mut skipped_count = 0;
+        for seed in 0..100 {
+            let random = &mut ChaCha8Rng::seed_from_u64(seed);
+            let (mut lane, mut state, mut next_serial) = (Lane::default(), MemoryState::default(), 0);
+            let (mut expected_ids, mut read_ids, mut bookmark) = (VecDeque::new(), BTreeSet::new(), None);
+            for id in 0..400 {
+                match random.random_range(0..10) {
+                    operation if operation < 4 || lane.is_empty() => {
+                        if lane.is_empty() {
+                            lane = Lane::default();
+                        }
+                        let deadline = random.random_bool(0.5).then_some(Timestamp(0));
+                        lane.push_task(build_call(id, random.random_range(0..9000), deadline), false);
+                        expected_ids.push_back(id);
+                    }
+                    4 => lane.write_segments(&mut state, &mut next_serial, &mut Vec::new()),
+                    5 => assert_eq!(Some(get_id(&lane.pop_task(&mut state).unwrap())), expected_ids.pop_front()),
+                    6 => {
+                        let task = lane.pop_task(&mut state).unwrap();
+                        lane.return_task(&mut state, task).unwrap();
+                    }
+                    7 if lane.has_segments() => {
+                        let indices = lane.first_segment..random.random_range(lane.first_segment..lane.end_segment) + 1;
+                        if let Some(index) = find_segment(&state, lane.serial, indices, Direction::Reverse).unwrap() {
+                            let calls = lane.take_expired_calls(&mut state, index, Timestamp(1)).unwrap().calls;
+                            expected_ids
+                                .retain(|id| calls.iter().all(|call| call.origin.invocation.invocation_id != *id));
+                        }
+                    }
+                    _ => {
+                        let mut cursor = LaneCursor::new(&lane);
+                        cursor.seek_bookmark(&state, bookmark.as_slice()).unwrap();
+                        let mut ids = Vec::new();
+                        for _ in 0..random.random_range(0..8) {
+                            ids.extend(cursor.read_task(&state).unwrap().as_ref().map(get_id));
+                        }
+                        read_ids.extend(ids.iter().copied());
+                        bookmark = cursor.get_bookmark();
+                        while !cursor.is_at_end() {
+                            ids.push(get_id(&cursor.read_task(&state).unwrap().unwrap()));
+                        }
+                        let (skipped, remaining) = {
+                            let skipped_count = expected_ids.len() - ids.len();
+                            expected_ids.make_contiguous().split_at(skipped_count)
+                        };
+                        assert_eq!(ids, remaining, "seed {seed}");
+                        assert!(skipped.iter().all(|id| read_ids.contains(id)), "seed {seed}");
+                        skipped_count += skipped.len();
+                    }
+                }
+            }
+        }
+        assert!(skipped_count > 10_000, "{skipped_count}");
     }
 }

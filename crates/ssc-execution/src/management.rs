@@ -41,8 +41,9 @@ pub use self::moving::{
 };
 pub use self::resumption_check::check_resumed_transaction;
 pub use self::retention::reclaim_unused;
-use self::timer_check::CheckedTimers;
-pub use self::timer_scan::{TimerScan, run_requested_instruction};
+use self::timer_check::ArgumentScan;
+use self::timer_scan::delete_call_scans;
+pub use self::timer_scan::{TimerScan, run_called_instruction, run_requested_instruction};
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::{CONTROLLER_BYTES, DATA_BYTE_FUEL, SERVICE_OVERHEAD_BYTES};
@@ -196,7 +197,7 @@ pub fn run_instruction(
     caller: Caller,
     depth: u32,
     instruction: Instruction,
-    checked_timers: Option<CheckedTimers>,
+    argument_scan: Option<ArgumentScan>,
 ) -> Result<(), ExecutionError> {
     // Commands read the storage of their service from the state tree.
     context.state.service_states.flush_writes(context.tree)?;
@@ -204,7 +205,7 @@ pub fn run_instruction(
         return Ok(context.send_outcome(origin, reject_unauthorized(&caller, name))?);
     }
     let is_forced = matches!(instruction, Instruction::ForceUpgrade(_) | Instruction::Command(Command::ForceDeploy(_)));
-    let deployment = Deployment { name, origin, caller, depth, is_forced, is_undo: false, checked_timers };
+    let deployment = Deployment { name, origin, caller, depth, is_forced, is_undo: false, argument_scan };
     // The invocation of `init` or `post_upgrade` sends its own outcome.
     let result = match instruction {
         Instruction::Deploy(module, argument) => {
@@ -331,6 +332,7 @@ pub fn remove_service(context: &mut BlockContext, name: &ServiceName, service: &
     }
     context.tree.delete(&Table::Metadata.build_key(&[service.id]));
     context.tree.delete(&Table::ErrorCounts.build_key(&[service.id]));
+    delete_call_scans(context, service.id)?;
     context.state.services.set_service(name, None);
     context.output.events.end_subscriptions(name, *service);
     Ok(())

@@ -89,7 +89,7 @@ pub enum Operation {
     /// The argument is the encoded command.
     Manage,
     KeyedUpdate(MethodName, Box<IdempotencyKey>),
-    /// A `Deploy` or a `Manage` that upgrades the service, and has checked some of its timers.
+    /// A `Deploy` or a `Manage` that upgrades the service, and has checked some of its timers and queued calls.
     ScanTimers(Box<TimerScan>),
 }
 

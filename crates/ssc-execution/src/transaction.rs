@@ -29,7 +29,9 @@ use crate::idempotency::{classify_device_use, open_key_store, run_keyed_update};
 use crate::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Start, Suspension};
 use crate::invocation_table::{InvocationEntry, build_blob_key};
 use crate::keys::read_required;
-use crate::management::{Instruction, run_instruction, run_requested_instruction, save_preimages};
+use crate::management::{
+    Instruction, run_called_instruction, run_instruction, run_requested_instruction, save_preimages,
+};
 use crate::queued_calls::reject_late_call;
 use crate::requests::build_rejection;
 use crate::services::Service;
@@ -133,13 +135,13 @@ impl BlockContext<'_> {
         {
             return Ok(self.send_outcome(Origin::Call(origin), outcome)?);
         }
-        let origin = Origin::Call(origin);
         if let Some(deadline) = payload.start_deadline.filter(|deadline| self.time > *deadline) {
-            return Ok(self.send_outcome(origin, reject_late_call(deadline, self.time))?);
+            return Ok(self.send_outcome(Origin::Call(origin), reject_late_call(deadline, self.time))?);
         }
         if let Some(instruction) = Instruction::parse_call(&caller, &payload.method, &payload.argument) {
-            return run_instruction(self, name, origin, Caller::Service(caller), depth, instruction, None);
+            return run_called_instruction(self, name, QueuedCall { origin, caller, depth, payload }, instruction);
         }
+        let origin = Origin::Call(origin);
         self.start_method(name, origin, Caller::Service(caller), depth, &payload.method, &payload.argument)
     }
 

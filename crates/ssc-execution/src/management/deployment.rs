@@ -8,7 +8,7 @@ use super::deployment_checks::{EMPTY_ARGUMENTS, ModuleChange, check_creation, ch
 use super::module_access::{grant_module, require_usable_module};
 use super::module_store::{acquire_module, read_module_digest, release_module};
 use super::schema::load_schema;
-use super::timer_check::CheckedTimers;
+use super::timer_check::ArgumentScan;
 use super::{
     CommandResult, Controller, Metadata, SUCCESS, allocate_service, build_command_error, check_controllers,
     fail_storage_full, index_controllers, require_free_name, require_service, write_metadata,
@@ -30,7 +30,7 @@ pub struct Deployment<'a> {
     pub is_forced: bool,
     /// Whether the replaced module is withdrawn, so that no later undo may return to it.
     pub is_undo: bool,
-    pub checked_timers: Option<CheckedTimers>,
+    pub argument_scan: Option<ArgumentScan>,
 }
 
 pub(super) fn deploy_service(
@@ -92,8 +92,8 @@ pub(super) fn upgrade_service(
     let old_bytes = metadata.measure_records();
     let (old_schema, new_schema) =
         (load_schema(context, name, service.module_id)?, load_schema(context, name, module_id)?);
-    let checked_timers = deployment.checked_timers;
-    let change = ModuleChange { name, service, module_id, old_schema, new_schema, checked_timers };
+    let argument_scan = deployment.argument_scan.clone();
+    let change = ModuleChange { name, service, module_id, old_schema, new_schema, argument_scan };
     check_upgrade(context, &change, upgrade, &mut metadata.formats, deployment.is_forced)?;
     // An upgrade can be what frees storage.
     context.check_capacity(metadata.measure_records() - old_bytes, true).map_err(fail_storage_full)?;

@@ -9,7 +9,7 @@ use ssc_types::{Bytes, Caller, FieldFormat, MethodName, RejectionReason, Service
 
 use super::schema::field_check::list_field_objections;
 use super::schema::{ModuleSchema, add_formats};
-use super::timer_check::{CheckedTimers, list_timer_objections};
+use super::timer_check::{ArgumentScan, list_timer_objections};
 use super::{CommandResult, build_command_error};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
@@ -33,7 +33,7 @@ pub struct ModuleChange<'a> {
     pub module_id: u64,
     pub old_schema: ModuleSchema,
     pub new_schema: ModuleSchema,
-    pub checked_timers: Option<CheckedTimers>,
+    pub argument_scan: Option<ArgumentScan>,
 }
 
 impl ModuleChange<'_> {

@@ -1,14 +1,14 @@
 //! Passes the queued tasks of a turn to a worker and back, without reading or copying any. An upgrade reads the
-//! queued calls through cursors.
+//! queued calls through cursors, and returns its own call to the queue between its steps.
 
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
-use ssc_types::{ServiceName, prefetch_value};
+use ssc_types::{ServiceName, StateError, StateWrite, prefetch_value};
 
 use super::{QueueIndex, Scheduler};
-use crate::lane::LaneCursor;
-use crate::task::{LaneId, Task};
+use crate::lane::{Lane, LaneCursor};
+use crate::task::{LaneId, QueuedCall, Task, compute_task_bytes};
 
 /// The tasks that the lanes of one queue had in memory.
 #[derive(Default)]
@@ -31,6 +31,25 @@ impl Scheduler {
     pub fn open_call_cursors(&self, service: &ServiceName) -> Vec<LaneCursor> {
         let lanes = self.find_record(service).into_iter().flat_map(|record| &record.lanes);
         lanes.filter(|lane| matches!(lane.id, LaneId::Calls(_)) || lane.id.is_sealed()).map(LaneCursor::new).collect()
+    }
+
+    /// Makes `call`, which is the running task of `service`, the first of its lane again.
+    pub fn return_call(
+        &mut self,
+        state: &mut impl StateWrite,
+        service: &ServiceName,
+        call: QueuedCall,
+    ) -> Result<(), StateError> {
+        let index = self.open_queue(service);
+        let record = &mut self.queues[index].record;
+        record.call_count += 1;
+        record.call_bytes += u64::from(compute_task_bytes(call.payload.argument.len()));
+        let lane_id = record.last_lane_id;
+        let lane_index = record.lanes.binary_search_by_key(&lane_id, |lane| lane.id).unwrap_or_else(|lane_index| {
+            record.lanes.insert(lane_index, Lane::new(lane_id, &mut self.spare_buffers));
+            lane_index
+        });
+        record.lanes[lane_index].return_task(state, Task::Call(call))
     }
 
     /// Until [`Self::return_tasks`], queue `index` may only get further tasks.

@@ -162,6 +162,8 @@ impl Worker<'_> {
             (_, Some(Task::Request(request))) => {
                 (find_entry(request.operation.get_method()?.as_str())?, request.caller.clone(), 0, &request.argument)
             }
+            // An upgrade can run several times, after which the later speculations would not match their tasks.
+            (_, Some(Task::Call(call))) if call.payload.method.as_str().starts_with("__") => return None,
             (_, Some(Task::Call(QueuedCall { caller, depth, payload, .. }))) => {
                 (find_entry(payload.method.as_str())?, Caller::Service(caller.clone()), *depth, &payload.argument)
             }

@@ -80,19 +80,14 @@ fn unchanged_opaque_parameter_is_accepted_with_many_timers() {
 }
 
 #[test]
-fn arguments_beyond_the_fuel_are_accepted_only_if_their_types_prove_it() {
+fn large_arguments_are_decoded_after_the_request_has_expired() {
     let (mut cluster, _) = start_orders();
     cluster.is_recording = false;
     (0..1000).for_each(|_| cluster.call_update(SERVICE, "schedule_refunds", (2, 50_000)));
     let without_types = cluster.upload_module(remove_parameter_types(ORDERS_V1).leak());
-    assert_conflict(run_expiring_deploy(&mut cluster, SERVICE, without_types), "too large to decode each");
-    let (mut wasm, name) = (ORDERS_V1.to_vec(), br#""name":"refund""#);
-    let offset = wasm.windows(name.len()).position(|window| window == name).unwrap();
-    wasm[offset..][..name.len()].copy_from_slice(br#""name":"credit""#);
-    let renamed = cluster.upload_module(wasm.leak());
-    assert_conflict(run_expiring_deploy(&mut cluster, SERVICE, renamed), "too large to decode each");
-    let unchanged = upload_copy(&mut cluster, ORDERS_V1);
-    decode_reply::<()>(&run_expiring_deploy(&mut cluster, SERVICE, unchanged));
+    decode_reply::<()>(&run_expiring_deploy(&mut cluster, SERVICE, without_types));
+    let changed = cluster.upload_module(ORDERS_V2);
+    assert_conflict(run_expiring_deploy(&mut cluster, SERVICE, changed), "a pending timer for `refund_order`");
 }
 
 /// Lets the request expire after the first step of its timer scan.

@@ -21,7 +21,7 @@ use super::*;
 
 const SEED_COUNT: u64 = 300;
 const STEP_COUNT: usize = 14;
-const SERVICE: &str = "dev/a";
+pub const SERVICE: &str = "dev/a";
 
 #[derive(Clone, Debug, PartialEq)]
 struct Field {
@@ -310,7 +310,7 @@ fn alias_that_a_serializer_has_written_cannot_be_removed() {
 }
 
 /// The patches that give [`ORDERS_V1`] the second version of its types, and another parameter name.
-const TYPE_PATCH: [&[u8]; 2] = [b"transfer type version 1", b"transfer type version 2"];
+pub const TYPE_PATCH: [&[u8]; 2] = [b"transfer type version 1", b"transfer type version 2"];
 const NAME_PATCH: [&[u8]; 2] = [b"transfer_index", b"transfer_count"];
 /// The patch after which the SDK finds a valid sample for the name of a payee.
 const NAME_RULE_PATCH: [&[u8]; 2] = [b"payee name rule 1", b"payee name rule 2"];
@@ -324,11 +324,11 @@ fn patch_module(original: &[u8], [old, new]: [&[u8]; 2]) -> &'static [u8] {
     wasm.leak()
 }
 
-fn upload_patched_module(cluster: &mut Cluster, patch: [&[u8]; 2]) -> Digest {
+pub fn upload_patched_module(cluster: &mut Cluster, patch: [&[u8]; 2]) -> Digest {
     cluster.upload_module(patch_module(ORDERS_V1, patch))
 }
 
-fn start_transfers() -> Cluster {
+pub fn start_transfers() -> Cluster {
     let mut cluster = Cluster::new(1, Limits { reclaim_delay_ms: 86_400_000, ..build_limits() });
     cluster.deploy_services(&[SERVICE.into()], ORDERS_V1, ());
     cluster
@@ -552,7 +552,7 @@ fn last_of_many_opaque_timers_is_decoded() {
 }
 
 /// Sets 3,000 timers with 4,000 distinct map keys, which an upgrade decodes in several blocks.
-fn schedule_notes(cluster: &mut Cluster) {
+pub fn schedule_notes(cluster: &mut Cluster) {
     for page in 0..100 {
         let shares = BTreeMap::from_iter((page * 40..(page + 1) * 40).map(|id| (format!("user{id}"), 1)));
         let note = json!({"type": "Note", "shares": shares});
@@ -802,7 +802,7 @@ fn set_may_not_drop_duplicates_of_a_pending_argument() {
 }
 
 /// Sets many timers with compatible types. Returns a module whose validation refuses only the last of them.
-fn schedule_invalid_quantity() -> (Cluster, Digest) {
+pub fn schedule_invalid_quantity() -> (Cluster, Digest) {
     let mut cluster = start_transfers();
     cluster.is_recording = false;
     for start_id in (0..10_000).step_by(10) {
@@ -820,11 +820,9 @@ fn stricter_validation_of_the_last_of_many_timers_refuses_the_upgrade() {
 }
 
 #[test]
-#[should_panic(expected = "expected a conflict")]
 fn stricter_validation_of_a_timer_beyond_an_expired_scan_refuses_the_upgrade() {
     let (mut cluster, module) = schedule_invalid_quantity();
-    let outcome = run_expiring_deploy(&mut cluster, SERVICE, module);
-    assert!(format!("{outcome:?}").contains("expected a nonzero u32"), "expected a conflict, got {outcome:?}");
+    assert_conflict(run_expiring_deploy(&mut cluster, SERVICE, module), "expected a nonzero u32");
 }
 
 #[test]
