@@ -8,8 +8,9 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use ssc_replica::Replica;
 use ssc_store::{FileSystem, Log, LogSettings, MemoryFileSystem, OsFileSystem, is_blob_name, is_log_name};
-use ssc_types::{Header, PROTOCOL_VERSION};
+use ssc_types::{Digest, PROTOCOL_VERSION};
 
 /// The marker of the release with protocol version 2.
 pub const VERSION_2_MARKER_NAME: &str = "protocol-2-ae5dc46244358641";
@@ -39,6 +40,14 @@ pub fn get_execution_fingerprint() -> u64 {
 /// Returns the name of the subdirectory in which `ssc migrate` keeps the files of protocol `version`.
 pub fn build_backup_name(version: u32) -> String {
     format!("{BACKUP_PREFIX}{version}")
+}
+
+/// Returns whether `ssc migrate` creates a subdirectory `name`, for the files of an earlier version or the votes on a block.
+fn is_backup_name(name: &str) -> bool {
+    let name = name.strip_suffix(".partial").unwrap_or(name);
+    let block_digest = name.strip_prefix(&format!("{}-", build_backup_name(PROTOCOL_VERSION)));
+    block_digest.is_some_and(|digest| digest.parse::<Digest>().is_ok())
+        || (1..PROTOCOL_VERSION).any(|version| name == build_backup_name(version))
 }
 
 fn build_marker_name() -> String {
@@ -167,13 +176,14 @@ pub(crate) struct MigrationBackup(Vec<PathBuf>);
 impl MigrationBackup {
     pub(crate) fn find(data_path: &Path) -> Self {
         let entries = fs::read_dir(data_path).into_iter().flatten().flatten();
-        let backups = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(BACKUP_PREFIX));
+        let backups =
+            entries.filter(|entry| is_backup_name(&entry.file_name().to_string_lossy()) && entry.path().is_dir());
         Self(backups.map(|entry| entry.path()).collect())
     }
 
     /// Once a block of this version is certified, the migration cannot be cancelled, and the files only take space.
-    pub(crate) fn delete_if_obsolete(&mut self, applied_header: Option<&Header>) {
-        if self.0.is_empty() || applied_header.is_none_or(|header| header.height == 0 || header.is_migration()) {
+    pub(crate) fn delete_if_obsolete(&mut self, replica: &Replica) {
+        if self.0.is_empty() || !replica.follows_certified_block() {
             return;
         }
         let paths = std::mem::take(&mut self.0);
@@ -205,6 +215,21 @@ mod tests {
         archive_abandoned_history(directory.path(), 1).unwrap();
         assert!(directory.path().join("abandoned-1/log-0000000000000001").exists());
         assert!(foreign_paths.iter().all(|path| path.exists()));
+    }
+
+    #[test]
+    fn migration_backup_has_only_the_directories_that_a_migration_creates() {
+        let directory = tempfile::tempdir().unwrap();
+        let votes_name = format!("version-3-{}", Digest::default());
+        let own_paths = ["version-2", "version-2.partial", &votes_name, &format!("{votes_name}.partial")]
+            .map(|name| directory.path().join(name));
+        let foreign_paths = ["version-", "version-2-keys", "version-2.bak", "version-02", "version-3", "version-3-00"]
+            .map(|name| directory.path().join(name));
+        own_paths.iter().chain(&foreign_paths).for_each(|path| fs::create_dir(path).unwrap());
+        fs::write(directory.path().join("version-1"), "notes").unwrap();
+        let MigrationBackup(mut paths) = MigrationBackup::find(directory.path());
+        paths.sort();
+        assert_eq!(paths, own_paths);
     }
 
     #[test]

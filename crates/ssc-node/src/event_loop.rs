@@ -184,7 +184,7 @@ impl EventLoop {
 
     fn run_round(&mut self) -> Result<(), NodeError> {
         let computation_start_time = self.lanes.is_computing().then(Instant::now);
-        self.migration_backup.delete_if_obsolete(self.replica.get_applied_header());
+        self.migration_backup.delete_if_obsolete(&self.replica);
         self.endpoint
             .wait(self.compute_timeout())
             .map_err(|cause| NodeError::from_system("poll the sockets", cause))?;

@@ -18,6 +18,16 @@ impl Replica {
         self.state.get_pipeline().map(|pipeline| pipeline.get_applied_header().height)
     }
 
+    /// Returns whether the replica has applied, or syncs to, a block that was certified after the genesis or a migration.
+    pub fn follows_certified_block(&self) -> bool {
+        if self.state.get_sync_progress().is_some() {
+            // Only the certificate of a handover survives a migration.
+            let certificate = self.consensus.get_highest_certificate();
+            return certificate.is_some_and(|certificate| certificate.header.handover.is_none());
+        }
+        self.get_applied_header().is_some_and(|header| header.height > 0 && !header.is_migration())
+    }
+
     /// Reports that the host was suspended. The monotonic clock has stood still, so the wall clock has not stepped.
     pub fn handle_suspension(&mut self) {
         self.step_detector = Default::default();

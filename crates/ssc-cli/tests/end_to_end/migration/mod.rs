@@ -222,8 +222,17 @@ fn reports_can_be_copied_and_an_absent_host_fetches_the_state_later(release: Rel
         [0, 1, 2, 3].map(|host| migrate_host(host).parse_json(0)["replicas"][format!("0.{host}")]["outcome"].take());
     assert_eq!(outcomes, ["converted", "converted", "converted", "needs_sync"]);
 
-    let [first, _others @ ..] =
-        [0, 1, 2, 3].map(|host| cluster.spawn_node(&format!("h{host}"), &format!("run {}", get_options(host))));
+    let start_host =
+        |host, option: &str| cluster.spawn_node(&format!("h{host}"), &format!("run {}{option}", get_options(host)));
+    let backup_path = cluster.get_path(&format!(".ssc/hosts/h3/data/0.3/version-{}", release.version));
+    assert!(backup_path.exists());
+    let [first, _others @ ..] = [0, 1, 2].map(|host| start_host(host, ""));
+    let syncing_member = start_host(3, " --sync-bytes-per-s 1");
+    wait_until("the old tables leave their space to the sync", || !backup_path.exists());
+    assert_ne!(cluster.fetch_statuses(0)[3]["phase"], "serving");
+    drop(syncing_member);
+
+    let _member = start_host(3, "");
     wait_until("all members serve", || cluster.fetch_statuses(0).iter().all(|status| status["phase"] == "serving"));
     drop(first);
     assert_eq!(cluster.open_service("counter", 0).call("add", json!([1])), 72);
