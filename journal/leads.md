@@ -15,3 +15,7 @@ A model found these by reading. The confirmed ones are `bug-lead-*`.
 | On a nearly full disk, a sync gives up its checkpoint once it has the manifest of its target. If no member still has that target, the last usable checkpoint may go | Not reached in 36 rounds with missing tables and short disks |
 | Two of 19 rollouts under faults exited with 1 and asked for a repetition | The cause was not examined |
 | Map keys that differ only in an absent and a null field may escape the check for colliding keys | Not tested |
+| On disks of 60 and 84 MB, an invocation that awaits 24 calls in turn failed with `StorageFull` halfway | Seen in 2 of 4 runs. Each suspension counts in full against the [allowance](../docs/disks.md), after which further ones fail |
+| Calls that are deferred in a third group may reach a successor if the callee moves, is deleted by force and is created again | Not tested |
+| With a fast clock and a rejected second request, `ssc call` may print only the second reference | Not tested |
+| An export failed with "snapshot has expired" during moves, and `ssc migrate` ran out of space with 130 MiB free | Seen once each |

@@ -33,6 +33,11 @@ A model listed what the journal of version 2 admitted or suspected. This is the 
 | Healthy groups refuse operations while a third of the groups is down | [Not reproduced](measurements-version-3.md#a-third-of-the-groups-without-quorum) with 30 groups |
 | A slow leak | Not seen in a [soak](measurements-version-3.md#soak) of 30 minutes |
 | New accounts fill a service's share of idempotency keys | Reproduced. Keyed updates are then refused, as the documented capacity rule says |
+| After a restore, a retry without a key runs twice, and a timer fires in both clusters | Reproduced, as [documented](../docs/backup.md). A retry with a key runs once |
+| Traces cost no fuel | Reproduced. 1,139 traces in 3 s raised the median latency of updates from 7 to 17 ms; plain queries raised it to 11 ms |
+| A signed query that was refused as overloaded is answered later | Reproduced. It is answered once, and then refused as a replay |
+| An old key file votes in later epochs | Reproduced, as documented. A replacement of the member ends it |
+| A store hides its newest backup | Reproduced. `verify` accepts the older one, and `prune` deletes the files of the hidden one |
 
 ## Not tried
 
