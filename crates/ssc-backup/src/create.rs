@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::FutureExt;
+use futures_util::future::{join_all, pending, try_join_all};
 use ssc_crypto::SigningKey;
 use ssc_types::{AdminError, BackupCommand, Bytes, Certificate, CheckpointId, Digest, GroupId, HeaderSummary, codec};
 use tokio::sync::Semaphore;
@@ -14,6 +15,7 @@ use crate::cut::select_cut;
 use crate::file_copy::FileCopy;
 use crate::index::{GroupIndex, GroupKeys, Index, find_added_genesis_header};
 use crate::log_copy::LogCopy;
+use crate::pin_release::maintain_pins;
 use crate::source::{BrokenStreams, GroupSource, SourceFailure};
 use crate::store::build_file_name;
 use crate::{Backup, BackupStore, ClusterAccess, Progress};
@@ -22,6 +24,8 @@ use crate::{Backup, BackupStore, ClusterAccess, Progress};
 const MAX_BUFFERED_FILE_COUNT: usize = 24;
 /// The number of windows without a cut after which the backup fails.
 const MAX_WINDOW_COUNT: usize = 64;
+/// A cut has made progress if it lacks less than any earlier one, by this fraction. So their number is logarithmic in the state.
+const PROGRESS_DIVISOR: u64 = 16;
 
 /// How a backup reads the cluster.
 #[derive(Clone, Debug)]
@@ -39,8 +43,8 @@ pub(crate) struct Destination<'a> {
     pub store: &'a BackupStore,
     pub file_permits: Semaphore,
     progress: &'a Progress,
-    /// The files that the store listed at the start, which may be damaged.
-    listed_files: BTreeMap<Digest, u64>,
+    /// The files that the store listed at the start, except those that are known to be damaged.
+    listed_files: RefCell<BTreeMap<Digest, u64>>,
     /// The files that this command has written or verified. A backup uses no other.
     intact_files: RefCell<BTreeSet<Digest>>,
 }
@@ -49,7 +53,7 @@ impl Destination<'_> {
     /// Adds a file of at least `min_length` to the backup, and returns whether the store certainly lacks it.
     pub fn add_file(&self, digest: Digest, min_length: u64) -> bool {
         self.progress.add_total_bytes(min_length);
-        !self.listed_files.contains_key(&digest) && !self.intact_files.borrow().contains(&digest)
+        !self.listed_files.borrow().contains_key(&digest) && !self.intact_files.borrow().contains(&digest)
     }
 
     /// Returns whether the store has an intact copy of an added file. Otherwise the file has to be written.
@@ -60,6 +64,8 @@ impl Destination<'_> {
         if is_intact {
             self.intact_files.borrow_mut().insert(digest);
             self.progress.finish_file(min_length, false);
+        } else {
+            self.listed_files.borrow_mut().remove(&digest);
         }
         is_intact
     }
@@ -73,16 +79,40 @@ impl Destination<'_> {
     }
 }
 
-/// A checkpoint, and the member that keeps its files.
+/// A checkpoint, and the member that has named it and keeps the log after it.
 #[derive(Clone, Copy)]
 struct Pin {
     checkpoint: CheckpointId,
     rotation: usize,
 }
 
+/// The failed cuts of one group.
+#[derive(Default)]
+struct FailedCuts {
+    total_count: usize,
+    count_since_progress: usize,
+    min_missing_bytes: Option<u64>,
+}
+
+impl FailedCuts {
+    /// Adds a cut whose copy began with `missing_bytes`, and returns whether another one is worth taking.
+    fn add_cut(&mut self, missing_bytes: Option<u64>, member_count: usize) -> bool {
+        let has_progress = |bytes: &u64| {
+            self.min_missing_bytes.is_none_or(|min_bytes| *bytes < min_bytes - min_bytes / PROGRESS_DIVISOR)
+        };
+        if let Some(bytes) = missing_bytes.filter(has_progress) {
+            (self.min_missing_bytes, self.count_since_progress) = (Some(bytes), 0);
+        }
+        self.total_count += 1;
+        self.count_since_progress += 1;
+        self.count_since_progress <= member_count + 1
+    }
+}
+
 /// Writes a backup that has every block that was certified before the call. The caller holds [`crate::LockKind::Create`].
 ///
-/// If a pinning member fails, `report_retry` gets the cause, and another attempt keeps the files that have been copied.
+/// If no member serves a block or a file, `report_retry` gets the cause, and another attempt keeps the files that have been
+/// copied. The attempts continue while they reduce the missing bytes.
 pub async fn create_backup(
     cluster: &impl ClusterAccess,
     store: &BackupStore,
@@ -100,10 +130,10 @@ pub async fn create_backup(
         store,
         file_permits: Semaphore::new(MAX_BUFFERED_FILE_COUNT),
         progress,
-        listed_files,
+        listed_files: RefCell::new(listed_files),
         intact_files: RefCell::default(),
     };
-    let mut failure_counts = BTreeMap::<GroupId, usize>::new();
+    let mut failed_cuts = BTreeMap::<GroupId, FailedCuts>::new();
     loop {
         progress.begin_attempt();
         let mut sources = Vec::from_iter(
@@ -111,13 +141,22 @@ pub async fn create_backup(
                 .map(|(id, group)| GroupSource::new(cluster, id, group.members.len(), settings.max_bytes_per_s)),
         );
         mark_unstarted_groups(&mut sources, store).await?;
-        let get_rotation = |group: GroupId| group.to_index() + failure_counts.get(&group).unwrap_or(&0);
+        let get_rotation =
+            |group: GroupId| group.to_index() + failed_cuts.get(&group).map_or(0, |cuts| cuts.total_count);
         let results = join_all(sources.iter().map(|source| pin_checkpoint(source, get_rotation(source.group)))).await;
-        let pins = Vec::from_iter(results.iter().map(|result| result.as_ref().ok().copied()));
-        let result = async { copy_groups(&sources, &collect_results(results)?, &destination).await }.await;
-        let releases = sources.iter().zip(pins).filter_map(|(source, pin)| {
-            let pin = pin.filter(|_| source.genesis_header.is_none());
-            pin.map(|pin| source.run_command(pin.rotation, BackupCommand::ReleaseCheckpoint(pin.checkpoint), 0))
+        let pins = sources.iter().zip(&results).filter(|(source, _)| source.genesis_header.is_none());
+        let pins = Vec::from_iter(pins.filter_map(|(source, result)| Some((source, *result.as_ref().ok()?))));
+        let maintenance =
+            join_all(pins.iter().map(|(source, pin)| maintain_pins(source, pin.checkpoint, pin.rotation)));
+        let result = tokio::select! {
+            biased;
+            () = maintenance.then(|_| pending()) => unreachable!("a pending future has completed"),
+            result = async { copy_groups(&sources, &collect_results(results)?, &destination).await } => result,
+        };
+        let releases = pins.iter().flat_map(|(source, pin)| {
+            let command = BackupCommand::ReleaseCheckpoint(pin.checkpoint);
+            (0..source.member_count)
+                .map(move |rotation| cluster.run_command(source.get_replica(rotation), command.clone()))
         });
         // A pin that is not released expires.
         join_all(releases).await;
@@ -128,9 +167,8 @@ pub async fn create_backup(
         };
         for error in errors {
             let Some(&SourceFailure(group)) = error.downcast_ref() else { return Err(error) };
-            let failure_count = failure_counts.entry(group).or_default();
-            *failure_count += 1;
-            if *failure_count > sources[group.to_index()].member_count + 1 {
+            let source = &sources[group.to_index()];
+            if !failed_cuts.entry(group).or_default().add_cut(source.missing_bytes.get(), source.member_count) {
                 return Err(error);
             }
             report_retry(&error);

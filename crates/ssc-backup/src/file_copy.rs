@@ -1,18 +1,18 @@
 //! Copies and verifies the files of the pinned checkpoint of one group.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use ssc_store::StateFile;
-use ssc_types::{BACKUP_PART_BYTES, BackupCommand, CheckpointId, Digest};
+use ssc_types::{BACKUP_PART_BYTES, BackupCommand, Bytes, CheckpointId, Digest, PinRank};
 
 use crate::ClusterAccess;
 use crate::create::Destination;
-use crate::source::GroupSource;
+use crate::source::{GroupSource, SourceFailure};
 
 /// The number of open requests for one file.
 const PART_CONCURRENCY: usize = 4;
@@ -24,6 +24,27 @@ const MAX_FAILURE_COUNT: usize = 2;
 const MAX_EXCESS_BYTES: u64 = 128 << 20;
 /// How long a member may send such bytes.
 const EXCESS_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error(
+    "merges have replaced state file {0}, and the members lack the disk space to keep such files until they are copied; \
+     raise --max-bytes-per-s or add disk space"
+)]
+struct ReplacedFile(Digest);
+
+/// The tables that no worker has taken yet, in the order in which merges replace them.
+struct TableQueue {
+    tables: RefCell<VecDeque<(Digest, u64)>>,
+    /// A table that no member has. The cut then fails, and the workers copy the tables that the next one most likely shares.
+    replaced_file: Cell<Option<ReplacedFile>>,
+}
+
+impl TableQueue {
+    fn take_table(&self) -> Option<(Digest, u64)> {
+        let mut tables = self.tables.borrow_mut();
+        if self.replaced_file.get().is_some() { tables.pop_back() } else { tables.pop_front() }
+    }
+}
 
 pub(crate) struct FileCopy<'a, C> {
     pub source: &'a GroupSource<'a, C>,
@@ -42,22 +63,30 @@ impl<C: ClusterAccess> FileCopy<'_, C> {
         let size_bytes = tables.iter().map(|(_, length)| length).sum();
         let (missing_tables, listed_tables): (Vec<_>, Vec<_>) =
             tables.into_iter().partition(|&(digest, length)| self.destination.add_file(digest, length));
-        // The pin expires while only the store is read, so the tables that need it come first.
-        self.copy_tables(missing_tables).await?;
+        self.source.missing_bytes.set(Some(missing_tables.iter().map(|(_, length)| length).sum()));
+        // Damage is rare, so the members need not keep the listed tables. If a damaged one is replaced, the next cut pins the others.
+        self.source.released_files.borrow_mut().extend(listed_tables.iter().map(|(digest, _)| digest));
+        self.copy_tables(missing_tables, true).await?;
         let find_damage =
             async |(digest, length)| (!self.destination.reuse_file(digest, length).await).then_some((digest, length));
         let results: Vec<_> = stream::iter(listed_tables).map(find_damage).buffered(MIN_WORKER_COUNT).collect().await;
-        self.copy_tables(results.into_iter().flatten().collect()).await?;
+        self.copy_tables(results.into_iter().flatten().collect(), false).await?;
         Ok(size_bytes)
     }
 
-    async fn copy_tables(&self, tables: Vec<(Digest, u64)>) -> Result<()> {
-        let queue = RefCell::new(VecDeque::from(tables));
-        let workers =
-            (0..self.source.member_count.max(MIN_WORKER_COUNT)).map(|rotation| self.run_worker(rotation, &queue));
+    /// If `is_pinned`, each table is released once it is copied.
+    async fn copy_tables(&self, tables: Vec<(Digest, u64)>, is_pinned: bool) -> Result<()> {
+        let queue = TableQueue { tables: RefCell::new(tables.into()), replaced_file: Cell::default() };
+        let release_table = |digest| self.source.released_files.borrow_mut().extend(is_pinned.then_some(digest));
+        let workers = (0..self.source.member_count.max(MIN_WORKER_COUNT))
+            .map(|rotation| self.run_worker(rotation, &queue, &release_table));
         let failed_tables = try_join_all(workers).await?.concat();
-        for (digest, length) in failed_tables.into_iter().chain(queue.take()) {
+        if let Some(cause) = queue.replaced_file.get() {
+            return Err(anyhow!(cause).context(SourceFailure(self.source.group)));
+        }
+        for (digest, length) in failed_tables.into_iter().chain(queue.tables.take()) {
             self.copy_from_any_member(digest, length).await?;
+            release_table(digest);
         }
         Ok(())
     }
@@ -66,20 +95,25 @@ impl<C: ClusterAccess> FileCopy<'_, C> {
     async fn run_worker(
         &self,
         rotation: usize,
-        queue: &RefCell<VecDeque<(Digest, u64)>>,
+        queue: &TableQueue,
+        release_table: &impl Fn(Digest),
     ) -> Result<Vec<(Digest, u64)>> {
         let (mut failed_tables, mut failure_count) = (Vec::new(), 0);
-        let take_table = || queue.borrow_mut().pop_front();
         while failure_count < MAX_FAILURE_COUNT
-            && let Some((digest, length)) = take_table()
+            && let Some((digest, length)) = queue.take_table()
         {
             let _permit = self.destination.file_permits.acquire().await?;
-            if let Ok(file) = self.fetch_file(rotation, digest, length).await {
-                self.destination.write_file(digest, file.get_bytes().clone()).await?;
-                failure_count = 0;
-            } else {
-                failed_tables.push((digest, length));
-                failure_count += 1;
+            match self.fetch_file(rotation, digest, length).await {
+                Ok(file) => {
+                    self.destination.write_file(digest, file.get_bytes().clone()).await?;
+                    release_table(digest);
+                    failure_count = 0;
+                }
+                Err(error) => {
+                    queue.replaced_file.update(|known| known.or(error.downcast_ref().copied()));
+                    failed_tables.push((digest, length));
+                    failure_count += 1;
+                }
             }
         }
         Ok(failed_tables)
@@ -92,10 +126,39 @@ impl<C: ClusterAccess> FileCopy<'_, C> {
         self.destination.write_file(digest, file.get_bytes().clone()).await.map(|()| file)
     }
 
+    /// Reads a part that exists in the file from any member but the one at `rotation`, and returns it with that member.
+    async fn read_from_other_members(&self, rotation: usize, digest: Digest, offset: u64) -> Result<(usize, Bytes)> {
+        let (source, mut errors) = (self.source, Vec::new());
+        let mut rotations = Vec::from_iter(rotation + 1..rotation + source.member_count);
+        rotations.sort_by_key(|rotation| PinRank::new(digest, rotation % source.member_count, source.member_count));
+        for rotation in rotations {
+            let replica = source.get_replica(rotation);
+            // The rate has been charged for the empty answer.
+            match source.cluster.run_command(replica, BackupCommand::ReadFile { digest, offset }).await {
+                Ok(part) if part.is_empty() => {}
+                Ok(part) => return Ok((rotation, part)),
+                Err(cause) => errors.push(cause.context(format!("it lacks state file {digest}, and {replica} fails"))),
+            }
+        }
+        // Up to f members may never answer.
+        Err(errors.into_iter().nth((source.member_count - 1) / 3).unwrap_or_else(|| ReplacedFile(digest).into()))
+    }
+
+    /// Fetches a file from the member at `rotation`, or from others if that one lacks it.
     async fn fetch_file(&self, rotation: usize, digest: Digest, min_length: u64) -> Result<StateFile> {
-        let read_part = |offset: u64| {
-            let expected_bytes = min_length.saturating_sub(offset).min(BACKUP_PART_BYTES as u64);
-            self.source.run_command(rotation, BackupCommand::ReadFile { digest, offset }, expected_bytes)
+        let holder_rotation = Cell::new(rotation);
+        let read_part = async |offset: u64| {
+            let (rotation, expected_bytes) =
+                (holder_rotation.get(), min_length.saturating_sub(offset).min(BACKUP_PART_BYTES as u64));
+            let part =
+                self.source.run_command(rotation, BackupCommand::ReadFile { digest, offset }, expected_bytes).await?;
+            // Beyond `min_length`, an empty part can be the end of the file.
+            if !part.is_empty() || offset > min_length {
+                return Ok(part);
+            }
+            let (rotation, part) = self.read_from_other_members(rotation, digest, offset).await?;
+            holder_rotation.set(rotation);
+            anyhow::Ok(part)
         };
         let mut parts =
             stream::iter((0..=min_length).step_by(BACKUP_PART_BYTES)).map(read_part).buffered(PART_CONCURRENCY);

@@ -13,6 +13,7 @@ mod file_copy;
 mod index;
 mod lock;
 mod log_copy;
+mod pin_release;
 mod progress;
 mod prune;
 mod restore;

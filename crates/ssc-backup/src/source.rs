@@ -1,6 +1,6 @@
 //! The members of one group as a source of data, at a bounded rate.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ssc_crypto::RegistryHistory;
 use ssc_types::{
-    BackupCommand, BrokenStream, Bytes, GroupId, Header, HeaderSummary, MemberIndex, MonotonicTime, ReplicaId,
+    BackupCommand, BrokenStream, Bytes, Digest, GroupId, Header, HeaderSummary, MemberIndex, MonotonicTime, ReplicaId,
 };
 
 /// A connection to a cluster with a backup key, and a clock.
@@ -63,6 +63,10 @@ pub(crate) struct GroupSource<'a, C> {
     pub member_count: usize,
     /// It is set for an added group that has never started. The backup then has its empty state, and asks no member.
     pub genesis_header: Option<Header>,
+    /// The files of the pinned checkpoint that the store has, in the order of their release.
+    pub released_files: RefCell<Vec<Digest>>,
+    /// The size of the tables that the store lacked when their copy began.
+    pub missing_bytes: Cell<Option<u64>>,
     max_bytes_per_s: NonZeroU64,
     /// When the rate allows the next request.
     next_request_time: Cell<MonotonicTime>,
@@ -70,7 +74,16 @@ pub(crate) struct GroupSource<'a, C> {
 
 impl<'a, C: ClusterAccess> GroupSource<'a, C> {
     pub fn new(cluster: &'a C, group: GroupId, member_count: usize, max_bytes_per_s: NonZeroU64) -> Self {
-        Self { cluster, group, member_count, genesis_header: None, max_bytes_per_s, next_request_time: Cell::default() }
+        Self {
+            cluster,
+            group,
+            member_count,
+            genesis_header: None,
+            released_files: RefCell::default(),
+            missing_bytes: Cell::default(),
+            max_bytes_per_s,
+            next_request_time: Cell::default(),
+        }
     }
 
     /// Returns the member at `rotation` modulo their number.

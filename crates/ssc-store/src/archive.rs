@@ -1,6 +1,6 @@
 //! The files of a checkpoint as whole values, which a backup reads and a restore writes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -37,12 +37,17 @@ impl StateFile {
     }
 
     /// Returns the digest of each distinct table of checkpoint `id`, whose manifest this is, and a length that the file exceeds.
-    /// The newest tables, which merges delete soonest, come first.
+    /// They have the order in which merges replace them: newer levels first, the inputs of a merge before its output, and by key.
     pub fn list_tables(&self, id: CheckpointId) -> Result<Vec<(Digest, u64)>, StoreError> {
         let Checkpoint { manifest, .. } = Checkpoint::decode(id, &self.bytes[..self.content_length])?;
         // Two runs can have a table with the same content.
         let mut digests = BTreeSet::new();
-        let tables = manifest.iter_tables().rev().filter(|table| digests.insert(table.digest));
+        let tables = manifest.levels.iter().flat_map(|level| {
+            let mut inputs = Vec::from_iter(level.merge.iter().flat_map(|merge| &merge.inputs).flatten());
+            inputs.sort_by_key(|table| &table.last_key);
+            inputs.into_iter().chain(&level.run)
+        });
+        let tables = tables.filter(|table| digests.insert(table.digest));
         Ok(tables.map(|table| (table.digest, table.get_length())).collect())
     }
 
@@ -71,18 +76,6 @@ impl OpenStateFile {
     /// Opens the file with `digest`.
     pub fn open(file_system: Arc<dyn FileSystem>, digest: Digest) -> Result<Self, StoreError> {
         Directory(file_system).open_file(&format_blob_name(digest))?.map(Self).ok_or(StoreError::CorruptFile(digest))
-    }
-
-    /// Opens up to `max_count` files of checkpoint `id`: its manifest, and the newest tables, which merges delete soonest.
-    pub fn open_checkpoint(
-        file_system: Arc<dyn FileSystem>,
-        id: CheckpointId,
-        max_count: usize,
-    ) -> Result<BTreeMap<Digest, Self>, StoreError> {
-        let checkpoint = Checkpoint::read(&Directory(file_system.clone()), id)?;
-        let tables = checkpoint.manifest.iter_tables().rev().map(|table| table.digest);
-        let digests = [id.root].into_iter().chain(tables).filter(|_| id.height > 0).take(max_count);
-        digests.map(|digest| Ok((digest, Self::open(file_system.clone(), digest)?))).collect()
     }
 
     /// Returns up to `max_length` bytes from `offset`, unverified. It returns none if the disk has lost them.

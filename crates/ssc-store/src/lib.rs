@@ -29,7 +29,7 @@ pub use log::{
 };
 pub use sync::{BlobPart, ServeJob, StateSync, SyncJob, SyncJobResult, SyncRequest, SyncResponse, SyncSettings};
 pub use tree::{
-    BlockInfo, BlockSummary, CheckpointBacklog, RecordedWrite, SizeScale, StateEntry, StateTree, TreeJob,
-    TreeJobResult, TreeSettings, TreeStatistics, WRITE_SET_KIND, WriteApplier, WriteSet, estimate_headroom_bytes,
-    read_state_file,
+    BlockInfo, BlockSummary, CheckpointBacklog, MAX_PIN_COUNT, PinCommand, RecordedWrite, SizeScale, StateEntry,
+    StateTree, TreeJob, TreeJobResult, TreeSettings, TreeStatistics, WRITE_SET_KIND, WriteApplier, WriteSet,
+    estimate_headroom_bytes, read_state_file,
 };

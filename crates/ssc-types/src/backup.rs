@@ -1,22 +1,28 @@
 //! How a backup reads a replica, and how a restored cluster names its backup.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{CheckpointId, Digest, Group, Height, PublicKey, Registry, Timestamp};
 
 /// The size of the parts in which a backup reads a file.
 pub const BACKUP_PART_BYTES: usize = 512 << 10;
+/// The maximum number of digests in [`BackupCommand::ReleaseFiles`].
+pub const MAX_RELEASE_DIGEST_COUNT: usize = 1024;
+/// How long a pin lasts after its start or the last [`BackupCommand::ReleaseFiles`].
+pub const PIN_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A read of the data of one replica. It is answered with [`crate::AdminReply::Data`], which is not trusted.
 ///
 /// The answers to these commands keep their order, but those to other admin commands can overtake them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BackupCommand {
-    /// Keeps the files of the newest named checkpoint readable. The data is an encoded certificate that names it.
+    /// Keeps the files of the newest named checkpoint and the log after it readable. The data is an encoded certificate that names it.
     PinCheckpoint,
     /// Ends a pin before its timeout.
     ReleaseCheckpoint(CheckpointId),
-    /// Reads [`BACKUP_PART_BYTES`] of a state file, or fewer at its end.
+    /// Reads [`BACKUP_PART_BYTES`] of a state file, or fewer at its end. The data is empty if the replica lacks the file.
     ReadFile {
         /// The digest of the file.
         digest: Digest,
@@ -30,6 +36,34 @@ pub enum BackupCommand {
         /// The number of its batches to omit. An answer can end within the batches of a large block.
         skipped_batch_count: usize,
     },
+    /// Keeps the files of a checkpoint that another member has named in its answer to [`Self::PinCheckpoint`].
+    PinFiles(CheckpointId),
+    /// Renews a pin, and lets the replica delete some of its files.
+    ReleaseFiles {
+        /// The pinned checkpoint.
+        checkpoint: CheckpointId,
+        /// The files that the backup no longer needs.
+        digests: Vec<Digest>,
+    },
+}
+
+/// The order in which a member keeps the replaced files of a pin. It keeps those with the lowest ranks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PinRank {
+    /// The number of members that precede this one as holders of the file.
+    pub distance: usize,
+    /// Adjacent members use opposite orders, so that one keeps first what the other drops first.
+    order: u32,
+}
+
+impl PinRank {
+    /// Returns the rank of the file with `digest` at `member_index` in a group of `member_count`.
+    pub fn new(digest: Digest, member_index: usize, member_count: usize) -> Self {
+        let [first, second, order @ ..] = *digest.0.first_chunk::<6>().expect("a digest has 32 bytes");
+        let distance = (usize::from(u16::from_le_bytes([first, second])) + member_index) % member_count;
+        let order = u32::from_le_bytes(order);
+        Self { distance, order: if distance.is_multiple_of(2) { order } else { !order } }
+    }
 }
 
 /// The backup from which a cluster was restored.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ssc_execution::{CompileResult, ExecutedBlock, ExecutionError, Executor, ExecutorStatus};
-use ssc_store::{CheckpointBacklog, StoreError, SyncRequest, TreeJobResult};
+use ssc_store::{CheckpointBacklog, PinCommand, StoreError, SyncRequest, TreeJobResult};
 use ssc_types::{Header, Height, MemberIndex, MonotonicTime, Now, QueueStatus, ServiceLoad, StateRead, StreamStatus};
 
 use super::job::{ExecutionJob, ExecutionRequest, ExecutionResult};
@@ -18,6 +18,7 @@ pub(crate) enum Command {
     Commit(Box<Header>),
     InstallModule(CompileResult),
     FinishTreeJob(TreeJobResult),
+    ChangePins(PinCommand),
 }
 
 /// Keeps files or the log for a peer that syncs.
@@ -73,7 +74,7 @@ impl BackgroundStatus {
 pub(crate) struct ExecutorHandle {
     /// `None` while a job owns it.
     executor: Option<Box<Executor>>,
-    /// At most one per uncommitted block and per background job.
+    /// At most one per uncommitted block and per background job, and the pin commands, which their sender bounds.
     commands: Vec<Command>,
     /// The newest lease of each peer that the executor has yet to get.
     leases: BTreeMap<MemberIndex, (MonotonicTime, SyncLease)>,
@@ -128,6 +129,10 @@ impl ExecutorHandle {
         self.commands.push(command);
     }
 
+    pub fn count_pin_commands(&self) -> usize {
+        self.commands.iter().filter(|command| matches!(command, Command::ChangePins(_))).count()
+    }
+
     pub fn renew_lease(&mut self, now: MonotonicTime, peer: MemberIndex, lease: SyncLease) {
         self.leases.insert(peer, (now, lease));
     }
@@ -145,6 +150,7 @@ impl ExecutorHandle {
             match command {
                 Command::Commit(header) => executor.commit_block(&header),
                 Command::InstallModule(result) => executor.handle_compile_result(result),
+                Command::ChangePins(command) => executor.get_tree_mut().run_pin_command(command),
                 Command::FinishTreeJob(result) => {
                     executor.get_tree_mut().handle_job_result(result)?;
                     self.background_status = BackgroundStatus::new(executor);

@@ -1,21 +1,25 @@
 //! Serves checkpoints and the log to a backup. Nothing here is replicated, and no block waits for it.
 
+use ssc_store::PinCommand;
 use ssc_types::{
-    AdminError, BackupCommand, Bytes, Certificate, Height, MAX_FRAME_BYTES, Now, PublicKey, ServerMessage, codec,
+    AdminError, BackupCommand, Bytes, Certificate, CheckpointId, Height, MAX_FRAME_BYTES, MAX_RELEASE_DIGEST_COUNT,
+    Now, PublicKey, ServerMessage, codec,
 };
 
 use super::Replica;
 use crate::action::{ClientId, Work};
-use crate::backup_pins::{BackupJob, BackupResult, BackupTask, MAX_PIN_COUNT, describe_error};
+use crate::backup_pins::{BackupJob, BackupResult, BackupTask, describe_error};
+use crate::pipeline::Command;
 
 /// The maximum number of commands in progress.
 const MAX_JOB_COUNT: usize = 32;
+/// The maximum number of pin commands that wait for the end of a block. Further ones are dropped.
+const MAX_QUEUED_PIN_COMMAND_COUNT: usize = 256;
 /// The log is read on the thread of consensus, so an answer ends at this size, or after this many blocks.
 const FULL_LOG_ANSWER_BYTES: usize = ssc_types::BACKUP_PART_BYTES / 2;
 const MAX_LOG_ANSWER_BLOCK_COUNT: usize = 256;
 /// A pin keeps the log of one checkpoint, and this multiple of what the log retains for lagging members.
 const PINNED_LOG_FACTOR: u64 = 4;
-const MIN_PINNED_FILE_COUNT: usize = 32;
 const MIN_LOG_RETENTION_BYTES: u64 = 4 << 20;
 
 impl Replica {
@@ -45,26 +49,48 @@ impl Replica {
         command: BackupCommand,
     ) -> Result<BackupTask, AdminError> {
         Ok(match command {
-            BackupCommand::PinCheckpoint => BackupTask::Pin {
-                client,
-                certificate: Box::new(self.read_applied_certificate()?),
-                // The pins together take half as many descriptors as the state tree.
-                max_file_count: (self.config.settings.tree.max_open_files / (2 * MAX_PIN_COUNT))
-                    .max(MIN_PINNED_FILE_COUNT),
-            },
-            BackupCommand::ReleaseCheckpoint(checkpoint) => {
-                self.backup_pins.expire_pin(checkpoint);
+            BackupCommand::PinCheckpoint => {
+                let certificate = self.read_applied_certificate()?;
+                self.backup_pins.insert_pin(now.monotonic, certificate.header.checkpoint);
+                self.pin_files(now, certificate.header.checkpoint);
+                BackupTask::Answer(client, Ok(codec::encode(&certificate)))
+            }
+            BackupCommand::PinFiles(checkpoint) => {
+                self.pin_files(now, checkpoint);
                 BackupTask::Answer(client, Ok(Bytes::new()))
             }
-            BackupCommand::ReadFile { digest, offset } => {
-                let pinned_file = self.backup_pins.find_file(now.monotonic, digest);
-                BackupTask::ReadFile { client, digest, offset, pinned_file }
+            BackupCommand::ReleaseFiles { digests, .. } if digests.len() > MAX_RELEASE_DIGEST_COUNT => {
+                return Err(AdminError::Failed(format!("a release has more than {MAX_RELEASE_DIGEST_COUNT} digests")));
             }
+            BackupCommand::ReleaseFiles { checkpoint, digests } => {
+                self.change_pins(PinCommand::ReleaseFiles { now: now.monotonic, height: checkpoint.height, digests });
+                BackupTask::Answer(client, Ok(Bytes::new()))
+            }
+            BackupCommand::ReleaseCheckpoint(checkpoint) => {
+                self.backup_pins.remove_pin(checkpoint);
+                self.change_pins(PinCommand::ReleaseCheckpoint(checkpoint.height));
+                BackupTask::Answer(client, Ok(Bytes::new()))
+            }
+            BackupCommand::ReadFile { digest, offset } => BackupTask::ReadFile { client, digest, offset },
             BackupCommand::ReadLog { start_height, skipped_batch_count } => {
                 self.backup_pins.renew_log(now.monotonic);
                 BackupTask::Answer(client, self.read_log_range(start_height, skipped_batch_count))
             }
         })
+    }
+
+    fn pin_files(&mut self, now: Now, CheckpointId { height, .. }: CheckpointId) {
+        let (member_index, member_count) = (self.config.id.member.into(), self.config.get_group().members.len());
+        self.change_pins(PinCommand::Pin { now: now.monotonic, height, member_index, member_count });
+    }
+
+    /// A replica without an open state keeps no files for backups.
+    pub(super) fn change_pins(&mut self, command: PinCommand) {
+        if let Some(pipeline) = self.state.get_pipeline_mut()
+            && pipeline.executor.count_pin_commands() < MAX_QUEUED_PIN_COMMAND_COUNT
+        {
+            pipeline.executor.send_command(Command::ChangePins(command));
+        }
     }
 
     fn read_applied_certificate(&self) -> Result<Certificate, AdminError> {
@@ -104,25 +130,18 @@ impl Replica {
         self.outbox.run_job(Work::Backup(BackupJob { file_system: self.file_system.clone(), task }));
     }
 
-    pub(super) fn handle_backup_result(&mut self, now: Now, result: BackupResult) {
+    pub(super) fn handle_backup_result(&mut self, result: BackupResult) {
         self.backup_pins.job_count -= 1;
-        self.outbox.actions.extend(result.answer);
-        if let Some(pin) = result.pin {
-            self.backup_pins.insert_pin(now.monotonic, pin);
-        }
+        self.outbox.actions.push_back(result.0);
     }
 
-    /// A pin keeps the space of deleted files, so it ends before the disk is full.
+    /// A pin stops keeping the log before the disk is full.
     pub(super) fn close_ended_pins(&mut self, now: Now) {
+        self.backup_pins.remove_ended_pins(now.monotonic, self.disk_monitor.is_space_short());
         if !self.backup_pins.is_empty() {
             let retention_bytes = self.compute_log_retention_bytes(now, 0).max(MIN_LOG_RETENTION_BYTES);
             let max_bytes = PINNED_LOG_FACTOR * retention_bytes + self.config.registry.limits.flush_log_bytes;
             self.backup_pins.release_large_logs(now.monotonic, |height| self.log.exceeds_size_above(height, max_bytes));
-        }
-        while !self.backup_pins.is_empty()
-            && let Some(pin) = self.backup_pins.poll_ended_pin(now.monotonic, self.disk_monitor.is_space_short())
-        {
-            self.start_backup_job(BackupTask::Close(pin));
         }
     }
 }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use ssc_execution::{DiskReport, Payload, UNLIMITED_CAPACITY_BYTES};
-use ssc_store::{DiskSpace, SizeScale};
+use ssc_store::{DiskSpace, PinCommand, SizeScale};
 use ssc_types::{Height, MonotonicTime, Now};
 
 use super::Replica;
@@ -44,6 +44,15 @@ impl DiskMonitor {
     /// Returns whether the capacity exceeds the required space by less than a sixteenth.
     pub fn is_space_short(&self) -> bool {
         self.measurement.is_some_and(|space| space.capacity_bytes < space.required_bytes + space.required_bytes / 16)
+    }
+
+    /// Returns half of the capacity beyond the required space, or the whole deficit as a negative value. The other half covers
+    /// the growth until the next measurement.
+    fn compute_spare_bytes(&self) -> i64 {
+        let surplus_bytes = self.measurement.map_or(0, |space| {
+            i64::try_from(space.capacity_bytes).unwrap_or(i64::MAX).saturating_sub_unsigned(space.required_bytes)
+        });
+        surplus_bytes.min(surplus_bytes / 2)
     }
 }
 
@@ -106,10 +115,12 @@ impl Replica {
             Ok(None) => UNLIMITED_CAPACITY_BYTES,
             Err(error) => {
                 monitor.measurement = None;
+                self.change_pins(PinCommand::SetSpareBytes(0));
                 return tracing::warn!("cannot measure the space of the data directory: {error}");
             }
         };
         (monitor.measurement, monitor.is_report_pending) = (Some(Measurement { required_bytes, capacity_bytes }), true);
+        self.change_pins(PinCommand::SetSpareBytes(self.disk_monitor.compute_spare_bytes()));
     }
 
     fn report_capacity(&mut self, now: Now) {

@@ -30,7 +30,7 @@ impl Replica {
                 self.clients.reply_job_count -= 1;
                 return self.outbox.actions.extend(actions);
             }
-            WorkResult::Backup(result) => return self.handle_backup_result(now, result),
+            WorkResult::Backup(result) => return self.handle_backup_result(result),
             WorkResult::Sync(result) => self.handle_sync_result(now, result),
             WorkResult::MeasureDisk(required_bytes, space) => {
                 self.handle_disk_measurement(now, required_bytes, space);

@@ -174,11 +174,11 @@ impl Simulation {
                     *call = Call::Finished(Ok(codec::encode(&status.broken_streams)), time);
                 }
             }
-            Call::Command(replica, command) => {
+            Call::Command(replica, ref command) => {
                 let process = self.draw_process(history, replica);
                 self.backup_answers.command_count += 1;
                 let client = ClientId(FIRST_CLIENT_ID + self.backup_answers.command_count);
-                self.push_input(process, Input::BackupCommand(client, command));
+                self.push_input(process, Input::BackupCommand(client, command.clone()));
                 *call = Call::Running { process, client };
             }
             Call::Running { process, client } if let Some(message) = self.backup_answers.messages.remove(&client) => {

@@ -166,28 +166,33 @@ impl Checkpointer {
         }
         let id = Some(self.certified).filter(|certified| *certified > self.durable);
         let is_seal_interrupted = self.frozen.as_ref().is_some_and(|frozen| frozen.is_seal_interrupted);
-        let task = if !is_seal_interrupted && (id.is_some() || self.retention.has_ended_lease) {
-            Task::Publish { id, live_blobs: self.retention.collect_live_blobs(self.certified.height) }
-        } else {
-            let frozen = self.frozen.as_mut()?;
-            let (flush, annotation) = (frozen.flush.get_result()?, frozen.annotation.clone()?);
-            if !self.steps.values().all(|step| step.get_result().is_some()) || !frozen.seal.try_start() {
-                return None;
-            }
-            let steps = self.steps.values().filter_map(Progress::get_result).cloned().collect();
-            Task::Seal(Box::new(Seal {
-                chain: frozen.chain,
-                forecast: frozen.forecast,
-                annotation,
-                log_bytes: frozen.log_bytes,
-                is_space_exhausted: frozen.is_space_exhausted,
-                entry_count: frozen.memtable.count_entries() as u64,
-                flush: flush.clone(),
-                steps,
-            }))
-        };
-        self.is_exclusive_job_in_flight = true;
-        Some(task)
+        let is_publish_due = !is_seal_interrupted && (id.is_some() || self.retention.has_ended_lease);
+        // A backup releases files at any rate, so their deletion must not precede a seal.
+        let task = (!is_publish_due).then(|| self.poll_seal()).flatten().or_else(|| {
+            (is_publish_due || (!is_seal_interrupted && self.retention.pins.has_obsolete_files()))
+                .then(|| Task::Publish { id, live_blobs: self.retention.collect_live_blobs(self.certified.height) })
+        });
+        self.is_exclusive_job_in_flight = task.is_some();
+        task
+    }
+
+    fn poll_seal(&mut self) -> Option<Task> {
+        let frozen = self.frozen.as_mut()?;
+        let (flush, annotation) = (frozen.flush.get_result()?, frozen.annotation.clone()?);
+        if !self.steps.values().all(|step| step.get_result().is_some()) || !frozen.seal.try_start() {
+            return None;
+        }
+        let steps = self.steps.values().filter_map(Progress::get_result).cloned().collect();
+        Some(Task::Seal(Box::new(Seal {
+            chain: frozen.chain,
+            forecast: frozen.forecast,
+            annotation,
+            log_bytes: frozen.log_bytes,
+            is_space_exhausted: frozen.is_space_exhausted,
+            entry_count: frozen.memtable.count_entries() as u64,
+            flush: flush.clone(),
+            steps,
+        })))
     }
 
     fn get_frozen_mut(&mut self) -> &mut Frozen {

@@ -24,6 +24,7 @@ mod memtable;
 mod merging_cursor;
 mod migration;
 mod partition;
+mod pins;
 mod plan;
 mod record_arena;
 mod record_index;
@@ -50,6 +51,7 @@ pub use job::{TreeJob, TreeJobResult};
 use memtable::Memtable;
 pub use migration::{StateEntry, read_state_file};
 use parking_lot::RwLock;
+pub use pins::{MAX_PIN_COUNT, PinCommand};
 use retention::Retention;
 use schedule::Schedule;
 pub use size_scale::SizeScale;
@@ -456,7 +458,12 @@ impl StateTree {
         self.checkpointer.retention.lease_log(now, peer, height);
     }
 
-    /// Expires leases, and returns the height above which the log must keep all blocks, for a restart and for
+    /// Changes the files that stay for backups.
+    pub fn run_pin_command(&mut self, command: PinCommand) {
+        self.checkpointer.retention.pins.run_command(command);
+    }
+
+    /// Expires leases and pins, and returns the height above which the log must keep all blocks, for a restart and for
     /// syncing peers. It is never above the durable checkpoint.
     pub fn get_log_retention_height(&mut self, now: MonotonicTime) -> Height {
         self.checkpointer.retention.get_oldest_height(now).min(self.checkpointer.durable.height)

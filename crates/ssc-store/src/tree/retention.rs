@@ -2,13 +2,14 @@
 //!
 //! All leases together pin at most a fixed number of bytes plus a fraction of the state, whatever the peers do. The
 //! budget goes first to what a peer cannot compute itself: the log, the manifests and the flushed tables, newest first.
-//! The rest goes to the outputs of merges.
+//! The rest goes to the outputs of merges, and what then remains to the [`Pins`] of backups.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ssc_types::{Digest, Height, MemberIndex, MonotonicTime, codec};
 
+use super::pins::Pins;
 use crate::SizeScale;
 use crate::checkpoint::Checkpoint;
 
@@ -28,6 +29,8 @@ struct Blob {
     length: u64,
     /// For a manifest or a flushed table, the height of the checkpoint that added it.
     origin_height: Option<Height>,
+    /// The height of the first known checkpoint that has it.
+    first_height: Height,
 }
 
 /// What a checkpoint needs beyond its successor.
@@ -48,6 +51,7 @@ pub(super) struct Retention {
     /// Oldest first.
     superseded: VecDeque<Superseded>,
     leases: BTreeMap<MemberIndex, Lease>,
+    pub pins: Pins,
     /// A lease has ended since [`Self::collect_live_blobs`] was called.
     pub has_ended_lease: bool,
 }
@@ -66,7 +70,8 @@ impl Retention {
             manifest.get_flushed_tables().iter().map(|table| (table.digest, table.get_length(), Some(id.height)));
         let tables = manifest.iter_tables().map(|table| (table.digest, table.get_length(), None));
         for (digest, length, origin_height) in flushed.chain(tables).chain([root]) {
-            self.newest_blobs.entry(digest).or_insert(blobs.remove(&digest).unwrap_or(Blob { length, origin_height }));
+            let blob = blobs.remove(&digest).unwrap_or(Blob { length, origin_height, first_height: id.height });
+            self.newest_blobs.entry(digest).or_insert(blob);
         }
         let height = std::mem::replace(&mut self.newest_height, id.height);
         // A predecessor leaves at least its manifest.
@@ -75,7 +80,7 @@ impl Retention {
         }
     }
 
-    /// Forgets what neither a restart at `durable_height` nor a lease within the budget needs, and returns the blobs
+    /// Forgets what neither a restart at `durable_height` nor a lease or a pin within the budget needs, and returns the blobs
     /// that must stay. The predecessor of the durable checkpoint counts as leased, for a sync that is starting.
     pub fn collect_live_blobs(&mut self, durable_height: Height) -> BTreeSet<Digest> {
         self.has_ended_lease = false;
@@ -85,6 +90,12 @@ impl Retention {
         let file_leases = self.leases.values().filter(|lease| lease.needs_files);
         let file_height = file_leases.map(|lease| lease.height).fold(Height::MAX, Ord::min);
         let is_essential = |blob: &Blob| blob.origin_height >= Some(file_height.min(predecessor_height));
+
+        for Superseded { height, blobs, .. } in self.superseded.range(..old_count) {
+            for (digest, blob) in blobs {
+                self.pins.add_replaced_file(*digest, blob.length, blob.first_height..=*height);
+            }
+        }
 
         let table_bytes: u64 = self.newest_blobs.values().map(|blob| blob.length).sum();
         let mut budget_bytes = self.size_scale.scale_bytes(self.lease_bytes) + table_bytes / LEASED_TABLE_DIVISOR;
@@ -99,7 +110,10 @@ impl Retention {
         for Superseded { height, blobs, .. } in self.superseded.range_mut(..kept_count) {
             blobs.retain(|_, blob| is_essential(blob) || (*height >= file_height && try_charge(blob.length)));
         }
-        self.superseded.iter().flat_map(|old| old.blobs.keys()).chain(self.newest_blobs.keys()).copied().collect()
+        let mut live_blobs =
+            self.superseded.iter().flat_map(|old| old.blobs.keys()).chain(self.newest_blobs.keys()).copied().collect();
+        self.pins.select_files(&mut live_blobs, budget_bytes);
+        live_blobs
     }
 
     /// Replaces the lease of `peer` by one of the checkpoints from `height` on.
@@ -113,8 +127,9 @@ impl Retention {
         self.leases.entry(peer).and_modify(|lease| *lease = renewed);
     }
 
-    /// Drops the expired leases, and returns the height of the oldest retained checkpoint.
+    /// Drops the expired leases and pins, and returns the height of the oldest retained checkpoint.
     pub fn get_oldest_height(&mut self, now: MonotonicTime) -> Height {
+        self.pins.remove_expired_pins(now);
         let expired_count = self.leases.extract_if(.., |_, lease| now >= lease.expiry).count();
         self.has_ended_lease |= expired_count > 0 && !self.superseded.is_empty();
         self.superseded.front().map_or(self.newest_height, |old| old.height)

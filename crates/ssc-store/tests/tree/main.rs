@@ -6,6 +6,7 @@ mod growth;
 mod harness;
 mod network;
 mod pacing;
+mod pins;
 mod schedule;
 mod space;
 mod sync;

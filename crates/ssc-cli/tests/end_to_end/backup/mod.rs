@@ -248,13 +248,14 @@ fn pin_keeps_its_checkpoint_and_its_log_until_it_is_released() {
         BackupCommand::ReadFile { digest: checkpoint.root, offset: 0 },
         BackupCommand::ReadLog { start_height: checkpoint.height + 1, skipped_batch_count: 0 },
     ];
+    let is_readable = |read: &BackupCommand| run_command(read.clone()).is_ok_and(|data| !data.is_empty());
     // The log stays only while it is read.
     for _ in 0..12 {
         log_megabytes(10);
-        assert_eq!(reads.map(|read| run_command(read).is_ok()), [true; 2]);
+        assert_eq!(reads.each_ref().map(is_readable), [true; 2]);
     }
     run_command(BackupCommand::ReleaseCheckpoint(checkpoint)).unwrap();
-    wait_until("the files and the log are gone", || reads.iter().all(|read| run_command(*read).is_err()));
+    wait_until("the files and the log are gone", || !reads.iter().any(is_readable));
 }
 
 #[test]
@@ -368,7 +369,7 @@ fn pin_keeps_a_bounded_log() {
     let call = build_call(&service.name, "get_count", &(serde_bytes::ByteBuf::from(vec![0; 1_000_000]),)).unwrap();
     let logged_megabytes = (0..400).find(|_| {
         runtime.block_on(client.query(None, call.clone())).unwrap();
-        run_command(read_log).is_err_and(|error| error.to_string().contains("has been trimmed"))
+        run_command(read_log.clone()).is_err_and(|error| error.to_string().contains("has been trimmed"))
     });
     // Without the pin the log would keep 32 MiB, and less on a small disk.
     assert!(logged_megabytes.is_some_and(|count| count > 16), "{logged_megabytes:?}");
