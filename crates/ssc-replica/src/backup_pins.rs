@@ -60,9 +60,9 @@ impl BackupPins {
         }
     }
 
-    /// Removes all pins if no backup reads the log, or if `is_disk_short`.
-    pub fn remove_ended_pins(&mut self, now: MonotonicTime, is_disk_short: bool) {
-        if is_disk_short || now >= self.log_expiry {
+    /// Removes all pins if no backup reads the log.
+    pub fn remove_ended_pins(&mut self, now: MonotonicTime) {
+        if now >= self.log_expiry {
             self.pins.clear();
         }
     }

@@ -18,15 +18,14 @@ struct SmallDiskCluster {
 }
 
 impl SmallDiskCluster {
-    fn create() -> Self {
+    fn create(member_count: usize, limits: Limits) -> Self {
         let status = Command::new("unshare").args(["-rm", "true"]).status();
         assert!(
             status.is_ok_and(|status| status.success()),
             "this test needs user namespaces, and `unshare -rm` fails"
         );
         let cluster = Cluster::prepare();
-        let limits = Limits { flush_bytes: 1 << 20, ..Limits::default() };
-        cluster.create_directory(&[4], limits);
+        cluster.create_directory(&[member_count], limits);
         let mut command = build_command("unshare", &cluster.get_path(""));
         let mut namespace_holder = Process::spawn(command.args(["-rm", "sh", "-c", MOUNT_SCRIPT]));
         assert_eq!(namespace_holder.take_stdout().lines().next().unwrap().unwrap(), "mounted");
@@ -53,7 +52,7 @@ impl SmallDiskCluster {
 
 #[test]
 fn replicas_on_one_small_file_system_refuse_growth_and_wait_when_it_is_full() {
-    let fixture = SmallDiskCluster::create();
+    let fixture = SmallDiskCluster::create(4, Limits { flush_bytes: 1 << 20, ..Limits::default() });
     let (cluster, replicas) = (&fixture.cluster, fixture.start_replicas());
     fixture.wait_for_phase("serving");
     let [large, small] = ["large", "small"].map(|name| cluster.deploy(name, 0, TEST_MODULE));
@@ -81,4 +80,14 @@ fn replicas_on_one_small_file_system_refuse_growth_and_wait_when_it_is_full() {
     assert_eq!(fixture.spawn_process("mount", "-o remount,size=56m .ssc/data").wait_for_exit().exit_code, Some(0));
     fixture.wait_for_phase("serving");
     assert_eq!(small.list_lines(), ["first"]);
+}
+
+#[test]
+fn pinned_log_takes_only_a_part_of_the_spare_space() {
+    let fixture = SmallDiskCluster::create(1, Limits::default());
+    assert_eq!(fixture.spawn_process("mount", "-o remount,size=80m .ssc/data").wait_for_exit().exit_code, Some(0));
+    let _replica = fixture.spawn_process(SSC, "node run --cluster .ssc/cluster.toml --replica 0.0");
+    fixture.wait_for_phase("serving");
+    let logged_megabytes = crate::backup::measure_pinned_log_megabytes(&fixture.cluster);
+    assert!(logged_megabytes.is_some_and(|count| count < 45), "{logged_megabytes:?}");
 }

@@ -20,6 +20,8 @@ const FULL_LOG_ANSWER_BYTES: usize = ssc_types::BACKUP_PART_BYTES / 2;
 const MAX_LOG_ANSWER_BLOCK_COUNT: usize = 256;
 /// A pin keeps the log of one checkpoint, and this multiple of what the log retains for lagging members.
 const PINNED_LOG_FACTOR: u64 = 4;
+/// The required disk space covers the log of this many checkpoints. A pin keeps more only in spare space.
+const RESERVED_LOG_CHECKPOINT_COUNT: u64 = 3;
 const MIN_LOG_RETENTION_BYTES: u64 = 4 << 20;
 
 impl Replica {
@@ -137,10 +139,13 @@ impl Replica {
 
     /// A pin stops keeping the log before the disk is full.
     pub(super) fn close_ended_pins(&mut self, now: Now) {
-        self.backup_pins.remove_ended_pins(now.monotonic, self.disk_monitor.is_space_short());
+        self.backup_pins.remove_ended_pins(now.monotonic);
         if !self.backup_pins.is_empty() {
             let retention_bytes = self.compute_log_retention_bytes(now, 0).max(MIN_LOG_RETENTION_BYTES);
-            let max_bytes = PINNED_LOG_FACTOR * retention_bytes + self.config.registry.limits.flush_log_bytes;
+            let flush_log_bytes = self.config.registry.limits.flush_log_bytes;
+            let reserved_bytes = RESERVED_LOG_CHECKPOINT_COUNT * self.compute_size_scale().scale_bytes(flush_log_bytes);
+            let available_bytes = reserved_bytes.saturating_add_signed(self.disk_monitor.compute_spare_bytes() / 2);
+            let max_bytes = available_bytes.min(PINNED_LOG_FACTOR * retention_bytes + flush_log_bytes);
             self.backup_pins.release_large_logs(now.monotonic, |height| self.log.exceeds_size_above(height, max_bytes));
         }
     }

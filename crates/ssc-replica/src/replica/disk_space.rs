@@ -41,14 +41,9 @@ pub(super) struct DiskMonitor {
 }
 
 impl DiskMonitor {
-    /// Returns whether the capacity exceeds the required space by less than a sixteenth.
-    pub fn is_space_short(&self) -> bool {
-        self.measurement.is_some_and(|space| space.capacity_bytes < space.required_bytes + space.required_bytes / 16)
-    }
-
-    /// Returns half of the capacity beyond the required space, or the whole deficit as a negative value. The other half covers
-    /// the growth until the next measurement.
-    fn compute_spare_bytes(&self) -> i64 {
+    /// Returns half of the capacity beyond the required space, or the whole deficit as a negative value. Pinned files take
+    /// up to that much, and the pinned log half as much. The rest covers the growth until the next measurement.
+    pub fn compute_spare_bytes(&self) -> i64 {
         let surplus_bytes = self.measurement.map_or(0, |space| {
             i64::try_from(space.capacity_bytes).unwrap_or(i64::MAX).saturating_sub_unsigned(space.required_bytes)
         });

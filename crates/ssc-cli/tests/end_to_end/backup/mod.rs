@@ -340,9 +340,8 @@ fn pin_takes_a_bounded_number_of_descriptors() {
         (cluster.deploy("service", 0, TEST_MODULE), create_backup_client(&cluster), cluster.load_key());
     let count_entries = |path: &std::path::Path| std::fs::read_dir(path).unwrap().count();
     let call = build_call(&service.name, "append", &("x".repeat(20_000),)).unwrap();
-    for _ in 0..400 {
-        runtime.block_on(client.update(&key, call.clone())).unwrap();
-    }
+    let append_values = || (0..400).for_each(|_| drop(runtime.block_on(client.update(&key, call.clone())).unwrap()));
+    append_values();
     let count_tables = || {
         let entries = std::fs::read_dir(format!("/proc/{}/fd", replica.get_id())).unwrap();
         let paths = entries.filter_map(|entry| std::fs::read_link(entry.ok()?.path()).ok());
@@ -351,26 +350,40 @@ fn pin_takes_a_bounded_number_of_descriptors() {
     wait_until("the replica has 350 tables", || count_entries(&cluster.get_path(".ssc/data/0.0")) > 350);
     let initial_count = count_tables();
     let replica_id = ReplicaId { group: GroupId(0), member: 0 };
-    runtime.block_on(client.run_backup_command(replica_id, BackupCommand::PinCheckpoint)).unwrap();
+    let run_command = |command| runtime.block_on(client.run_backup_command(replica_id, command)).unwrap();
+    let checkpoint =
+        codec::decode::<Certificate>(&run_command(BackupCommand::PinCheckpoint)).unwrap().header.checkpoint;
     assert!(count_tables() < initial_count + 250, "{initial_count} descriptors have become {}", count_tables());
+    append_values();
+    let read_file = |digest| {
+        ssc_store::StateFile::verify(digest, run_command(BackupCommand::ReadFile { digest, offset: 0 })).unwrap()
+    };
+    for (digest, _) in read_file(checkpoint.root).list_tables(checkpoint).unwrap() {
+        read_file(digest);
+    }
     create_backup(&cluster);
     cluster.run_line("backup verify --store store").parse_json(0);
 }
 
-#[test]
-fn pin_keeps_a_bounded_log() {
-    let (cluster, runtime) = (start_cluster(&[1]), create_runtime());
-    let (service, client) = (cluster.deploy("counter", 0, COUNTER_MODULE), create_backup_client(&cluster));
+/// Pins a checkpoint of replica 0.0, and returns how much the group logs until the block after it is trimmed.
+pub fn measure_pinned_log_megabytes(cluster: &Cluster) -> Option<usize> {
+    let runtime = create_runtime();
+    let (service, client) = (cluster.deploy("counter", 0, COUNTER_MODULE), create_backup_client(cluster));
     let run_command =
         |command| runtime.block_on(client.run_backup_command(ReplicaId { group: GroupId(0), member: 0 }, command));
     let certificate: Certificate = codec::decode(&run_command(BackupCommand::PinCheckpoint).unwrap()).unwrap();
     let read_log =
         BackupCommand::ReadLog { start_height: certificate.header.checkpoint.height + 1, skipped_batch_count: 0 };
     let call = build_call(&service.name, "get_count", &(serde_bytes::ByteBuf::from(vec![0; 1_000_000]),)).unwrap();
-    let logged_megabytes = (0..400).find(|_| {
+    (0..400).find(|_| {
         runtime.block_on(client.query(None, call.clone())).unwrap();
         run_command(read_log.clone()).is_err_and(|error| error.to_string().contains("has been trimmed"))
-    });
+    })
+}
+
+#[test]
+fn pin_keeps_a_bounded_log() {
+    let logged_megabytes = measure_pinned_log_megabytes(&start_cluster(&[1]));
     // Without the pin the log would keep 32 MiB, and less on a small disk.
     assert!(logged_megabytes.is_some_and(|count| count > 16), "{logged_megabytes:?}");
 }
