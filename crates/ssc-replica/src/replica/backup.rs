@@ -144,7 +144,7 @@ impl Replica {
             let retention_bytes = self.compute_log_retention_bytes(now, 0).max(MIN_LOG_RETENTION_BYTES);
             let flush_log_bytes = self.config.registry.limits.flush_log_bytes;
             let reserved_bytes = RESERVED_LOG_CHECKPOINT_COUNT * self.compute_size_scale().scale_bytes(flush_log_bytes);
-            let available_bytes = reserved_bytes.saturating_add_signed(self.disk_monitor.compute_spare_bytes() / 2);
+            let available_bytes = reserved_bytes.saturating_add_signed(self.disk_monitor.compute_spare_bytes());
             let max_bytes = available_bytes.min(PINNED_LOG_FACTOR * retention_bytes + flush_log_bytes);
             self.backup_pins.release_large_logs(now.monotonic, |height| self.log.exceeds_size_above(height, max_bytes));
         }

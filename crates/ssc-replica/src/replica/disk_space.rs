@@ -41,13 +41,12 @@ pub(super) struct DiskMonitor {
 }
 
 impl DiskMonitor {
-    /// Returns half of the capacity beyond the required space, or the whole deficit as a negative value. Pinned files take
-    /// up to that much, and the pinned log half as much. The rest covers the growth until the next measurement.
+    /// Returns a quarter of the capacity beyond the required space. It is negative for a deficit.
     pub fn compute_spare_bytes(&self) -> i64 {
         let surplus_bytes = self.measurement.map_or(0, |space| {
             i64::try_from(space.capacity_bytes).unwrap_or(i64::MAX).saturating_sub_unsigned(space.required_bytes)
         });
-        surplus_bytes.min(surplus_bytes / 2)
+        surplus_bytes / 4
     }
 }
 
@@ -99,6 +98,9 @@ impl Replica {
         required_bytes: u64,
         space: std::io::Result<Option<DiskSpace>>,
     ) {
+        let compute_free_bytes = |space: &DiskSpace| space.compute_capacity_bytes(required_bytes) - space.used_bytes;
+        let free_bytes = space.as_ref().map_or(0, |space| space.as_ref().map_or(u64::MAX, compute_free_bytes));
+        self.change_pins(PinCommand::SetFreeBytes(free_bytes));
         let monitor = &mut self.disk_monitor;
         (monitor.is_measuring, monitor.next_time) = (false, now.monotonic + MIN_INTERVAL);
         let capacity_bytes = match space {
@@ -110,12 +112,10 @@ impl Replica {
             Ok(None) => UNLIMITED_CAPACITY_BYTES,
             Err(error) => {
                 monitor.measurement = None;
-                self.change_pins(PinCommand::SetSpareBytes(0));
                 return tracing::warn!("cannot measure the space of the data directory: {error}");
             }
         };
         (monitor.measurement, monitor.is_report_pending) = (Some(Measurement { required_bytes, capacity_bytes }), true);
-        self.change_pins(PinCommand::SetSpareBytes(self.disk_monitor.compute_spare_bytes()));
     }
 
     fn report_capacity(&mut self, now: Now) {

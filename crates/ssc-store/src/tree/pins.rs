@@ -1,7 +1,7 @@
 //! Decides which replaced files stay for backups.
 //!
-//! A pin keeps the files of one checkpoint that its backup has not copied yet. They take the part of the lease budget that
-//! no syncing peer uses, and then spare disk space. If they exceed both, each member keeps other files, so that the group
+//! A pin keeps the files of one checkpoint that its backup has not copied yet. They never exceed the space that stays
+//! free, so they take at most half of it, and yield as other files grow. Beyond that, each member keeps other files, so that the group
 //! keeps nearly the sum of the budgets. Pins only add to the live files, so they never cause the deletion of another file.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -39,8 +39,8 @@ pub enum PinCommand {
     },
     /// Ends one pin of a checkpoint.
     ReleaseCheckpoint(Height),
-    /// Sets the space that the pins may take beyond the lease budget. A negative value reduces their part of that budget.
-    SetSpareBytes(i64),
+    /// Reports a measurement of the space by which the directory can still grow.
+    SetFreeBytes(u64),
 }
 
 /// Backups of one checkpoint are indistinguishable, so a release applies to its first pin that still has the file. A file
@@ -62,12 +62,10 @@ pub(super) struct Pins {
     /// Oldest first.
     pins: VecDeque<Pin>,
     replaced_files: BTreeMap<Digest, ReplacedFile>,
-    spare_bytes: i64,
+    budget_bytes: u64,
     member_index: usize,
     member_count: usize,
-    /// The unused lease budget in the last call of [`Self::select_files`].
-    lease_bytes: u64,
-    /// The size of the files that it has selected.
+    /// The size of the files that the last call of [`Self::select_files`] has selected.
     selected_bytes: u64,
     /// A pin has released a file of `replaced_files` since that call.
     has_released_files: bool,
@@ -100,7 +98,8 @@ impl Pins {
                     self.remove_pin(index);
                 }
             }
-            PinCommand::SetSpareBytes(bytes) => self.spare_bytes = bytes,
+            // The second bound limits the growth until the next measurement.
+            PinCommand::SetFreeBytes(bytes) => self.budget_bytes = bytes.min(self.selected_bytes + bytes / 2),
         }
     }
 
@@ -117,11 +116,7 @@ impl Pins {
 
     /// Returns whether [`Self::select_files`] may keep fewer files than in its last call.
     pub fn has_obsolete_files(&self) -> bool {
-        self.has_released_files || self.selected_bytes > self.compute_budget_bytes()
-    }
-
-    fn compute_budget_bytes(&self) -> u64 {
-        self.lease_bytes.saturating_add_signed(self.spare_bytes)
+        self.has_released_files || self.selected_bytes > self.budget_bytes
     }
 
     /// Records a file that exists, and that only the checkpoints at `heights` have.
@@ -135,8 +130,8 @@ impl Pins {
         }
     }
 
-    /// Adds the pinned files to `live_blobs` that fit into `lease_bytes` and the spare space, and forgets the others.
-    pub fn select_files(&mut self, live_blobs: &mut BTreeSet<Digest>, lease_bytes: u64) {
+    /// Adds the pinned files to `live_blobs` that fit into the budget, and forgets the others.
+    pub fn select_files(&mut self, live_blobs: &mut BTreeSet<Digest>) {
         self.replaced_files.retain(|digest, file| is_pinned(&self.pins, digest, file));
         let files = self.replaced_files.iter().filter(|(digest, _)| !live_blobs.contains(digest));
         let mut files =
@@ -144,9 +139,9 @@ impl Pins {
                 (PinRank::new(*digest, self.member_index, self.member_count), *digest, file.length)
             }));
         files.sort_unstable();
-        (self.lease_bytes, self.selected_bytes, self.has_released_files) = (lease_bytes, 0, false);
+        (self.selected_bytes, self.has_released_files) = (0, false);
         for (_, digest, length) in files {
-            if self.selected_bytes + length <= self.compute_budget_bytes() {
+            if self.selected_bytes + length <= self.budget_bytes {
                 self.selected_bytes += length;
                 live_blobs.insert(digest);
             } else {

@@ -2,7 +2,7 @@
 //!
 //! All leases together pin at most a fixed number of bytes plus a fraction of the state, whatever the peers do. The
 //! budget goes first to what a peer cannot compute itself: the log, the manifests and the flushed tables, newest first.
-//! The rest goes to the outputs of merges, and what then remains to the [`Pins`] of backups.
+//! The rest goes to the outputs of merges. The [`Pins`] of backups have their own budget.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -112,7 +112,7 @@ impl Retention {
         }
         let mut live_blobs =
             self.superseded.iter().flat_map(|old| old.blobs.keys()).chain(self.newest_blobs.keys()).copied().collect();
-        self.pins.select_files(&mut live_blobs, budget_bytes);
+        self.pins.select_files(&mut live_blobs);
         live_blobs
     }
 

@@ -1,11 +1,10 @@
 //! Pins keep the replaced files of a backup within a budget, and change nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ssc_store::{MemoryFileSystem, PinCommand, StateFile, StateTree, TreeSettings};
+use ssc_store::{MemoryFileSystem, PinCommand, StateFile};
 use ssc_types::{CheckpointId, Digest, MonotonicTime, PIN_TIMEOUT};
 
 use crate::harness::{History, Replica, read_state_files};
@@ -22,15 +21,8 @@ fn list_tables(history: &History, id: CheckpointId) -> BTreeMap<Digest, u64> {
     StateFile::verify(id.root, manifest.into()).unwrap().list_tables(id).unwrap().into_iter().collect()
 }
 
-/// Opens a tree whose lease budget is only a sixteenth of its tables.
-fn open_tree(file_system: &MemoryFileSystem, history: &History) -> StateTree {
-    let settings = TreeSettings { lease_bytes: 0, ..TreeSettings::default() };
-    StateTree::open(Arc::new(file_system.clone()), settings, &history.limits).unwrap()
-}
-
 fn replay_first_half(history: &History) -> Replica {
     let mut replica = Replica::open(&MemoryFileSystem::new(), &history.limits, 0).unwrap();
-    replica.tree = open_tree(&replica.file_system, history);
     for block in &history.blocks[..history.blocks.len() / 2] {
         replica.apply_block(block).unwrap();
     }
@@ -44,12 +36,12 @@ fn list_unpinned_digests(history: &History) -> BTreeSet<Digest> {
 }
 
 /// Pins the checkpoint in the middle of `history`, and replays the rest.
-fn replay_with_pin(history: &History, member_index: usize, spare_bytes: i64) -> (Replica, CheckpointId) {
+fn replay_with_pin(history: &History, member_index: usize, free_bytes: u64) -> (Replica, CheckpointId) {
     let mut replica = replay_first_half(history);
     let id = replica.tree.get_durable_checkpoint();
     let pin = PinCommand::Pin { now: START_TIME, height: id.height, member_index, member_count: MEMBER_COUNT };
     replica.tree.run_pin_command(pin);
-    replica.tree.run_pin_command(PinCommand::SetSpareBytes(spare_bytes));
+    replica.tree.run_pin_command(PinCommand::SetFreeBytes(free_bytes));
     replica.finish_history(history);
     (replica, id)
 }
@@ -59,7 +51,7 @@ fn pinned_files_stay_until_release_expiry_or_space_deficit() {
     for seed in 0..12 {
         let history = History::generate(seed, 400);
         let unpinned_digests = list_unpinned_digests(&history);
-        let (mut replica, id) = replay_with_pin(&history, 0, i64::MAX);
+        let (mut replica, id) = replay_with_pin(&history, 0, u64::MAX);
         let pinned_digests = BTreeSet::from_iter(list_tables(&history, id).into_keys().chain([id.root]));
         assert_eq!(list_digests(&replica), &unpinned_digests | &pinned_digests, "seed {seed}");
 
@@ -71,7 +63,7 @@ fn pinned_files_stay_until_release_expiry_or_space_deficit() {
 
         match seed % 3 {
             0 => replica.tree.run_pin_command(PinCommand::ReleaseCheckpoint(id.height)),
-            1 => replica.tree.run_pin_command(PinCommand::SetSpareBytes(-(1 << 20))),
+            1 => replica.tree.run_pin_command(PinCommand::SetFreeBytes(0)),
             _ => _ = replica.tree.get_log_retention_height(START_TIME + PIN_TIMEOUT),
         }
         replica.run_all_jobs().unwrap();
@@ -88,12 +80,11 @@ fn members_keep_different_files_within_their_budgets() {
         let mut tables = list_tables(&history, replay_first_half(&history).tree.get_durable_checkpoint());
         tables.retain(|digest, _| !unpinned_digests.contains(digest));
         let sum_lengths = |digests: &BTreeSet<_>| digests.iter().filter_map(|digest| tables.get(digest)).sum::<u64>();
-        let spare_bytes = tables.values().sum::<u64>() / 8;
+        let free_bytes = tables.values().sum::<u64>() / 3;
         let member_digests = Vec::from_iter((0..MEMBER_COUNT).map(|member_index| {
-            let (replica, _) = replay_with_pin(&history, member_index, spare_bytes as i64);
-            let file_bytes: usize = read_state_files(&replica.file_system).values().map(Vec::len).sum();
+            let (replica, _) = replay_with_pin(&history, member_index, free_bytes);
             let digests = list_digests(&replica);
-            assert!(sum_lengths(&digests) <= spare_bytes + file_bytes as u64 / 16, "seed {seed}");
+            assert!(sum_lengths(&digests) <= free_bytes / 2, "seed {seed}");
             digests
         }));
         max_member_bytes += member_digests.iter().map(sum_lengths).max().unwrap();
@@ -118,12 +109,12 @@ fn random_pin_commands_and_power_losses_neither_delete_live_files_nor_leak_files
                 0 => PinCommand::Pin { now, height, member_index: 1, member_count: MEMBER_COUNT },
                 1 => PinCommand::ReleaseFiles { now, height, digests },
                 2 => PinCommand::ReleaseCheckpoint(height),
-                _ => PinCommand::SetSpareBytes(random.random_range(-10_000..50_000)),
+                _ => PinCommand::SetFreeBytes(random.random_range(0..50_000)),
             });
             if random.random_bool(0.02) {
                 replica.jobs.clear();
                 replica.file_system.lose_power(random.random());
-                replica.tree = open_tree(&replica.file_system, &history);
+                replica = Replica::open(&replica.file_system, &history.limits, seed).unwrap();
             }
             let (digests, id) = (list_digests(&replica), replica.tree.get_durable_checkpoint());
             assert!(list_tables(&history, id).keys().all(|digest| digests.contains(digest)), "seed {seed}");

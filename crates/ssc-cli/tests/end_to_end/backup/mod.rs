@@ -355,11 +355,10 @@ fn pin_takes_a_bounded_number_of_descriptors() {
         codec::decode::<Certificate>(&run_command(BackupCommand::PinCheckpoint)).unwrap().header.checkpoint;
     assert!(count_tables() < initial_count + 250, "{initial_count} descriptors have become {}", count_tables());
     append_values();
-    let read_file = |digest| {
-        ssc_store::StateFile::verify(digest, run_command(BackupCommand::ReadFile { digest, offset: 0 })).unwrap()
-    };
-    for (digest, _) in read_file(checkpoint.root).list_tables(checkpoint).unwrap() {
-        read_file(digest);
+    let read_file = |digest| run_command(BackupCommand::ReadFile { digest, offset: 0 });
+    let manifest = ssc_store::StateFile::verify(checkpoint.root, read_file(checkpoint.root)).unwrap();
+    for (digest, _) in manifest.list_tables(checkpoint).unwrap() {
+        assert!(!read_file(digest).is_empty(), "pinned table {digest} has been deleted");
     }
     create_backup(&cluster);
     cluster.run_line("backup verify --store store").parse_json(0);
