@@ -6,11 +6,9 @@
 
 **Cause.** A pin opened every table.
 
-**Fix.** Each of the two pins opens at most a quarter of `max_open_files`: the newest tables, which merges delete soonest. Older ones are opened per read. If one has been merged meanwhile, the backup takes a new cut and keeps what it has copied.
+**Fix.** A pin holds no descriptor: the state tree delays the deletion of its files, and each read opens one. [tools-9](bug-tools-9-backup-fails-on-full-group.md) has the design and its cost.
 
-**Test.** `pin_takes_a_bounded_number_of_descriptors`.
+**Test.** `pin_takes_a_bounded_number_of_descriptors`, which also reads every pinned table after further merges.
 
-**Cost.** Under a low limit, a large group under overwrites may need several cuts.
-
-**Limit.** In 4 of 12 runs on a loaded machine, the backup of the script ran out of cuts, and failed with a clear error while all members kept serving. That has the cause of
-[tools-9](bug-tools-9-backup-fails-on-full-group.md).
+**Attempt that failed.** Each pin opened only the newest tables, up to a quarter of `max_open_files`. No member crashed, but merges deleted older tables, and in 4 of 12 runs
+on a loaded machine the backup ran out of cuts.

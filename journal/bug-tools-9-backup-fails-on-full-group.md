@@ -1,7 +1,5 @@
 # tools-9: A healthy group with little spare disk space cannot be backed up under overwrites, and the error claims corruption
 
-**Status.** Open. [backup_fails_on_full_group.py](../known-bugs/tools/backup_fails_on_full_group.py) is expected to fail.
-
 **Found by** a model, as the tester "tools". This is its report; the cause comes from reading the code of that time.
 
 - **Kind:** broken promise (rank 2 or 3). **Promises:** O1, O3. It reproduces an earlier lead.
@@ -14,8 +12,21 @@
 - **Cause:** `close_ended_pins` (`ssc-replica/src/replica/backup.rs`) silently drops every pin while `is_space_short`, to which the pinned files themselves contribute.
   Merges then delete the tables, and `create_backup` gives up after `member_count + 2` attempts.
 
-**Attempt.** The error now says that a merge has replaced the file, and that a member keeps such files only with spare disk space. The backup of the script still fails, after 288 s.
-Its disks have no room for the replaced tables, and the merges rewrite more than the 2 MB/s that it reads, so a new cut does not help either.
+**Fix.** A pin no longer holds descriptors. The state tree delays the deletion of pinned files (`ssc-store/src/tree/pins.rs`), and only ever adds to the live files.
 
-**Not tried.** A member could release each pinned file once it is copied, and the pins could be spread over the members. A shortage of descriptors has
-[the same effect](bug-backup-6-backup-exhausts-descriptors.md) on a loaded machine.
+- The pinned files never exceed the free space that remains, and are deleted as it shrinks.
+- All members pin. Beyond its budget each keeps a different subset, and the backup reads a file from any member that has it.
+- The backup copies tables in the order in which merges replace them, and releases each one that it has.
+- New cuts continue while they reduce the missing bytes by a sixteenth.
+
+**Tests.** `ssc-store/tests/tree/pins.rs` has seeded tests of the budget, the release and power losses. `pin_takes_a_bounded_number_of_descriptors` fails without the fix.
+The script passed 10 of 10 runs on disks of 220 and 250 MiB, in 66 to 73 s without a new cut, and `verify` accepted each backup.
+
+**Cost.** Two more commands. Replaced files take space on all members instead of one, also for 10 minutes after a killed backup. A member that hangs delays the
+end of a backup by its timeout of 5 s. If the uncopied files that merges replace exceed the budgets of all members in every cut, the backup still fails, and names that cause.
+
+**Attempts that failed.**
+
+- A better error alone: the backup failed after 288 s, because the merges rewrite more than the 2 MB/s that it reads.
+- A budget of the unused sync leases plus half of the capacity beyond the required space. A full group has no such capacity, although a quarter of
+  its disks is free. The script passed on 330 MiB, once of twice on 250 MiB, and not on 220 MiB.

@@ -11,7 +11,6 @@ A model found these by reading. The confirmed ones are `bug-lead-*`.
 | A refused upgrade with many timers stalled a neighbour for 3.8 s, in one run | Not repeated. By reading, the scan ends at its first objection, and one block then decodes the remaining timers |
 | A scan of timers during a move, a restart or another upgrade | Not tested on real processes |
 | `prepare_update` in a new client checks no route; audit lines on nearly full disks; route pages after `cluster recover` | Not tested |
-| A group on disks of 150 MiB, below the minimum, halted in `disk_full` during a backup | Seen once. With 512 MiB it held |
 | On a nearly full disk, a sync gives up its checkpoint once it has the manifest of its target. If no member still has that target, the last usable checkpoint may go | Not reached in 36 rounds with missing tables and short disks |
 | Two of 19 rollouts under faults exited with 1 and asked for a repetition | The cause was not examined |
 | Map keys that differ only in an absent and a null field may escape the check for colliding keys | Not tested |
