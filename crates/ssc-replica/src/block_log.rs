@@ -212,6 +212,21 @@ impl BlockLog {
         self.index.get(&key).is_some_and(|location| location.batches.is_some())
     }
 
+    /// Returns whether the log has the certified block at `height` with its batches.
+    pub fn can_replay_block(&self, height: Height) -> bool {
+        self.find_certified_key(height).is_some_and(|key| self.has_batches(key))
+    }
+
+    /// Returns the last of the consecutive heights from `first_height` on at which a block has its batches. It need not be
+    /// certified, because no block counts as such while the checkpoint is unreadable.
+    pub fn find_last_stored_height(&self, first_height: Height) -> Option<Height> {
+        let is_stored = |height: &Height| {
+            let blocks = self.index.range((*height, Digest::default())..);
+            blocks.take_while(|(key, _)| key.0 == *height).any(|(_, location)| location.batches.is_some())
+        };
+        (first_height..Height::MAX).take_while(is_stored).last()
+    }
+
     fn append_record(&mut self, record: &Record) {
         let bytes = codec::encode(record);
         let position = self.log.append(&[&bytes]);

@@ -28,7 +28,7 @@ use crate::pipeline::{Command, Pipeline, SyncLease};
 
 /// How long a repair may take before a newer checkpoint is fetched, because peers may have compacted the file away.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a sync may get no part of a manifest before the local checkpoint is opened again.
+/// How long a sync may get no part of a manifest, or of a file that a replay writes, before the local checkpoint is opened again.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// The interval at which a replica without a state reads its checkpoint again.
 const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -206,7 +206,7 @@ impl Replica {
             State::Executing(pipeline) => {
                 pipeline.get_applied_header().height == 0 && !pipeline.executor.is_executing()
             }
-            State::Syncing(sync) => !sync.has_progress(),
+            State::Syncing(sync) => sync.is_stalled(MANIFEST_TIMEOUT),
             State::Repairing { .. } => false,
         };
         if !lacks_state || !self.check_due(now, self.catch_up.checkpoint_retry_time) {
@@ -231,8 +231,7 @@ impl Replica {
                 let fault_tolerance = self.config.get_group().get_fault_tolerance();
                 // A restart deletes the files of a checkpoint that was not durable yet. If all replicas restart, only
                 // their replay writes those again, so no claim of a peer may interrupt it.
-                let can_replay =
-                    self.log.find_certified_key(applied_height + 1).is_some_and(|key| self.log.has_batches(key));
+                let can_replay = self.log.can_replay_block(applied_height + 1);
                 // Peers that have opened an empty state too cannot tell that their logs are trimmed, and stay silent.
                 if applied_height == 0 && newest.height > 0 && !can_replay {
                     self.catch_up.report_trimmed(now.monotonic, self.config.id.member, 1, applied_height);
@@ -250,9 +249,8 @@ impl Replica {
     /// Continues the sync that the previous process left, unless the log leads from `checkpoint_height` to its target.
     /// A replay of an older log would publish a checkpoint, and thereby delete the fetched files.
     pub(super) fn resume_sync(&mut self, now: Now, checkpoint_height: Height) -> Result<(), ReplicaError> {
-        let is_logged = |height| self.log.find_certified_key(height).is_some_and(|key| self.log.has_batches(key));
         if let Some(target) = read_sync_target(self.file_system.clone())?
-            && !(checkpoint_height + 1..=target.height).all(is_logged)
+            && !(checkpoint_height + 1..=target.height).all(|height| self.log.can_replay_block(height))
         {
             self.start_sync(now, target);
             self.catch_up.is_sync_unconfirmed = true;
@@ -263,7 +261,8 @@ impl Replica {
     fn start_sync(&mut self, now: Now, target: CheckpointId) {
         tracing::info!(checkpoint_height = target.height, "state sync starts");
         let ReplicaConfig { settings, registry, .. } = &self.config;
-        let sync = StateSync::new(self.file_system.clone(), target, settings.sync.clone(), &registry.limits);
+        let mut sync = StateSync::new(self.file_system.clone(), target, settings.sync.clone(), &registry.limits);
+        sync.set_replayable_height(self.log.find_last_stored_height(target.height));
         (self.state, self.catch_up.is_sync_unconfirmed) = (State::Syncing(Box::new(sync)), false);
         self.catch_up.checkpoint_retry_time = now.monotonic + MANIFEST_TIMEOUT;
     }

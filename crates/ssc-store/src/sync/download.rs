@@ -1,6 +1,7 @@
 //! The transfer of one blob.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ssc_types::{Digest, MemberIndex, MonotonicTime};
@@ -45,6 +46,11 @@ impl Download {
             self.present_bytes -= u64::from(length);
         }
         self.blob = Some(blob);
+    }
+
+    /// Returns whether the requests have had no valid response for `timeout`.
+    pub fn is_stalled(&self, now: MonotonicTime, timeout: Duration) -> bool {
+        self.waiting_since.is_some_and(|time| now >= time + timeout)
     }
 
     /// Lets any peer be asked for `part` at once.

@@ -6,6 +6,7 @@
 //! - A damaged file is repaired in place, and is verified again while no peer sends its missing parts.
 //! - Every request leases the target on the peer. [`target`] moves it along with the checkpoints of the group.
 //! - The local checkpoint stays intact until the new one is durable, or until both together take too much space.
+//!   One from which the local log leads to the target always stays, because only such a replay may restore that target.
 
 mod download;
 mod job;
@@ -26,7 +27,7 @@ pub use job::{SyncJob, SyncJobResult};
 use peer::Peer;
 pub use protocol::{BlobPart, ServeJob, SyncRequest, SyncResponse};
 use rate_monitor::RateMonitor;
-use ssc_types::{CheckpointId, Digest, Limits, MemberIndex, MonotonicTime, SyncProgress};
+use ssc_types::{CheckpointId, Digest, Height, Limits, MemberIndex, MonotonicTime, SyncProgress};
 use target::{Convergence, Target};
 
 use crate::file_system::Directory;
@@ -51,7 +52,7 @@ pub struct SyncSettings {
     /// No requests are sent while this many received bytes wait for the disk.
     pub max_buffered_bytes: usize,
     /// Once this many bytes are stored, the sync deletes the files of the local checkpoint that the target lacks. It
-    /// also does so once the disk has less than twice `max_buffered_bytes` available.
+    /// also does so once the disk has less than twice `max_buffered_bytes` available. [`StateSync::set_replayable_height`] has the exception.
     pub max_duplicate_bytes: u64,
     /// After this delay, a peer with nothing else to send is asked for a part that another peer owes.
     pub hedging_delay: Duration,
@@ -104,6 +105,8 @@ pub struct StateSync {
     /// The candidate replaces the target, instead of becoming its last successor.
     is_jumping: bool,
     keeps_local_checkpoint: bool,
+    /// The last of the consecutive blocks from `first_target` on that the local log had at the start.
+    replayable_height: Option<Height>,
     /// In order of priority: manifests and flushed tables, then the tables of the target by rank.
     downloads: Vec<Download>,
     /// The blobs that are complete on the local disk.
@@ -149,6 +152,7 @@ impl StateSync {
             newer_checkpoints: BTreeSet::new(),
             is_jumping: false,
             keeps_local_checkpoint: true,
+            replayable_height: None,
             downloads: Vec::new(),
             complete_blobs: BTreeSet::new(),
             peers: BTreeMap::new(),
@@ -224,9 +228,24 @@ impl StateSync {
         self.fetched_bytes
     }
 
-    /// Returns whether the sync has read a manifest or received a valid response.
-    pub fn has_progress(&self) -> bool {
-        self.target.is_some() || self.fetched_bytes > 0
+    /// Reports, before the first job, that the local log has the blocks from that of the target through `height`.
+    ///
+    /// A checkpoint is certified before it is durable, so after a restart of its signers, only their older checkpoints and
+    /// their logs may restore it. A sync therefore keeps the local checkpoint while the log has the block of the newest one.
+    pub fn set_replayable_height(&mut self, height: Option<Height>) {
+        self.replayable_height = height;
+    }
+
+    fn is_replayable(&self) -> bool {
+        Some(self.newest.height) <= self.replayable_height
+    }
+
+    /// Returns whether the caller should open the local checkpoint instead: the sync has neither a manifest nor a valid
+    /// response, or its target is replayable and no peer has sent a part of some file for `timeout`.
+    pub fn is_stalled(&self, timeout: Duration) -> bool {
+        let is_waiting = self.downloads.iter().any(|download| download.is_stalled(self.now, timeout));
+        (self.target.is_none() && self.fetched_bytes == 0)
+            || (self.is_replayable() && is_waiting && !self.is_job_in_flight)
     }
 
     /// Handles the passing of time. Call it every 100 ms, also without connected peers.
@@ -445,6 +464,7 @@ impl StateSync {
             return;
         }
         if self.keeps_local_checkpoint
+            && !self.is_replayable()
             && (self.fetched_bytes + self.merged_bytes > self.settings.max_duplicate_bytes || self.is_space_short())
         {
             self.keeps_local_checkpoint = false;

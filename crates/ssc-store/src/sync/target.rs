@@ -196,9 +196,7 @@ impl StateSync {
 
     /// Returns whether a blob that `is_needed` accepts is missing on most peers, or none of them sends it.
     fn is_unavailable(&self, is_needed: impl Fn(&Digest) -> bool) -> bool {
-        let is_stalled = |download: &Download| {
-            download.waiting_since.is_some_and(|time| self.now >= time + 2 * self.settings.request_timeout)
-        };
+        let is_stalled = |download: &Download| download.is_stalled(self.now, 2 * self.settings.request_timeout);
         let mut needed = self.downloads.iter().filter(|download| is_needed(&download.digest));
         needed.any(|download| is_stalled(download) || 2 * download.lacking_peers.len() > self.peers.len())
     }

@@ -289,3 +289,101 @@ fn a_restored_checkpoint_that_is_unreadable_after_a_repair_is_not_replaced_by_th
     group.commit_blocks(1, 0);
     assert!(group.get_height(0) > restored_height);
 }
+
+impl Group {
+    /// Opens member `index` on `disk`, and connects it to all other members.
+    fn reopen_member(&mut self, index: usize, disk: &MemoryFileSystem) {
+        let (now, config) = (self.get_now(), self.replicas[index].config.clone());
+        let random = RandomSource::from_seed(self.replicas[index].random.random());
+        self.replicas[index] = Replica::open(config, Arc::new(disk.clone()), random, now).unwrap();
+        for peer in (0..4).filter(|peer| *peer != index) {
+            self.replicas[peer].handle_peer_disconnected(now, build_id(index));
+            self.replicas[peer].handle_peer_connected(now, build_id(index));
+            self.replicas[index].handle_peer_connected(now, build_id(peer));
+        }
+    }
+}
+
+/// Returns a group, its disks and its newest certified checkpoint. Only member [`TARGET`] has that checkpoint, because
+/// the others have restarted just before they published it. No log starts at block 1.
+fn restart_quorum_before_publication() -> (Group, [MemoryFileSystem; 4], ssc_types::CheckpointId) {
+    let mut group = Group::start_with_limits(Limits { flush_log_bytes: 8192, ..Limits::default() });
+    let disks = [(); 4].map(|()| MemoryFileSystem::new());
+    for (index, disk) in disks.iter().enumerate() {
+        group.replicas[index].config.settings.log_retention_bytes = 0;
+        group.replicas[index].config.settings.log.min_segment_bytes = 16 << 10;
+        Replica::initialize(Arc::new(disk.clone()), &group.replicas[index].config).unwrap();
+        group.reopen_member(index, disk);
+    }
+    assert!(group.run_until(SECOND, |group| group.replicas.iter().all(|replica| replica.availability.is_serving)));
+    group.commit_blocks(60, 0);
+    group.run_until(SECOND / 5, |_| false);
+    let get_durable_height =
+        |group: &Group, index: usize| group.replicas[index].get_status(group.get_now()).checkpoint_height;
+    let (old_height, mut snapshots) =
+        (get_durable_height(&group, 0), disks.each_ref().map(|disk| disk.take_snapshot()));
+    while get_durable_height(&group, TARGET) == old_height {
+        let (now, request) = (group.get_now(), group.build_query(0));
+        group.replicas[0].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag: 0, request });
+        for _ in 0..100 {
+            let current_snapshots = disks.each_ref().map(|disk| disk.take_snapshot());
+            group.run_step();
+            for (index, snapshot) in current_snapshots.into_iter().enumerate() {
+                if get_durable_height(&group, index) == old_height {
+                    snapshots[index] = snapshot;
+                }
+            }
+        }
+    }
+    for (index, (disk, snapshot)) in disks.iter().zip(&snapshots).enumerate().take(TARGET) {
+        disk.restore_snapshot(snapshot);
+        group.reopen_member(index, disk);
+        assert_eq!(group.get_height(index), old_height);
+        assert!(group.replicas[index].log.is_trimmed(1));
+    }
+    let newest = group.replicas[TARGET].consensus.get_highest_certificate().unwrap().header.checkpoint;
+    assert!(newest.height > old_height);
+    (group, disks, newest)
+}
+
+#[test]
+fn a_sync_keeps_a_checkpoint_from_which_only_a_replay_restores_its_target() {
+    for (is_space_short, fails_at_start) in [(true, false), (true, true), (false, false), (false, true)] {
+        let case = format!("is_space_short: {is_space_short}, fails_at_start: {fails_at_start}");
+        let (mut group, disks, newest) = restart_quorum_before_publication();
+        let certified_height = group.get_height(TARGET);
+        // The only faulty member sends the manifest and no table.
+        group.rewrite_message = Box::new(move |from, _, message| {
+            if let PeerMessage::SyncResponse(ssc_store::SyncResponse { part, data }) = message {
+                let (ssc_store::BlobPart::ChunkList(blob) | ssc_store::BlobPart::Chunk { blob, .. }) = *part;
+                data.take_if(|_| from == TARGET && blob != newest.root);
+            }
+        });
+        for (index, disk) in disks.iter().enumerate().take(TARGET) {
+            disk.set_reported_size(is_space_short.then(|| disk.get_used_bytes() + (32 << 20)));
+            disk.set_state_reads_failing(true);
+            if fails_at_start {
+                group.reopen_member(index, disk);
+            } else {
+                let names = disk.list_files().unwrap();
+                let digest = names.iter().find_map(|name| name.strip_prefix("state-")?.parse().ok()).unwrap();
+                let (now, error) = (group.get_now(), ssc_types::StateError::CorruptFile(digest));
+                group.replicas[index].handle_execution_result(now, Err(error.into())).unwrap();
+            }
+        }
+        let is_syncing = |replica: &Replica| replica.state.get_sync_progress().is_some();
+        assert!(group.run_until(5 * SECOND, |group| group.replicas[..TARGET].iter().all(is_syncing)), "{case}");
+        disks.iter().for_each(|disk| disk.set_state_reads_failing(false));
+
+        let has_lost_checkpoint = |disk: &MemoryFileSystem| !ssc_store::has_readable_checkpoint(Arc::new(disk.clone()));
+        let has_replayed = |group: &Group| (0..TARGET).all(|index| group.get_height(index) >= certified_height);
+        for _ in 0..300 {
+            let is_done = group.run_until(SECOND / 10, has_replayed);
+            assert!(!disks.iter().any(has_lost_checkpoint), "{case}: a member has no checkpoint");
+            if is_done {
+                break;
+            }
+        }
+        assert!(has_replayed(&group), "{case}: the members wait for the tables");
+    }
+}
