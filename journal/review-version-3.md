@@ -31,9 +31,11 @@ Models that had not written these edits read them, and ran nothing.
 
 | Test | Verdict |
 |---|---|
-| The three tests that this review changed | As strict. `repeated_repair_between…` does not check the exit code of the command that waits |
+| The three tests that this review changed | As strict. `repeated_repair_between…` now also checks the exit code and the pending group of the command that waits |
 | `last_of_many_opaque_timers_is_decoded` | Stricter |
 | `arguments_beyond_the_fuel…` | The same assertions, but only for a request that expires, because others now scan all timers |
 | The tests that deployed one module twice ([evolve-2](bug-evolve-2-repeated-deploy-repeats-migration.md)) | They now force that or use another module. `ssc-test` is slightly weaker: it tests a failing `post_upgrade` only when forced |
 | `startProxy` of the TypeScript tests | It was weaker, because `/v1/routes` bypassed its faults. That route now has a test with four faults |
 | `refused_devices::generated` | As strict for refused devices and for the earlier kinds of method, which it now samples half as often. Its two tests of freed keys skip most methods that refuse the account key, and allow a withheld outcome after a deposit |
+| `fetchServiceId` in the audit ([detour-4](bug-detour-4-audit-fails-on-restored-cluster.md)) | As strict for the events: the start index and the checker are unchanged, and an error of the extra subscription fails the run. The audit no longer resumes by index alone |
+| The guard for seed 75 of the growth ([ci-14](bug-ci-14-false-alarms-of-new-seeds.md)) | As strict. It follows the random draw, so other seeds run as before, and it skips only a cluster with one permanent service |

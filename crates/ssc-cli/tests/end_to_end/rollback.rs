@@ -309,6 +309,7 @@ fn repeated_repair_between_two_groups_signs_nothing_until_both_have_applied_the_
         let output = repair_streams("1 0 --timeout-s 5");
         assert_eq!(cluster.run_line("registry show").parse_json(0)["registry"]["version"], 2, "{output:#?}");
         !output.stderr.contains("no repair was signed")
+            && output.parse_json(0)["pending_groups"] == serde_json::json!([1])
     });
     let _last_member = start_replica(1, 2);
     wait_until("both groups apply the repair", || {
