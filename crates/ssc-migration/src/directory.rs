@@ -241,7 +241,8 @@ impl DataDirectory {
         let may_hold_lock = |record: &Bytes| match codec::decode(record) {
             Ok(LogRecord::Safety(_, safety)) => !matches!(safety.lock, Lock::Genesis | Lock::Handover(_)),
             Ok(LogRecord::Block(_) | LogRecord::Batches(..)) => false,
-            Ok(LogRecord::Certificate(_)) | Err(_) => true,
+            Ok(LogRecord::Certificate(_)) => true,
+            Err(_) => !ssc_replica::is_initial_state_record(record),
         };
         // The current pointer has the format of version 2.
         let has_state = read_pointer(&self.path, Release::Second)? != Some(CheckpointId::default());
@@ -255,7 +256,7 @@ impl DataDirectory {
     /// Keeps the log of a replica that has run on its migration block, for [`Self::restore_votes`].
     fn save_votes(&self) -> Result<()> {
         let Some(block) = self.read_migration_block()? else { return Ok(()) };
-        if self.read_new_log()?.0.len() > 1 {
+        if self.read_new_log()?.0.iter().filter(|record| !ssc_replica::is_initial_state_record(record)).count() > 1 {
             remove_directory(&self.build_votes_path(block))?;
             link_files(&self.path, &self.build_votes_path(block), is_log_name)?;
             self.sync_names()?;

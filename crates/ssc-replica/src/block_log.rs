@@ -52,6 +52,8 @@ enum Record {
     /// Precedes a trim, with what the replica still needs of the trimmed records. A log without a lock or a certified block
     /// has none, so that `ssc migrate --cancel` can tell.
     Summary(ViewStarts, PeerVotes),
+    /// The replica was initialized with the state of a restore or a migration, so it never starts from the genesis.
+    InitialState,
 }
 
 /// The records of one block. They are appended in the order of the fields, except that a certificate may precede the
@@ -67,6 +69,11 @@ struct Location {
     size: u64,
 }
 
+/// Returns whether the log record `bytes` only says that [`crate::Replica::initialize`] has found a checkpoint.
+pub fn is_initial_state_record(bytes: &[u8]) -> bool {
+    *bytes == *codec::encode(&Record::InitialState)
+}
+
 /// What consensus resumes from.
 pub(crate) struct RecoveredLog {
     /// `None` if the log is missing or damaged.
@@ -76,6 +83,8 @@ pub(crate) struct RecoveredLog {
     pub highest_certificate: Option<Certificate>,
     /// The blocks above both whose batches are in the log.
     pub uncertified_blocks: Vec<Arc<Block>>,
+    /// Whether the log was created beside a state. A trim drops that record, but follows a certificate.
+    pub has_initial_state: bool,
 }
 
 pub(crate) struct BlockLog {
@@ -95,9 +104,13 @@ impl BlockLog {
     /// Creates a log that holds the initial safety record.
     pub fn create(file_system: Arc<dyn FileSystem>, config: &ReplicaConfig) -> Result<(), ReplicaError> {
         let seed = blake3::derive_key("ssc 2027-01 salt of the first log segment", &config.keys.identity.to_seed());
+        let has_initial_state = ssc_store::has_readable_checkpoint(file_system.clone());
         let (mut log, recovery) = Log::open(file_system, LogSettings { seed, ..config.settings.log }, |_, _| {})?;
         if recovery != LogRecovery::Missing {
             return Err(ReplicaError::AlreadyInitialized);
+        }
+        if has_initial_state {
+            log.append(&[&codec::encode(&Record::InitialState)]);
         }
         log.append(&[&codec::encode(&Record::Safety(
             Owner::new(config.registry.cluster, config.id),
@@ -117,7 +130,15 @@ impl BlockLog {
     ) -> Result<(Self, RecoveredLog), ReplicaError> {
         let owner = Owner::new(cluster, replica);
         let (index, view_starts, peer_votes) = Default::default();
-        let mut scan = Scan { owner, index, safety: None, highest_certificate: None, view_starts, peer_votes };
+        let mut scan = Scan {
+            owner,
+            index,
+            safety: None,
+            highest_certificate: None,
+            view_starts,
+            peer_votes,
+            has_initial_state: false,
+        };
         let mut scan_result = Ok(());
         let (log, recovery) = Log::open(file_system, settings, |position, bytes| {
             if scan_result.is_ok() {
@@ -147,7 +168,16 @@ impl BlockLog {
             .filter(|(_, location)| location.batches.is_some())
             .map(|(&key, _)| block_log.read_block(key))
             .collect::<Result<_, _>>()?;
-        Ok((block_log, RecoveredLog { safety, root, highest_certificate, uncertified_blocks }))
+        Ok((
+            block_log,
+            RecoveredLog {
+                safety,
+                root,
+                highest_certificate,
+                uncertified_blocks,
+                has_initial_state: scan.has_initial_state,
+            },
+        ))
     }
 
     /// Finds the newest certified descendant of `checkpoint`, and removes all else at or below it from the index.
@@ -361,7 +391,7 @@ fn decode_record(bytes: &[u8]) -> Result<Record, ReplicaError> {
 /// Adds a record to `index`. Batches and certificates of blocks that are not in the index are ignored.
 fn index_record(index: &mut BTreeMap<BlockKey, Location>, record: &Record, position: LogPosition, size: usize) {
     let key = match record {
-        Record::Safety(..) | Record::Summary(..) => return,
+        Record::Safety(..) | Record::Summary(..) | Record::InitialState => return,
         Record::Block(block) => {
             let (parent_digest, view_start) = (block.parent_digest, ViewStarts::find_start(block));
             let location =
@@ -377,7 +407,7 @@ fn index_record(index: &mut BTreeMap<BlockKey, Location>, record: &Record, posit
     match record {
         Record::Batches(..) => location.batches = Some(position),
         Record::Certificate(_) => location.certificate = Some(position),
-        Record::Safety(..) | Record::Block(_) | Record::Summary(..) => {}
+        Record::Safety(..) | Record::Block(_) | Record::Summary(..) | Record::InitialState => {}
     }
 }
 
@@ -389,6 +419,7 @@ struct Scan {
     highest_certificate: Option<Certificate>,
     view_starts: ViewStarts,
     peer_votes: PeerVotes,
+    has_initial_state: bool,
 }
 
 impl Scan {
@@ -410,6 +441,7 @@ impl Scan {
             }
             Record::Certificate(certificate) => self.highest_certificate = Some(*certificate),
             Record::Summary(view_starts, peer_votes) => (self.view_starts, self.peer_votes) = (view_starts, peer_votes),
+            Record::InitialState => self.has_initial_state = true,
             Record::Block(_) | Record::Batches(..) => {}
         }
         Ok(())

@@ -50,6 +50,7 @@ mod write_throttle;
 
 pub use action::{Action, ClientId, Job, JobLane, JobResult, Priority};
 pub use batch::{BatchError, BatchList, BatchReference};
+pub use block_log::is_initial_state_record;
 pub use config::{ReplicaConfig, ReplicaSettings};
 pub use error::{PeerError, ReplicaError};
 pub use load_balancer::LoadReport;

@@ -128,7 +128,7 @@ impl Replica {
         let mut random = ChaCha20Rng::from_rng(&mut random_source);
         let (state, checkpoint, open_error) = State::open(&file_system, &config, now)?;
         let log_settings = ssc_store::LogSettings { seed: random.random(), ..settings.log };
-        let (mut log, recovered) =
+        let (mut log, mut recovered) =
             BlockLog::open(file_system.clone(), registry.cluster, *id, log_settings, &checkpoint)?;
         // No certificate names the checkpoint of a restore or a migration, so the group would start from the empty state.
         if let Some(error) = open_error
@@ -138,6 +138,11 @@ impl Replica {
             return Err(ReplicaError::DamagedCheckpoint(format!(
                 "{error}; start the replica again or, if 2f + 1 other members serve, with an empty data directory"
             )));
+        }
+        // As after the loss of its disk, the replica then votes for nothing, and fetches the checkpoint that its peers name.
+        if recovered.has_initial_state && checkpoint.height == 0 && recovered.highest_certificate.is_none() {
+            tracing::warn!("the file `checkpoint` of a restore or migration is missing; the replica needs its peers");
+            recovered.safety.take_if(|safety| !safety.is_recovering);
         }
         // A new member starts without a safety record, which deserves no warning.
         log.is_recovering =

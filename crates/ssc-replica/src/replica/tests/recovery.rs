@@ -387,3 +387,35 @@ fn a_sync_keeps_a_checkpoint_from_which_only_a_replay_restores_its_target() {
         assert!(has_replayed(&group), "{case}: the members wait for the tables");
     }
 }
+
+#[test]
+fn restored_members_without_a_pointer_never_start_from_the_genesis() {
+    for (damaged_mask, keeps_tables) in (1..16_u32).flat_map(|mask| [(mask, true), (mask, false)]) {
+        let case = format!("damaged_mask: {damaged_mask:04b}, keeps_tables: {keeps_tables}");
+        let (mut group, mut restored_height) = (Group::start(), 0);
+        for index in 0..4 {
+            let (config, disk) = (group.replicas[index].config.clone(), MemoryFileSystem::new());
+            restored_height = write_restored_checkpoint(&config, &disk).height;
+            Replica::initialize(Arc::new(disk.clone()), &config).unwrap();
+            let is_deleted = |name: &String| {
+                damaged_mask >> index & 1 == 1 && (name == "checkpoint" || !keeps_tables && name.starts_with("state-"))
+            };
+            disk.list_files().unwrap().into_iter().filter(is_deleted).for_each(|name| disk.remove_file(&name).unwrap());
+            group.reopen_member(index, &disk);
+        }
+        let is_serving = |replica: &Replica| replica.availability.is_serving;
+        if damaged_mask.count_ones() <= 2 {
+            let has_state = |group: &Group| (0..4).all(|index| group.get_height(index) >= restored_height);
+            assert!(group.run_until(10 * SECOND, has_state), "{case}: a member lacks the restored state");
+        } else {
+            let has_started = |group: &Group| {
+                let mut damaged = group.replicas.iter().enumerate().filter(|(index, _)| damaged_mask >> index & 1 == 1);
+                damaged.any(|(_, replica)| is_serving(replica) || replica.consensus.get_certified_height() > 0)
+            };
+            assert!(!group.run_until(5 * SECOND, has_started), "{case}: a member runs on the empty state");
+        }
+        if damaged_mask.count_ones() == 1 {
+            assert!(group.run_until(10 * SECOND, |group| group.replicas.iter().all(is_serving)), "{case}");
+        }
+    }
+}
