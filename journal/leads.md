@@ -11,7 +11,6 @@ A model found these by reading. The confirmed ones are `bug-lead-*`.
 | A refused upgrade with many timers stalled a neighbour for 3.8 s, in one run | Not repeated. By reading, the scan ends at its first objection, and one block then decodes the remaining timers |
 | A scan of timers during a move, a restart or another upgrade | Not tested on real processes |
 | `prepare_update` in a new client checks no route; audit lines on nearly full disks; route pages after `cluster recover` | Not tested |
-| On a nearly full disk, a sync gives up its checkpoint once it has the manifest of its target. If no member still has that target, the last usable checkpoint may go | Not reached in 36 rounds with missing tables and short disks |
 | Two of 19 rollouts under faults exited with 1 and asked for a repetition | The cause was not examined |
 | Map keys that differ only in an absent and a null field may escape the check for colliding keys | Not tested |
 | On disks of 60 and 84 MB, an invocation that awaits 24 calls in turn failed with `StorageFull` halfway | Seen in 2 of 4 runs. Each suspension counts in full against the [allowance](../docs/disks.md), after which further ones fail |
