@@ -90,8 +90,11 @@ impl LineGroup {
         paths
     }
 
-    fn read_target_log(&self) -> String {
-        fs::read_to_string(self.fixture.cluster.get_directory().get_log_path(self.target)).unwrap()
+    /// Restarts the target, and returns the log of the new process once it includes the change to `Serving`.
+    async fn restart_target_and_read_log(&mut self) -> String {
+        let log_offset = self.fixture.read_log(self.target).len();
+        self.restart_target().await;
+        self.fixture.wait_for_log(self.target, log_offset, &["phase=Serving"]).await
     }
 }
 
@@ -127,8 +130,7 @@ pub async fn torn_log_tail_is_cut_off() {
     File::options().write(true).open(&path).unwrap().write_all_at(&[0xa5; 3000], end - 20).unwrap();
     group.append_lines(1).await;
 
-    group.restart_target().await;
-    assert!(!group.read_target_log().contains("the log is damaged"));
+    assert!(!group.restart_target_and_read_log().await.contains("the log is damaged"));
     let counters = group.fixture.client.get_details(group.target).await.unwrap().counters;
     assert!(counters.transaction_count <= 2, "the replayed transactions are counted: {counters:?}");
     group.verify_target().await;
@@ -140,8 +142,7 @@ pub async fn corrupt_log_is_repaired_from_peers() {
     group.kill_target().await;
     flip_byte(&group.list_files("log-")[1], 1000);
 
-    group.restart_target().await;
-    assert!(group.read_target_log().contains("the log is damaged"));
+    assert!(group.restart_target_and_read_log().await.contains("the log is damaged"));
     group.verify_target().await;
 }
 
@@ -159,8 +160,7 @@ pub async fn corrupt_state_files_are_repaired_from_peers() {
 
         group.restart_target().await;
         group.verify_target().await;
-        let log = group.read_target_log();
-        assert!(log.contains("is corrupt") || log.contains("is damaged"), "{log}");
+        group.fixture.wait_for_log(group.target, 0, &["is corrupt", "is damaged"]).await;
     }
 }
 
@@ -183,9 +183,7 @@ pub async fn old_disk_rejoins_before_it_votes() {
     group.fixture.cluster.wipe(group.target).unwrap();
     fs::rename(snapshot_path, data_path).unwrap();
 
-    let log_offset = group.read_target_log().len();
-    group.restart_target().await;
-    let log = group.read_target_log().split_off(log_offset);
+    let log = group.restart_target_and_read_log().await;
     let offsets = ["is lost or stale", "the recovery has ended", "phase=Serving"].map(|text| log.find(text));
     assert!(offsets[0].is_some() && offsets.is_sorted(), "expected a rejoin before the replica serves: {log}");
     // A rejoin ends the view that orders it. The replica serves once it has timed out, before the next view begins.
@@ -227,7 +225,7 @@ pub async fn full_disk_halts_the_replica_without_a_wrong_answer_until_space_retu
     let call = build_call(SERVICE, "append", &(build_line(group.line_count),)).unwrap();
     let update = tokio::spawn(async move { client.update(&key, call).await });
     group.fixture.wait_for_status(group.target, |status| status.phase == ReplicaPhase::DiskFull).await;
-    assert!(group.read_target_log().contains("in the data directory: File too large"));
+    group.fixture.wait_for_log(group.target, 0, &["in the data directory: File too large"]).await;
     group.fixture.wait_for_status(build_member_id(0), |status| status.phase == ReplicaPhase::NoQuorum).await;
     assert!(!update.is_finished(), "the update ended although only two replicas stored it");
 

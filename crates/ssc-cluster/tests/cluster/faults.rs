@@ -120,8 +120,7 @@ pub async fn partition_silences_a_replica_until_it_heals() {
     assert!(fixture.client.get_status(isolated).await.is_err());
     assert_eq!(fixture.add_amount(&counter, 5).await, 5);
     fixture.wait_for_status(other, |status| status.connected_peers.len() == 2).await;
-    let log = std::fs::read_to_string(fixture.cluster.get_directory().get_log_path(other)).unwrap();
-    assert!(log.contains("the connection to replica 0.0 ended: nothing was received"), "{log}");
+    fixture.wait_for_log(other, 0, &["the connection to replica 0.0 ended: nothing was received"]).await;
 
     fixture.cluster.heal(isolated).unwrap();
     fixture.cluster.kill(other).unwrap();

@@ -71,6 +71,24 @@ impl Fixture {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }
+
+    pub fn read_log(&self, replica: ReplicaId) -> String {
+        std::fs::read_to_string(self.cluster.get_directory().get_log_path(replica)).unwrap()
+    }
+
+    /// Returns the log of `replica` from byte `offset` on, once that part contains one of `texts`. A separate thread writes
+    /// the log, so a line can follow the status that it describes.
+    pub async fn wait_for_log(&self, replica: ReplicaId, offset: usize, texts: &[&str]) -> String {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let log = self.read_log(replica).split_off(offset);
+            if texts.iter().any(|text| log.contains(text)) {
+                return log;
+            }
+            assert!(Instant::now() < deadline, "the log of replica {replica} has none of {texts:?}: {log}");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
 }
 
 impl Drop for Fixture {
