@@ -9,6 +9,9 @@ use ssc_types::{
 
 use crate::{CertifiedOutcome, Client, ClientError, ReplyError};
 
+/// A replica holds a deployment while it loads uploaded modules, which on a busy host can outlast a request's lifetime.
+const MAX_DEPLOYMENT_RESEND_COUNT: u32 = 3;
+
 /// Why an operation of one or more management requests has not succeeded.
 #[derive(Debug, thiserror::Error)]
 pub enum ManagementError {
@@ -57,6 +60,7 @@ impl Client {
 
     /// Submits `action`, which names the module `wasm`. If the group of `service` lacks it, uploads it and tries again.
     /// It repeats the upload if the service moves meanwhile. The reference in an error always names a request with `action`.
+    /// After a certified expiry, it sends `action` in a new request with its own timeout, up to 3 times.
     pub async fn submit_with_module(
         &self,
         key: &SigningKey,
@@ -64,11 +68,17 @@ impl Client {
         wasm: Bytes,
         action: Action,
     ) -> Result<CertifiedOutcome, ClientError> {
-        let (mut upload_group, mut hops) = (None, crate::Hops::default());
+        let (mut upload_group, mut hops, mut resend_count) = (None, crate::Hops::default(), 0);
         loop {
             let (group, mut reference) = (upload_group.unwrap_or_else(|| self.route_service(service)), None);
             let on_prepared = |request: &crate::PreparedRequest| reference = Some(request.get_reference());
-            let outcome = self.run_observed_action(key, group, action.clone(), on_prepared).await?;
+            let outcome = match self.run_observed_action(key, group, action.clone(), on_prepared).await {
+                Err(ClientError::Expired { .. }) if resend_count < MAX_DEPLOYMENT_RESEND_COUNT => {
+                    resend_count += 1;
+                    continue;
+                }
+                result => result?,
+            };
             // A service that moves does not take along a module that it does not use yet.
             if !outcome.is_rejected_for(RejectionReason::NoSuchModule)
                 || upload_group == Some(outcome.group)

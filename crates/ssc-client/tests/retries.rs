@@ -411,6 +411,32 @@ async fn unknown_upload_gives_the_reference_of_its_deployment() {
 }
 
 #[tokio::test]
+async fn deployment_is_resent_at_most_three_times_and_only_after_a_certified_expiry() {
+    let rejection = Rejection { reason: RejectionReason::NoSuchModule, message: String::new() };
+    let [no_such_module, reply] =
+        [CallOutcome::Rejected(rejection), CallOutcome::Replied(Bytes::new())].map(RequestOutcome::Completed);
+    let unknown = RequestOutcome::Unknown(UnknownReason::RetentionPassed);
+    for (expiry_count, last_outcome) in [(3, reply.clone()), (3, RequestOutcome::Expired), (1, unknown)] {
+        let fixture = Fixture::new(1, build_settings());
+        let mut outcomes = vec![no_such_module.clone(), reply.clone()];
+        outcomes.extend(vec![RequestOutcome::Expired; expiry_count]);
+        outcomes.push(last_outcome.clone());
+        fixture.group.lock_script().next_behaviours = outcomes.iter().rev().cloned().map(Behaviour::Certify).collect();
+        let (key, service) = (SigningKey::from_seed([1; 32]), "dev/echo".parse().unwrap());
+        let result = fixture.client.deploy(&key, service, Bytes::new(), Bytes::new()).await;
+        let attempts = fixture.take_attempts();
+        assert_eq!(attempts.len(), outcomes.len(), "{result:?}");
+        match (last_outcome, result) {
+            (RequestOutcome::Completed(_), Ok(_)) | (RequestOutcome::Expired, Err(ClientError::Expired { .. })) => {}
+            (RequestOutcome::Unknown(_), Err(ClientError::Unknown { reference, .. })) => {
+                assert_eq!(reference.nonce, attempts.last().unwrap().1.nonce);
+            }
+            mismatch => panic!("{mismatch:?}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn module_is_uploaded_again_if_its_service_moves_before_the_deployment() {
     let build_reply = |reply| RequestOutcome::Completed(CallOutcome::Replied(reply));
     let rejection = Rejection { reason: RejectionReason::NoSuchModule, message: String::new() };

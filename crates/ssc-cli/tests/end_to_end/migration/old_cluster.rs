@@ -45,9 +45,15 @@ impl Release {
         command
     }
 
+    /// Repeats a deployment that has expired while the replicas loaded its module, which the old releases do not resend.
     #[track_caller]
     pub fn run_line(self, cluster: &Cluster, line: &str) -> Value {
-        Output::from(self.build_command(cluster, line).output().unwrap()).parse_json(0)
+        let mut last_output = None;
+        wait_until("the replicas have loaded the module", || {
+            let output = last_output.insert(Output::from(self.build_command(cluster, line).output().unwrap()));
+            !(line.starts_with("deploy ") && output.stdout.contains(r#""outcome":"expired""#))
+        });
+        last_output.unwrap().parse_json(0)
     }
 }
 

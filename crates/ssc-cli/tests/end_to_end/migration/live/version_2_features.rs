@@ -45,7 +45,8 @@ fn pause_moves_in_all_phases(old: &OldCluster, wait_for_transfers: &dyn Fn(u64))
         });
     };
     let mut names = Vec::new();
-    wait_until("moves are in all phases", || {
+    // An attempt includes three module loads, so the number of attempts is bounded instead of their total duration.
+    for _ in 0..10 {
         let [copying, installing, waiting] = [1 << 18, 1 << 30, 1 << 30].map(|max_bytes_per_second| {
             let (name, action) = prepare_move(old, names.len(), max_bytes_per_second);
             names.push(name);
@@ -63,13 +64,13 @@ fn pause_moves_in_all_phases(old: &OldCluster, wait_for_transfers: &dyn Fn(u64))
         wait_for_status(installing_id, |status| status.phase != MovePhase::Copying);
         let statuses = list_moves();
         let phases = [MovePhase::Waiting(GroupId(1)), MovePhase::Copying, MovePhase::Installing];
-        let has_all_phases = phases.iter().all(|phase| statuses.iter().any(|status| status.phase == *phase));
-        if !has_all_phases {
-            signal_destination(Signal::CONT);
+        if phases.iter().all(|phase| statuses.iter().any(|status| status.phase == *phase)) {
+            return names;
         }
-        has_all_phases
-    });
-    names
+        signal_destination(Signal::CONT);
+        eprintln!("the moves are not in all of {phases:?}: {statuses:?}");
+    }
+    panic!("no attempt had moves in all phases");
 }
 
 #[test]
