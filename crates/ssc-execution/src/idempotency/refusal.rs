@@ -3,7 +3,7 @@
 //! The account key is the reference: an outcome that it does not get is a refusal. The only exception is a call with which
 //! the account key can never succeed. `journal/bug-relay-1-error-of-admitted-device-frees-key.md` has the limits.
 
-use ssc_types::{PublicKey, StateWrite};
+use ssc_types::{CallOutcome, FailureReason, PublicKey, StateWrite};
 
 use super::device::run_probe_trial;
 use super::trial::{Trial, TrialUpdate};
@@ -33,6 +33,12 @@ pub(super) fn free_key_of_refused_device(
     let Some(device) = find_device_without_effects(&record) else { return Ok(()) };
     let account_trial = update.run_trial(context, None)?;
     if !account_trial.has_effects && account_trial.outcome.as_ref() == record.get_outcome() {
+        return Ok(());
+    }
+    // A trial skips `compute_verdict`. If that of the device succeeds, the system has failed the update, not the service.
+    if matches!(record.get_outcome(), Some(CallOutcome::Failed(failure)) if failure.reason != FailureReason::StorageFull)
+        && !update.run_trial(context, Some(device))?.is_error
+    {
         return Ok(());
     }
     if is_refused_unconditionally(&account_trial) {

@@ -21,7 +21,7 @@ impl Cluster {
         self.groups[caller_index].is_down = true;
     }
 
-    fn set_limit(&mut self, name: &str, value: u64) {
+    pub fn set_limit(&mut self, name: &str, value: u64) {
         let registry = self.groups[0].replica.executor.get_registry();
         let change = sign_change(registry, RegistryChange::SetLimit { name: name.into(), value });
         self.run_block(0, Some(build_payload(&[&change])));

@@ -268,3 +268,26 @@ fn only_keyed_updates_are_traced_and_their_trace_is_bounded_and_charged() {
     assert_eq!(run_from(&mut cluster, PHONE, "read_rows"), PAID);
     cluster.finish_test();
 }
+
+#[test]
+fn suspension_that_exceeds_a_limit_keeps_the_key_of_an_admitted_device() {
+    for method in ["look_up_and_await", "count_and_await"] {
+        for first_signer in [ACCOUNT_KEY, PHONE] {
+            let mut cluster = start_cluster();
+            run_from(&mut cluster, TABLET, "insert_lost_device");
+            cluster.set_limit("max_suspended_bytes", 1);
+            let refusal = RequestOutcome::Completed(CallOutcome::Replied(Bytes::from_static(&[2])));
+            assert_eq!(run_from(&mut cluster, TABLET, method), refusal, "{method}");
+            let outcome = run_from(&mut cluster, first_signer, method);
+            let RequestOutcome::Completed(CallOutcome::Failed(failure)) = &outcome else { panic!("{outcome:?}") };
+            assert_eq!(failure.reason, FailureReason::LimitExceeded);
+            cluster.set_limit("max_suspended_bytes", 1 << 30);
+            assert_eq!(run_from(&mut cluster, PHONE, "read_before_await"), PAID);
+            for signer in [PHONE, LAPTOP, ACCOUNT_KEY] {
+                assert_eq!(run_from(&mut cluster, signer, method), outcome, "{method}, {first_signer:?}, {signer:?}");
+            }
+            assert_eq!(run_from(&mut cluster, TABLET, method), WITHHELD, "{method}");
+            cluster.finish_test();
+        }
+    }
+}
