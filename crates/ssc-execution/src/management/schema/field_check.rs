@@ -33,12 +33,15 @@ use crate::management::deployment_checks::{
 
 /// The fuel after which an upgrade decodes no further page of opaque values, and the same for the other values.
 const DECODING_FUEL: u64 = 300_000_000;
+/// The fuel with which an upgrade compares the elements of the sets in [`FieldCheck::unmarked_set_nodes`].
+const DUPLICATE_SEARCH_FUEL: u64 = 3_000_000_000;
 /// The fuel with which an upgrade looks for an instance of each struct of one storage field.
 const DEFAULT_SEARCH_FUEL: u64 = 100_000_000;
 const MAX_REPORTED_FIELD_COUNT: usize = 16;
 const VALUE_MISREAD: &str = "a value that the earlier module misreads";
 const VALUE_TOO_LARGE: &str = "a type that the schema check cannot see into, and a value that is too large to check";
 const NEW_SET_UNCHECKED: &str = "a list that becomes a set, and too much data to check for duplicates";
+const UNMARKED_SET_UNCHECKED: &str = "a set that may have been a list, and too much data to check for duplicates (if it was a set, use --unchecked-field)";
 const KEYS_UNCHECKED: &str = "map keys or set elements that lose a struct field, and that the group cannot all compare";
 
 /// Compares how two modules read the values of one storage field.
@@ -54,6 +57,8 @@ struct FieldCheck<'a> {
     has_new_set: bool,
     /// The set nodes of the new format, if it may skip a field of a map key or a set element.
     merged_set_nodes: Option<BTreeSet<NodeIndex>>,
+    /// The same, if the previous format does not show whether its lists were sets.
+    unmarked_set_nodes: Option<BTreeSet<NodeIndex>>,
     is_log: bool,
     /// The fuel of the block at which each query ends. Without it, each has [`DECODING_FUEL`].
     max_fuel: Option<u64>,
@@ -112,16 +117,16 @@ pub(in crate::management) fn list_field_objections(
             continue;
         };
         let mut check = FieldCheck::new(change.name, [change.service.module_id, change.module_id], prefix, &reader);
-        // The formats of the SDK of version 2 do not tell a set from a list.
-        if let Some(writer) = old.filter(|old| *old != new).and_then(decode_format)
-            && has_complete_formats(context, change.service.module_id)?
-        {
-            check.has_new_set = may_drop_duplicates(&reader, &writer, &mut budget);
-        }
         let last_format = old.or(history.iter().rfind(|format| format.prefix == prefix));
         let last_writer = last_format.filter(|_| old != Some(new)).and_then(decode_format);
         if let Some(writer) = &last_writer {
             check.compare_key_formats(&reader, writer, &mut budget);
+            if may_drop_duplicates(&reader, writer, &mut budget) {
+                // The formats of the SDK of version 2 do not tell a set from a list, and `history` may have one of those.
+                check.has_new_set = old.is_some() && has_complete_formats(context, change.service.module_id)?;
+                check.unmarked_set_nodes =
+                    (!check.has_new_set && !check.is_opaque).then(|| reader.set_nodes.iter().copied().collect());
+            }
         }
         if suspended_formats.contains_key(prefix) {
             check.metric = LossMetric::LostOrRenamed;
@@ -148,9 +153,23 @@ pub(in crate::management) fn list_field_objections(
         }
     }
     context.charge_fuel(CHECK_FUEL - budget.0);
-    let mut key_budget = Budget(DECODING_FUEL);
+    let (mut key_budget, mut duplicate_budget) = (Budget(DECODING_FUEL), Budget(DUPLICATE_SEARCH_FUEL));
     for check in &checks {
-        let cause = check.scan_keys(context, change, &mut key_budget)?;
+        // The comparison of all keys includes that of the set elements.
+        let cause = if check.merged_set_nodes.is_some() {
+            check.scan_values(context, change, &mut key_budget, |context, value, budget| {
+                let start_fuel = budget.0;
+                let cause = check.find_merged_key(value, budget);
+                context.charge_fuel(start_fuel - budget.0);
+                Ok(cause)
+            })?
+        } else if let Some(set_nodes) = &check.unmarked_set_nodes {
+            check.scan_values(context, change, &mut duplicate_budget, |context, value, budget| {
+                check.find_dropped_duplicate(context, value, set_nodes, budget)
+            })?
+        } else {
+            None
+        };
         causes.extend(cause.map(|cause| (check.prefix, format!("holds {cause}"))));
     }
     causes.extend(list_unread_fields(context, change, checks)?);
@@ -200,7 +219,7 @@ fn list_unread_fields<'a>(
         }
         let values = page.into_iter().filter(|(key, _)| !check.is_log || *key != start).map(|(_, value)| value);
         let values = Vec::from_iter(values);
-        let cause = check.find_unread_value(context, &values)?;
+        let cause = check.find_unread_value(context, &values, false)?;
         *used_fuel += context.output.statistics.fuel_used - start_fuel;
         if let Some(cause) = cause {
             causes.push((check.prefix, format!("holds {cause}")));
@@ -272,7 +291,9 @@ pub(in crate::management) fn find_unsafe_access(
             let cause = match access {
                 _ if context.output.statistics.fuel_used >= max_fuel => None,
                 Access::Read => check.find_misread_value(context, page)?,
-                Access::Write => check.find_unread_value(context, page)?.filter(|cause| *cause != VALUE_TOO_LARGE),
+                Access::Write => {
+                    check.find_unread_value(context, page, false)?.filter(|cause| *cause != VALUE_TOO_LARGE)
+                }
             };
             if is_strict && context.output.statistics.fuel_used >= max_fuel {
                 return Ok(describe_cause("more data of the transaction than the group can check"));
@@ -350,6 +371,7 @@ impl<'a> FieldCheck<'a> {
             is_opaque,
             has_new_set: false,
             merged_set_nodes: None,
+            unmarked_set_nodes: None,
             is_log,
             max_fuel: None,
             metric,
@@ -373,21 +395,44 @@ impl<'a> FieldCheck<'a> {
         }
     }
 
-    /// Applies [`Self::find_merged_key`] to each stored value.
-    fn scan_keys(
+    /// Describes a duplicate in `value` that the new module drops. The module decodes only a value in which the group's own,
+    /// cheaper comparison does not exclude one.
+    fn find_dropped_duplicate(
+        &self,
+        context: &mut BlockContext,
+        value: &Bytes,
+        set_nodes: &BTreeSet<NodeIndex>,
+        budget: &mut Budget,
+    ) -> CommandResult<Option<&'static str>> {
+        let remaining_fuel = budget.0;
+        let has_equal_keys = self.unknown_fields.has_equal_keys(value, set_nodes, budget);
+        context.charge_fuel(remaining_fuel - budget.0);
+        if has_equal_keys == Some(false) {
+            return Ok(None);
+        }
+        if budget.0 == 0 {
+            return Ok(Some(UNMARKED_SET_UNCHECKED));
+        }
+        let start_fuel = context.output.statistics.fuel_used;
+        let cause = self.find_unread_value(context, std::slice::from_ref(value), true)?;
+        budget.take_fuel(context.output.statistics.fuel_used - start_fuel);
+        Ok(cause)
+    }
+
+    /// Returns the first result of `find_cause` for a stored value.
+    fn scan_values(
         &self,
         context: &mut BlockContext,
         change: &ModuleChange,
         budget: &mut Budget,
+        find_cause: impl Fn(&mut BlockContext, &Bytes, &mut Budget) -> CommandResult<Option<&'static str>>,
     ) -> CommandResult<Option<&'static str>> {
         let (start, end) = build_field_range(&change.service, self.prefix);
-        let mut cursor = self.merged_set_nodes.is_some().then(|| start.clone());
+        let mut cursor = Some(start.clone());
         while let Some(page) = read_value_page(context, &mut cursor, &end)? {
             for (_, value) in page.into_iter().filter(|(key, _)| !self.is_log || *key != start) {
                 budget.take_fuel(STATE_ENTRY_FUEL + value.len() as u64 * DATA_BYTE_FUEL);
-                let start_fuel = budget.0;
-                let cause = self.find_merged_key(&value, budget);
-                context.charge_fuel(start_fuel - budget.0);
+                let cause = find_cause(context, &value, budget)?;
                 if cause.is_some() {
                     return Ok(cause);
                 }
@@ -607,8 +652,14 @@ impl<'a> FieldCheck<'a> {
         Ok(losses.is_ok_and(|losses| losses.iter().all(|loss| *loss == 0)))
     }
 
-    /// Describes one of `values` that the new module reads worse than the old one.
-    fn find_unread_value(&self, context: &mut BlockContext, values: &[Bytes]) -> CommandResult<Option<&'static str>> {
+    /// Describes one of `values` that the new module reads worse than the old one. `has_equal_elements` is whether the
+    /// group could not exclude a duplicate in one of [`Self::unmarked_set_nodes`].
+    fn find_unread_value(
+        &self,
+        context: &mut BlockContext,
+        values: &[Bytes],
+        has_equal_elements: bool,
+    ) -> CommandResult<Option<&'static str>> {
         let (&Self { name, prefix, is_opaque, metric, max_fuel, .. }, [old_id, new_id]) = (self, self.module_ids);
         let losses = match measure_losses(context, name, new_id, prefix, values, metric, max_fuel)? {
             Ok(losses) => losses,
@@ -619,6 +670,7 @@ impl<'a> FieldCheck<'a> {
                 ));
             }
             Err(QueryError::OutOfFuel) if self.has_new_set => return Ok(Some(NEW_SET_UNCHECKED)),
+            Err(QueryError::OutOfFuel) if has_equal_elements => return Ok(Some(UNMARKED_SET_UNCHECKED)),
             Err(error) => {
                 let is_new = error == QueryError::Failed
                     && measure_losses(context, name, old_id, prefix, values, metric, max_fuel)? != Err(error);

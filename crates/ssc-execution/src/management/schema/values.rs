@@ -15,6 +15,8 @@ use super::compatibility::{Mismatch, count_parts};
 const MAX_DEPTH: u32 = 128;
 const POSITIVE_BIGNUM_TAG: u64 = 2;
 const NEGATIVE_BIGNUM_TAG: u64 = 3;
+/// The CBOR of 0, `false`, and the empty byte string, text, array and map.
+const DEFAULT_ITEMS: [u8; 6] = [0x00, 0xf4, 0x40, 0x60, 0x80, 0xa0];
 
 /// How a value that has the structure of a type differs from those that the type writes.
 #[derive(Default)]
@@ -52,6 +54,8 @@ struct Checker<'a> {
     mismatch: &'a Mismatch,
     /// With the set nodes of the format, it compares the elements of each set and the keys of each map.
     set_nodes: Option<&'a BTreeSet<NodeIndex>>,
+    /// Whether [`Findings::removals`] also has each field that equals its absence; see [`is_default_item`].
+    removes_defaults: bool,
     decoder: Decoder<'a>,
     budget: &'a mut Budget,
     findings: Findings,
@@ -59,9 +63,29 @@ struct Checker<'a> {
 
 /// Returns `None` if the first of `nodes` does not read `value`, or if `budget` is used up.
 pub fn check_value(nodes: &[Node], mismatch: &Mismatch, value: &[u8], budget: &mut Budget) -> Option<Findings> {
-    let (decoder, findings) = (Decoder::new(value), Findings::default());
-    let mut checker = Checker { nodes, mismatch, set_nodes: None, decoder, budget, findings };
-    checker.check_item(0, 0).map(|()| checker.findings)
+    Checker::new(nodes, mismatch, value, budget).collect_findings()
+}
+
+/// Returns whether `item` is what a derived decoder reads if `field` is absent.
+fn is_default_item(nodes: &[Node], field: &StructField, item: &[u8]) -> bool {
+    match nodes[field.node] {
+        Node::Option(_) => item == ssc_value::cbor::NULL,
+        _ => !field.is_required && matches!(item, [byte] if DEFAULT_ITEMS.contains(byte)),
+    }
+}
+
+fn apply_removals(value: &[u8], mut removals: Vec<Removal>) -> Option<Bytes> {
+    removals.sort_by_key(|(range, _)| range.start);
+    let (mut output, mut offset) = (Vec::new(), 0);
+    for (range, field_count) in removals {
+        output.extend_from_slice(&value[offset..range.start]);
+        if let Some(field_count) = field_count {
+            Encoder::new(&mut output).map(field_count).ok()?;
+        }
+        offset = range.end;
+    }
+    output.extend_from_slice(&value[offset..]);
+    Some(output.into())
 }
 
 /// Finds the struct fields of a value that a format does not list. It does not look into a [`Node::Any`].
@@ -77,38 +101,29 @@ impl UnknownFieldSearch {
     }
 
     fn list_removals(&self, value: &[u8], budget: &mut Budget) -> Option<Vec<Removal>> {
-        let mut removals = check_value(&self.nodes, &self.mismatch, value, budget)?.removals;
-        removals.sort_by_key(|(range, _)| range.start);
-        Some(removals)
+        Some(check_value(&self.nodes, &self.mismatch, value, budget)?.removals)
     }
 
     /// Returns the ascending byte ranges of those fields, and none if [`check_value`] fails.
     pub fn list_ranges(&self, value: &[u8], budget: &mut Budget) -> Vec<Range<usize>> {
-        let removals = self.list_removals(value, budget).unwrap_or_default().into_iter();
-        removals.filter(|(_, field_count)| field_count.is_none()).map(|(range, _)| range).collect()
+        let mut removals = self.list_removals(value, budget).unwrap_or_default();
+        removals.sort_by_key(|(range, _)| range.start);
+        removals.into_iter().filter(|(_, field_count)| field_count.is_none()).map(|(range, _)| range).collect()
     }
 
     /// Returns `value` without those fields, or `None` as [`check_value`] does.
     pub fn remove_fields(&self, value: &[u8], budget: &mut Budget) -> Option<Bytes> {
-        let (mut output, mut offset) = (Vec::new(), 0);
-        for (range, field_count) in self.list_removals(value, budget)? {
-            output.extend_from_slice(&value[offset..range.start]);
-            if let Some(field_count) = field_count {
-                Encoder::new(&mut output).map(field_count).ok()?;
-            }
-            offset = range.end;
-        }
-        output.extend_from_slice(&value[offset..]);
-        Some(output.into())
+        apply_removals(value, self.list_removals(value, budget)?)
     }
 
     /// Returns whether two keys of a map or two elements of a set in `value` are equal without those fields, or `None` as
     /// [`check_value`] does.
     pub fn has_equal_keys(&self, value: &[u8], set_nodes: &BTreeSet<NodeIndex>, budget: &mut Budget) -> Option<bool> {
-        let (Self { nodes, mismatch }, known_value) = (self, self.remove_fields(value, budget)?);
-        let (decoder, findings) = (Decoder::new(&known_value), Findings::default());
-        let mut checker = Checker { nodes, mismatch, set_nodes: Some(set_nodes), decoder, budget, findings };
-        checker.check_item(0, 0).map(|()| checker.findings.has_equal_keys)
+        let checker = Checker { removes_defaults: true, ..Checker::new(&self.nodes, &self.mismatch, value, budget) };
+        let value = apply_removals(value, checker.collect_findings()?.removals)?;
+        let checker =
+            Checker { set_nodes: Some(set_nodes), ..Checker::new(&self.nodes, &self.mismatch, &value, budget) };
+        Some(checker.collect_findings()?.has_equal_keys)
     }
 }
 
@@ -117,6 +132,15 @@ fn check_condition(condition: bool) -> Option<()> {
 }
 
 impl<'a> Checker<'a> {
+    fn new(nodes: &'a [Node], mismatch: &'a Mismatch, value: &'a [u8], budget: &'a mut Budget) -> Self {
+        let (decoder, findings) = (Decoder::new(value), Findings::default());
+        Self { nodes, mismatch, set_nodes: None, removes_defaults: false, decoder, budget, findings }
+    }
+
+    fn collect_findings(mut self) -> Option<Findings> {
+        self.check_item(0, 0).map(|()| self.findings)
+    }
+
     fn check_item(&mut self, index: NodeIndex, depth: u32) -> Option<()> {
         let node = &self.nodes[index];
         check_condition(depth < MAX_DEPTH && self.budget.take_steps(1))?;
@@ -218,7 +242,7 @@ impl<'a> Checker<'a> {
         let mut entries = (!self.findings.structs.contains_key(&node_index)).then(Vec::new);
         let (count, mut is_present, mut has_unknown_field) =
             (self.decoder.map().ok()?, vec![false; fields.len()], false);
-        let head = start..self.decoder.position();
+        let (head, mut default_count) = (start..self.decoder.position(), 0);
         self.check_each(count, |this| {
             check_condition(this.budget.take_steps(name_count))?;
             let entry_start = this.decoder.position();
@@ -227,7 +251,16 @@ impl<'a> Checker<'a> {
             let index = fields.iter().position(|field| field.names.iter().any(|known| known == name));
             match index {
                 Some(index) if std::mem::replace(&mut is_present[index], true) => None,
-                Some(index) => this.check_item(fields[index].node, depth),
+                Some(index) => {
+                    let item_start = this.decoder.position();
+                    this.check_item(fields[index].node, depth)?;
+                    let item = &this.decoder.input()[item_start..this.decoder.position()];
+                    if this.removes_defaults && is_default_item(this.nodes, &fields[index], item) {
+                        default_count += 1;
+                        this.findings.removals.push((entry_start..this.decoder.position(), None));
+                    }
+                    Some(())
+                }
                 None => {
                     has_unknown_field = true;
                     check_condition(!denies_unknown).and_then(|()| this.skip_item())?;
@@ -244,8 +277,8 @@ impl<'a> Checker<'a> {
         let range = start..self.decoder.position();
         self.findings.structs.extend(entries.map(|entries| (node_index, StructLayout { range, entries })));
         self.findings.has_unknown_field |= has_unknown_field;
-        if has_unknown_field && count.is_some() {
-            let known_count = is_present.iter().filter(|is_present| **is_present).count();
+        if (has_unknown_field || default_count > 0) && count.is_some() {
+            let known_count = is_present.iter().filter(|is_present| **is_present).count() - default_count;
             self.findings.removals.push((head, Some(known_count as u64)));
         }
         let missing_indices = (0..fields.len()).filter(|index| fields[*index].is_required && !is_present[*index]);

@@ -16,8 +16,12 @@ fn upload_field<F: Field + DescribeField>(cluster: &mut Cluster) -> Digest {
     upload_schema(cluster, &schema)
 }
 
-/// Uploads a module with `schema`. Its method `put` stores its argument in the field `data`, and `sleep` awaits 10 s.
 pub fn upload_schema(cluster: &mut Cluster, schema: &Schema) -> Digest {
+    cluster.upload_module(build_schema_module(schema).leak())
+}
+
+/// Returns a module with `schema`. Its method `put` stores its argument in the field `data`, and `sleep` awaits 10 s.
+pub fn build_schema_module(schema: &Schema) -> Vec<u8> {
     let schema = cbor::encode(schema);
     let (length, escaped) = (schema.len(), String::from_iter(schema.iter().map(|byte| format!("\\{byte:02x}"))));
     let text = format!(
@@ -38,7 +42,7 @@ pub fn upload_schema(cluster: &mut Cluster, schema: &Schema) -> Digest {
                (call $put (i32.const 0) (i32.const 5) (i32.const 8192) (call $get_argument (i32.const 8192) (i32.const 8192)))
                (call $reply (i32.const 5) (i32.const 1) (i32.const 0))))"#
     );
-    cluster.upload_module(wat::parse_str(text).unwrap().leak())
+    wat::parse_str(text).unwrap()
 }
 
 /// Returns the reason if the deployment is refused.
@@ -218,6 +222,39 @@ fn field_of_a_key_is_removed_exactly_if_no_keys_collide() {
         check_removal::<_, BTreeMap<GlobalKey, BTreeMap<GlobalKey, u8>>>(cluster, nested_maps, has_collision);
         let map_values = BTreeMap::from(keys.clone().map(|key| (key.region, key)));
         check_removal::<_, (Vec<GlobalKey>, BTreeMap<u32, GlobalKey>)>(cluster, (keys.to_vec(), map_values), false);
+    }
+}
+
+#[test]
+fn absent_field_of_a_key_collides_with_its_default() {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct OldKey {
+        region: u32,
+        label: Option<u32>,
+        #[serde(default)]
+        rank: u32,
+    }
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct NewKey {
+        label: Option<u32>,
+        #[serde(default)]
+        rank: u32,
+    }
+    let cluster = &mut Cluster::new(1, build_limits());
+    let fields =
+        [None, Some(("label", None)), Some(("label", Some(0))), Some(("rank", Some(0))), Some(("rank", Some(1)))];
+    for pair in fields.iter().flat_map(|first| fields.map(|second| [(0, *first), (1, second)])) {
+        let keys = pair.map(|(region, field)| BTreeMap::from_iter(field.into_iter().chain([("region", Some(region))])));
+        let value = BTreeMap::from(keys.map(|key| (key, 7u8)));
+        cluster.submit_delete("dev/a");
+        deploy_field::<Cell<BTreeMap<OldKey, u8>>>(cluster, "dev/a").unwrap();
+        cluster.call_update::<()>("dev/a", "put", &value);
+        let module = upload_field::<Cell<BTreeMap<NewKey, u8>>>(cluster);
+        let outcome = cluster.run_deploy("dev/a", module);
+        match cbor::decode::<BTreeMap<NewKey, u8>>(&cbor::encode(&value)).unwrap().len() {
+            1 => super::deployment_checks::assert_conflict(outcome, "keys or set elements that differ only in"),
+            _ => decode_reply::<()>(&outcome),
+        }
     }
 }
 

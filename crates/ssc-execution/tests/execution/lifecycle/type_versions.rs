@@ -16,7 +16,7 @@ use ssc_sdk::schema::{FieldSchema, Node, Schema, StructField};
 
 use super::deployment_checks::assert_conflict;
 use super::pending_work::{remove_parameter_types, run_expiring_deploy};
-use super::schema::upload_schema;
+use super::schema::{build_schema_module, upload_schema};
 use super::*;
 
 const SEED_COUNT: u64 = 300;
@@ -763,42 +763,61 @@ fn last_value_of_a_large_read_is_checked() {
     }
 }
 
-/// Stores or schedules `valid_count` carts of 1,000 distinct IDs and then `last_cart`, and upgrades their lists to sets.
-fn upgrade_carts(wasm: &'static [u8], method: &str, valid_count: u64, last_cart: Value) -> RequestOutcome {
-    let mut cluster = Cluster::new(1, Limits { reclaim_delay_ms: 86_400_000, ..build_limits() });
+/// Stores or schedules `valid_count` carts of 1,000 distinct IDs and then `last_cart`.
+fn create_carts(method: &str, valid_count: u64, last_cart: Value) -> Cluster {
+    let mut cluster = start_transfers();
     cluster.is_recording = false;
-    cluster.deploy_services(&[SERVICE.into()], wasm, ());
     let valid_cart = json!([Vec::from_iter(0..1000), [2, 1], 1]);
     for start_id in (0..valid_count).step_by(20) {
         cluster.call_update::<()>(SERVICE, method, (start_id, valid_count.min(start_id + 20), &valid_cart));
     }
     cluster.call_update::<()>(SERVICE, method, (valid_count, valid_count + 1, last_cart));
+    cluster
+}
+
+/// Upgrades the lists of [`create_carts`] to sets.
+fn upgrade_carts(method: &str, valid_count: u64, last_cart: Value) -> RequestOutcome {
+    let mut cluster = create_carts(method, valid_count, last_cart);
     let module = cluster.upload_module(patch_module(ORDERS_V1, TYPE_PATCH));
     cluster.run_deploy(SERVICE, module)
 }
 
 #[test]
 fn set_may_not_drop_duplicates_that_also_lose_a_field() {
-    assert_conflict(upgrade_carts(ORDERS_V1, "set_carts", 1, json!([[], [1, 1], 1])), "duplicates");
-    decode_reply::<()>(&upgrade_carts(ORDERS_V1, "set_carts", 1, json!([[], [2, 1], 1])));
+    assert_conflict(upgrade_carts("set_carts", 1, json!([[], [1, 1], 1])), "duplicates");
+    decode_reply::<()>(&upgrade_carts("set_carts", 1, json!([[], [2, 1], 1])));
 }
 
 #[test]
 fn set_may_not_drop_duplicates_beyond_the_decoding_budget() {
-    assert_conflict(upgrade_carts(ORDERS_V1, "set_carts", 2000, json!([[1, 1], [], 1])), "duplicates");
+    assert_conflict(upgrade_carts("set_carts", 2000, json!([[1, 1], [], 1])), "duplicates");
 }
 
 #[test]
-#[should_panic(expected = "expected a conflict")]
 fn set_may_not_drop_duplicates_beyond_the_decoding_budget_after_the_sdk_of_version_2() {
-    let outcome = upgrade_carts(remove_parameter_types(ORDERS_V1).leak(), "set_carts", 2000, json!([[1, 1], [], 1]));
-    assert!(format!("{outcome:?}").contains("duplicates"), "expected a conflict, got {outcome:?}");
+    let (mut cluster, wasm) = (start_transfers(), patch_module(ORDERS_V1, TYPE_PATCH));
+    cluster.deploy_services(&["dev/b".into()], wasm, ());
+    let mut schema = cluster.call_query::<Schema>("dev/b", "__schema", ());
+    schema.fields.iter_mut().for_each(|(_, field)| field.set_nodes.clear());
+    let old_wasm = patch_module(&build_schema_module(&schema), [b"___parameters", b"___xarameters"]);
+    for seed in 0..4 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut item_ids = Vec::from_iter((0..random.random_range(1..100)).rev());
+        item_ids.extend((seed > 0).then(|| random.random_range(0..item_ids.len())));
+        let mut cluster = create_carts("set_carts", 2000, json!([item_ids, [], 1]));
+        let [old_module, module] = [old_wasm, wasm].map(|wasm| cluster.upload_module(wasm));
+        cluster.force_deploy(SERVICE, old_module);
+        match cluster.run_deploy(SERVICE, module) {
+            outcome if seed > 0 => assert_conflict(outcome, "a list with duplicates"),
+            outcome => decode_reply(&outcome),
+        }
+    }
 }
 
 #[test]
 fn set_may_not_drop_duplicates_of_a_pending_argument() {
-    assert_conflict(upgrade_carts(ORDERS_V1, "schedule_carts", 1, json!([[1, 1], [], 1])), "as another value");
-    decode_reply::<()>(&upgrade_carts(ORDERS_V1, "schedule_carts", 1, json!([[2, 1], [], 1])));
+    assert_conflict(upgrade_carts("schedule_carts", 1, json!([[1, 1], [], 1])), "as another value");
+    decode_reply::<()>(&upgrade_carts("schedule_carts", 1, json!([[2, 1], [], 1])));
 }
 
 /// Sets many timers with compatible types. Returns a module whose validation refuses only the last of them.
