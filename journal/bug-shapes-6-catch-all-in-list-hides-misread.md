@@ -1,10 +1,14 @@
 # shapes-6: In a list, a catch-all variant hides a misread of a resumed invocation
 
-**Status.** Open. [catch_all_in_list_hides_misread.py](../known-bugs/evolve/catch_all_in_list_hides_misread.py) is expected to fail.
+**Found by** a model, as the tester "shapes". Version 2 has it too.
 
-**Found by** a model, as the tester "shapes". This is its report; the cause comes from reading the code.
+**Symptom.** After `amount` became a `u64`, a suspended invocation read the second element of a list of `Priced | Other(map)` as `Other`, and committed.
 
-- Loss, rank 2. Promise: docs/services.md, Suspended invocations (a misread aborts).
-- **Steps:** a `Vec` of untagged `Priced | Other(map)`, whose first element has an omittable `tip`; suspend; widen `amount` to `u64`; append 5,000,000,000 without a tip; resume.
-- **Expected:** an abort, as with one element or equal fields. Got: it settles 2 and clears the list. Version 2: same.
-- **Cause:** `add_probe` keeps only the first element of a context. That one was read correctly, so `lacks_names_of_fallback` (new in 5c41e5be) finds `tip` and passes.
+**Cause.** A name is probed in its first element only. That one was read correctly and had an omittable `tip`, which the check took as proof that the
+earlier module had not used the catch-all.
+
+**Fix.** If the earlier module reads some occurrences of the name, only sibling fields that are never omitted count as such proof.
+
+**Test.** `list_is_misread_exactly_if_one_of_its_elements_is`, over 512 lists.
+
+**Cost.** No further probe. Serde reports no omitted field beside a flattened one, so that limit of [rollout-6](bug-rollout-6-flattened-map-hides-misread.md) applies here too.

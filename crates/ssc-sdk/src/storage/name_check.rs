@@ -115,7 +115,7 @@ impl<'a> NameTree<'a> {
             let summary = &mut summaries[index];
             let probes = &node.probes[..node.probes.len().min(MAX_CONTEXT_COUNT - summary.probe_count)];
             summary.probe_count += probes.len();
-            (summary.is_read_as_data && probes.iter().any(|(_, probe)| self.is_fallback_read(name, probe, annotate)))
+            (summary.is_read_as_data && probes.iter().any(|(_, probe)| self.is_fallback_read(node, probe, annotate)))
                 || (summary.is_skipped && self.replaces_omitted_field(node))
         })
     }
@@ -128,10 +128,10 @@ impl<'a> NameTree<'a> {
         read_count > other_count && read_count + own_count > count_occurrences(self.encoded, name) + other_count
     }
 
-    /// Returns whether `probe` of `name` selects a catch-all of this module, and the other module reads like that catch-all.
+    /// Returns whether `probe` of `node` selects a catch-all of this module, and the other module reads like that catch-all.
     /// Otherwise the name is a new field beside a flattened map, or part of an untyped value that has got a type.
-    fn is_fallback_read(&self, name: &[u8], probe: &FallbackProbe, annotate: Annotate) -> bool {
-        let encoded = self.encoded;
+    fn is_fallback_read(&self, node: &NameNode, probe: &FallbackProbe, annotate: Annotate) -> bool {
+        let (encoded, name) = (self.encoded, &node.name[..]);
         let edited = match probe {
             FallbackProbe::RepeatEntry(entry) => [&encoded[..entry.end], &encoded[entry.start..]].concat(),
             FallbackProbe::RepeatField { head, entry_count, entry } => {
@@ -151,16 +151,21 @@ impl<'a> NameTree<'a> {
             FallbackProbe::RepeatField { .. } => compare_counts(name).is_ge(),
             FallbackProbe::ReplaceName(_) => compare_counts(UNKNOWN_NAME).is_gt(),
         };
-        keeps_data && NameTree::new(&round_trip).is_ok_and(|fallback| self.lacks_names_of_fallback(fallback))
+        keeps_data && NameTree::new(&round_trip).is_ok_and(|fallback| self.lacks_names_of_fallback(node, fallback))
     }
 
     /// Returns whether the other module lacks each name of this one that `fallback`, the tree of a probe, lacks.
-    fn lacks_names_of_fallback(&self, mut fallback: NameTree) -> bool {
+    ///
+    /// If it writes some occurrences of `probed_node`, the probed element may be one that it reads correctly. Then only the
+    /// sibling fields that are never omitted count, because the misread element may have none of the other names.
+    fn lacks_names_of_fallback(&self, probed_node: &NameNode, mut fallback: NameTree) -> bool {
         let mut indices = vec![ROOT_INDEX];
         self.nodes[1..].iter().all(|node| {
             let index = fallback.insert_name(indices[node.parent_index], &node.name);
             indices.push(index);
-            fallback.nodes[index].own.written >= node.own.written.min(node.other.written)
+            let may_vary = node.parent_index != probed_node.parent_index || node.own.omitted > 0;
+            (may_vary && probed_node.other.written > 0)
+                || fallback.nodes[index].own.written >= node.own.written.min(node.other.written)
         })
     }
 
@@ -293,3 +298,6 @@ impl<'a> NameTree<'a> {
 pub fn count_occurrences(item: &[u8], name: &[u8]) -> usize {
     item.windows(name.len()).filter(|window| window[0] == name[0] && *window == name).count()
 }
+
+#[cfg(test)]
+mod tests;
