@@ -7,3 +7,5 @@ got the status `Serving`, but the log had no line `phase=Serving`.
 
 **Fix.** `Fixture::wait_for_log` waits for the line. Six tests in `disks.rs` and `faults.rs` had the race and now use it. The assertions on
 the order and the absence of lines run once `phase=Serving` is written. The race was confirmed from the code, and not reproduced.
+
+**Review.** Model-reviewed by the tester "kiosk", by reading: the old tests were wrong, and the new ones are as strict.

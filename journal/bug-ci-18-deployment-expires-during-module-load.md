@@ -18,3 +18,6 @@ nothing is resent. One run with the fix beside 56 busy loops ended that way.
 
 `pause_moves_in_all_phases` timed out in the same run. Its attempts shared 120 s, although each loads three modules, which took 14 of 21 s on
 two cores beside 6 busy loops. It now makes up to 10 attempts, and prints the phases of each that fails. That timeout was not reproduced.
+
+**Review.** Model-reviewed by the tester "kiosk", by reading: that function drives only version 2, and the precondition and all assertions are
+unchanged. It notes that an attempt must also have missed the phases, and that this race remains.
