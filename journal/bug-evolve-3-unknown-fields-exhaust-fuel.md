@@ -33,3 +33,23 @@ a shifted duplicate, which the complete merge refuses.
 change. Any decoding of unknown fields takes the general decoder, so no merge can cost nothing. The manual states the sizes.
 
 **Rejected.** Copying each part whose known bytes are unchanged: that restores a `skip_serializing` field that the code has consumed, and hides a move of the struct around it.
+
+**Second attempt.** It asked whether a cheaper merge can reach the aim. `get` followed by `overwrite` merges nothing, so it bounds each merge
+on top of the present decoder. A bisection on a cluster with the default fuel found these largest line counts, to within 250:
+
+| Type change | `update` | `get` and `overwrite` |
+|---|---|---|
+| None | 14,500 | 17,750 |
+| A new `Option` field | 5,750 | 12,500 |
+| A removed field | 3,000 | 16,000 |
+
+With a new field, even a free merge would leave a value of 14,000 lines unwritable. A faster decoder only moves that threshold, because the
+new encoding is longer and each written byte costs fuel. So the code is unchanged. Two other designs were rejected without an implementation:
+
+- Fuel that the limit does not count. The host cannot tell the merge from other guest code, so each service could exceed `max_transaction_fuel`
+  by a factor of about 17. Deployed modules, which the suspended invocations run, would not request it.
+- A refusal of the upgrade. No check knows whether the new code writes a value, or how much fuel the rest of its method takes. It would refuse
+  a new field in each large value that is only read, and still accept a method that is close to the limit.
+
+**Remedy.** The failed transaction changes nothing. After `ssc registry set-limits max_transaction_fuel=400000000`, both cases of the script pass
+with 14,000 lines. An invocation that has already failed after an await is not resumed.

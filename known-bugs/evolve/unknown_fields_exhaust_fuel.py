@@ -1,4 +1,4 @@
-"""An accepted upgrade must leave a value of 2,000 lines (about 90 kB) writable. The control has 200 lines.
+"""An accepted upgrade must leave a value of 4,000 lines (about 180 kB) writable. The control has 200 lines.
 
 It covers a removed field, and a new `Option` field while an invocation is suspended.
 """
