@@ -32,6 +32,16 @@ They offer 42,000 and 90,000 operations/s for 12 s, beyond the latency objective
 
 Beryl takes 5 to 9% more CPU per operation, so it saturates earlier. The difference of `peer_mix` is within the spread of the runs.
 
+## Backups
+
+One group of 4 held 3,000 values of 100 kB, which make a backup of 288 MiB. `ssc backup create --max-bytes-per-s 2GB` wrote to a local directory twice.
+The second backup shares its files with the first, and version 3 reads them to verify them, here from the page cache. S3 was not measured.
+
+| Backup | Version 2, s | `f477c184`, s |
+|---|---|---|
+| First | 0.84, 0.62, 0.60 | 0.65, 0.65, 0.62 |
+| Second | 0.17, 0.16, 0.17 | 0.36, 0.36, 0.30 |
+
 ## A third of the groups without quorum
 
 `ssc bench workloads/lost_quorum.toml --groups 30 --replicas 1 --rate-scale 0.5` ran once at `658eb71c`, beside other work, and was valid. During the
