@@ -1,5 +1,6 @@
 //! A service for the tests of timers, discarded calls and refused upgrades. It has no authorization.
 
+mod ledgers;
 mod transfers;
 
 use std::collections::BTreeMap;
@@ -7,6 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use ssc_sdk::{Bytes, CallError, Cell, Log, Map, ModuleDigest, Refusal, ServiceName};
 
+use self::ledgers::{Plan, Pockets, Subscription, TagCounts};
 use self::transfers::{
     Audience, ItemIds, Items, NewItem, OldReceipt, Payee, Priority, Quantity, Receipt, Reminder, Status, Transfer,
 };
@@ -68,6 +70,9 @@ pub struct Orders {
     documents: Map<u64, (Status, Priority, Bytes, Option<Reminder>)>,
     carts: Map<u64, (ItemIds, Items, Quantity)>,
     receipts: Cell<Vec<Receipt>>,
+    pockets: Map<u64, Pockets>,
+    tag_counts: Map<u64, TagCounts>,
+    subscription: Cell<Subscription>,
 }
 
 #[ssc_sdk::service]
@@ -109,6 +114,26 @@ impl Orders {
             Receipt::Old(OldReceipt { reference: reference.map(String::from), transfer })
         };
         self.receipts.set(&transfers.into_iter().zip(references).map(build_receipt).collect());
+    }
+
+    #[update]
+    fn set_pockets(&mut self, id: u64, pockets: Pockets) {
+        self.pockets.overwrite(&id, &pockets);
+    }
+
+    #[update]
+    fn set_tag_counts(&mut self, id: u64, tag_counts: TagCounts) {
+        self.tag_counts.overwrite(&id, &tag_counts);
+    }
+
+    #[update]
+    fn set_plan(&mut self, plan: Plan) {
+        self.subscription.set(&Subscription::Active { plan });
+    }
+
+    #[update]
+    fn set_subscription(&mut self, subscription: Subscription) {
+        self.subscription.set(&subscription);
     }
 
     #[update]

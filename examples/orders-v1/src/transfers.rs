@@ -7,17 +7,19 @@ use serde::{Deserialize, Deserializer, Serialize};
 static VERSION: [u8; 23] = *b"transfer type version 1";
 static NAME_RULE: [u8; 17] = *b"payee name rule 1";
 
-/// Has the format and the encoding of the type that [`VERSION`] selects.
+/// Has the format and the encoding of the type that [`VERSION`] selects. `New` starts at the digit `FIRST_VERSION`.
 #[derive(Serialize)]
 #[serde(untagged)]
-pub enum Versioned<Old, New> {
+pub enum Versioned<Old, New, const FIRST_VERSION: u8 = b'2'> {
     Old(Old),
     New(New),
 }
 
-impl<'de, Old: Deserialize<'de>, New: Deserialize<'de>> Deserialize<'de> for Versioned<Old, New> {
+impl<'de, Old: Deserialize<'de>, New: Deserialize<'de>, const FIRST_VERSION: u8> Deserialize<'de>
+    for Versioned<Old, New, FIRST_VERSION>
+{
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        match std::hint::black_box(&VERSION).ends_with(b"1") {
+        match std::hint::black_box(&VERSION).last() < Some(&FIRST_VERSION) {
             true => Old::deserialize(deserializer).map(Self::Old),
             false => New::deserialize(deserializer).map(Self::New),
         }

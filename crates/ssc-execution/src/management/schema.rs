@@ -5,10 +5,13 @@
 //! few enough and no suspended invocation can write another one.
 
 mod compatibility;
+pub(super) mod converted_keys;
 mod defaults;
 pub(super) mod field_check;
 mod named_fields;
 mod positions;
+pub(super) mod reused_aliases;
+pub(super) mod round_trips;
 mod values;
 
 use std::collections::BTreeSet;
@@ -22,7 +25,9 @@ use ssc_value::cbor;
 use ssc_value::schema::{FieldSchema, LOG_KEY_LAYOUT, Node, NodeIndex, PARAMETERS_METHOD, SCHEMA_METHOD, Schema};
 
 pub(super) use self::compatibility::find_moved_name;
-use self::compatibility::{Mismatch, find_mismatch, may_drop_duplicates, may_rename_field, may_skip_field};
+use self::compatibility::{
+    Mismatch, find_mismatch, may_drop_duplicates, may_join_key_variants, may_rename_field, may_skip_field,
+};
 use super::deployment_checks::{ModuleChange, find_method};
 use super::{CommandResult, build_command_error};
 use crate::context::BlockContext;
@@ -193,6 +198,24 @@ pub(super) fn compare_parameters(context: &mut BlockContext, old: &[FieldSchema]
     }
 }
 
+/// Returns the index of each parameter whose `new` type reuses an alias or joins two variants of a key. Only the round trip of
+/// an argument shows whether that changes it.
+pub(super) fn list_alias_changes(context: &mut BlockContext, old: &[FieldSchema], new: &[FieldSchema]) -> Vec<usize> {
+    let budget = &mut Budget(CHECK_FUEL);
+    let mut has_change = |old: &FieldSchema, new: &FieldSchema| {
+        let misread_names = find_mismatch(new, slice::from_ref(old), None, budget).unwrap_or_default().misread_names;
+        let is_reused = |(index, names): (&NodeIndex, &BTreeSet<String>)| match &new.nodes[*index] {
+            Node::Struct(fields, _) => fields.iter().flat_map(|field| &field.names).any(|name| names.contains(name)),
+            _ => true,
+        };
+        misread_names.iter().any(is_reused) || may_join_key_variants(new, old, budget)
+    };
+    let pairs = old.iter().zip(new).enumerate();
+    let indices = pairs.filter(|(_, (old, new))| old != new && has_change(old, new)).map(|(index, _)| index).collect();
+    context.charge_fuel(CHECK_FUEL - budget.0);
+    indices
+}
+
 /// Returns whether each of `values` has the structure of its parameter. A decoder accepts more: it rounds a float, and
 /// reads any variant as one with `#[serde(other)]`.
 pub(super) fn has_parameter_structure(context: &mut BlockContext, types: &[FieldSchema], values: &[Bytes]) -> bool {
@@ -321,6 +344,9 @@ fn add_format(
             {
                 field_check::prove_defaults(context, change, &new.prefix, &mut reader.nodes, budget)?;
             }
+        } else {
+            // A format without `variant_aliases` would seem to separate those aliases.
+            writers.iter_mut().for_each(|writer| writer.variant_aliases.clear());
         }
     }
     while let Some(reader) = &mut reader

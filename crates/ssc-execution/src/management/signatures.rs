@@ -12,7 +12,12 @@ use ssc_value::schema::{
 
 use super::CommandResult;
 use super::deployment_checks::{find_method, run_without_effects};
-use super::schema::{TypeChange, compare_parameters, find_moved_name, has_parameter_structure, parse_parameters};
+use super::schema::converted_keys::{has_dropped_entries, has_map};
+use super::schema::reused_aliases::has_reused_alias;
+use super::schema::round_trips::RoundTripQuery;
+use super::schema::{
+    TypeChange, compare_parameters, find_moved_name, has_parameter_structure, list_alias_changes, parse_parameters,
+};
 use crate::context::BlockContext;
 use crate::cost::SCHEMA_STEP_FUEL;
 
@@ -20,6 +25,9 @@ use crate::cost::SCHEMA_STEP_FUEL;
 pub const ARGUMENT_TOO_LARGE: &str = "the check of its argument has run out of fuel";
 /// The cause for an argument that the new module decodes with a conversion.
 pub const ARGUMENT_CONVERTED: &str = "the module would read its argument as another value";
+/// The cause for an argument that lacks the round trip that [`list_alias_changes`] requires.
+const ALIASES_UNCHECKED: &str =
+    "the module reuses an alias or joins variants of a key, and does not encode the argument for a comparison";
 /// The start of the message with which a guest aborts if it cannot decode its argument.
 const INVALID_ARGUMENT_PREFIX: &str = "invalid argument";
 /// The message with which every version of the SDK aborts after it has decoded the result of [`build_probe`].
@@ -235,6 +243,8 @@ pub struct MethodComparison<'a> {
     changed_types: BTreeMap<MethodName, Vec<FieldSchema>>,
     /// The new parameter types of the compared methods.
     new_types: BTreeMap<MethodName, Vec<FieldSchema>>,
+    /// The results of [`list_alias_changes`] for the compared methods.
+    alias_changes: BTreeMap<MethodName, Vec<usize>>,
     /// The unused part of [`TYPE_FUEL`].
     remaining_fuel: u64,
 }
@@ -248,6 +258,7 @@ impl<'a> MethodComparison<'a> {
             changes: BTreeMap::new(),
             changed_types: BTreeMap::new(),
             new_types: BTreeMap::new(),
+            alias_changes: BTreeMap::new(),
             remaining_fuel: TYPE_FUEL,
         })
     }
@@ -298,6 +309,7 @@ impl<'a> MethodComparison<'a> {
         {
             if let Some(old) = self.old.query_types(context, method, self.remaining_fuel)? {
                 change = if is_renamed { TypeChange::Changed } else { compare_parameters(context, &old, &new) };
+                self.alias_changes.insert(method.clone(), list_alias_changes(context, &old, &new));
                 self.changed_types.extend((change == TypeChange::Changed).then(|| (method.clone(), old)));
             }
             self.new_types.insert(method.clone(), new);
@@ -360,6 +372,34 @@ impl<'a> MethodComparison<'a> {
         Ok(losses.iter().zip(old_losses).any(|(loss, old_loss)| *loss == DROPPED_DUPLICATES && old_loss != *loss))
     }
 
+    /// Returns the cause if the new module may merge map keys of `argument`, or read an alias in it as another name.
+    fn find_alias_error(
+        &self,
+        context: &mut BlockContext,
+        method: &MethodName,
+        argument: &[u8],
+        change: TypeChange,
+    ) -> CommandResult<Option<&'static str>> {
+        let Some((types, values)) = self.new_types.get(method).zip(self.old.split_argument(method, argument)) else {
+            return Ok(None);
+        };
+        let query = RoundTripQuery {
+            name: self.new.name,
+            module_ids: [self.old.module_id, self.new.module_id],
+            query_method: CHECK_ARGUMENT_METHOD,
+            type_selector: method.as_str(),
+            fuel_limit: context.limits.max_transaction_fuel.saturating_mul(PROBE_FUEL_FACTOR),
+        };
+        let has_keys = types.iter().any(|format| has_map(format) || !format.set_nodes.is_empty());
+        if (has_keys && has_dropped_entries(context, &query, types.iter(), &values)?)
+            || (change != TypeChange::Compatible && has_reused_alias(context, &query, &values)?)
+        {
+            return Ok(Some(ARGUMENT_CONVERTED));
+        }
+        let indices = self.alias_changes.get(method).map_or(&[][..], Vec::as_slice);
+        Ok((!indices.is_empty() && !query.has_round_trips(context, &values, indices)?).then_some(ALIASES_UNCHECKED))
+    }
+
     /// Returns why the new module may not read `argument` as the old one does. `change` is that of the parameters.
     pub fn find_argument_error(
         &self,
@@ -368,6 +408,9 @@ impl<'a> MethodComparison<'a> {
         argument: &[u8],
         change: TypeChange,
     ) -> CommandResult<Option<String>> {
+        if let Some(cause) = self.find_alias_error(context, method, argument, change)? {
+            return Ok(Some(cause.into()));
+        }
         // Compatible types skip no further field, so only their validation remains to be checked.
         let is_strict = change != TypeChange::Compatible;
         let mut is_converted = Some(false);

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use crate::Bytes;
-use crate::cbor::{self, Annotation, Error, Fingerprint, Head, ItemKind, Reader, hash_integer};
+use crate::cbor::{self, Annotation, Error, Fingerprint, Head, ItemKind, Reader, count_occurrences, hash_integer};
 
 /// The text `"\0"`, which is assumed to name no variant.
 const UNKNOWN_NAME: &[u8] = &[0x61, 0];
@@ -291,12 +291,6 @@ impl<'a> NameTree<'a> {
         self.map_contexts[map_index].1 = context;
         Ok(())
     }
-}
-
-/// Returns how often `item` contains the encoded text `name`.
-#[inline(never)]
-pub fn count_occurrences(item: &[u8], name: &[u8]) -> usize {
-    item.windows(name.len()).filter(|window| window[0] == name[0] && *window == name).count()
 }
 
 #[cfg(test)]

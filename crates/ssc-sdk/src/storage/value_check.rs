@@ -5,12 +5,12 @@ use std::cell::{Cell, RefCell};
 
 use serde::de::DeserializeOwned;
 
-use super::name_check::{MAX_CONTEXT_COUNT, NameTree, count_occurrences};
+use super::name_check::{MAX_CONTEXT_COUNT, NameTree};
 use super::{Value, merge, reencode_stored};
-use crate::cbor::{self, Encodable, Error, Head, Reader, hash_bytes, sort_hashes};
+use crate::cbor::{self, Encodable, Error, Head, Reader, count_occurrences, hash_bytes, sort_hashes};
 use crate::macro_support::{ArgumentReader, get_argument, send_reply};
 use crate::schema::{
-    DROPPED_DUPLICATES, LossMetric, ROUND_TRIP_CHECK_MODE, ROUND_TRIP_MODE, Schema, UNDECODABLE_VALUE,
+    DROPPED_DUPLICATES, LossMetric, REENCODE_MODE, ROUND_TRIP_CHECK_MODE, ROUND_TRIP_MODE, Schema, UNDECODABLE_VALUE,
 };
 use crate::{Bytes, host};
 
@@ -97,6 +97,9 @@ pub fn check_values(describe_fields: fn(&mut Schema)) {
     let Some((_, codec)) = FIELDS.take().into_iter().flatten().find(|field| field.0 == prefix) else {
         host::abort("no storage field has that prefix")
     };
+    if metric == REENCODE_MODE {
+        return send_round_trips(&vec![codec.reencode; values.len()], &values);
+    }
     if metric == ROUND_TRIP_MODE {
         let results = values.iter().flat_map(|value| codec.describe_round_trip(value).unwrap_or_default());
         return send_reply(Vec::from_iter(results), false);
@@ -113,9 +116,22 @@ pub fn check_values(describe_fields: fn(&mut Schema)) {
 /// Answers [`CHECK_ARGUMENT_METHOD`](crate::schema::CHECK_ARGUMENT_METHOD). `list_codecs` takes the name of a method.
 pub fn check_parameter_values(list_codecs: fn(&str) -> &'static [Reencode]) {
     let (method, values, metric) = read_check_parameters();
+    if metric == REENCODE_MODE {
+        return send_round_trips(list_codecs(&method), &values);
+    }
     let metric = get_metric(metric);
     let measure_loss = |(reencode, value): (&Reencode, &Bytes)| LossCounter::new(*reencode, metric).measure_loss(value);
     send_reply(Vec::from_iter(list_codecs(&method).iter().zip(&values).map(measure_loss)), false);
+}
+
+/// Replies with the results of [`REENCODE_MODE`]. Each of `values` has its type in `codecs`.
+#[inline(never)]
+fn send_round_trips(codecs: &[Reencode], values: &[Bytes]) {
+    let reencode_value = |(reencode, value): (&Reencode, &Bytes)| {
+        let read = reencode(value).unwrap_or_default();
+        (!cbor::are_bytes_equal(&read, value)).then_some(Bytes(read))
+    };
+    send_reply(Vec::from_iter(codecs.iter().zip(values).map(reencode_value)), false);
 }
 
 /// Returns the encoding of what a parameter of type `T` reads of `item` in a timer or a call from a service.

@@ -7,6 +7,12 @@ pub fn is_contained(input: &[u8], known: &[u8]) -> bool {
     compare_items(&mut Reader::new(input), &mut Reader::new(known)) == Ok(true)
 }
 
+/// Returns how often `item` contains the encoded text `name`.
+#[inline(never)]
+pub fn count_occurrences(item: &[u8], name: &[u8]) -> usize {
+    item.windows(name.len()).filter(|window| window[0] == name[0] && *window == name).count()
+}
+
 fn compare_items(input: &mut Reader, known: &mut Reader) -> Result<bool, Error> {
     let (is_map, mut input_count, mut known_count) = match (input.read_head()?, known.read_head()?) {
         (Head::Map(input_count), Head::Map(known_count)) => (true, input_count, known_count),

@@ -24,7 +24,7 @@ use std::fmt;
 
 pub use annotation::{Annotation, ItemKind};
 pub use arguments::Arguments;
-pub use containment::is_contained;
+pub use containment::{count_occurrences, is_contained};
 pub use deserializer::deserialize_content;
 pub use digest::compute_digest;
 pub use digest::{hash_bytes, hash_integer, sort_hashes};

@@ -25,6 +25,9 @@ pub const ROUND_TRIP_MODE: u8 = 3;
 /// With this third parameter, each value is followed by its results of [`ROUND_TRIP_MODE`] in another module.
 /// [`CHECK_VALUES_METHOD`] then returns whether that module misreads one of the values.
 pub const ROUND_TRIP_CHECK_MODE: u8 = 4;
+/// With this third parameter, [`CHECK_VALUES_METHOD`] and [`CHECK_ARGUMENT_METHOD`] return the encoding of what the type reads
+/// of each value. It is null if it equals the value, and empty if the value does not decode.
+pub const REENCODE_MODE: u8 = 5;
 /// Like [`CHECK_VALUES_METHOD`], for the name of a method and one value per parameter. A type without `Serialize` has the
 /// result [`UNDECODABLE_VALUE`].
 pub const CHECK_ARGUMENT_METHOD: &str = "__check_argument";
@@ -88,6 +91,9 @@ pub struct FieldSchema {
     /// Each [`Node::List`] whose type has a name that ends with `Set`. The SDK of version 2 omits them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub set_nodes: Vec<NodeIndex>,
+    /// The name under which each variant in `variant_aliases` is written, if a sample has shown it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub written_variants: Vec<(NodeIndex, String)>,
 }
 
 /// The CBOR items that a type accepts.

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use super::probe::{Observation, Probe, Step};
 use super::written_names::order_names;
 use super::{FieldSchema, Node, NodeIndex, StructField};
-use crate::cbor::{Error, Fingerprint};
+use crate::cbor::{self, Error, Fingerprint, count_occurrences};
 
 /// Bounds the stack. A deeper part is [`Node::Any`].
 const MAX_DEPTH: usize = 24;
@@ -74,12 +74,15 @@ pub fn trace_stored_type(
             }
         }
         if fields.iter().any(|field| field.names.len() > 1) {
-            let sample = sampler.build_enclosing_sample(0, index, &mut vec![false; tracer.nodes.len()]);
+            let target = (index, &sampler.build_sample(index, 0)[..]);
+            let sample = sampler.build_enclosing_sample(0, target, &mut vec![false; tracer.nodes.len()]);
             let sample = sample.filter(|_| !skips_samples).and_then(|sample| reencode(&sample).ok());
             may_write_alias |= !sample.is_some_and(|sample| order_names(&mut tracer.nodes[index], &sample));
         }
     }
-    FieldSchema { default_fields, may_omit_default, may_write_alias, ..tracer.into_schema() }
+    let written_variants =
+        if skips_samples { Vec::new() } else { searched.as_ref().unwrap_or(&tracer).list_written_variants(reencode) };
+    FieldSchema { default_fields, may_omit_default, may_write_alias, written_variants, ..tracer.into_schema() }
 }
 
 fn start_item(major_type: u8, length: usize) -> Vec<u8> {
@@ -217,6 +220,26 @@ impl Tracer {
         }
     }
 
+    /// Returns [`FieldSchema::written_variants`]: the names that occur as often in the round trip of a sample as in the sample.
+    fn list_written_variants(&self, reencode: fn(&[u8]) -> Result<Fingerprint, Error>) -> Vec<(NodeIndex, String)> {
+        let mut written_variants = Vec::new();
+        for (index, names) in &self.variant_aliases {
+            let Node::Enum(variants) = &self.nodes[*index] else { continue };
+            for variant in variants.iter().filter(|variant| names.contains(&variant.0)) {
+                let target = (*index, &self.build_variant_sample(variant, 0)[..]);
+                let sample = self.build_enclosing_sample(0, target, &mut vec![false; self.nodes.len()]);
+                let (sample, name) = (sample.unwrap_or_default(), &variant.0[..]);
+                if reencode(&sample).is_ok_and(|read| {
+                    count_occurrences(&read.encoded, &cbor::encode(name))
+                        >= count_occurrences(&sample, &encode_text(name))
+                }) {
+                    written_variants.push((*index, name.into()));
+                }
+            }
+        }
+        written_variants
+    }
+
     /// An internally tagged enum names its tag in the error for an empty map, and its variants in that for an empty tag.
     fn find_tagged_variants(&self) -> Option<Vec<String>> {
         let mut input = vec![MAP | 1];
@@ -299,13 +322,18 @@ impl Tracer {
         }
     }
 
-    /// Returns a sample of the type at `index` that contains one of `target`, through types that are not `visited`.
-    fn build_enclosing_sample(&self, index: NodeIndex, target: NodeIndex, visited: &mut [bool]) -> Option<Vec<u8>> {
+    /// Returns a sample of the type at `index` that contains `target`, a node and its sample, through types that are not `visited`.
+    fn build_enclosing_sample(
+        &self,
+        index: NodeIndex,
+        target: (NodeIndex, &[u8]),
+        visited: &mut [bool],
+    ) -> Option<Vec<u8>> {
         if std::mem::replace(&mut visited[index], true) {
             return None;
         }
-        if index == target {
-            return Some(self.build_sample(index, 0));
+        if index == target.0 {
+            return Some(target.1.into());
         }
         let mut enclose = |prefix: Vec<u8>, part: NodeIndex, remaining_parts: &[NodeIndex]| {
             let mut item = [prefix, self.build_enclosing_sample(part, target, visited)?].concat();
@@ -348,6 +376,13 @@ impl Tracer {
         item
     }
 
+    fn build_variant_sample(&self, (name, content): &(String, Option<NodeIndex>), depth: usize) -> Vec<u8> {
+        let Some(content) = content else { return encode_text(name) };
+        let mut item = vec![MAP | 1];
+        self.append_entry(&mut item, name, *content, depth + 4);
+        item
+    }
+
     /// Returns a small item that the type at `index` accepts, unless it validates more than its structure.
     fn build_sample(&self, index: NodeIndex, depth: usize) -> Vec<u8> {
         if let Some((_, sample)) = self.samples.iter().rfind(|sample| sample.0 == index) {
@@ -368,12 +403,7 @@ impl Tracer {
             }
             Node::Struct(fields, _) => self.build_struct_sample(fields, depth),
             Node::Enum(variants) => match variants.iter().find(|variant| variant.1.is_none()).or(variants.first()) {
-                Some((name, Some(content))) => {
-                    let mut item = vec![MAP | 1];
-                    self.append_entry(&mut item, name, *content, depth + 4);
-                    item
-                }
-                Some((name, None)) => encode_text(name),
+                Some(variant) => self.build_variant_sample(variant, depth),
                 None => vec![NULL],
             },
         }

@@ -18,10 +18,16 @@ pub struct Mismatch {
     pub has_other_keys: bool,
     /// Whether each difference is the removal of an alias that no format shows as a written name.
     pub has_only_unused_aliases: bool,
-    /// The structs of the reader, each with a name under which one of its fields was stored and is no longer read.
+    /// The structs and enums of the reader, each with a name under which a field or variant was stored and is no longer read.
     pub misread_names: BTreeMap<NodeIndex, BTreeSet<String>>,
     /// The structs of the reader, each with whether it is known to replace no field of the deployed format with another.
     pub keeps_fields: BTreeMap<NodeIndex, bool>,
+}
+
+impl Mismatch {
+    pub fn is_misread(&self, node_index: NodeIndex, name: &str) -> bool {
+        self.misread_names.get(&node_index).is_some_and(|names| names.contains(name))
+    }
 }
 
 /// A way in which a struct does not read the field names of its writers.
@@ -95,8 +101,14 @@ pub fn find_mismatch(
                 !is_unused_alias
             });
             let mut writers = if deployed.is_empty() { &position.writers } else { &deployed }.iter();
-            let cause =
-                conflicts.into_values().next().or_else(|| writers.find_map(|writer| compare_parts(&position, writer)));
+            let mut cause = conflicts.into_values().next();
+            for writer in writers.clone() {
+                for (alias, name) in list_separated_aliases(&position.reader, writer, budget)? {
+                    cause.get_or_insert_with(|| format!("reads `{alias}` and `{name}` as different variants"));
+                    misread_names.entry(position.reader.index).or_default().insert(alias.clone());
+                }
+            }
+            let cause = cause.or_else(|| writers.find_map(|writer| compare_parts(&position, writer)));
             description = description.take().or(cause.map(|cause| format!("`{}` {cause}", position.path)));
         }
         Some(())
@@ -117,6 +129,36 @@ pub fn find_mismatch(
         misread_names,
         keeps_fields,
     })
+}
+
+/// Returns each pair of an alias and a written name that are one variant of `writer` and two of `reader`, or `None` if
+/// `budget` is used up.
+fn list_separated_aliases<'a>(
+    reader: &Part<'a>,
+    writer: &Part<'a>,
+    budget: &mut Budget,
+) -> Option<Vec<(&'a String, &'a String)>> {
+    list_separated_names(reader, writer, |names| writer.get_written_names(names), budget)
+}
+
+/// Returns the pairs of names that are two variants of `separate` and one of `joined`. `select_names` returns the candidates
+/// for the second name.
+fn list_separated_names<'a>(
+    separate: &Part<'a>,
+    joined: &Part<'a>,
+    select_names: impl Fn(&'a [String]) -> Vec<&'a String>,
+    budget: &mut Budget,
+) -> Option<Vec<(&'a String, &'a String)>> {
+    let (variants, aliases) = (separate.index_variants(), separate.index_aliases(budget)?);
+    let find_variant =
+        |name: &'a String| variants.contains_key(name).then(|| aliases.get(name).map_or(name, |names| &names[0]));
+    let joined_aliases = joined.index_aliases(budget)?.into_iter();
+    let pairs =
+        joined_aliases.flat_map(|(first, names)| select_names(names).into_iter().map(move |second| (first, second)));
+    let is_separated = |&(first, second): &(_, _)| {
+        find_variant(first).zip(find_variant(second)).is_some_and(|(first, second)| first != second)
+    };
+    Some(pairs.filter(is_separated).collect())
 }
 
 /// Returns whether `reader` has children, and `writer` is another kind of node, such as the map of a flattened struct.
@@ -216,8 +258,8 @@ pub fn may_drop_duplicates(reader: &FieldSchema, writer: &FieldSchema, budget: &
     list_positions(reader, slice::from_ref(writer), budget).is_none_or(|positions| positions.iter().any(is_new_set))
 }
 
-/// Returns whether `reader` may skip a field of `writer` within a map key or a set element.
-pub fn may_merge_keys(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) -> bool {
+/// Returns the nodes within the map keys and set elements of `reader`.
+pub fn list_key_nodes(reader: &FieldSchema) -> BTreeSet<NodeIndex> {
     let set_nodes = BTreeSet::from_iter(&reader.set_nodes);
     let mut pending = Vec::from_iter(reader.nodes.iter().enumerate().filter_map(|(index, node)| match node {
         Node::Map(key, _) => Some(*key),
@@ -236,6 +278,28 @@ pub fn may_merge_keys(reader: &FieldSchema, writer: &FieldSchema, budget: &mut B
             _ => {}
         }
     }
+    key_nodes
+}
+
+/// Returns whether `reader` reads two variants of `writer` as one within a map key or a set element.
+pub fn may_join_key_variants(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) -> bool {
+    let key_nodes = list_key_nodes(reader);
+    if reader == writer || !reader.variant_aliases.iter().any(|(index, _)| key_nodes.contains(index)) {
+        return false;
+    }
+    let Some(positions) = list_positions(reader, slice::from_ref(writer), budget) else { return true };
+    positions.iter().filter(|position| key_nodes.contains(&position.reader.index)).any(
+        |Position { reader, writers, .. }| {
+            writers.iter().any(|old| {
+                list_separated_names(old, reader, Vec::from_iter, budget).is_none_or(|pairs| !pairs.is_empty())
+            })
+        },
+    )
+}
+
+/// Returns whether `reader` may skip a field of `writer` within a map key or a set element.
+pub fn may_merge_keys(reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) -> bool {
+    let key_nodes = list_key_nodes(reader);
     if !key_nodes.iter().any(|index| matches!(reader.nodes[*index], Node::Struct(..))) {
         return false;
     }

@@ -15,10 +15,14 @@ use ssc_value::schema::{
 };
 
 use super::compatibility::{
-    Mismatch, find_concurrent_conflict, find_renamed_field, list_renamed_variants, may_drop_duplicates, may_merge_keys,
+    Mismatch, find_concurrent_conflict, find_renamed_field, list_renamed_variants, may_drop_duplicates,
+    may_join_key_variants, may_merge_keys,
 };
+use super::converted_keys::{ConversionSearch, has_dropped_entries, has_map, iter_key_probes};
 use super::defaults::DefaultSearch;
 use super::named_fields::NamedFieldSearch;
+use super::reused_aliases::has_reused_alias;
+use super::round_trips::RoundTripQuery;
 use super::values::{UnknownFieldSearch, check_value};
 use super::{
     Budget, CHECK_FUEL, apply_defaults, build_field_range, decode_format, find_schema, get_field_name,
@@ -37,12 +41,15 @@ const DECODING_FUEL: u64 = 300_000_000;
 const DUPLICATE_SEARCH_FUEL: u64 = 3_000_000_000;
 /// The fuel with which an upgrade looks for an instance of each struct of one storage field.
 const DEFAULT_SEARCH_FUEL: u64 = 100_000_000;
+/// The fuel with which an upgrade looks for reused aliases in opaque values. It decodes each up to three times.
+const ALIAS_SEARCH_FUEL: u64 = 10 * DECODING_FUEL;
 const MAX_REPORTED_FIELD_COUNT: usize = 16;
 const VALUE_MISREAD: &str = "a value that the earlier module misreads";
 const VALUE_TOO_LARGE: &str = "a type that the schema check cannot see into, and a value that is too large to check";
 const NEW_SET_UNCHECKED: &str = "a list that becomes a set, and too much data to check for duplicates";
 const UNMARKED_SET_UNCHECKED: &str = "a set that may have been a list, and too much data to check for duplicates (if it was a set, use --unchecked-field)";
 const KEYS_UNCHECKED: &str = "map keys or set elements that lose a struct field, and that the group cannot all compare";
+const KEYS_CONVERTED: &str = "has map keys or set elements that the module may read as equal";
 
 /// Compares how two modules read the values of one storage field.
 struct FieldCheck<'a> {
@@ -50,11 +57,16 @@ struct FieldCheck<'a> {
     /// The old and the new module.
     module_ids: [u64; 2],
     prefix: &'a str,
-    /// With the format of the new module.
+    /// The format of the new module.
+    format: FieldSchema,
     unknown_fields: UnknownFieldSearch,
     is_opaque: bool,
     /// Whether a list of the old module is a set for the new one.
     has_new_set: bool,
+    /// Whether the old or the new format is opaque, so that only the values show a reused alias.
+    has_hidden_aliases: bool,
+    /// Whether two variants of a map key or a set element become one.
+    has_joined_keys: bool,
     /// The set nodes of the new format, if it may skip a field of a map key or a set element.
     merged_set_nodes: Option<BTreeSet<NodeIndex>>,
     /// The same, if the previous format does not show whether its lists were sets.
@@ -121,6 +133,9 @@ pub(in crate::management) fn list_field_objections(
         let last_writer = last_format.filter(|_| old != Some(new)).and_then(decode_format);
         if let Some(writer) = &last_writer {
             check.compare_key_formats(&reader, writer, &mut budget);
+            check.has_hidden_aliases |= writer.nodes.contains(&Node::Any);
+            check.has_joined_keys = may_join_key_variants(&reader, writer, &mut budget)
+                && has_complete_formats(context, change.service.module_id)?;
             if may_drop_duplicates(&reader, writer, &mut budget) {
                 // The formats of the SDK of version 2 do not tell a set from a list, and `history` may have one of those.
                 check.has_new_set = old.is_some() && has_complete_formats(context, change.service.module_id)?;
@@ -201,7 +216,7 @@ fn list_unread_fields<'a>(
     let start_scan = |check: FieldCheck<'a>| (Some(build_field_range(&change.service, check.prefix).0), check);
     let mut scans = VecDeque::from_iter(checks.into_iter().map(start_scan));
     let (mut opaque_fuel, mut other_fuel, mut causes) = (0, 0, Vec::new());
-    let mut incomplete_checks = Vec::new();
+    let (mut incomplete_checks, mut alias_budget) = (Vec::new(), Budget(ALIAS_SEARCH_FUEL));
     while let Some((mut cursor, mut check)) = scans.pop_front() {
         let used_fuel = if check.is_opaque || check.has_new_set { &mut opaque_fuel } else { &mut other_fuel };
         let ((start, end), start_fuel) =
@@ -223,6 +238,8 @@ fn list_unread_fields<'a>(
         *used_fuel += context.output.statistics.fuel_used - start_fuel;
         if let Some(cause) = cause {
             causes.push((check.prefix, format!("holds {cause}")));
+        } else if let Some(cause) = check.find_reused_alias(context, &values, &mut alias_budget)? {
+            causes.push((check.prefix, cause.into()));
         } else if check.is_opaque && check.has_removed_field(context, &values, &mut other_fuel)? {
             causes.push((
                 check.prefix,
@@ -233,9 +250,16 @@ fn list_unread_fields<'a>(
         }
     }
     let search_fuel = (DECODING_FUEL / incomplete_checks.len().max(1) as u64).min(DEFAULT_SEARCH_FUEL);
-    let mut probe_budget = Budget(DECODING_FUEL);
+    let (mut probe_budget, mut key_budget) = (Budget(DECODING_FUEL), Budget(DECODING_FUEL));
     for mut check in incomplete_checks {
-        let cause = check.find_removed_default(context, change, search_fuel, &mut probe_budget)?;
+        let cause = match check.find_removed_default(context, change, search_fuel, &mut probe_budget)? {
+            None if check.has_joined_keys
+                || check.has_key_conversion(context, change, search_fuel, &mut key_budget)? =>
+            {
+                Some(KEYS_CONVERTED)
+            }
+            cause => cause,
+        };
         causes.extend(cause.map(|cause| (check.prefix, format!("{cause}, and too many values to decode each"))));
     }
     Ok(causes)
@@ -369,7 +393,10 @@ impl<'a> FieldCheck<'a> {
             prefix,
             unknown_fields: UnknownFieldSearch::new(reader.nodes.clone()),
             is_opaque,
+            format: reader.clone(),
             has_new_set: false,
+            has_hidden_aliases: is_opaque,
+            has_joined_keys: false,
             merged_set_nodes: None,
             unmarked_set_nodes: None,
             is_log,
@@ -439,6 +466,69 @@ impl<'a> FieldCheck<'a> {
             }
         }
         Ok(None)
+    }
+
+    fn build_round_trip_query(&self, context: &BlockContext) -> RoundTripQuery<'a> {
+        let &Self { name, module_ids, prefix, max_fuel, .. } = self;
+        let fuel_limit = compute_fuel_limit(context, max_fuel);
+        RoundTripQuery { name, module_ids, query_method: CHECK_VALUES_METHOD, type_selector: prefix, fuel_limit }
+    }
+
+    fn find_reused_alias(
+        &self,
+        context: &mut BlockContext,
+        values: &[Bytes],
+        budget: &mut Budget,
+    ) -> CommandResult<Option<&'static str>> {
+        let (query, start_fuel) = (self.build_round_trip_query(context), context.output.statistics.fuel_used);
+        if !self.has_hidden_aliases {
+            return Ok(None);
+        }
+        if budget.0 == 0 {
+            return Ok(Some("holds too much data to check for a reused alias"));
+        }
+        let is_reused = has_reused_alias(context, &query, values)?;
+        budget.take_fuel(context.output.statistics.fuel_used - start_fuel);
+        Ok(is_reused.then_some("holds an alias that the module reads as another field or variant"))
+    }
+
+    /// Returns whether only the new module converts a map key or a set element. It reads values for up to `search_fuel`, and
+    /// decodes their probes within `probe_budget`.
+    fn has_key_conversion(
+        &self,
+        context: &mut BlockContext,
+        change: &ModuleChange,
+        search_fuel: u64,
+        probe_budget: &mut Budget,
+    ) -> CommandResult<bool> {
+        let ((start, end), query) =
+            (build_field_range(&change.service, self.prefix), self.build_round_trip_query(context));
+        let (mut search, mut cursor, mut budget) =
+            (ConversionSearch::new(&self.format), Some(start), Budget(search_fuel));
+        while !search.is_complete()
+            && budget.0 > 0
+            && let Some(page) = read_value_page(context, &mut cursor, &end)?
+        {
+            let values = Vec::from_iter(page.into_iter().map(|(_, value)| value));
+            for value in &values {
+                budget.take_fuel(STATE_ENTRY_FUEL + value.len() as u64 * DATA_BYTE_FUEL);
+                let remaining_fuel = budget.0;
+                let scalars = search.take_instances(value, &mut budget);
+                context.charge_fuel(remaining_fuel - budget.0);
+                let probes = scalars.iter().flat_map(|scalar| iter_key_probes(value, scalar)).map(|probe| vec![probe]);
+                for inputs in (!scalars.is_empty()).then(|| values.clone()).into_iter().chain(probes) {
+                    let start_fuel = context.output.statistics.fuel_used;
+                    if probe_budget.0 == 0 {
+                        return Ok(false);
+                    }
+                    if search.has_conversion(context, &query, &inputs)? {
+                        return Ok(true);
+                    }
+                    probe_budget.take_fuel(STATE_ENTRY_FUEL + context.output.statistics.fuel_used - start_fuel);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Describes a struct field that may be optional for the old module only. It reads values for up to `search_fuel`, and
@@ -642,7 +732,7 @@ impl<'a> FieldCheck<'a> {
     /// decide about those, as they do without such a type, and writes keep them.
     fn loses_only_removed_fields(&self, context: &mut BlockContext, values: &[&Bytes]) -> CommandResult<bool> {
         let &Self { name, prefix, metric, max_fuel, .. } = self;
-        let fuel = max_fuel.map_or(DECODING_FUEL, |fuel| fuel.saturating_sub(context.output.statistics.fuel_used));
+        let fuel = compute_fuel_limit(context, max_fuel);
         let mut budget = Budget(fuel);
         let known_values: Option<Vec<_>> =
             values.iter().map(|value| self.unknown_fields.remove_fields(value, &mut budget)).collect();
@@ -661,7 +751,21 @@ impl<'a> FieldCheck<'a> {
         has_equal_elements: bool,
     ) -> CommandResult<Option<&'static str>> {
         let (&Self { name, prefix, is_opaque, metric, max_fuel, .. }, [old_id, new_id]) = (self, self.module_ids);
-        let losses = match measure_losses(context, name, new_id, prefix, values, metric, max_fuel)? {
+        let losses = measure_losses(context, name, new_id, prefix, values, metric, max_fuel)?;
+        // A merged map entry counts like a removed struct field.
+        let may_merge_entries = match &losses {
+            Ok(losses) => losses.iter().any(|loss| (1..DROPPED_DUPLICATES).contains(loss)),
+            Err(error) => *error == QueryError::OutOfFuel,
+        };
+        let (query, formats) = (self.build_round_trip_query(context), std::iter::repeat(&self.format));
+        if may_merge_entries
+            && !is_opaque
+            && has_map(&self.format)
+            && has_dropped_entries(context, &query, formats, values)?
+        {
+            return Ok(Some("map keys that the module reads as equal, or other entries that it would drop"));
+        }
+        let losses = match losses {
             Ok(losses) => losses,
             Err(QueryError::OutOfFuel) if is_opaque => return Ok(Some(VALUE_TOO_LARGE)),
             Err(_) if is_opaque => {
@@ -702,6 +806,11 @@ impl<'a> FieldCheck<'a> {
             _ => "a value of which the module ignores or changes a part",
         }))
     }
+}
+
+/// Returns the fuel of one query. See [`FieldCheck::max_fuel`].
+fn compute_fuel_limit(context: &BlockContext, max_fuel: Option<u64>) -> u64 {
+    max_fuel.map_or(DECODING_FUEL, |fuel| fuel.saturating_sub(context.output.statistics.fuel_used))
 }
 
 fn replace_bytes(mut value: &[u8], old: &[u8], new: &[u8]) -> Bytes {
@@ -752,7 +861,7 @@ fn query_values(
         return Ok(Err(QueryError::Missing));
     };
     let caller = Caller::Service(name.clone());
-    let fuel_limit = max_fuel.map_or(DECODING_FUEL, |fuel| fuel.saturating_sub(context.output.statistics.fuel_used));
+    let fuel_limit = compute_fuel_limit(context, max_fuel);
     Ok(match run_without_effects(context, name, &caller, module_id, method, argument, fuel_limit)? {
         End::Replied { value, .. } => Ok(value),
         End::Failed { reason: FailureReason::OutOfFuel, .. } => Err(QueryError::OutOfFuel),

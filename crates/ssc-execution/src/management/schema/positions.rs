@@ -23,6 +23,7 @@ pub struct Part<'a> {
     pub is_optional: bool,
     /// See [`FieldSchema::may_write_alias`].
     pub may_write_alias: bool,
+    schema: &'a FieldSchema,
 }
 
 /// A struct field of a writer, after its [`Part::format_index`].
@@ -40,7 +41,7 @@ pub struct Position<'a> {
 impl<'a> Part<'a> {
     fn new(schema: &'a FieldSchema, format_index: usize, index: NodeIndex) -> Self {
         let (node, may_write_alias) = (&schema.nodes[index], schema.may_write_alias);
-        let mut part = Self { format_index, index, node, is_optional: false, may_write_alias };
+        let mut part = Self { format_index, index, node, is_optional: false, may_write_alias, schema };
         for _ in 0..MAX_OPTION_DEPTH {
             let &Node::Option(index) = part.node else { break };
             part = Self { index, node: &schema.nodes[index], is_optional: true, ..part };
@@ -50,6 +51,25 @@ impl<'a> Part<'a> {
 
     pub fn get_fields(&self) -> &'a [StructField] {
         if let Node::Struct(fields, _) = self.node { fields } else { &[] }
+    }
+
+    /// Maps each name of a variant with aliases to all names of that variant. Returns `None` if `budget` is used up.
+    pub fn index_aliases(&self, budget: &mut Budget) -> Option<BTreeMap<&'a String, &'a [String]>> {
+        let Node::Enum(_) = self.node else { return Some(BTreeMap::new()) };
+        let FieldSchema { variant_aliases, written_variants, .. } = self.schema;
+        let variants = variant_aliases.iter().filter(|(index, _)| *index == self.index).map(|(_, names)| &names[..]);
+        // It includes the comparison of the names of each variant with each other and with the written ones.
+        let step_count: usize = variants.clone().map(|names| names.len().pow(2) * (1 + written_variants.len())).sum();
+        budget.take_steps(variant_aliases.len() + step_count).then_some(())?;
+        Some(variants.flat_map(|names| names.iter().map(move |name| (name, names))).collect())
+    }
+
+    /// Returns the one of `names` under which their variant is written, or all if the format does not show it.
+    pub fn get_written_names(&self, names: &'a [String]) -> Vec<&'a String> {
+        let written =
+            self.schema.written_variants.iter().filter(|(index, name)| *index == self.index && names.contains(name));
+        let written = Vec::from_iter(written.map(|(_, name)| name));
+        if written.is_empty() { names.iter().collect() } else { written }
     }
 
     pub fn index_variants(&self) -> BTreeMap<&'a String, Option<NodeIndex>> {

@@ -12,7 +12,7 @@ use super::Budget;
 use super::compatibility::{Mismatch, count_parts};
 
 /// Twice the nesting that the SDK decodes, because an option is a level only here.
-const MAX_DEPTH: u32 = 128;
+pub const MAX_DEPTH: u32 = 128;
 const POSITIVE_BIGNUM_TAG: u64 = 2;
 const NEGATIVE_BIGNUM_TAG: u64 = 3;
 /// The CBOR of 0, `false`, and the empty byte string, text, array and map.
@@ -188,6 +188,7 @@ impl<'a> Checker<'a> {
                 let has_content = decoder.datatype().ok()? != Type::String;
                 check_condition(!has_content || decoder.map().ok()? == Some(1))?;
                 let name = decoder.str().ok()?;
+                check_condition(!self.mismatch.is_misread(index, name))?;
                 match variants.iter().find(|variant| variant.0 == name)?.1 {
                     Some(content) if has_content => self.check_item(content, depth),
                     content => check_condition(content.is_none() && !has_content),
@@ -247,7 +248,7 @@ impl<'a> Checker<'a> {
             check_condition(this.budget.take_steps(name_count))?;
             let entry_start = this.decoder.position();
             let name = this.decoder.str().ok()?;
-            check_condition(!this.mismatch.misread_names.get(&node_index).is_some_and(|names| names.contains(name)))?;
+            check_condition(!this.mismatch.is_misread(node_index, name))?;
             let index = fields.iter().position(|field| field.names.iter().any(|known| known == name));
             match index {
                 Some(index) if std::mem::replace(&mut is_present[index], true) => None,

@@ -1,5 +1,6 @@
 //! Controllers, pauses, creation by services and the deletion of modules.
 
+mod aliases;
 mod argument_scan;
 mod continuation;
 mod deployment_checks;

@@ -46,7 +46,7 @@ pub fn build_schema_module(schema: &Schema) -> Vec<u8> {
 }
 
 /// Returns the reason if the deployment is refused.
-fn deploy_field<F: Field + DescribeField>(cluster: &mut Cluster, service: &str) -> Result<(), String> {
+pub fn deploy_field<F: Field + DescribeField>(cluster: &mut Cluster, service: &str) -> Result<(), String> {
     let module = upload_field::<F>(cluster);
     convert_outcome(cluster.run_deploy(service, module))
 }
@@ -65,7 +65,7 @@ fn convert_outcome(outcome: RequestOutcome) -> Result<(), String> {
 }
 
 #[track_caller]
-fn assert_refused(result: Result<(), String>, expected: &str) {
+pub fn assert_refused(result: Result<(), String>, expected: &str) {
     assert!(result.as_ref().is_err_and(|message| message.contains(expected)), "{result:?} lacks {expected:?}");
 }
 

@@ -1,0 +1,217 @@
+//! Finds the map keys and set elements that a new module reads as equal, through an alias or a conversion.
+//!
+//! **Invariant:** at each path of a value, the round trip of the new module has as many entries as that of the old one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ssc_types::Bytes;
+use ssc_value::cbor::{self, hash_bytes, hash_integer};
+use ssc_value::schema::{FieldSchema, Node, NodeIndex};
+
+use super::Budget;
+use super::compatibility::{count_parts, list_key_nodes};
+use super::round_trips::{COMPARISON_FUEL, Item, NEW_MODULE, OLD_MODULE, RoundTripQuery, split_item};
+use super::values::MAX_DEPTH;
+use crate::context::BlockContext;
+use crate::management::CommandResult;
+
+/// The collections of a value outside its opaque types. A *path* is a hash of the field names and tuple indices above an item.
+#[derive(Default)]
+struct Collections<'a> {
+    /// The total number of entries at each path.
+    entry_counts: BTreeMap<u64, usize>,
+    /// The texts and integers within map keys and set elements, by path.
+    key_scalars: BTreeMap<u64, BTreeSet<&'a [u8]>>,
+    /// The first of those for each node.
+    first_key_scalars: BTreeMap<NodeIndex, &'a [u8]>,
+}
+
+/// The position of an item in its value.
+#[derive(Clone, Copy, Default)]
+struct Cursor {
+    node_index: NodeIndex,
+    path: u64,
+    depth: u32,
+    is_in_key: bool,
+}
+
+fn is_convertible(node: &Node) -> bool {
+    matches!(node, Node::Text | Node::Char | Node::Bytes(_) | Node::Unsigned(_) | Node::Signed(_))
+}
+
+impl<'a> Collections<'a> {
+    fn new(format: &FieldSchema, value: &'a [u8], budget: &mut Budget) -> Self {
+        let mut collections = Self::default();
+        collections.add_item(format, value, Cursor::default(), budget).map(|()| collections).unwrap_or_default()
+    }
+
+    /// It skips each part that lacks the structure of its node.
+    fn add_item(&mut self, format: &FieldSchema, item: &'a [u8], cursor: Cursor, budget: &mut Budget) -> Option<()> {
+        let Cursor { node_index, path, depth, is_in_key } = cursor;
+        let node = &format.nodes[node_index];
+        (depth < MAX_DEPTH && budget.take_steps(count_parts(node))).then_some(())?;
+        if let Node::Option(content) = node {
+            return self.add_item(format, item, Cursor { node_index: *content, depth: depth + 1, ..cursor }, budget);
+        }
+        let enter_child = |node_index, step, is_key: bool| Cursor {
+            node_index,
+            path: hash_integer(path, step),
+            depth: depth + 1,
+            is_in_key: is_in_key || is_key,
+        };
+        match (node, split_item(item, budget)?) {
+            (Node::List(element_node), Item::Array(elements)) => {
+                *self.entry_counts.entry(path).or_default() += elements.len();
+                budget.take_fuel(format.set_nodes.len() as u64);
+                let cursor = enter_child(*element_node, 0, format.set_nodes.contains(&node_index));
+                elements.into_iter().try_for_each(|element| self.add_item(format, element, cursor, budget))?;
+            }
+            (Node::Tuple(nodes), Item::Array(elements)) => {
+                for ((node, element), index) in nodes.iter().zip(elements).zip(0..) {
+                    self.add_item(format, element, enter_child(*node, index, false), budget)?;
+                }
+            }
+            (Node::Map(key_node, value_node), Item::Map(entries)) => {
+                *self.entry_counts.entry(path).or_default() += entries.len();
+                for (key, value) in entries {
+                    self.add_item(format, key, enter_child(*key_node, 0, true), budget)?;
+                    self.add_item(format, value, enter_child(*value_node, 1, false), budget)?;
+                }
+            }
+            (Node::Struct(..) | Node::Enum(_), Item::Map(entries)) => {
+                budget.take_steps(entries.len() * count_parts(node)).then_some(())?;
+                for (key, value) in entries {
+                    if let Some((child, step)) = find_named_child(node, key) {
+                        self.add_item(format, value, enter_child(child, step, false), budget)?;
+                    }
+                }
+            }
+            _ if is_in_key && is_convertible(node) && item != cbor::NULL => {
+                self.key_scalars.entry(path).or_default().insert(item);
+                self.first_key_scalars.entry(node_index).or_insert(item);
+            }
+            _ => {}
+        }
+        Some(())
+    }
+}
+
+/// Returns the node of the field or variant with the encoded name `key`, and a path step that is equal for all its aliases.
+fn find_named_child(node: &Node, key: &[u8]) -> Option<(NodeIndex, u64)> {
+    let name: String = cbor::decode(key).ok()?;
+    match node {
+        Node::Struct(fields, _) => {
+            let field = fields.iter().find(|field| field.names.contains(&name))?;
+            Some((field.node, hash_bytes(0, field.names[0].as_bytes())))
+        }
+        Node::Enum(variants) => Some((variants.iter().find(|variant| variant.0 == name)?.1?, 0)),
+        _ => None,
+    }
+}
+
+/// Compares the collections of a value, of its old round trip and of its new one. A path that the last lacks is a field
+/// that the new module does not write.
+type Comparison = fn([&Collections; 3]) -> bool;
+
+fn has_fewer_entries([stored, old, new]: [&Collections; 3]) -> bool {
+    new.entry_counts.iter().any(|(path, count)| {
+        stored.entry_counts.get(path) > Some(count) && old.entry_counts.get(path).is_none_or(|old| old > count)
+    })
+}
+
+fn has_converted_key([stored, old, new]: [&Collections; 3]) -> bool {
+    new.key_scalars.iter().any(|(path, scalars)| {
+        let earlier_scalars = stored.key_scalars.get(path).zip(old.key_scalars.get(path));
+        earlier_scalars.is_some_and(|(stored, old)| stored.intersection(old).any(|scalar| !scalars.contains(scalar)))
+    })
+}
+
+/// Returns whether `compare` holds for one of `values`, each of which has its new format in `formats`.
+fn compare_round_trips<'a>(
+    context: &mut BlockContext,
+    query: &RoundTripQuery,
+    formats: impl Iterator<Item = &'a FieldSchema> + Clone,
+    values: &[Bytes],
+    compare: Comparison,
+    result_without_old_round_trip: bool,
+) -> CommandResult<bool> {
+    let Some(new_values) = query.reencode_values(context, NEW_MODULE, values)? else { return Ok(false) };
+    let compare_values = |context: &mut BlockContext, old_values: Option<&[Bytes]>| {
+        let budget = &mut Budget(COMPARISON_FUEL);
+        let mut changed =
+            (0..values.len()).zip(formats.clone()).filter(|(index, _)| values[*index] != new_values[*index]);
+        let has_difference = changed.any(|(index, format)| {
+            let [stored, new] = [values, &new_values].map(|values| Collections::new(format, &values[index], budget));
+            let old = old_values.map(|values| Collections::new(format, &values[index], budget));
+            compare([&stored, old.as_ref().unwrap_or(&stored), &new])
+        });
+        context.charge_fuel(COMPARISON_FUEL - budget.0);
+        has_difference
+    };
+    if !compare_values(context, None) {
+        return Ok(false);
+    }
+    let old_values = query.reencode_values(context, OLD_MODULE, values)?;
+    Ok(old_values.map_or(result_without_old_round_trip, |old_values| compare_values(context, Some(&old_values))))
+}
+
+pub fn has_map(format: &FieldSchema) -> bool {
+    format.nodes.iter().any(|node| matches!(node, Node::Map(..)))
+}
+
+/// Returns whether the new module, which has `formats`, drops an entry of one of `values` that the old module keeps.
+pub fn has_dropped_entries<'a>(
+    context: &mut BlockContext,
+    query: &RoundTripQuery,
+    formats: impl Iterator<Item = &'a FieldSchema> + Clone,
+    values: &[Bytes],
+) -> CommandResult<bool> {
+    compare_round_trips(context, query, formats, values, has_fewer_entries, true)
+}
+
+/// The search for a new conversion of keys, in a storage field with too many values to decode each. It examines one
+/// instance of each text and integer of the key types.
+pub(super) struct ConversionSearch<'a> {
+    format: &'a FieldSchema,
+    pending_nodes: BTreeSet<NodeIndex>,
+}
+
+impl<'a> ConversionSearch<'a> {
+    pub fn new(format: &'a FieldSchema) -> Self {
+        let mut pending_nodes = list_key_nodes(format);
+        pending_nodes.retain(|index| is_convertible(&format.nodes[*index]));
+        Self { format, pending_nodes }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.pending_nodes.is_empty()
+    }
+
+    /// Returns the first instance in `value` of each node that no earlier value has contained.
+    pub fn take_instances<'v>(&mut self, value: &'v [u8], budget: &mut Budget) -> Vec<&'v [u8]> {
+        let scalars = Collections::new(self.format, value, budget).first_key_scalars;
+        scalars.into_iter().filter(|(index, _)| self.pending_nodes.remove(index)).map(|(_, scalar)| scalar).collect()
+    }
+
+    /// Returns whether the new module changes a key of one of `values` that the old module keeps.
+    pub fn has_conversion(
+        &self,
+        context: &mut BlockContext,
+        query: &RoundTripQuery,
+        values: &[Bytes],
+    ) -> CommandResult<bool> {
+        compare_round_trips(context, query, std::iter::repeat(self.format), values, has_converted_key, false)
+    }
+}
+
+/// Iterates over copies of `value` in which its part `scalar` has another case, surrounding spaces or another lowest bit.
+pub(super) fn iter_key_probes(value: &[u8], scalar: &[u8]) -> impl Iterator<Item = Bytes> {
+    let replacements = match cbor::decode::<String>(scalar) {
+        Ok(text) => [text.to_ascii_lowercase(), text.to_ascii_uppercase(), format!(" {text} "), format!("aA-.{text}")]
+            .map(|text| cbor::encode(&text))
+            .into(),
+        Err(_) => Vec::from_iter(cbor::decode::<i128>(scalar).map(|number| cbor::encode(&(number ^ 1)))),
+    };
+    let (before, remainder) = value.split_at(scalar.as_ptr().addr() - value.as_ptr().addr());
+    replacements.into_iter().map(move |item| [before, &item, &remainder[scalar.len()..]].concat().into())
+}
