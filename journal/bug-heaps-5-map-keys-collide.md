@@ -14,5 +14,5 @@ resumed invocation in the same way. The group does this itself, in one pass and 
 
 **Cost.** Such an upgrade reads all values of the field within 300 million fuel. With more data, it needs `--unchecked-field` or `--force`.
 
-**Limit.** The comparison is by encoding. It misses keys that become equal through a variant alias, or that contain a set whose order changes.
+**Limit.** The comparison is by encoding. For keys that become equal otherwise, see [shapes-2](bug-shapes-2-converted-keys-collide.md).
 The formats of the SDK of version 2 show no sets, so only its round trip checks those.

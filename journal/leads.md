@@ -12,7 +12,7 @@ A model found these by reading. The confirmed ones are `bug-lead-*`.
 | A scan of timers during a move, a restart or another upgrade | Not tested on real processes |
 | `prepare_update` in a new client checks no route; audit lines on nearly full disks; route pages after `cluster recover` | Not tested |
 | Two of 19 rollouts under faults exited with 1 and asked for a repetition | The cause was not examined |
-| Map keys that differ only in an absent and a null field may escape the check for colliding keys | Not tested |
+| Map keys that differ only in an absent and a null field may escape the check for colliding keys | Confirmed and fixed: [shapes-2](bug-shapes-2-converted-keys-collide.md) |
 | On disks of 60 and 84 MB, an invocation that awaits 24 calls in turn failed with `StorageFull` halfway | Seen in 2 of 4 runs. Each suspension counts in full against the [allowance](../docs/disks.md), after which further ones fail |
 | Calls that are deferred in a third group may reach a successor if the callee moves, is deleted by force and is created again | Not tested |
 | With a fast clock and a rejected second request, `ssc call` may print only the second reference | Not tested |
