@@ -112,7 +112,7 @@ impl Effects {
     fn observe_storage_read(&mut self, caller: &Caller, key: &[u8], value: Option<&[u8]>) {
         if let Some(trace) = &mut self.storage_trace {
             self.device_reads.get_mut().observe_storage_read(caller, key, value.is_some());
-            trace.record_read(caller, key, value);
+            trace.record_read(caller, key, value, self.device_reads.get().call_count > 0);
         }
     }
 

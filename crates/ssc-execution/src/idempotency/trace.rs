@@ -13,14 +13,42 @@ const MAX_TRACED_BYTES: u64 = 4 << 20;
 /// What each traced key or value counts beside its bytes.
 const ACCESS_OVERHEAD_BYTES: u64 = 64;
 
-/// Returns the offset of the device of `caller` in `bytes`.
-pub(super) fn find_device_offset(caller: &Caller, bytes: &[u8]) -> Option<usize> {
-    let Caller::Device { device, .. } = caller else { return None };
-    find_key_offset(device, bytes)
+/// The forms in which the SDK stores a key: as `Bytes` in a storage key, as a `PublicKey`, as text, and as a `[u8; 32]` in a value.
+/// The second can be a prefix of the first.
+const KEY_ENCODINGS: [KeyEncoding; 4] = [
+    |key| Vec::from_iter(key.0.split(|byte| *byte == 0)).join(&[0, 0xff][..]),
+    |key| key.0.to_vec(),
+    |key| hex::encode(key.0).into_bytes(),
+    |key| ssc_value::cbor::encode(&key.0),
+];
+
+type KeyEncoding = fn(&PublicKey) -> Vec<u8>;
+
+/// The offsets of a public key within a storage key or a value.
+#[derive(Clone, Copy, Debug)]
+struct KeyMatch {
+    start: usize,
+    end: usize,
+    encode: KeyEncoding,
 }
 
-fn find_key_offset(key: &PublicKey, bytes: &[u8]) -> Option<usize> {
-    bytes.array_windows().position(|window| *window == key.0)
+pub(super) fn contains_device(caller: &Caller, bytes: &[u8]) -> bool {
+    find_device(caller, bytes).is_some()
+}
+
+fn find_device(caller: &Caller, bytes: &[u8]) -> Option<KeyMatch> {
+    let Caller::Device { device, .. } = caller else { return None };
+    find_key(device, bytes)
+}
+
+fn find_key(key: &PublicKey, bytes: &[u8]) -> Option<KeyMatch> {
+    if bytes.len() < key.0.len() {
+        return None;
+    }
+    KEY_ENCODINGS.into_iter().find_map(|encode| {
+        let pattern = encode(key);
+        memchr::memmem::find(bytes, &pattern).map(|start| KeyMatch { start, end: start + pattern.len(), encode })
+    })
 }
 
 /// The SDK starts each key with the name of its field and a zero byte.
@@ -36,8 +64,10 @@ fn compute_fingerprint(value: &impl Serialize) -> u32 {
 /// The accesses to one key, or the scans from it. A *lookup* is an access whose key contains the device.
 #[derive(Debug, Default)]
 struct KeyAccess {
-    device_offset: Option<usize>,
+    device_match: Option<KeyMatch>,
     hit_count: u32,
+    /// The hits from the first call of `get_device` on.
+    checked_hit_count: u32,
     /// Covers all values that were read before the first write.
     value_digest: Digest,
     /// Whether one of those values, or a scanned key, contains the device.
@@ -50,7 +80,7 @@ struct KeyAccess {
 
 impl KeyAccess {
     fn is_lookup(&self) -> bool {
-        self.device_offset.is_some()
+        self.device_match.is_some()
     }
 
     fn is_rewritten(&self) -> bool {
@@ -59,9 +89,8 @@ impl KeyAccess {
 
     /// Covers `key` without the device, and the values that were read.
     fn compute_value_fingerprint(&self, key: &[u8]) -> u32 {
-        let key_parts = self
-            .device_offset
-            .map_or((key, None), |offset| (&key[..offset], Some(&key[offset + size_of::<PublicKey>()..])));
+        let key_parts =
+            self.device_match.map_or((key, None), |device| (&key[..device.start], Some(&key[device.end..])));
         compute_fingerprint(&(0u8, key_parts, self.value_digest))
     }
 }
@@ -114,12 +143,13 @@ impl StorageTrace {
     }
 
     /// Records a read of `key`, or the start of a scan from it, whose `value` is then `None`.
-    pub fn record_read(&mut self, caller: &Caller, key: &[u8], value: Option<&[u8]>) {
+    pub fn record_read(&mut self, caller: &Caller, key: &[u8], value: Option<&[u8]>, has_read_device: bool) {
         if !self.reserve_bytes(key) {
             return;
         }
         let access = self.accesses.entry(key.into()).or_default();
-        access.device_offset = find_device_offset(caller, key);
+        access.device_match = find_device(caller, key);
+        access.checked_hit_count += u32::from(value.is_some() && has_read_device);
         access.hit_count += u32::from(value.is_some());
         self.last_read_key = Some(key.into());
         self.ends_at_time_read.set(false);
@@ -136,8 +166,8 @@ impl StorageTrace {
         let access = self.last_read_key.as_ref().and_then(|key| self.accesses.get_mut(key));
         if let Some(access) = access.filter(|access| !access.is_rewritten()) {
             access.value_digest = Digest::hash_parts(Domain::IdempotentCall, &[&access.value_digest.0, value]);
-            access.has_device_in_value |= find_device_offset(caller, value).is_some();
-            access.has_account_in_value |= matches!(caller, Caller::User(key) if find_key_offset(key, value).is_some());
+            access.has_device_in_value |= contains_device(caller, value);
+            access.has_account_in_value |= matches!(caller, Caller::User(key) if find_key(key, value).is_some());
         }
     }
 
@@ -147,7 +177,7 @@ impl StorageTrace {
             && self.reserve_bytes(value.unwrap_or_default())
             && let Some(access) = self.accesses.get_mut(key)
         {
-            access.has_device_in_write = Some(value.is_some_and(|value| find_device_offset(caller, value).is_some()));
+            access.has_device_in_write = Some(value.is_some_and(|value| contains_device(caller, value)));
         }
     }
 
@@ -250,17 +280,17 @@ impl StorageTrace {
         self.accesses.keys().any(|key| !other.accesses.contains_key(key))
     }
 
-    /// Counts the hits of the entries of the device that the transaction has then written, such as a counter.
+    /// Counts those of `DeviceReads::hit_count` whose entry the transaction has then written, such as a counter.
     pub(super) fn count_rewritten_hits(&self) -> u32 {
         let accesses = self.accesses.values().filter(|access| access.is_rewritten() && access.is_lookup());
-        accesses.map(|access| access.hit_count).sum()
+        accesses.map(|access| access.checked_hit_count).sum()
     }
 
     /// Returns the aliases with which `probe` reads the rewritten entries of the device.
     pub(super) fn build_aliases(&self, probe: &PublicKey) -> KeyAliases {
         let build_alias = |(key, access): (&Vec<u8>, &KeyAccess)| {
-            let offset = access.device_offset.filter(|_| access.is_rewritten())?;
-            Some(([&key[..offset], &probe.0, &key[offset + probe.0.len()..]].concat(), key.clone()))
+            let KeyMatch { start, end, encode } = access.device_match.filter(|_| access.is_rewritten())?;
+            Some(([&key[..start], &encode(probe), &key[end..]].concat(), key.clone()))
         };
         self.accesses.iter().filter_map(build_alias).collect()
     }
@@ -268,9 +298,9 @@ impl StorageTrace {
     /// Returns whether this trace has the last read of `other`, or looks its own device up in the same field.
     pub(super) fn reaches_last_read(&self, other: &Self) -> bool {
         let Some(last_key) = &other.last_read_key else { return true };
-        let prefix = &last_key[..other.accesses[last_key].device_offset.unwrap_or(last_key.len())];
+        let prefix = &last_key[..other.accesses[last_key].device_match.map_or(last_key.len(), |device| device.start)];
         let lookup_fields = BTreeSet::from_iter(
-            self.accesses.iter().filter_map(|(key, access)| Some(get_field_name(&key[..access.device_offset?]))),
+            self.accesses.iter().filter_map(|(key, access)| Some(get_field_name(&key[..access.device_match?.start]))),
         );
         self.accesses.contains_key(last_key) || lookup_fields.contains(get_field_name(prefix))
     }

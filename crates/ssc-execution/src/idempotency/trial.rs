@@ -5,7 +5,7 @@ use ssc_types::{Bytes, CallOutcome, Caller, DeviceUse, Digest, MethodCall, Publi
 
 use super::classify_device_use;
 use super::device::compute_effect_digest;
-use super::trace::{KeyAliases, StorageTrace, find_device_offset};
+use super::trace::{KeyAliases, StorageTrace, contains_device};
 use crate::ExecutionError;
 use crate::context::BlockContext;
 use crate::cost::DATA_BYTE_FUEL;
@@ -29,7 +29,7 @@ pub struct DeviceReads {
 impl DeviceReads {
     #[inline]
     pub fn observe_storage_read(&mut self, caller: &Caller, key: &[u8], is_hit: bool) {
-        if self.call_count > 0 && find_device_offset(caller, key).is_some() {
+        if self.call_count > 0 && contains_device(caller, key) {
             self.lookup_count += 1;
             self.hit_count += u32::from(is_hit);
         }
@@ -119,13 +119,13 @@ impl TrialUpdate<'_> {
             && effects.events.values.is_empty()
             && !effects.events.revokes_subscriptions
             && (context.state.service_states.iter_written_keys(&effects.storage))
-                .all(|key| find_device_offset(&caller, key).is_some());
+                .all(|key| contains_device(&caller, key));
         let trial = Trial {
             has_shared_effects: has_effects && !writes_only_device_keys,
             device_use: classify_device_use(context, service.module_id, effects, has_effects, false)?,
             reads: effects.device_reads.get(),
             shared_effect_digest: compute_effect_digest(context, effects, has_effects, |key| {
-                find_device_offset(&caller, key).is_none()
+                !contains_device(&caller, key)
             }),
             outcome,
             is_error,

@@ -10,12 +10,18 @@ use crate::identity::{build_terms, build_with_options};
 
 const SERVICE: &str = "dev/bank";
 const ACCOUNT_KEY: Option<PublicKey> = None;
-const PHONE: Option<PublicKey> = Some(PublicKey([3; 32]));
+const PHONE: Option<PublicKey> = Some(build_key_with_zero_byte(3));
 const LAPTOP: Option<PublicKey> = Some(PublicKey([4; 32]));
-const TABLET: Option<PublicKey> = Some(PublicKey([5; 32]));
+const TABLET: Option<PublicKey> = Some(build_key_with_zero_byte(5));
 const PAID: RequestOutcome = RequestOutcome::Completed(CallOutcome::Replied(Bytes::from_static(&[1])));
 const WITHHELD: RequestOutcome = RequestOutcome::Unknown(UnknownReason::OutcomeWithheld);
 const EARLY_CHECKS: [&str; 3] = ["refuse_with_error", "refuse_with_value", "refuse_with_trap"];
+
+const fn build_key_with_zero_byte(other_byte: u8) -> PublicKey {
+    let mut bytes = [other_byte; 32];
+    bytes[16] = 0;
+    PublicKey(bytes)
+}
 
 fn start_cluster() -> Cluster {
     let mut cluster = Cluster::new(1, build_limits());

@@ -39,13 +39,30 @@ const PRELUDE: &str = r#"
   (func $read_signer (result i32)
     (if (i32.eqz (call $read_device)) (then (memory.fill (i32.const 99) (i32.const 2) (i32.const 32))))
     (i32.const 1))
+  (global $key_encoding (mut i32) (i32.const 0))
+  (data (i32.const 16) "0123456789abcdef")
+  ;; Copies the key to 4096, with the device in `$key_encoding`, and returns its length.
+  (func $encode_key (param $key_length i32) (result i32) (local $index i32) (local $end i32) (local $byte i32)
+    (memory.copy (i32.const 4096) (i32.const 96) (local.tee $end (local.tee $index (i32.const 3))))
+    (loop $next
+      (if (i32.eq (local.get $index) (local.get $key_length)) (then (return (local.get $end))))
+      (local.set $byte (i32.load8_u offset=96 (local.get $index)))
+      (i32.store16 offset=4096 (local.get $end) (i32.or (local.get $byte) (i32.const 0xff00)))
+      (if (i32.eq (global.get $key_encoding) (i32.const 2)) (then
+        (i32.store8 offset=4096 (local.get $end) (i32.load8_u offset=16 (i32.shr_u (local.get $byte) (i32.const 4))))
+        (i32.store8 offset=4097 (local.get $end) (i32.load8_u offset=16 (i32.and (local.get $byte) (i32.const 15))))))
+      (local.set $end (i32.add (local.get $end)
+        (select (i32.const 2) (i32.const 1) (i32.gt_u (global.get $key_encoding) (i32.ne (local.get $byte) (i32.const 0))))))
+      (local.set $index (i32.add (local.get $index) (i32.const 1)))
+      (br $next))
+    (unreachable))
   ;; The value of a field is at 256 times its number.
   (func $load (param $field i32) (param $key_length i32) (result i32)
     (i32.store8 (i32.const 97) (local.get $field))
-    (call $get (i32.const 96) (local.get $key_length) (i32.mul (local.get $field) (i32.const 256)) (i32.const 133)))
+    (call $get (i32.const 4096) (call $encode_key (local.get $key_length)) (i32.mul (local.get $field) (i32.const 256)) (i32.const 133)))
   (func $store (param $field i32) (param $key_length i32) (param $length i32)
     (i32.store8 (i32.const 97) (local.get $field))
-    (call $put (i32.const 96) (local.get $key_length) (i32.mul (local.get $field) (i32.const 256)) (local.get $length)))
+    (call $put (i32.const 4096) (call $encode_key (local.get $key_length)) (i32.mul (local.get $field) (i32.const 256)) (local.get $length)))
   (func $increment (param $field i32) (param $key_length i32) (local $address i32)
     (drop (call $load (local.get $field) (local.get $key_length)))
     (local.set $address (i32.mul (local.get $field) (i32.const 256)))
@@ -99,6 +116,14 @@ enum AccountAccess {
     LikeLaptop,
 }
 
+/// The form of the device in a storage key.
+#[derive(Clone, Copy, Debug)]
+enum KeyEncoding {
+    Raw = 0,
+    Escaped = 1,
+    Hex = 2,
+}
+
 /// Where the method acts on the check.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Position {
@@ -113,6 +138,7 @@ struct Method {
     index: u8,
     policy: Policy,
     layout: Layout,
+    key_encoding: KeyEncoding,
     position: Position,
     account_access: AccountAccess,
     /// Whether the account key skips the read of a list.
@@ -163,6 +189,7 @@ impl Method {
             index,
             policy,
             layout,
+            key_encoding: KeyEncoding::Raw,
             position,
             account_access: *account_accesses.choose(random).unwrap(),
             skips_list: random.random(),
@@ -242,6 +269,7 @@ impl Method {
         let read_signer = if checks_account_key { "$read_signer" } else { "$read_device" };
         let steps = [
             format!("(i32.store8 (i32.const 96) (i32.const {}))", self.index),
+            format!("(global.set $key_encoding (i32.const {}))", self.key_encoding as u8),
             get_step(self.has_audit_write, "(call $increment (i32.const 3) (i32.const 3))"),
             get_step(is_balance_first, read_balance),
             get_step(self.layout == Layout::List && !self.skips_list, read_list),
@@ -277,6 +305,11 @@ impl Method {
     }
 
     fn write_entry(&self, cluster: &mut Cluster, field: u8, suffix: &[u8], value: &[u8]) {
+        let suffix = &match self.key_encoding {
+            KeyEncoding::Raw => suffix.to_vec(),
+            KeyEncoding::Escaped => Vec::from_iter(suffix.split(|byte| *byte == 0)).join(&[0, 0xff][..]),
+            KeyEncoding::Hex => hex::encode(suffix).into_bytes(),
+        }[..];
         let argument = [&[3 + suffix.len() as u8, self.index, field, 0], suffix, value].concat().into();
         let call = MethodCall { argument, ..build_call(SERVICE, "write_entry", ()) };
         let id = cluster.submit_action(GroupId(0), Some(USER), Action::Update(call));
@@ -361,10 +394,44 @@ fn deploy_methods(methods: &[Method]) -> Cluster {
 
 #[test]
 fn generated_method_gives_its_outcome_to_no_refused_device_and_if_ordinary_to_each_admitted_one() {
+    check_released_outcomes(64, KeyEncoding::Raw);
+}
+
+#[test]
+fn device_is_found_in_a_key_of_bytes() {
+    check_released_outcomes(16, KeyEncoding::Escaped);
+}
+
+#[test]
+fn device_is_found_in_a_key_of_text() {
+    check_released_outcomes(16, KeyEncoding::Hex);
+}
+
+#[test]
+fn entry_that_is_rewritten_before_the_read_of_the_device_is_no_check() {
+    let phone = String::from_iter(PHONE.unwrap().0.map(|byte| format!("\\{byte:02x}")));
+    let method = Method { policy: Policy::Deny, balance: 1, ..undecidable::ALLOW_MAP };
+    let source =
+        method.build_source().replace("(global.set", "(call $increment (i32.const 4) (i32.const 35)) (global.set");
+    let source = format!(r#"(module {PRELUDE} (data (i32.const 99) "{phone}") {source})"#);
+    let mut cluster = Cluster::new(1, build_limits());
+    cluster.deploy_services(&[SERVICE.into()], wat::parse_str(source).unwrap().leak(), ());
+    method.write_state(&mut cluster, 1, &[LAPTOP, PHONE]);
+    method.write_entry(&mut cluster, 4, &PHONE.unwrap().0, &[1]);
+    for _ in 0..2 {
+        assert_eq!(run_from(&mut cluster, PHONE, "pay_1"), PAID);
+    }
+    method.write_state(&mut cluster, 0, &[LAPTOP]);
+    assert_eq!(run_from(&mut cluster, PHONE, "pay_1"), WITHHELD);
+    cluster.finish_test();
+}
+
+fn check_released_outcomes(seed_count: u64, key_encoding: KeyEncoding) {
     let mut violations = String::new();
-    for seed in read_seeds(64) {
+    for seed in read_seeds(seed_count) {
         let mut random = StdRng::seed_from_u64(seed);
-        let (mut cluster, methods) = deploy_generated_methods(&mut random, |_, _| {});
+        let (mut cluster, methods) =
+            deploy_generated_methods(&mut random, |method, _| method.key_encoding = key_encoding);
         for method in methods {
             let name = format!("pay_{}", method.index);
             // After an update of the account key, a late check of an allow list looks like that of a deny list.
@@ -503,10 +570,11 @@ fn refusal_without_an_effect_leaves_the_key_to_an_admitted_device() {
 mod undecidable {
     use super::*;
 
-    const ALLOW_MAP: Method = Method {
+    pub(super) const ALLOW_MAP: Method = Method {
         index: 1,
         policy: Policy::Allow,
         layout: Layout::Map,
+        key_encoding: KeyEncoding::Raw,
         position: Position::First,
         account_access: AccountAccess::Admitted,
         skips_list: false,
@@ -559,6 +627,16 @@ mod undecidable {
         let (mut cluster, method) = (start_cluster(), "admit_phone_once_and_rewrite_payment");
         assert_eq!(run_from(&mut cluster, PHONE, method), PAID);
         assert_eq!(run_from(&mut cluster, TABLET, method), WITHHELD, "the reply is disclosed");
+    }
+
+    #[test]
+    #[should_panic(expected = "the reply is withheld")]
+    fn device_gets_its_reply_after_the_funds_are_spent_if_the_account_key_is_refused() {
+        let method = Method { account_access: AccountAccess::Refused, balance: 1, ..ALLOW_MAP };
+        let mut cluster = deploy_methods(&[method]);
+        method.write_state(&mut cluster, 1, &[PHONE]);
+        assert_eq!(run_from(&mut cluster, PHONE, "pay_1"), PAID);
+        assert_eq!(run_from(&mut cluster, PHONE, "pay_1"), PAID, "the reply is withheld");
     }
 
     fn assert_refusal_leaves_key(method: Method, balance: u8, retry_signer: Option<PublicKey>) {
