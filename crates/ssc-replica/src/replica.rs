@@ -140,7 +140,12 @@ impl Replica {
             )));
         }
         // As after the loss of its disk, the replica then votes for nothing, and fetches the checkpoint that its peers name.
-        if recovered.has_initial_state && checkpoint.height == 0 && recovered.highest_certificate.is_none() {
+        // A sync that has removed the pointer resumes instead.
+        if recovered.has_initial_state
+            && checkpoint.height == 0
+            && recovered.highest_certificate.is_none()
+            && ssc_store::read_sync_target(file_system.clone())?.is_none()
+        {
             tracing::warn!("the file `checkpoint` of a restore or migration is missing; the replica needs its peers");
             recovered.safety.take_if(|safety| !safety.is_recovering);
         }

@@ -419,3 +419,23 @@ fn restored_members_without_a_pointer_never_start_from_the_genesis() {
         }
     }
 }
+
+#[test]
+fn a_restored_member_whose_sync_has_removed_its_pointer_keeps_its_vote() {
+    let mut group = Group::start();
+    let disks = [(); 4].map(|()| MemoryFileSystem::new());
+    for (index, disk) in disks.iter().enumerate() {
+        let config = group.replicas[index].config.clone();
+        write_restored_checkpoint(&config, disk);
+        Replica::initialize(Arc::new(disk.clone()), &config).unwrap();
+        group.reopen_member(index, disk);
+    }
+    group.is_dropped = |source, destination, _| source == 3 || destination == 3;
+    group.commit_blocks(3, 0);
+    // The marker has the format of the pointer.
+    disks[3].rename_file("checkpoint", ssc_store::SYNC_MARKER_NAME).unwrap();
+    group.is_dropped = |source, destination, _| source == 2 || destination == 2;
+    group.reopen_member(3, &disks[3]);
+    assert!(group.run_until(10 * SECOND, |group| group.replicas[3].availability.is_serving));
+    group.commit_blocks(3, 0);
+}
