@@ -58,6 +58,24 @@ impl Client {
         Ok(self.manage_service(key, service, command).await?.get_reply().map(drop)?)
     }
 
+    /// Runs `action`, which the replicas hold while they load its module, and resends it after a certified expiry.
+    pub(crate) async fn run_deployment(
+        &self,
+        key: &SigningKey,
+        group: GroupId,
+        action: &Action,
+    ) -> Result<(CertifiedOutcome, ssc_types::RequestReference), ClientError> {
+        let mut resend_count = 0;
+        loop {
+            let mut reference = None;
+            let on_prepared = |request: &crate::PreparedRequest| reference = Some(request.get_reference());
+            match self.run_observed_action(key, group, action.clone(), on_prepared).await {
+                Err(ClientError::Expired { .. }) if resend_count < MAX_DEPLOYMENT_RESEND_COUNT => resend_count += 1,
+                result => return Ok((result?, reference.expect("a request has an outcome"))),
+            }
+        }
+    }
+
     /// Submits `action`, which names the module `wasm`. If the group of `service` lacks it, uploads it and tries again.
     /// It repeats the upload if the service moves meanwhile. The reference in an error always names a request with `action`.
     /// After a certified expiry, it sends `action` in a new request with its own timeout, up to 3 times.
@@ -68,17 +86,10 @@ impl Client {
         wasm: Bytes,
         action: Action,
     ) -> Result<CertifiedOutcome, ClientError> {
-        let (mut upload_group, mut hops, mut resend_count) = (None, crate::Hops::default(), 0);
+        let (mut upload_group, mut hops) = (None, crate::Hops::default());
         loop {
-            let (group, mut reference) = (upload_group.unwrap_or_else(|| self.route_service(service)), None);
-            let on_prepared = |request: &crate::PreparedRequest| reference = Some(request.get_reference());
-            let outcome = match self.run_observed_action(key, group, action.clone(), on_prepared).await {
-                Err(ClientError::Expired { .. }) if resend_count < MAX_DEPLOYMENT_RESEND_COUNT => {
-                    resend_count += 1;
-                    continue;
-                }
-                result => result?,
-            };
+            let group = upload_group.unwrap_or_else(|| self.route_service(service));
+            let (outcome, reference) = self.run_deployment(key, group, &action).await?;
             // A service that moves does not take along a module that it does not use yet.
             if !outcome.is_rejected_for(RejectionReason::NoSuchModule)
                 || upload_group == Some(outcome.group)
@@ -91,7 +102,6 @@ impl Client {
                 ClientError::Unknown { .. } | ClientError::Unavailable { .. } | ClientError::ClockSkew { .. } => {
                     let cause =
                         format!("the command never ran, because its module may not have been uploaded: {error}");
-                    let reference = reference.expect("a request has been rejected");
                     ClientError::Unavailable { group: outcome.group, reference, cause }
                 }
                 error => error,

@@ -205,13 +205,13 @@ impl Client {
         direction: &RolloutDirection,
         upload_lock: &Mutex<()>,
     ) -> Result<(), ManagementError> {
-        let mut outcome = self.manage_service(key, service.clone(), command.clone()).await?;
+        let action = Action::Manage { service: service.clone(), command };
+        let (mut outcome, _) = self.run_deployment(key, self.route_service(service), &action).await?;
         if let RolloutDirection::Upgrade { wasm, .. } = direction
             && outcome.is_rejected_for(RejectionReason::NoSuchModule)
         {
             // Services that have moved together share one upload.
             let _guard = upload_lock.lock().await;
-            let action = Action::Manage { service: service.clone(), command };
             outcome = self.submit_with_module(key, service, wasm.clone(), action).await?;
         }
         Ok(outcome.get_reply().map(drop)?)

@@ -441,7 +441,8 @@ async fn module_is_uploaded_again_if_its_service_moves_before_the_deployment() {
     let build_reply = |reply| RequestOutcome::Completed(CallOutcome::Replied(reply));
     let rejection = Rejection { reason: RejectionReason::NoSuchModule, message: String::new() };
     let no_such_module = RequestOutcome::Completed(CallOutcome::Rejected(rejection));
-    for (is_rollout, is_module_usable) in [(false, true), (false, false), (true, true), (true, false)] {
+    let cases = [(false, true, 0), (false, false, 0), (true, true, 0), (true, false, 0), (true, true, 3)];
+    for (is_rollout, is_module_usable, expiry_count) in cases {
         let (registry, groups) = start_cluster(&[1, 1], Duration::from_millis(1));
         let (service, key) = ("dev/echo".parse::<ServiceName>().unwrap(), SigningKey::from_seed([1; 32]));
         let client = Client::new(registry.clone().into(), build_settings()).unwrap();
@@ -450,6 +451,7 @@ async fn module_is_uploaded_again_if_its_service_moves_before_the_deployment() {
         // After this answer, the client sends no probe of the route.
         client.query(None, build_echo(1)).await.unwrap();
         let mut old_outcomes = vec![no_such_module.clone(), build_reply(Bytes::new()), RequestOutcome::Moved(route)];
+        old_outcomes.splice(2..2, vec![RequestOutcome::Expired; expiry_count]);
         let mut new_outcomes = vec![no_such_module.clone(); if is_rollout { 2 } else { 1 }];
         new_outcomes.push(build_reply(Bytes::new()));
         new_outcomes.extend((!is_module_usable).then(|| no_such_module.clone()));
