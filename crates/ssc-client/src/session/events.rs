@@ -128,6 +128,10 @@ impl EventStreams {
     ) -> Option<EventLease> {
         let (end_time, generation) = (grant.lease_end?, grant.backlog.generation);
         let stream = self.streams.entry(service.clone()).or_default();
+        // The ID of an imported service is random, so only a grant tells which service is the current one.
+        if generation.service_id != stream.log.borrow().generation.service_id {
+            stream.log.send_replace(EventLog::default());
+        }
         stream.advance_generation(generation);
         let (sender, receiver) = oneshot::channel();
         let deadline = now + Duration::from_millis(end_time.get_ms_since(block_time));
@@ -196,5 +200,31 @@ impl EventStreams {
             self.next_sweep_time = (self.streams.len() + self.retained.len() > 0).then(|| now + SWEEP_INTERVAL);
         }
         self.next_sweep_time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use ssc_types::EventBatch;
+
+    use super::*;
+
+    #[test]
+    fn grant_of_another_service_id_ends_only_the_earlier_leases() {
+        let (mut streams, service) = (EventStreams::default(), "dev/room".parse().unwrap());
+        let mut open_lease = |service_id| {
+            let generation = EventGeneration { service_id, revocation_count: 0 };
+            let backlog = EventBatch { generation, ..EventBatch::default() };
+            let grant = Grant { lease_end: Some(Timestamp::default().add_ms(30_000)), backlog };
+            streams.open_lease(Instant::now(), 0, &service, &grant, Timestamp::default()).unwrap()
+        };
+        let mut previous_lease = open_lease(5);
+        for service_id in [9, 2, 7, 1] {
+            let mut lease = open_lease(service_id);
+            assert!(lease.receive_batch().now_or_never().is_none(), "the lease of {service_id} has ended");
+            assert!(matches!(previous_lease.receive_batch().now_or_never(), Some(None)));
+            previous_lease = lease;
+        }
     }
 }

@@ -35,7 +35,7 @@ pub struct Event {
     pub value: Bytes,
 }
 
-/// Identifies the events that one authorization covers. Later generations compare greater.
+/// Identifies the events that one authorization covers. Later generations of one service ID compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EventGeneration {
     /// Tells the service from an earlier or later one of the same name, whose indices also start at 0.
