@@ -1,6 +1,7 @@
 //! A service for the tests of timers, discarded calls and refused upgrades. It has no authorization.
 
 mod ledgers;
+mod statements;
 mod transfers;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use ssc_sdk::{Bytes, CallError, Cell, Log, Map, ModuleDigest, Refusal, ServiceName};
 
 use self::ledgers::{Plan, Pockets, Subscription, TagCounts};
+use self::statements::Statement;
 use self::transfers::{
     Audience, ItemIds, Items, NewItem, OldReceipt, Payee, Priority, Quantity, Receipt, Reminder, Status, Transfer,
 };
@@ -62,6 +64,7 @@ pub struct Orders {
     quantities: Log<u32>,
     expired_ids: Log<u64>,
     invoice: Cell<Invoice>,
+    statement: Cell<Statement>,
     account: Cell<Account>,
     transfers: Map<u64, Transfer>,
     audiences: Map<u64, Audience>,
@@ -205,6 +208,18 @@ impl Orders {
         ssc_sdk::sleep(10_000).await.expect("the sleep is accepted");
         self.transfers.get(&id).expect("the transfer exists");
         self.transfers.remove(&id);
+    }
+
+    #[update]
+    fn set_statement(&mut self, encoded: Bytes) {
+        self.statement.set(&ssc_sdk::cbor::decode(&encoded).expect("`encoded` is a statement"));
+    }
+
+    /// Decodes the statement after an await.
+    #[update]
+    async fn read_statement(&self) {
+        ssc_sdk::sleep(10_000).await.expect("the sleep is accepted");
+        self.statement.get().expect("the statement exists");
     }
 
     /// Decodes all transfers after an await.

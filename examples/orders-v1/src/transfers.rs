@@ -87,6 +87,12 @@ pub enum OldTransfer {
         #[serde(flatten)]
         extra: BTreeMap<String, u64>,
     },
+    Booking {
+        postings: Vec<Posting<u32>>,
+    },
+    Auction {
+        offers: Vec<OpenOffer<NotedPrice<u32>>>,
+    },
     Gift {},
     Bundle {
         transfers: Vec<OldTransfer>,
@@ -148,6 +154,12 @@ pub enum NewTransfer {
         #[serde(flatten)]
         extra: BTreeMap<String, u64>,
     },
+    Booking {
+        postings: Vec<Posting<Option<u32>>>,
+    },
+    Auction {
+        offers: Vec<OpenOffer<NotedPrice<u64>>>,
+    },
     Gift {
         #[serde(default)]
         cents: u64,
@@ -180,6 +192,20 @@ pub enum Offer<Price> {
 pub enum OpenOffer<Price> {
     Priced(Price),
     Other(BTreeMap<String, u64>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NotedPrice<Amount> {
+    amount: Amount,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    note: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Posting<Order> {
+    Refund { amount: u64, order: Order },
+    Deposit { amount: u64 },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,9 +1,8 @@
 #![allow(unused)]
 use serde::{Deserialize, Serialize};
 use ssc_sdk::Cell;
-use std::collections::BTreeMap;
 
-#[derive(Serialize, Deserialize, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Entry {
     Refund {
@@ -19,7 +18,14 @@ pub enum Entry {
         amount: i64,
     },
 }
-pub type Value = Vec<Entry>;
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type")]
+pub enum Value {
+    Booked {
+        #[serde(flatten)]
+        entry: Entry,
+    },
+}
 
 #[ssc_sdk::service]
 pub struct Account {
@@ -29,23 +35,15 @@ pub struct Account {
 #[ssc_sdk::service]
 impl Account {
     #[update]
-    fn ping(&mut self) {}
-    #[update]
-    fn add_amount(&mut self, kind: String, amount: i64) {
-        self.value.update(|value| match &*kind {
-            "deposit" => value.push(Entry::Deposit { amount }),
-            _ => panic!("unknown kind {kind}"),
-        })
+    fn set_deposit(&mut self, amount: i64) {
+        self.value.set(&Value::Booked { entry: Entry::Deposit { amount } })
     }
     #[query]
     fn get_total(&self) -> i64 {
-        let value = self.value.get().unwrap_or_default();
-        value
-            .iter()
-            .map(|entry| match entry {
-                Entry::Refund { amount, .. } => -amount,
-                Entry::Deposit { amount } => *amount,
-            })
-            .sum()
+        match self.value.get() {
+            Some(Value::Booked { entry: Entry::Refund { amount, .. } }) => -amount,
+            Some(Value::Booked { entry: Entry::Deposit { amount } }) => amount,
+            None => 0,
+        }
     }
 }

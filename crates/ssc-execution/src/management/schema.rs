@@ -12,6 +12,7 @@ mod named_fields;
 mod positions;
 pub(super) mod reused_aliases;
 pub(super) mod round_trips;
+pub(super) mod untagged_variants;
 mod values;
 
 use std::collections::BTreeSet;

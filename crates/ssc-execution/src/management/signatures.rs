@@ -15,6 +15,7 @@ use super::deployment_checks::{find_method, run_without_effects};
 use super::schema::converted_keys::{has_dropped_entries, has_map};
 use super::schema::reused_aliases::has_reused_alias;
 use super::schema::round_trips::RoundTripQuery;
+use super::schema::untagged_variants::{VariantBudget, VariantChange, VariantSearch};
 use super::schema::{
     TypeChange, compare_parameters, find_moved_name, has_parameter_structure, list_alias_changes, parse_parameters,
 };
@@ -36,6 +37,8 @@ const SURPLUS_BYTE_MESSAGE: &str = "invalid argument: 1 bytes follow the CBOR va
 const PROBE_FUEL_FACTOR: u64 = 4;
 /// The fuel with which one comparison of two modules queries and compares parameter types.
 const TYPE_FUEL: u64 = 500_000_000;
+/// The fuel with which the untagged variants of one argument are compared.
+const VARIANT_SEARCH_FUEL: u64 = 500_000_000;
 /// The types that are the same in every module, separated by spaces.
 const STANDARD_TYPES: &str = "u8 u16 u32 u64 u128 usize i8 i16 i32 i64 i128 isize f32 f64 bool char String Option Vec Box \
                               BTreeMap BTreeSet ssc_sdk Bytes PublicKey ServiceName";
@@ -245,6 +248,8 @@ pub struct MethodComparison<'a> {
     new_types: BTreeMap<MethodName, Vec<FieldSchema>>,
     /// The results of [`list_alias_changes`] for the compared methods.
     alias_changes: BTreeMap<MethodName, Vec<usize>>,
+    /// By method and parameter index.
+    variant_searches: BTreeMap<(MethodName, u8), VariantSearch>,
     /// The unused part of [`TYPE_FUEL`].
     remaining_fuel: u64,
 }
@@ -259,6 +264,7 @@ impl<'a> MethodComparison<'a> {
             changed_types: BTreeMap::new(),
             new_types: BTreeMap::new(),
             alias_changes: BTreeMap::new(),
+            variant_searches: BTreeMap::new(),
             remaining_fuel: TYPE_FUEL,
         })
     }
@@ -372,9 +378,10 @@ impl<'a> MethodComparison<'a> {
         Ok(losses.iter().zip(old_losses).any(|(loss, old_loss)| *loss == DROPPED_DUPLICATES && old_loss != *loss))
     }
 
-    /// Returns the cause if the new module may merge map keys of `argument`, or read an alias in it as another name.
+    /// Returns the cause if the new module may merge map keys of `argument`, read an alias in it as another name, or select
+    /// another untagged variant.
     fn find_alias_error(
-        &self,
+        &mut self,
         context: &mut BlockContext,
         method: &MethodName,
         argument: &[u8],
@@ -396,13 +403,24 @@ impl<'a> MethodComparison<'a> {
         {
             return Ok(Some(ARGUMENT_CONVERTED));
         }
+        let budget = &mut VariantBudget::new(VARIANT_SEARCH_FUEL);
+        for ((format, value), index) in types.iter().zip(values.chunks(1)).zip(0..=u8::MAX) {
+            if format.nodes.contains(&Node::Any) {
+                let search = self.variant_searches.entry((method.clone(), index)).or_default();
+                match search.find_change(context, &query, index, value, budget)? {
+                    Some(VariantChange::Found(_)) => return Ok(Some(ARGUMENT_CONVERTED)),
+                    Some(VariantChange::Undecided) => return Ok(Some(ARGUMENT_TOO_LARGE)),
+                    None => {}
+                }
+            }
+        }
         let indices = self.alias_changes.get(method).map_or(&[][..], Vec::as_slice);
         Ok((!indices.is_empty() && !query.has_round_trips(context, &values, indices)?).then_some(ALIASES_UNCHECKED))
     }
 
     /// Returns why the new module may not read `argument` as the old one does. `change` is that of the parameters.
     pub fn find_argument_error(
-        &self,
+        &mut self,
         context: &mut BlockContext,
         method: &MethodName,
         argument: &[u8],

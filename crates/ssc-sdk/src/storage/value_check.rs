@@ -10,7 +10,8 @@ use super::{Value, merge, reencode_stored};
 use crate::cbor::{self, Encodable, Error, Head, Reader, count_occurrences, hash_bytes, sort_hashes};
 use crate::macro_support::{ArgumentReader, get_argument, send_reply};
 use crate::schema::{
-    DROPPED_DUPLICATES, LossMetric, REENCODE_MODE, ROUND_TRIP_CHECK_MODE, ROUND_TRIP_MODE, Schema, UNDECODABLE_VALUE,
+    DROPPED_DUPLICATES, ERROR_TRACE_MODE, LossMetric, REENCODE_MODE, ROUND_TRIP_CHECK_MODE, ROUND_TRIP_MODE, Schema,
+    UNDECODABLE_VALUE,
 };
 use crate::{Bytes, host};
 
@@ -31,11 +32,12 @@ type Reencode = fn(&[u8]) -> Result<Vec<u8>, Error>;
 struct Codec {
     reencode: Reencode,
     annotate: merge::Reencode,
+    decode_once: Reencode,
 }
 
 impl Codec {
     fn new<T: Value>() -> Self {
-        Self { reencode: reencode_stored::<T>, annotate: merge::reencode::<T> }
+        Self { reencode: reencode_stored::<T>, annotate: merge::reencode::<T>, decode_once: cbor::decode_once::<T> }
     }
 
     /// Returns the two results of [`ROUND_TRIP_MODE`], or `None` if `value` does not decode.
@@ -100,6 +102,9 @@ pub fn check_values(describe_fields: fn(&mut Schema)) {
     if metric == REENCODE_MODE {
         return send_round_trips(&vec![codec.reencode; values.len()], &values);
     }
+    if metric == ERROR_TRACE_MODE {
+        return send_error_traces(codec.decode_once, &values);
+    }
     if metric == ROUND_TRIP_MODE {
         let results = values.iter().flat_map(|value| codec.describe_round_trip(value).unwrap_or_default());
         return send_reply(Vec::from_iter(results), false);
@@ -119,6 +124,9 @@ pub fn check_parameter_values(list_codecs: fn(&str) -> &'static [Reencode]) {
     if metric == REENCODE_MODE {
         return send_round_trips(list_codecs(&method), &values);
     }
+    if let Some(index) = metric.checked_sub(ERROR_TRACE_MODE) {
+        return send_error_traces(list_codecs(&method)[usize::from(index)], &values);
+    }
     let metric = get_metric(metric);
     let measure_loss = |(reencode, value): (&Reencode, &Bytes)| LossCounter::new(*reencode, metric).measure_loss(value);
     send_reply(Vec::from_iter(list_codecs(&method).iter().zip(&values).map(measure_loss)), false);
@@ -134,8 +142,17 @@ fn send_round_trips(codecs: &[Reencode], values: &[Bytes]) {
     send_reply(Vec::from_iter(codecs.iter().zip(values).map(reencode_value)), false);
 }
 
+/// Replies with the result of [`ERROR_TRACE_MODE`].
+#[inline(never)]
+fn send_error_traces(decode: Reencode, values: &[Bytes]) {
+    send_reply(cbor::trace_errors(values.iter().map(|value| &value[..]), decode), false);
+}
+
 /// Returns the encoding of what a parameter of type `T` reads of `item` in a timer or a call from a service.
 pub fn reencode_argument<T: DeserializeOwned>(item: &[u8], reencode: cbor::Reencode<T>) -> Result<Vec<u8>, Error> {
+    if cbor::is_tracing_errors() {
+        return cbor::decode_once::<T>(item);
+    }
     let value = Reader::new(item).read_value_strictly(reencode, || false)?;
     reencode(&value).and_then(Encodable::encode_value).ok_or_else(|| Error::new(format_args!("it has no encoding")))
 }
@@ -150,7 +167,7 @@ struct MisreadCheck {
 impl MisreadCheck {
     /// `read` and `names` are the results of [`ROUND_TRIP_MODE`] for `value` in the other module.
     fn is_misread(&mut self, value: &[u8], read: &[u8], names: &[u8]) -> bool {
-        let Codec { reencode, annotate } = self.codec;
+        let Codec { reencode, annotate, .. } = self.codec;
         let Ok(round_trip) = annotate(value, true) else { return false };
         let Ok(mut tree) = NameTree::new(&round_trip) else { return true };
         let other_round_trip = if read.is_empty() { value } else { read };
@@ -913,6 +930,7 @@ mod tests {
                     DECODING_COUNT.set(DECODING_COUNT.get() + 1);
                     merge::reencode::<Tree<New>>(item, is_annotated)
                 },
+                ..Codec::new::<Tree<New>>()
             };
             assert!(!MisreadCheck { codec, fallbacks: Vec::new() }.is_misread(&value, &read, &names));
             DECODING_COUNT.take()

@@ -16,7 +16,7 @@ use super::{ARRAY, BREAK, Error, Head, INVALID_ITEM, NULL, Reader, SOME_HEAD, TE
 pub const UNNAMED_TUPLE: &str = "(,)";
 
 /// Serde ends the errors of the variants with this message and the name of the enum.
-const NO_VARIANT_PREFIX: &str = "data did not match any variant of untagged enum ";
+pub const NO_VARIANT_PREFIX: &str = "data did not match any variant of untagged enum ";
 /// The levels of `Some` around the null that no variant accepts.
 const REJECTED_ITEM_DEPTH: usize = 3;
 const MAX_PROBED_CHILD_COUNT: usize = 32;
@@ -26,7 +26,7 @@ thread_local! {
     /// The messages of the errors that a probe has created so far.
     static MESSAGES: RefCell<Option<Vec<String>>> = const { RefCell::new(None) };
     /// The length of the input from the rejected item of the current probe on, or 0.
-    static REJECTED_POSITION: Cell<usize> = const { Cell::new(0) };
+    pub(super) static REJECTED_POSITION: Cell<usize> = const { Cell::new(0) };
     /// The latest types whose tag has passed its probe, so that repeated writes need only one.
     static CHECKED_TAGS: RefCell<[(&'static str, Option<&'static str>); 4]> = const { RefCell::new([("", None); 4]) };
     /// The type of the item that is being decoded, unless that is serde's buffer or a JSON value.

@@ -9,8 +9,8 @@ use serde::de::{self, DeserializeSeed, Error as _, Expected, Unexpected, Visitor
 
 use super::ambiguity::{record_item_type, record_untyped_item};
 use super::{
-    ARRAY, BYTES, Error, Head, MAP, NEGATIVE_BIGNUM_TAG, NULL, POSITIVE_BIGNUM_TAG, Reader, SOME_HEAD, SOME_TAG, TEXT,
-    UNSIGNED, always_round_trips, describe_f32_overflow, overflows_f32,
+    ARRAY, BYTES, Error, FALSE, Head, MAP, NEGATIVE_BIGNUM_TAG, NULL, POSITIVE_BIGNUM_TAG, Reader, SOME_HEAD, SOME_TAG,
+    TEXT, UNSIGNED, always_round_trips, describe_f32_overflow, is_tracing_errors, overflows_f32,
 };
 
 #[cold]
@@ -219,7 +219,7 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     forward_methods!(deserialize_u8 deserialize_u16 deserialize_u32 => deserialize_u64);
     forward_methods!(deserialize_i8 deserialize_i16 deserialize_i32 => deserialize_i64);
     forward_methods!(deserialize_u128 => deserialize_i128);
-    forward_methods!(deserialize_string deserialize_identifier => deserialize_str);
+    forward_methods!(deserialize_string => deserialize_str);
     forward_methods!(deserialize_byte_buf => deserialize_bytes);
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -297,6 +297,14 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         let bytes = self.read_string(TEXT, &visitor)?;
         visitor.visit_borrowed_str(validate_text(bytes)?)
+    }
+
+    fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        // As in serde's buffer, the key of a probe reaches a flattened field.
+        if is_tracing_errors() && self.skip_byte(FALSE) {
+            return visitor.visit_bool(false);
+        }
+        self.deserialize_str(visitor)
     }
 
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {

@@ -11,6 +11,7 @@ mod containment;
 mod deserializer;
 mod digest;
 mod discriminants;
+mod error_trace;
 mod exact;
 mod reader;
 mod round_trip;
@@ -22,6 +23,7 @@ mod writer;
 use std::cell::Cell;
 use std::fmt;
 
+pub use ambiguity::NO_VARIANT_PREFIX;
 pub use annotation::{Annotation, ItemKind};
 pub use arguments::Arguments;
 pub use containment::{count_occurrences, is_contained};
@@ -29,6 +31,7 @@ pub use deserializer::deserialize_content;
 pub use digest::compute_digest;
 pub use digest::{hash_bytes, hash_integer, sort_hashes};
 pub(crate) use discriminants::compute_variant_digest;
+pub use error_trace::{ErrorTraces, decode_once, is_tracing_errors, trace_errors};
 pub use exact::{always_round_trips, decode_exactly};
 use reader::Observations;
 pub use reader::{Head, Reader};
@@ -105,6 +108,7 @@ impl Error {
         let message = fmt::format(message);
         ERROR_DIGEST.set(ERROR_DIGEST.get().wrapping_add(digest::hash_bytes(0, message.as_bytes()) << 32 | 1));
         ambiguity::record_error(&message);
+        error_trace::record_error(&message);
         Self(Box::new(message))
     }
 

@@ -31,6 +31,9 @@ pub const REENCODE_MODE: u8 = 5;
 /// Like [`CHECK_VALUES_METHOD`], for the name of a method and one value per parameter. A type without `Serialize` has the
 /// result [`UNDECODABLE_VALUE`].
 pub const CHECK_ARGUMENT_METHOD: &str = "__check_argument";
+/// With this third parameter, [`CHECK_VALUES_METHOD`] returns the [`cbor::ErrorTraces`] of the values. So does
+/// [`CHECK_ARGUMENT_METHOD`] for values of one parameter, whose index is added to this number.
+pub const ERROR_TRACE_MODE: u8 = 128;
 /// The query that takes the name of a method, and returns a [`Schema`] with one field per parameter.
 pub const PARAMETERS_METHOD: &str = "__parameters";
 /// The result of [`CHECK_VALUES_METHOD`] for a value that does not decode.

@@ -23,6 +23,7 @@ use super::defaults::DefaultSearch;
 use super::named_fields::NamedFieldSearch;
 use super::reused_aliases::has_reused_alias;
 use super::round_trips::RoundTripQuery;
+use super::untagged_variants::{VariantBudget, VariantChange, VariantSearch};
 use super::values::{UnknownFieldSearch, check_value};
 use super::{
     Budget, CHECK_FUEL, apply_defaults, build_field_range, decode_format, find_schema, get_field_name,
@@ -43,6 +44,8 @@ const DUPLICATE_SEARCH_FUEL: u64 = 3_000_000_000;
 const DEFAULT_SEARCH_FUEL: u64 = 100_000_000;
 /// The fuel with which an upgrade looks for reused aliases in opaque values. It decodes each up to three times.
 const ALIAS_SEARCH_FUEL: u64 = 10 * DECODING_FUEL;
+/// The fuel with which an upgrade compares the untagged variants of opaque values.
+const VARIANT_SEARCH_FUEL: u64 = 4_000_000_000;
 const MAX_REPORTED_FIELD_COUNT: usize = 16;
 const VALUE_MISREAD: &str = "a value that the earlier module misreads";
 const VALUE_TOO_LARGE: &str = "a type that the schema check cannot see into, and a value that is too large to check";
@@ -77,6 +80,7 @@ struct FieldCheck<'a> {
     metric: LossMetric,
     named_fields: NamedFieldSearch,
     defaults: DefaultSearch,
+    variants: VariantSearch,
 }
 
 /// What a transaction of an earlier module has done with a value.
@@ -217,6 +221,7 @@ fn list_unread_fields<'a>(
     let mut scans = VecDeque::from_iter(checks.into_iter().map(start_scan));
     let (mut opaque_fuel, mut other_fuel, mut causes) = (0, 0, Vec::new());
     let (mut incomplete_checks, mut alias_budget) = (Vec::new(), Budget(ALIAS_SEARCH_FUEL));
+    let mut variant_budget = VariantBudget::new(VARIANT_SEARCH_FUEL);
     while let Some((mut cursor, mut check)) = scans.pop_front() {
         let used_fuel = if check.is_opaque || check.has_new_set { &mut opaque_fuel } else { &mut other_fuel };
         let ((start, end), start_fuel) =
@@ -245,6 +250,8 @@ fn list_unread_fields<'a>(
                 check.prefix,
                 "holds a struct field that the module reads as a map entry (add a serde alias)".into(),
             ));
+        } else if let Some(cause) = check.find_variant_change(context, Access::Write, &values, &mut variant_budget)? {
+            causes.push((check.prefix, format!("holds {cause}")));
         } else {
             scans.push_back((cursor, check));
         }
@@ -278,6 +285,7 @@ pub(in crate::management) fn find_unsafe_access(
     let old_formats =
         if values.is_empty() { Vec::new() } else { find_schema(context, module_ids[0])?.unwrap_or_default().formats };
     let old_formats = BTreeMap::from_iter(old_formats.iter().map(|format| (&format.prefix, format)));
+    let mut variant_budget = VariantBudget::new(max_fuel.saturating_sub(context.output.statistics.fuel_used));
     for format in formats {
         let prefix = format.prefix.as_bytes();
         let mut entries = values.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix)).peekable();
@@ -287,7 +295,7 @@ pub(in crate::management) fn find_unsafe_access(
         let mut check = FieldCheck { max_fuel: is_strict.then_some(max_fuel), ..check };
         let values =
             Vec::from_iter(entries.filter(|(key, _)| !check.is_log || *key != prefix).map(|(_, value)| value.clone()));
-        let describe_cause = |cause| {
+        let describe_cause = |cause: &str| {
             let verb = if access == Access::Read { "holds" } else { "would hold" };
             Some(format!("the storage field `{}` {verb} {cause}", get_field_name(&format.prefix).escape_debug()))
         };
@@ -298,7 +306,7 @@ pub(in crate::management) fn find_unsafe_access(
             {
                 return Ok(describe_cause(VALUE_MISREAD));
             }
-            if !check.is_opaque && !old.is_some_and(|old| old.nodes.contains(&Node::Any)) {
+            if !check.is_opaque && !old.as_ref().is_some_and(|old| old.nodes.contains(&Node::Any)) {
                 continue;
             }
         } else if let Some(old) = &old {
@@ -310,20 +318,28 @@ pub(in crate::management) fn find_unsafe_access(
                 return Ok(describe_cause(cause));
             }
         }
+        let skipped_fields = old.map(|old| UnknownFieldSearch::new(old.nodes));
         let max_value_bytes = values.iter().map(Bytes::len).fold(1, usize::max);
         for page in values.chunks((PAGE_BYTES as usize).div_ceil(max_value_bytes).min(PAGE_ENTRY_COUNT)) {
             let cause = match access {
                 _ if context.output.statistics.fuel_used >= max_fuel => None,
-                Access::Read => check.find_misread_value(context, page)?,
+                Access::Read => {
+                    let values = check.remove_skipped_fields(context, skipped_fields.as_ref(), page);
+                    check.find_misread_value(context, &values)?
+                }
                 Access::Write => {
                     check.find_unread_value(context, page, false)?.filter(|cause| *cause != VALUE_TOO_LARGE)
                 }
+            };
+            let cause = match cause {
+                None if is_strict => check.find_variant_change(context, access, page, &mut variant_budget)?,
+                cause => cause.map(String::from),
             };
             if is_strict && context.output.statistics.fuel_used >= max_fuel {
                 return Ok(describe_cause("more data of the transaction than the group can check"));
             }
             if let Some(cause) = cause {
-                return Ok(describe_cause(cause));
+                return Ok(describe_cause(&cause));
             }
         }
     }
@@ -404,6 +420,7 @@ impl<'a> FieldCheck<'a> {
             metric,
             named_fields,
             defaults,
+            variants: VariantSearch::default(),
         }
     }
 
@@ -472,6 +489,35 @@ impl<'a> FieldCheck<'a> {
         let &Self { name, module_ids, prefix, max_fuel, .. } = self;
         let fuel_limit = compute_fuel_limit(context, max_fuel);
         RoundTripQuery { name, module_ids, query_method: CHECK_VALUES_METHOD, type_selector: prefix, fuel_limit }
+    }
+
+    /// Describes one of `values` whose untagged variant changes. For [`Access::Read`] the new module has written them, and
+    /// otherwise the old one.
+    fn find_variant_change(
+        &mut self,
+        context: &mut BlockContext,
+        access: Access,
+        values: &[Bytes],
+        budget: &mut VariantBudget,
+    ) -> CommandResult<Option<String>> {
+        if !self.is_opaque {
+            return Ok(None);
+        }
+        let mut query = self.build_round_trip_query(context);
+        if access == Access::Read {
+            query.module_ids.reverse();
+        }
+        Ok(self.variants.find_change(context, &query, 0, values, budget)?.map(|change| match change {
+            VariantChange::Found(_) if access == Access::Read => VALUE_MISREAD.into(),
+            VariantChange::Found([old, new]) => {
+                format!(
+                    "a value whose untagged variant changes from `{}` to `{}`",
+                    old.escape_debug(),
+                    new.escape_debug()
+                )
+            }
+            VariantChange::Undecided => "values of a changed untagged enum that the group cannot all compare".into(),
+        }))
     }
 
     fn find_reused_alias(
@@ -665,6 +711,22 @@ impl<'a> FieldCheck<'a> {
             }
         }
         Ok(false)
+    }
+
+    /// Returns `values` without the struct fields outside the opaque types that the old module skips. The formats have decided
+    /// about those. `skipped_fields` has the old format, unless that equals the new one.
+    fn remove_skipped_fields(
+        &self,
+        context: &mut BlockContext,
+        skipped_fields: Option<&UnknownFieldSearch>,
+        values: &[Bytes],
+    ) -> Vec<Bytes> {
+        let fuel = compute_fuel_limit(context, self.max_fuel);
+        let mut budget = Budget(fuel);
+        let mut remove_fields = |value| skipped_fields?.remove_visible_fields(value, &self.unknown_fields, &mut budget);
+        let values = values.iter().map(|value| remove_fields(value).unwrap_or_else(|| value.clone())).collect();
+        context.charge_fuel(fuel - budget.0);
+        values
     }
 
     /// Describes one of `values` of which the old module misreads more than the new one. A module that lacks

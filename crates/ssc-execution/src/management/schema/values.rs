@@ -29,6 +29,8 @@ pub struct Findings {
     /// Each list or map with more than one element, after those within it.
     pub collections: Vec<CollectionLayout>,
     removals: Vec<Removal>,
+    /// The ascending byte ranges of the items of [`Node::Any`].
+    opaque_ranges: Vec<Range<usize>>,
     has_equal_keys: bool,
 }
 
@@ -116,6 +118,20 @@ impl UnknownFieldSearch {
         apply_removals(value, self.list_removals(value, budget)?)
     }
 
+    /// Like [`Self::remove_fields`], and keeps the fields that are within an opaque type for `other`.
+    pub fn remove_visible_fields(&self, value: &Bytes, other: &Self, budget: &mut Budget) -> Option<Bytes> {
+        let mut removals = self.list_removals(value, budget)?;
+        if removals.is_empty() {
+            return Some(value.clone());
+        }
+        let opaque_ranges = check_value(&other.nodes, &other.mismatch, value, budget)?.opaque_ranges;
+        removals.retain(|(Range { start, .. }, _)| {
+            let index = opaque_ranges.partition_point(|range| range.end <= *start);
+            opaque_ranges.get(index).is_none_or(|range| !range.contains(start))
+        });
+        apply_removals(value, removals)
+    }
+
     /// Returns whether two keys of a map or two elements of a set in `value` are equal without those fields, or `None` as
     /// [`check_value`] does.
     pub fn has_equal_keys(&self, value: &[u8], set_nodes: &BTreeSet<NodeIndex>, budget: &mut Budget) -> Option<bool> {
@@ -146,7 +162,10 @@ impl<'a> Checker<'a> {
         check_condition(depth < MAX_DEPTH && self.budget.take_steps(1))?;
         let (decoder, depth) = (&mut self.decoder, depth + 1);
         match node {
-            Node::Any => self.skip_item(),
+            Node::Any => {
+                let start = decoder.position();
+                self.skip_item().map(|()| self.findings.opaque_ranges.push(start..self.decoder.position()))
+            }
             Node::Unit => decoder.null().ok(),
             Node::Bool => decoder.bool().ok().map(drop),
             Node::Unsigned(bits) => self.check_integer(*bits, false),

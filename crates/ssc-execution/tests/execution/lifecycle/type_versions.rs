@@ -763,6 +763,82 @@ fn last_value_of_a_large_read_is_checked() {
     }
 }
 
+/// Returns a booking whose last posting is a deposit if `has_deposit`. The second version reads that as a refund.
+fn build_booking(has_deposit: bool) -> Value {
+    let refund = json!({"amount": 5, "order": 1});
+    json!({"type": "Booking", "postings": [refund, if has_deposit { json!({"amount": 100}) } else { refund.clone() }]})
+}
+
+fn build_auction(amount: u64) -> Value {
+    json!({"type": "Auction", "offers": [{"amount": 2, "note": "a"}, {"amount": amount}]})
+}
+
+#[test]
+fn upgrade_may_not_change_the_untagged_variant_of_a_value_or_a_timer() {
+    for has_deposit in [false, true] {
+        let booking = build_booking(has_deposit);
+        for (method, argument, expected) in [
+            ("set_transfer", json!([1, booking]), "`Deposit` to `Refund`"),
+            ("schedule_transfers", json!([1, 2, booking]), "as another value"),
+        ] {
+            let mut cluster = start_transfers();
+            cluster.call_update::<()>(SERVICE, method, argument);
+            let module = upload_patched_module(&mut cluster, TYPE_PATCH);
+            match cluster.run_deploy(SERVICE, module) {
+                outcome if has_deposit => assert_conflict(outcome, expected),
+                outcome => decode_reply(&outcome),
+            }
+            cluster.verify_replay(0);
+        }
+    }
+}
+
+#[test]
+fn rollback_may_not_read_a_value_as_a_catch_all_variant() {
+    for amount in [5, 5_000_000_000] {
+        let mut cluster = start_transfers();
+        let [narrow, wide] = [cluster.upload_module(ORDERS_V1), upload_patched_module(&mut cluster, TYPE_PATCH)];
+        decode_reply::<()>(&cluster.run_deploy(SERVICE, wide));
+        cluster.call_update::<()>(SERVICE, "set_transfer", (1, build_auction(amount)));
+        match cluster.run_deploy(SERVICE, narrow) {
+            outcome if amount == 5 => decode_reply(&outcome),
+            outcome => assert_conflict(outcome, "`struct NotedPrice` to `a map`"),
+        }
+    }
+}
+
+#[test]
+fn resumed_transaction_fails_if_a_catch_all_reads_only_a_later_element() {
+    assert!(is_transfer_misread(build_auction(5_000_000_000)));
+    assert!(!is_transfer_misread(build_auction(5)));
+}
+
+#[test]
+fn resumed_transaction_may_skip_a_field_and_miss_another_outside_an_opaque_type() {
+    // Each case has the versions that are deployed before and during the suspension, and the version that writes.
+    for (versions, writer) in [([&[1, 2, 3][..], &[2]], 1), ([&[1], &[2, 3]], 3)] {
+        let mut cluster = start_transfers();
+        let deploy_versions = |cluster: &mut Cluster, versions: &[u8]| {
+            for &version in versions {
+                if version > 1 {
+                    let text = format!("statement version {version}");
+                    let module = upload_patched_module(cluster, [b"statement version 1", text.as_bytes()]);
+                    decode_reply::<()>(&cluster.run_deploy(SERVICE, module));
+                }
+                if version == writer {
+                    let encoded = ssc_sdk::cbor::encode(&json!({"payment": {"type": "Cash"}, "legacy": 1, "note": 2}));
+                    cluster.call_update::<()>(SERVICE, "set_statement", (ssc_sdk::Bytes(encoded),));
+                }
+            }
+        };
+        deploy_versions(&mut cluster, versions[0]);
+        let suspended = cluster.submit_update(SERVICE, "read_statement", ());
+        deploy_versions(&mut cluster, versions[1]);
+        cluster.time = cluster.time.add_ms(10_000);
+        cluster.wait_for_reply::<()>(suspended);
+    }
+}
+
 /// Stores or schedules `valid_count` carts of 1,000 distinct IDs and then `last_cart`.
 fn create_carts(method: &str, valid_count: u64, last_cart: Value) -> Cluster {
     let mut cluster = start_transfers();

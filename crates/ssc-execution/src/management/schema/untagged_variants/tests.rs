@@ -1,0 +1,224 @@
+//! Compares native types. The oracle is the variant names in their `Debug` output.
+#![expect(dead_code, reason = "only `Debug` reads the fields")]
+
+use std::fmt::Debug;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use super::*;
+
+const VARIANT_NAMES: [&str; 10] =
+    ["Refund", "Deposit", "Bonus", "Other", "Small", "Large", "Text", "Closed", "Sum", "Product"];
+
+/// Returns the change, and the number of bytes that both types have decoded.
+fn find_change<Old: DeserializeOwned, New: DeserializeOwned>(value: &Value) -> (Option<VariantChange>, usize) {
+    let mut decoded_bytes = 0;
+    let mut trace_values = |module_index: usize, values: &[Bytes], _: &mut Budget| {
+        decoded_bytes += values.iter().map(Bytes::len).sum::<usize>();
+        let decode = [cbor::decode_once::<Old>, cbor::decode_once::<New>][module_index];
+        Ok(parse_traces(cbor::trace_errors(values.iter().map(|value| &value[..]), decode), values.len()).unwrap())
+    };
+    let (values, budget) = ([cbor::encode(value).into()], &mut VariantBudget::new(1 << 40));
+    match VariantSearch::default().compare_values(&mut trace_values, &values, budget) {
+        Ok(()) => (None, decoded_bytes),
+        Err(Interruption::Change(change)) => (Some(change), decoded_bytes),
+        Err(_) => panic!("the comparison of {value} has failed"),
+    }
+}
+
+fn list_variants<T: DeserializeOwned + Debug>(value: &Value) -> Vec<String> {
+    let text = format!("{:?}", cbor::decode::<T>(&cbor::encode(value)).unwrap());
+    let words = text.split(|letter: char| !letter.is_alphabetic() && letter != '"');
+    words.filter(|word| VARIANT_NAMES.contains(word)).map(String::from).collect()
+}
+
+#[derive(Debug, Deserialize)]
+struct Record<T> {
+    optional: Option<Box<T>>,
+    list: Option<Vec<T>>,
+    map: Option<BTreeMap<String, Vec<T>>>,
+    pair: Option<(T, T)>,
+    result: Option<Result<T, ()>>,
+    event: Option<Event<T>>,
+    adjacent: Option<Adjacent<T>>,
+    envelope: Option<Envelope<T>>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(tag = "_type")]
+enum Event<T> {
+    Batch { first: T, others: Vec<T> },
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(tag = "_type", content = "content")]
+enum Adjacent<T> {
+    Single(T),
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(untagged)]
+enum Envelope<T> {
+    Signed { content: T, signature: u8 },
+    Plain { content: T },
+}
+
+fn generate_record(random: &mut ChaCha8Rng, items: &[Value]) -> Value {
+    let mut generate_item = || items.choose(random).unwrap();
+    let fields = [
+        ("optional", json!(generate_item())),
+        ("list", json!([generate_item(), generate_item(), generate_item()])),
+        ("map", json!({"a": [generate_item()], "b": [], "c": [generate_item(), generate_item()]})),
+        ("pair", json!([generate_item(), generate_item()])),
+        ("result", json!({"Ok": generate_item()})),
+        ("event", json!({"_type": "Batch", "first": generate_item(), "others": [generate_item(), generate_item()]})),
+        ("adjacent", json!({"_type": "Single", "content": generate_item()})),
+        ("envelope", json!({"content": generate_item()})),
+        ("envelope", json!({"content": generate_item(), "signature": 1})),
+    ];
+    fields.into_iter().filter(|_| random.random_bool(0.2)).collect()
+}
+
+/// Asserts that a change is found in exactly those of `values` that have one, and returns their number.
+fn count_changes<Old: DeserializeOwned + Debug, New: DeserializeOwned + Debug>(values: &[Value]) -> usize {
+    let has_change = |value: &&Value| {
+        let (change, variants) =
+            (find_change::<Old, New>(value).0, [list_variants::<Old>(value), list_variants::<New>(value)]);
+        assert_eq!(change.is_some(), variants[0] != variants[1], "{change:?} for {variants:?} in {value}");
+        change.is_some()
+    };
+    values.iter().filter(has_change).count()
+}
+
+/// Like [`count_changes`], and also checks generated records of `items`.
+fn count_nested_changes<Old: DeserializeOwned + Debug, New: DeserializeOwned + Debug>(items: &[Value]) -> usize {
+    let records = Vec::from_iter((0..150).map(|seed| generate_record(&mut ChaCha8Rng::seed_from_u64(seed), items)));
+    let change_count = count_changes::<Old, New>(items);
+    count_changes::<Record<Old>, Record<New>>(&records);
+    change_count
+}
+
+macro_rules! define_enums {
+    ($($name:ident $(<$($parameter:ident),*>)? { $($variants:tt)* })*) => {$(
+        #[derive(Debug, Deserialize)]
+        #[serde(untagged)]
+        enum $name $(<$($parameter),*>)? { $($variants)* }
+    )*};
+}
+
+define_enums! {
+    Entry<A, O> { Refund { amount: A, order: O }, Deposit { amount: A } }
+    WithoutOrder<A> { Refund { amount: A }, Deposit { amount: A } }
+    WithNote<A, O> { Refund { amount: A, order: O, note: Option<u8> }, Deposit { amount: A, note: Option<u8> } }
+    WithBonus<C> { Refund { amount: u32, order: u32 }, Bonus { amount: u32, code: C }, Deposit { amount: u32 } }
+    Renamed { Return { amount: u32, order: u32 }, Payment { amount: u32 } }
+    Offer<A> { Deposit { amount: A }, Other(Value) }
+    Number<S, L> { Small(S), Large(L), Text(String) }
+    Reordered { Text(String), Bonus(Vec<u8>), Small(u8), Large(u64) }
+    Scalar<T> { Large(T), Other(Value) }
+    Binary<S> { Bonus(ssc_value::Bytes), Small(S), Large(u64) }
+    Term<A> { Sum { left: Box<Term<A>>, plus: A }, Product { left: Box<Term<A>> }, Small(u8) }
+}
+
+#[test]
+fn change_of_a_struct_variant_is_found_exactly() {
+    let items = [json!({"amount": 100}), json!({"amount": 5, "order": 1})];
+    type Original = Entry<u32, u32>;
+    assert_eq!(count_nested_changes::<Original, Original>(&items), 0);
+    assert_eq!(count_nested_changes::<Original, WithNote<u64, u64>>(&items), 0);
+    assert_eq!(count_nested_changes::<Original, WithBonus<u8>>(&items), 0);
+    assert_eq!(count_nested_changes::<WithBonus<u8>, Original>(&items), 0);
+    assert_eq!(count_nested_changes::<Original, Entry<u32, Option<u32>>>(&items), 1);
+    assert_eq!(count_nested_changes::<Entry<u32, Option<u32>>, Original>(&items), 1);
+    assert_eq!(count_nested_changes::<Original, WithNote<u32, Option<u32>>>(&items), 1);
+    assert_eq!(count_nested_changes::<Original, WithoutOrder<u32>>(&items), 1);
+    assert_eq!(count_nested_changes::<Original, WithBonus<Option<u8>>>(&items), 1);
+    let expected = VariantChange::Found(["Deposit", "Refund"].map(String::from));
+    assert_eq!(find_change::<Original, WithoutOrder<u32>>(&items[0]).0, Some(expected));
+}
+
+#[test]
+fn renamed_variant_and_untyped_value_are_no_change() {
+    let list = json!([{"amount": 100}, {"amount": 5, "order": 1}]);
+    assert_eq!(find_change::<Vec<Entry<u32, u32>>, Vec<Renamed>>(&list).0, None);
+    assert_eq!(find_change::<Vec<Offer<u32>>, Value>(&list).0, None);
+    assert_eq!(find_change::<Value, Vec<Offer<u32>>>(&list).0, None);
+}
+
+#[test]
+fn change_to_or_from_a_catch_all_is_found_exactly() {
+    let items = [json!({"amount": 5}), json!({"amount": 5_000_000_000u64}), json!({"a": [1, "b"], "c": null})];
+    assert_eq!(count_nested_changes::<Offer<u64>, Offer<u32>>(&items), 1);
+    assert_eq!(count_nested_changes::<Offer<u32>, Offer<u64>>(&items), 1);
+    let items = [json!({"amount": [1, 2]}), json!({"amount": [1, 300]})];
+    assert_eq!(count_nested_changes::<Offer<Vec<u64>>, Offer<Vec<u8>>>(&items), 1);
+}
+
+#[test]
+fn change_of_a_newtype_variant_is_found_exactly() {
+    let items = [json!(1), json!(300), json!(70_000), json!("a")];
+    assert_eq!(count_nested_changes::<Number<u8, u32>, Reordered>(&items), 0);
+    assert_eq!(count_nested_changes::<Number<u8, u32>, Number<u16, u32>>(&items), 1);
+    assert_eq!(count_nested_changes::<Number<u8, u32>, Number<u32, u64>>(&items), 2);
+    assert_eq!(count_nested_changes::<Scalar<u32>, Scalar<u16>>(&items), 1);
+    assert_eq!(count_nested_changes::<Binary<u8>, Binary<u16>>(&items[..3]), 1);
+}
+
+#[test]
+fn errors_of_an_inner_enum_do_not_count_for_the_outer_one() {
+    let items = [json!({"amount": 1}), json!({"amount": "a"}), json!({"amount": 300, "order": 1})];
+    assert_eq!(count_nested_changes::<Entry<Number<u8, u32>, u8>, Entry<Reordered, u8>>(&items), 0);
+    assert_eq!(count_nested_changes::<Entry<Number<u8, u32>, u8>, WithoutOrder<Reordered>>(&items), 2);
+    let items = [json!({"left": {"left": 1, "plus": 2}}), json!({"left": {"left": {"left": 1}, "plus": 300}})];
+    assert_eq!(count_nested_changes::<Term<u16>, Term<u32>>(&items), 0);
+    assert_eq!(count_nested_changes::<Term<u16>, Term<u8>>(&items), 1);
+}
+
+#[test]
+fn change_of_a_flattened_enum_is_found_exactly() {
+    #[derive(Debug, Deserialize)]
+    struct Flattened<T> {
+        id: Number<u8, u32>,
+        #[serde(flatten)]
+        entry: T,
+    }
+    let (deposit, refund) = (json!({"id": "a", "amount": 100}), json!({"id": 1, "amount": 5, "order": 1}));
+    let lists = [json!([refund, refund]), json!([refund, deposit])];
+    type Original = Vec<Flattened<Entry<u32, u32>>>;
+    assert_eq!(count_changes::<Original, Vec<Flattened<WithNote<u64, u32>>>>(&lists), 0);
+    assert_eq!(count_changes::<Original, Vec<Flattened<WithBonus<u8>>>>(&lists), 0);
+    assert_eq!(count_changes::<Original, Vec<Flattened<Entry<u32, Option<u32>>>>>(&lists), 1);
+}
+
+#[test]
+fn change_between_a_tagged_and_an_untagged_variant_is_found_exactly() {
+    #[derive(Debug, Deserialize)]
+    enum OldStatus {
+        Open,
+        Closed,
+        #[serde(untagged)]
+        Other(String),
+    }
+    #[derive(Debug, Deserialize)]
+    enum NewStatus {
+        Open,
+        #[serde(untagged)]
+        Other(String),
+    }
+    assert_eq!(count_nested_changes::<OldStatus, NewStatus>(&["Open", "Closed", "a"].map(Value::from)), 1);
+}
+
+#[test]
+fn decoded_bytes_are_proportional_to_the_size_of_a_list() {
+    let build_entry =
+        |id: u32| if id.count_ones() > 6 { json!({"amount": id}) } else { json!({"amount": 1, "order": id}) };
+    let lists = Value::from_iter((0..500).map(|id| Value::from_iter((id * 20..id * 20 + 20).map(build_entry))));
+    let (change, decoded_bytes) = find_change::<Vec<Vec<Entry<u32, u32>>>, Vec<Vec<WithBonus<u8>>>>(&lists);
+    assert_eq!(change, None);
+    assert!(decoded_bytes < 6 * cbor::encode(&lists).len(), "{decoded_bytes}");
+}
