@@ -1,11 +1,14 @@
 # shapes-7: The rollback of a new `Option` field aborts an invocation if the value still has a removed field
 
-**Status.** Open. [rollback_aborts_invocation.py](../known-bugs/evolve/rollback_aborts_invocation.py) is expected to fail.
+**Found by** a model, as the tester "shapes". Version 2 refuses an upgrade of the setup.
 
-**Found by** a model, as the tester "shapes". This is its report; the cause comes from reading the code.
+**Symptom.** A struct with a tagged enum lost `legacy` in one upgrade and got `note` in the next. A transfer that was suspended during the rollback
+failed with `Aborted`, which left a balance of 70 instead of 100. Both upgrades during one suspension had that effect too.
 
-- Loss, rank 2. Promise: S3; docs/services.md aborts only for a loss or a misread.
-- **Steps:** a struct with a tagged enum; remove `legacy: Option`; in another upgrade add `note: Option`; suspend a transfer; roll back; resume.
-- **Expected:** balance 100. Got: 70, `Aborted`, "misreads", although no module has rewritten the value. Version 2: refuses an upgrade of the setup (exit 2).
-- **Cause:** `LossMetric::Misread` takes a removed key beside an added one for a rename, also outside the opaque type. The deployed module adds no key and counts 0.
-- **Also:** `twostep` (one upgrade adds an `Option` and the next removes another, during one suspension).
+**Cause.** `LossMetric::Misread` takes a skipped key beside a default for a rename, also outside the opaque type, where the formats exclude one.
+
+**Fix.** The check first removes the fields that the earlier module skips and that are outside the opaque types of both formats.
+
+**Test.** `resumed_transaction_may_skip_a_field_and_miss_another_outside_an_opaque_type`.
+
+**Cost.** If the formats differ, the group parses each opaque value that a resumed transaction reads up to twice more.
