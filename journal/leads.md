@@ -9,7 +9,13 @@ A model found these by reading. The confirmed ones are `bug-lead-*`.
 | The cache of `is_alias` is keyed by the depth and two names, not by the type | Refuted by reading. It is consulted only if the item under the other name equals the stored one, so a shared result loses no data of a struct. The cache of the fallback probes did hide a misread ([lead-33](bug-lead-33-shared-fallback-probe.md)), and so did [exhausted fuel](bug-lead-32-exhausted-check-passes.md) |
 | `DiskCase::FullSender` with a sender's disk of one or two times `DISK_BYTES` instead of three | In seed 0, an update of the sender fails with `StorageFull` and commits nothing. With two, the deferred calls stop at 0.76 of 4.9 MB, so their share holds. The required space grows further with the updates, probably by their queued arguments before a merge |
 | A refused upgrade with many timers stalled a neighbour for 3.8 s, in one run | Not repeated. By reading, the scan ends at its first objection, and one block then decodes the remaining timers |
-| A scan of timers during a move, a restart or another upgrade | Not tested on real processes |
+| A scan of timers during a move, a restart or another upgrade | No violation in about 700 upgrades with 201 kills and 79 moves |
+| The search for duplicates, or a scan of timers, reads gigabytes in one block | A neighbour waited up to 1.6 s at 2.5 GB, in single runs on a busy machine |
+| A list field that is removed and added again as a set; a scan of timers on a full disk | Not tested |
+| A lost device whose refusal awaits may use up the key at a limit, as in known-9 | Not tested |
+| A read error in `BlockLog::create` omits the record `InitialState`, which matters only if the pointer is then lost too | Not tested |
+| `ssc migrate --cancel` may exit with 0 on a syncing member whose backup is deleted | Not tested |
+| `ssc cluster grow` exited with 1 beside single moves | Seen in 2 of 8 runs; the message was not recorded |
 | `prepare_update` in a new client checks no route; audit lines on nearly full disks; route pages after `cluster recover` | Not tested |
 | Two of 19 rollouts under faults exited with 1 and asked for a repetition | The cause was not examined |
 | Map keys that differ only in an absent and a null field may escape the check for colliding keys | Confirmed and fixed: [shapes-2](bug-shapes-2-converted-keys-collide.md) |
