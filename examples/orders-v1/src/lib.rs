@@ -3,6 +3,7 @@
 mod ledgers;
 mod statements;
 mod transfers;
+mod wallets;
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,7 @@ use self::statements::Statement;
 use self::transfers::{
     Audience, ItemIds, Items, NewItem, OldReceipt, Payee, Priority, Quantity, Receipt, Reminder, Status, Transfer,
 };
+use self::wallets::{Holdings, OpaqueHoldings, Wallet};
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type")]
@@ -66,6 +68,9 @@ pub struct Orders {
     invoice: Cell<Invoice>,
     statement: Cell<Statement>,
     account: Cell<Account>,
+    wallet: Cell<Wallet>,
+    holdings: Cell<Holdings>,
+    opaque_holdings: Cell<OpaqueHoldings>,
     transfers: Map<u64, Transfer>,
     audiences: Map<u64, Audience>,
     payees: Map<u64, Payee>,
@@ -220,6 +225,30 @@ impl Orders {
     async fn read_statement(&self) {
         ssc_sdk::sleep(10_000).await.expect("the sleep is accepted");
         self.statement.get().expect("the statement exists");
+    }
+
+    /// `wallet` is encoded, so that all versions have the same parameters.
+    #[update]
+    fn set_wallet(&mut self, wallet: Bytes) {
+        self.wallet.overwrite(&ssc_sdk::cbor::decode(&wallet).expect("wallet decodes"));
+    }
+
+    #[update]
+    fn set_holdings(&mut self, holdings: Bytes, is_opaque: bool) {
+        let holdings = ssc_sdk::cbor::decode(&holdings).expect("holdings decodes");
+        match is_opaque {
+            true => self.opaque_holdings.overwrite(&OpaqueHoldings::Active { holdings }),
+            false => self.holdings.overwrite(&holdings),
+        }
+    }
+
+    /// Decodes and removes the holdings after an await.
+    #[update]
+    async fn clear_holdings(&mut self) {
+        ssc_sdk::sleep(10_000).await.expect("the sleep is accepted");
+        drop((self.holdings.get(), self.opaque_holdings.get()));
+        self.holdings.clear();
+        self.opaque_holdings.clear();
     }
 
     /// Decodes all transfers after an await.

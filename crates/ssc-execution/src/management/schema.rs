@@ -7,6 +7,7 @@
 mod compatibility;
 pub(super) mod converted_keys;
 mod defaults;
+mod earlier_readers;
 pub(super) mod field_check;
 mod named_fields;
 mod positions;

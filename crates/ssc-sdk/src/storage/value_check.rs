@@ -267,7 +267,8 @@ impl<'a> LossCounter<'a> {
             }
             total_count = add_losses(total_count, count);
         }
-        total_count
+        // Elements that a set has merged all match the one that it keeps.
+        total_count.max(stored.len().saturating_sub(read.len()) as u32)
     }
 
     /// `stored` has the entries of the item `map`.
@@ -295,7 +296,8 @@ impl<'a> LossCounter<'a> {
                 !added.iter_mut().any(|other| other.take_if(&mut is_renamed).is_some())
             });
         }
-        if self.metric != LossMetric::Misread || added.iter().any(Option::is_some) {
+        let is_field = |[key, _]: &&Entry| matches!(Reader::new(key).read_head(), Ok(Head::Text(_)));
+        if self.metric != LossMetric::Misread || added.iter().any(Option::is_some) || !removed.iter().all(is_field) {
             return add_losses(count, removed.len() as u32);
         }
         count + u32::from(!removed.is_empty() && self.has_fallback_entry(map, stored, &removed))

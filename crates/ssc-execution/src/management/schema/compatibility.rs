@@ -8,7 +8,7 @@ use ssc_value::schema::{FieldSchema, Node, NodeIndex, StructField};
 use super::Budget;
 use super::positions::{Part, Position, iter_written_fields, list_positions, match_fields};
 
-const TOO_LARGE: &str = "its types are too large to compare";
+pub const TOO_LARGE: &str = "its types are too large to compare";
 
 /// Why the formats do not prove that a reader reads every stored value.
 #[derive(Default)]
@@ -223,7 +223,7 @@ fn list_name_conflicts<'a>(
 }
 
 /// Iterates over the format index and the name of each field of `writers` that shares no name with one of `reader`.
-fn iter_unknown_fields<'a>(reader: &Part<'a>, writers: &[Part<'a>]) -> impl Iterator<Item = (usize, &'a str)> {
+pub fn iter_unknown_fields<'a>(reader: &Part<'a>, writers: &[Part<'a>]) -> impl Iterator<Item = (usize, &'a str)> {
     let known_names = BTreeSet::from_iter(reader.get_fields().iter().flat_map(|field| &field.names));
     iter_written_fields(writers)
         .filter(move |(_, field)| !field.names.iter().any(|name| known_names.contains(name)))
@@ -385,7 +385,7 @@ fn find_tagged_variants<'a>(schema: &'a FieldSchema, part: &Part) -> Option<&'a 
 }
 
 /// Returns the first result of `find_cause`, after the path of its position.
-fn find_difference(
+pub fn find_difference(
     reader: &FieldSchema,
     writer: &FieldSchema,
     budget: &mut Budget,
@@ -453,7 +453,7 @@ fn find_missing_field(position: &Position, writer: &Part) -> Option<String> {
     })
 }
 
-fn describe_node(node: &Node) -> String {
+pub fn describe_node(node: &Node) -> String {
     match node {
         Node::Any => "untagged".into(),
         Node::Unit => "()".into(),

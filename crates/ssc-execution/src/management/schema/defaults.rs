@@ -34,6 +34,10 @@ impl DefaultSearch {
         Self { pending_structs: (0..nodes.len()).filter(may_omit_default).collect(), nodes }
     }
 
+    pub fn with_structs(nodes: Vec<Node>, pending_structs: BTreeSet<NodeIndex>) -> Self {
+        Self { nodes, pending_structs }
+    }
+
     pub fn is_complete(&self) -> bool {
         self.pending_structs.is_empty()
     }

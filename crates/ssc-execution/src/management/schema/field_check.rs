@@ -15,11 +15,12 @@ use ssc_value::schema::{
 };
 
 use super::compatibility::{
-    Mismatch, find_concurrent_conflict, find_renamed_field, list_renamed_variants, may_drop_duplicates,
+    Mismatch, find_concurrent_conflict, find_renamed_field, list_key_nodes, list_renamed_variants, may_drop_duplicates,
     may_join_key_variants, may_merge_keys,
 };
 use super::converted_keys::{ConversionSearch, has_dropped_entries, has_map, iter_key_probes};
 use super::defaults::DefaultSearch;
+use super::earlier_readers::find_unreadable_write;
 use super::named_fields::NamedFieldSearch;
 use super::reused_aliases::has_reused_alias;
 use super::round_trips::RoundTripQuery;
@@ -119,13 +120,14 @@ pub(in crate::management) fn list_field_objections(
         schema.formats.iter().for_each(|format| fields.entry(&format.prefix).or_default()[index] = Some(format));
     }
     fields.retain(|prefix, _| !unchecked_fields.iter().any(|unchecked| unchecked == get_field_name(prefix)));
-    let mut suspended_formats = BTreeMap::<String, BTreeSet<Bytes>>::new();
+    let mut suspended_formats = BTreeMap::<String, Vec<(u64, FieldFormat)>>::new();
     for module_id in change.list_suspended_modules(context) {
         for format in find_schema(context, module_id)?.unwrap_or_default().formats {
-            suspended_formats.entry(format.prefix).or_default().insert(format.schema);
+            suspended_formats.entry(format.prefix.clone()).or_default().push((module_id, format));
         }
     }
     let (mut budget, mut causes, mut checks) = (Budget(CHECK_FUEL), BTreeMap::new(), Vec::new());
+    let mut reader_budget = Budget(DECODING_FUEL);
     for (prefix, [old, new]) in fields {
         let Some((new, reader)) = new.zip(new.and_then(decode_format)) else {
             let usage = describe_field_usage(context, change, prefix)?;
@@ -153,16 +155,18 @@ pub(in crate::management) fn list_field_objections(
         let is_unverifiable = check.is_opaque
             && suspended_formats.contains_key(prefix)
             && find_method(context, change.module_id, CHECK_VALUES_METHOD)?.is_none();
-        let suspended = suspended_formats.remove(prefix).into_iter().flatten().filter(|schema| *schema != new.schema);
-        let mut suspended =
-            suspended.filter_map(|schema| decode_format(&FieldFormat { prefix: prefix.into(), schema }));
+        let suspended = suspended_formats.remove(prefix).unwrap_or_default();
+        let other_formats = suspended.iter().map(|(_, format)| format).filter(|format| *format != new);
+        let other_formats = BTreeMap::from_iter(other_formats.map(|format| (&format.schema, format)));
         if let Some(writer) = &last_writer
             && let Some(renaming) = find_renamed_field(&reader, writer, &mut budget)
             && let Some(usage) = describe_field_usage(context, change, prefix)?
         {
             causes.insert(prefix, format!("{usage}, and {renaming}"));
-        } else if let Some(cause) = suspended
-            .find_map(|old| find_concurrent_conflict(&reader, &old, &mut budget))
+        } else if let Some(cause) = other_formats
+            .into_values()
+            .find_map(|old| find_concurrent_conflict(&reader, &decode_format(old)?, &mut budget))
+            .or(find_unreadable_write(context, change, &suspended, old, new, &mut reader_budget)?)
             .or(is_unverifiable.then(|| "the module cannot check its values".into()))
         {
             let remedy = "pause the service until suspended_bytes is 0";
@@ -171,7 +175,7 @@ pub(in crate::management) fn list_field_objections(
             checks.push(check);
         }
     }
-    context.charge_fuel(CHECK_FUEL - budget.0);
+    context.charge_fuel(CHECK_FUEL - budget.0 + DECODING_FUEL - reader_budget.0);
     let (mut key_budget, mut duplicate_budget) = (Budget(DECODING_FUEL), Budget(DUPLICATE_SEARCH_FUEL));
     for check in &checks {
         // The comparison of all keys includes that of the set elements.
@@ -300,13 +304,16 @@ pub(in crate::management) fn find_unsafe_access(
             Some(format!("the storage field `{}` {verb} {cause}", get_field_name(&format.prefix).escape_debug()))
         };
         let old = old_formats.get(&format.prefix).filter(|old| **old != format).and_then(|old| decode_format(old));
+        let old_reader = old.as_ref().unwrap_or(&reader);
+        let has_opaque_type = check.is_opaque || old_reader.nodes.contains(&Node::Any);
+        let has_keys = !list_key_nodes(old_reader).is_empty();
         if access == Access::Read {
             if let Some(old) = &old
                 && check.has_renamed_variant(context, [old, &reader], &values, max_fuel)?
             {
                 return Ok(describe_cause(VALUE_MISREAD));
             }
-            if !check.is_opaque && !old.as_ref().is_some_and(|old| old.nodes.contains(&Node::Any)) {
+            if !has_opaque_type && !has_keys {
                 continue;
             }
         } else if let Some(old) = &old {
@@ -318,15 +325,17 @@ pub(in crate::management) fn find_unsafe_access(
                 return Ok(describe_cause(cause));
             }
         }
-        let skipped_fields = old.map(|old| UnknownFieldSearch::new(old.nodes));
+        let skipped_fields = old.as_ref().map(|old| UnknownFieldSearch::new(old.nodes.clone()));
         let max_value_bytes = values.iter().map(Bytes::len).fold(1, usize::max);
         for page in values.chunks((PAGE_BYTES as usize).div_ceil(max_value_bytes).min(PAGE_ENTRY_COUNT)) {
             let cause = match access {
                 _ if context.output.statistics.fuel_used >= max_fuel => None,
-                Access::Read => {
+                Access::Read if has_keys && check.has_merged_entries(context, old_reader, page)? => Some(VALUE_MISREAD),
+                Access::Read if has_opaque_type => {
                     let values = check.remove_skipped_fields(context, skipped_fields.as_ref(), page);
                     check.find_misread_value(context, &values)?
                 }
+                Access::Read => None,
                 Access::Write => {
                     check.find_unread_value(context, page, false)?.filter(|cause| *cause != VALUE_TOO_LARGE)
                 }
@@ -367,16 +376,32 @@ pub(super) fn prove_defaults(
     nodes: &mut [Node],
     budget: &mut Budget,
 ) -> CommandResult<()> {
+    let search = DefaultSearch::new(nodes.to_vec());
+    mark_optional_fields(context, change, prefix, nodes, search, budget, |context, probe, budget| {
+        is_decodable(context, change, prefix, probe, budget)
+    })
+}
+
+/// Applies `search` to the first values under `prefix`, and marks as optional the fields of `nodes` that a probe lacks if
+/// `is_readable` holds for it.
+pub(super) fn mark_optional_fields(
+    context: &mut BlockContext,
+    change: &ModuleChange,
+    prefix: &str,
+    nodes: &mut [Node],
+    mut search: DefaultSearch,
+    budget: &mut Budget,
+    is_readable: impl Fn(&mut BlockContext, &Bytes, &mut Budget) -> CommandResult<bool>,
+) -> CommandResult<()> {
     let (start, end) = build_field_range(&change.service, prefix);
-    let mut search = DefaultSearch::new(nodes.to_vec());
     for (_, value) in read_value_page(context, &mut Some(start), &end)?.unwrap_or_default() {
         if search.is_complete() {
             break;
         }
         let Some(sample) = search.find_sample(&value, budget) else { continue };
-        for probe in search.iter_probes(&sample, budget) {
+        for probe in search.iter_probes(&sample, budget).chain([sample.clone()]) {
             let Some(findings) = check_value(nodes, &Mismatch::default(), &probe, budget) else { break };
-            if is_decodable(context, change, prefix, &probe, budget)? {
+            if !findings.missing_fields.is_empty() && is_readable(context, &probe, budget)? {
                 apply_defaults(nodes, &findings.missing_fields);
             }
         }
@@ -385,7 +410,7 @@ pub(super) fn prove_defaults(
 }
 
 /// Returns whether a module decodes `value`, unless its query fails, and the fuel that this has cost.
-fn decode_value(
+pub(super) fn decode_value(
     context: &mut BlockContext,
     name: &ServiceName,
     module_id: u64,
@@ -727,6 +752,18 @@ impl<'a> FieldCheck<'a> {
         let values = values.iter().map(|value| remove_fields(value).unwrap_or_else(|| value.clone())).collect();
         context.charge_fuel(fuel - budget.0);
         values
+    }
+
+    /// Returns whether the old module, which has the format `old`, drops an entry of one of `values` that the new one keeps.
+    fn has_merged_entries(
+        &self,
+        context: &mut BlockContext,
+        old: &FieldSchema,
+        values: &[Bytes],
+    ) -> CommandResult<bool> {
+        let mut query = self.build_round_trip_query(context);
+        query.module_ids.reverse();
+        has_dropped_entries(context, &query, std::iter::repeat(old), values)
     }
 
     /// Describes one of `values` of which the old module misreads more than the new one. A module that lacks

@@ -4,6 +4,7 @@ mod aliases;
 mod argument_scan;
 mod continuation;
 mod deployment_checks;
+mod earlier_readers;
 mod error_reports;
 mod export;
 mod named_timers;

@@ -62,11 +62,12 @@ enum Reading {
     Exact,
     Wrong,
     Error,
+    MissingField,
 }
 
 fn read_record(fields: &[Field], record: &Record) -> Reading {
     let read_field = |field: &Field| match Vec::from_iter(field.names.iter().filter_map(|name| record.get(name)))[..] {
-        [] if field.is_required => Reading::Error,
+        [] if field.is_required => Reading::MissingField,
         [] if record.values().any(|entry| entry.owner == field.identity) => Reading::Wrong,
         [] => Reading::Exact,
         [entry] => match (&field.content, &entry.item) {
@@ -237,7 +238,9 @@ fn run_seed(seed: u64) -> usize {
             for fields in suspended_versions.drain(..) {
                 match read_record(&fields, &record) {
                     Reading::Exact => store_record(&mut cluster, &mut generator, &fields, &mut record),
-                    Reading::Wrong => panic!("seed {seed}: the suspended {fields:?} misreads {record:?}"),
+                    Reading::Wrong | Reading::MissingField => {
+                        panic!("seed {seed}: the suspended {fields:?} misreads {record:?}")
+                    }
                     Reading::Error => {}
                 }
             }
@@ -315,7 +318,7 @@ const NAME_PATCH: [&[u8]; 2] = [b"transfer_index", b"transfer_count"];
 /// The patch after which the SDK finds a valid sample for the name of a payee.
 const NAME_RULE_PATCH: [&[u8]; 2] = [b"payee name rule 1", b"payee name rule 2"];
 
-fn patch_module(original: &[u8], [old, new]: [&[u8]; 2]) -> &'static [u8] {
+pub fn patch_module(original: &[u8], [old, new]: [&[u8]; 2]) -> &'static [u8] {
     let mut wasm = original.to_vec();
     for offset in (0..wasm.len()).filter(|offset| original[*offset..].starts_with(old)) {
         wasm[offset..][..new.len()].copy_from_slice(new);
