@@ -6,5 +6,7 @@ pub mod cbor;
 pub mod schema;
 
 mod byte_strings;
+mod type_id;
 
 pub use byte_strings::{Bytes, PublicKey};
+pub use type_id::compute_type_id;

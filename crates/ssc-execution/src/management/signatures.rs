@@ -1,6 +1,6 @@
 //! Decides whether a new module starts a method with an argument that was encoded for an older one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 use ssc_runtime::{End, Method, MethodKind};
@@ -42,6 +42,8 @@ const VARIANT_SEARCH_FUEL: u64 = 500_000_000;
 /// The types that are the same in every module, separated by spaces.
 const STANDARD_TYPES: &str = "u8 u16 u32 u64 u128 usize i8 i16 i32 i64 i128 isize f32 f64 bool char String Option Vec Box \
                               BTreeMap BTreeSet ssc_sdk Bytes PublicKey ServiceName";
+/// Those of [`STANDARD_TYPES`] that count as types of the service in a module without [`InterfaceSection::type_ids`].
+const AMBIGUOUS_TYPES: [&str; 4] = ["Box", "Bytes", "PublicKey", "ServiceName"];
 const CBOR_ARRAY: u8 = 0x80;
 /// The longest CBOR array whose length is in its first byte.
 const MAX_SHORT_LENGTH: u8 = 23;
@@ -50,6 +52,20 @@ const MAX_SHORT_LENGTH: u8 = 23;
 #[derive(Default, Deserialize)]
 struct InterfaceSection {
     methods: Vec<MethodDescription>,
+    /// By the text of each path and container. The SDK of version 2 omits them.
+    type_ids: Option<BTreeMap<String, u64>>,
+}
+
+impl InterfaceSection {
+    /// Returns the paths that may name another type than the one of that name in the standard library or the SDK.
+    fn list_custom_paths(&self) -> BTreeSet<String> {
+        let Some(type_ids) = &self.type_ids else { return AMBIGUOUS_TYPES.map(String::from).into() };
+        let find_custom_path = |(text, id): (&String, &u64)| {
+            let path = text.split('<').next()?;
+            (*id != ssc_value::compute_type_id(path.rsplit(':').next()?, &[])).then(|| path.into())
+        };
+        type_ids.iter().filter_map(find_custom_path).collect()
+    }
 }
 
 #[derive(Deserialize)]
@@ -67,11 +83,12 @@ struct Parameter {
 }
 
 impl Parameter {
-    fn has_standard_type(&self) -> bool {
-        let mut words = self.type_text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
-        words.all(|word| {
+    fn has_standard_type(&self, custom_paths: &BTreeSet<String>) -> bool {
+        let is_standard_word = |word: &str| {
             word.bytes().all(|byte| byte.is_ascii_digit()) || STANDARD_TYPES.split(' ').any(|name| name == word)
-        })
+        };
+        let mut paths = self.type_text.split(|letter: char| !letter.is_alphanumeric() && !matches!(letter, '_' | ':'));
+        paths.all(|path| !custom_paths.contains(path) && path.split(':').all(is_standard_word))
     }
 }
 
@@ -107,6 +124,7 @@ struct ModuleMethods<'a> {
     module_id: u64,
     /// By method. It is empty for a module without a valid interface section.
     parameters: BTreeMap<String, Vec<Parameter>>,
+    custom_paths: BTreeSet<String>,
 }
 
 impl<'a> ModuleMethods<'a> {
@@ -115,8 +133,9 @@ impl<'a> ModuleMethods<'a> {
         let text = context.modules.load_module(context.tree, module_id)?.1.get_interface().unwrap_or_default();
         let (section, bytes) = (serde_json::from_str::<InterfaceSection>(text).unwrap_or_default(), text.len());
         context.charge_fuel(bytes as u64 * SCHEMA_STEP_FUEL);
+        let custom_paths = section.list_custom_paths();
         let parameters = section.methods.into_iter().map(|method| (method.name, method.parameters)).collect();
-        Ok(Self { name, module_id, parameters })
+        Ok(Self { name, module_id, parameters, custom_paths })
     }
 
     /// Returns `None` if the module lacks [`PARAMETERS_METHOD`] or that query fails.
@@ -304,9 +323,11 @@ impl<'a> MethodComparison<'a> {
                 && new[old.len()..].iter().all(|added| added.type_text.starts_with("Option<"));
             // An argument may be a map by parameter name.
             is_renamed = old.iter().zip(new).any(|(old, new)| old.name != new.name);
+            let has_standard_types =
+                |module: &ModuleMethods| old.iter().all(|parameter| parameter.has_standard_type(&module.custom_paths));
             if !has_same_types || is_renamed {
                 change = TypeChange::Changed;
-            } else if old.iter().all(Parameter::has_standard_type) {
+            } else if has_standard_types(&self.old) && has_standard_types(&self.new) {
                 return Ok(MethodChange::Unchanged);
             }
         }

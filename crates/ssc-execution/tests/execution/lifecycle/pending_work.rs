@@ -236,6 +236,36 @@ fn rounded_argument_and_exhausted_fuel_refuse_the_upgrade() {
 }
 
 #[test]
+fn only_the_arguments_of_standard_types_are_skipped() {
+    let build_ids =
+        |text: &str, name| Some(serde_json::json!({text: ssc_sdk::macro_support::compute_type_id(name, &[])}));
+    let cluster = &mut Cluster::new(1, build_limits());
+    for (type_text, old_ids, new_ids, is_skipped) in [
+        ("PublicKey", build_ids("PublicKey", "Own"), build_ids("PublicKey", "Own"), false),
+        ("Vec<Bytes>", build_ids("Bytes", "Bytes"), build_ids("Bytes", "Own"), false),
+        ("Box<u8>", build_ids("Box<u8>", "Own"), build_ids("Box<u8>", "Box"), false),
+        ("ServiceName", None, build_ids("ServiceName", "ServiceName"), false),
+        ("PublicKey", build_ids("PublicKey", "PublicKey"), build_ids("PublicKey", "PublicKey"), true),
+        ("ssc_sdk::Bytes", None, build_ids("Bytes", "Own"), true),
+        ("Vec<[u8; 4]>", None, build_ids("Vec<[u8; 4]>", "Vec"), true),
+    ] {
+        let [old_section, new_section] = [old_ids, new_ids].map(|type_ids| {
+            let method = serde_json::json!({"name": "run", "parameters": [{"name": "value", "type": type_text}]});
+            let section = serde_json::json!({"methods": [method], "type_ids": type_ids});
+            format!(r#"(@custom "ssc_interface" {:?})"#, section.to_string())
+        });
+        let old = upload_method_with_functions::<f64>(cluster, "", &old_section);
+        let new = upload_method_with_functions::<f32>(cluster, "", &new_section);
+        cluster.force_deploy(SERVICE, old);
+        cluster.call_update::<()>(SERVICE, "schedule", (0.1,));
+        match cluster.run_deploy(SERVICE, new) {
+            outcome if is_skipped => decode_reply(&outcome),
+            outcome => assert_conflict(outcome, "would read its argument as another value"),
+        }
+    }
+}
+
+#[test]
 fn round_trip_that_runs_out_of_fuel_refuses_the_upgrade() {
     let mut cluster = Cluster::new(1, build_limits());
     let old = upload_method::<u64>(&mut cluster, "");
