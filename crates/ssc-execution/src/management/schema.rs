@@ -8,6 +8,7 @@ mod compatibility;
 pub(super) mod converted_keys;
 mod defaults;
 mod earlier_readers;
+mod equal_keys;
 pub(super) mod field_check;
 mod named_fields;
 mod positions;

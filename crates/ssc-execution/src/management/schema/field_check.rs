@@ -4,14 +4,15 @@
 //! It stays equal when the type changes, so the new module must decode every stored value. It decodes those of the other
 //! fields as far as the fuel reaches, because no format shows what a `Deserialize` implementation validates.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ssc_runtime::End;
 use ssc_types::{Bytes, Caller, FailureReason, FieldFormat, ServiceName};
 use ssc_value::cbor;
 use ssc_value::schema::{
-    CHECK_VALUES_METHOD, DROPPED_DUPLICATES, FieldSchema, LOG_KEY_LAYOUT, LossMetric, Node, NodeIndex,
-    ROUND_TRIP_CHECK_MODE, ROUND_TRIP_MODE, UNDECODABLE_VALUE,
+    CHECK_VALUES_METHOD, DROPPED_DUPLICATES, FieldSchema, LOG_KEY_LAYOUT, LossMetric, Node, ROUND_TRIP_CHECK_MODE,
+    ROUND_TRIP_MODE, UNDECODABLE_VALUE,
 };
 
 use super::compatibility::{
@@ -21,6 +22,7 @@ use super::compatibility::{
 use super::converted_keys::{ConversionSearch, has_dropped_entries, has_map, iter_key_probes};
 use super::defaults::DefaultSearch;
 use super::earlier_readers::find_unreadable_write;
+use super::equal_keys::{EqualKeySearch, SetPosition, SetSample};
 use super::named_fields::NamedFieldSearch;
 use super::reused_aliases::has_reused_alias;
 use super::round_trips::RoundTripQuery;
@@ -39,7 +41,7 @@ use crate::management::deployment_checks::{
 
 /// The fuel after which an upgrade decodes no further page of opaque values, and the same for the other values.
 const DECODING_FUEL: u64 = 300_000_000;
-/// The fuel with which an upgrade compares the elements of the sets in [`FieldCheck::unmarked_set_nodes`].
+/// The fuel with which an upgrade compares the elements of sets; see [`FieldCheck::has_unmarked_set`].
 const DUPLICATE_SEARCH_FUEL: u64 = 3_000_000_000;
 /// The fuel with which an upgrade looks for an instance of each struct of one storage field.
 const DEFAULT_SEARCH_FUEL: u64 = 100_000_000;
@@ -71,10 +73,11 @@ struct FieldCheck<'a> {
     has_hidden_aliases: bool,
     /// Whether two variants of a map key or a set element become one.
     has_joined_keys: bool,
-    /// The set nodes of the new format, if it may skip a field of a map key or a set element.
-    merged_set_nodes: Option<BTreeSet<NodeIndex>>,
-    /// The same, if the previous format does not show whether its lists were sets.
-    unmarked_set_nodes: Option<BTreeSet<NodeIndex>>,
+    /// Whether the new format may skip a field of a map key or a set element.
+    may_merge_keys: bool,
+    /// Whether the new format has a set, and the previous one does not show whether that was a list.
+    has_unmarked_set: bool,
+    equal_keys: EqualKeySearch,
     is_log: bool,
     /// The fuel of the block at which each query ends. Without it, each has [`DECODING_FUEL`].
     max_fuel: Option<u64>,
@@ -145,8 +148,7 @@ pub(in crate::management) fn list_field_objections(
             if may_drop_duplicates(&reader, writer, &mut budget) {
                 // The formats of the SDK of version 2 do not tell a set from a list, and `history` may have one of those.
                 check.has_new_set = old.is_some() && has_complete_formats(context, change.service.module_id)?;
-                check.unmarked_set_nodes =
-                    (!check.has_new_set && !check.is_opaque).then(|| reader.set_nodes.iter().copied().collect());
+                check.has_unmarked_set = !check.has_new_set && !check.is_opaque;
             }
         }
         if suspended_formats.contains_key(prefix) {
@@ -178,21 +180,20 @@ pub(in crate::management) fn list_field_objections(
     context.charge_fuel(CHECK_FUEL - budget.0 + DECODING_FUEL - reader_budget.0);
     let (mut key_budget, mut duplicate_budget) = (Budget(DECODING_FUEL), Budget(DUPLICATE_SEARCH_FUEL));
     for check in &checks {
-        // The comparison of all keys includes that of the set elements.
-        let cause = if check.merged_set_nodes.is_some() {
-            check.scan_values(context, change, &mut key_budget, |context, value, budget| {
+        let (mut cause, mut former_lists) = (None, BTreeMap::new());
+        if check.may_merge_keys {
+            cause = check.scan_values(context, change, &mut key_budget, |context, value, budget| {
                 let start_fuel = budget.0;
                 let cause = check.find_merged_key(value, budget);
                 context.charge_fuel(start_fuel - budget.0);
                 Ok(cause)
-            })?
-        } else if let Some(set_nodes) = &check.unmarked_set_nodes {
-            check.scan_values(context, change, &mut duplicate_budget, |context, value, budget| {
-                check.find_dropped_duplicate(context, value, set_nodes, budget)
-            })?
-        } else {
-            None
-        };
+            })?;
+        }
+        if cause.is_none() && check.has_unmarked_set {
+            cause = check.scan_values(context, change, &mut duplicate_budget, |context, value, budget| {
+                check.find_dropped_duplicate(context, value, &mut former_lists, budget)
+            })?;
+        }
         causes.extend(cause.map(|cause| (check.prefix, format!("holds {cause}"))));
     }
     causes.extend(list_unread_fields(context, change, checks)?);
@@ -438,8 +439,9 @@ impl<'a> FieldCheck<'a> {
             has_new_set: false,
             has_hidden_aliases: is_opaque,
             has_joined_keys: false,
-            merged_set_nodes: None,
-            unmarked_set_nodes: None,
+            may_merge_keys: false,
+            has_unmarked_set: false,
+            equal_keys: EqualKeySearch::new(reader),
             is_log,
             max_fuel: None,
             metric,
@@ -449,15 +451,15 @@ impl<'a> FieldCheck<'a> {
         }
     }
 
-    /// Sets [`Self::merged_set_nodes`].
+    /// Sets [`Self::may_merge_keys`].
     fn compare_key_formats(&mut self, reader: &FieldSchema, writer: &FieldSchema, budget: &mut Budget) {
-        self.merged_set_nodes =
-            may_merge_keys(reader, writer, budget).then(|| reader.set_nodes.iter().copied().collect());
+        self.may_merge_keys = may_merge_keys(reader, writer, budget);
     }
 
     /// Describes the entries of `value` that the new module may read as one, because it skips a field of their keys.
     fn find_merged_key(&self, value: &[u8], budget: &mut Budget) -> Option<&'static str> {
-        match self.unknown_fields.has_equal_keys(value, self.merged_set_nodes.as_ref()?, budget) {
+        self.may_merge_keys.then_some(())?;
+        match self.equal_keys.compare_keys(value, budget).map(|findings| findings.has_equal_keys) {
             Some(false) => None,
             Some(true) => Some("map keys or set elements that differ only in a removed struct field"),
             None => Some(KEYS_UNCHECKED),
@@ -465,18 +467,26 @@ impl<'a> FieldCheck<'a> {
     }
 
     /// Describes a duplicate in `value` that the new module drops. The module decodes only a value in which the group's own,
-    /// cheaper comparison does not exclude one.
+    /// cheaper comparison does not exclude one. `former_lists` caches the results of [`Self::was_list`].
     fn find_dropped_duplicate(
         &self,
         context: &mut BlockContext,
         value: &Bytes,
-        set_nodes: &BTreeSet<NodeIndex>,
+        former_lists: &mut BTreeMap<SetPosition, bool>,
         budget: &mut Budget,
     ) -> CommandResult<Option<&'static str>> {
         let remaining_fuel = budget.0;
-        let has_equal_keys = self.unknown_fields.has_equal_keys(value, set_nodes, budget);
+        let findings = self.equal_keys.compare_keys(value, budget);
         context.charge_fuel(remaining_fuel - budget.0);
-        if has_equal_keys == Some(false) {
+        let mut may_have_duplicate = findings.as_ref().is_none_or(|findings| findings.has_equal_keys);
+        // A handwritten `Ord` or `Eq` may compare only a part of an element.
+        for (position, sample) in findings.unwrap_or_default().compound_sets {
+            may_have_duplicate |= match former_lists.entry(position) {
+                Entry::Occupied(entry) => *entry.get(),
+                Entry::Vacant(entry) => *entry.insert(self.was_list(context, value, &sample, budget)?),
+            };
+        }
+        if !may_have_duplicate && budget.0 > 0 {
             return Ok(None);
         }
         if budget.0 == 0 {
@@ -488,13 +498,36 @@ impl<'a> FieldCheck<'a> {
         Ok(cause)
     }
 
+    /// Returns whether the old module shows that `sample` was no set, which loses exactly one of two equal elements.
+    fn was_list(
+        &self,
+        context: &mut BlockContext,
+        value: &[u8],
+        sample: &SetSample,
+        budget: &mut Budget,
+    ) -> CommandResult<bool> {
+        let (&Self { name, prefix, module_ids: [old_id, _], .. }, mut losses) = (self, Vec::new());
+        if !budget.take_steps(value.len()) {
+            return Ok(false);
+        }
+        context.charge_fuel(value.len() as u64 * SCHEMA_STEP_FUEL);
+        let start_fuel = context.output.statistics.fuel_used;
+        for probe in sample.build_probes(value) {
+            losses.extend(
+                measure_losses(context, name, old_id, prefix, &[probe], LossMetric::Lost, None)?.unwrap_or_default(),
+            );
+        }
+        budget.take_fuel(context.output.statistics.fuel_used - start_fuel);
+        Ok(matches!(losses[..], [single, double] if single.max(double) < DROPPED_DUPLICATES && double != single + 1))
+    }
+
     /// Returns the first result of `find_cause` for a stored value.
     fn scan_values(
         &self,
         context: &mut BlockContext,
         change: &ModuleChange,
         budget: &mut Budget,
-        find_cause: impl Fn(&mut BlockContext, &Bytes, &mut Budget) -> CommandResult<Option<&'static str>>,
+        mut find_cause: impl FnMut(&mut BlockContext, &Bytes, &mut Budget) -> CommandResult<Option<&'static str>>,
     ) -> CommandResult<Option<&'static str>> {
         let (start, end) = build_field_range(&change.service, self.prefix);
         let mut cursor = Some(start.clone());
@@ -842,7 +875,7 @@ impl<'a> FieldCheck<'a> {
     }
 
     /// Describes one of `values` that the new module reads worse than the old one. `has_equal_elements` is whether the
-    /// group could not exclude a duplicate in one of [`Self::unmarked_set_nodes`].
+    /// group could not exclude a duplicate in a set; see [`Self::has_unmarked_set`].
     fn find_unread_value(
         &self,
         context: &mut BlockContext,

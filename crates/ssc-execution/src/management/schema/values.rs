@@ -1,6 +1,6 @@
 //! Decides whether a type reads one stored value.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use minicbor::data::Type;
@@ -15,8 +15,6 @@ use super::compatibility::{Mismatch, count_parts};
 pub const MAX_DEPTH: u32 = 128;
 const POSITIVE_BIGNUM_TAG: u64 = 2;
 const NEGATIVE_BIGNUM_TAG: u64 = 3;
-/// The CBOR of 0, `false`, and the empty byte string, text, array and map.
-const DEFAULT_ITEMS: [u8; 6] = [0x00, 0xf4, 0x40, 0x60, 0x80, 0xa0];
 
 /// How a value that has the structure of a type differs from those that the type writes.
 #[derive(Default)]
@@ -31,7 +29,6 @@ pub struct Findings {
     removals: Vec<Removal>,
     /// The ascending byte ranges of the items of [`Node::Any`].
     opaque_ranges: Vec<Range<usize>>,
-    has_equal_keys: bool,
 }
 
 /// The byte range of an unknown field, or that of the head of its struct with the number of known fields.
@@ -54,10 +51,6 @@ pub struct CollectionLayout {
 struct Checker<'a> {
     nodes: &'a [Node],
     mismatch: &'a Mismatch,
-    /// With the set nodes of the format, it compares the elements of each set and the keys of each map.
-    set_nodes: Option<&'a BTreeSet<NodeIndex>>,
-    /// Whether [`Findings::removals`] also has each field that equals its absence; see [`is_default_item`].
-    removes_defaults: bool,
     decoder: Decoder<'a>,
     budget: &'a mut Budget,
     findings: Findings,
@@ -66,14 +59,6 @@ struct Checker<'a> {
 /// Returns `None` if the first of `nodes` does not read `value`, or if `budget` is used up.
 pub fn check_value(nodes: &[Node], mismatch: &Mismatch, value: &[u8], budget: &mut Budget) -> Option<Findings> {
     Checker::new(nodes, mismatch, value, budget).collect_findings()
-}
-
-/// Returns whether `item` is what a derived decoder reads if `field` is absent.
-fn is_default_item(nodes: &[Node], field: &StructField, item: &[u8]) -> bool {
-    match nodes[field.node] {
-        Node::Option(_) => item == ssc_value::cbor::NULL,
-        _ => !field.is_required && matches!(item, [byte] if DEFAULT_ITEMS.contains(byte)),
-    }
 }
 
 fn apply_removals(value: &[u8], mut removals: Vec<Removal>) -> Option<Bytes> {
@@ -131,16 +116,6 @@ impl UnknownFieldSearch {
         });
         apply_removals(value, removals)
     }
-
-    /// Returns whether two keys of a map or two elements of a set in `value` are equal without those fields, or `None` as
-    /// [`check_value`] does.
-    pub fn has_equal_keys(&self, value: &[u8], set_nodes: &BTreeSet<NodeIndex>, budget: &mut Budget) -> Option<bool> {
-        let checker = Checker { removes_defaults: true, ..Checker::new(&self.nodes, &self.mismatch, value, budget) };
-        let value = apply_removals(value, checker.collect_findings()?.removals)?;
-        let checker =
-            Checker { set_nodes: Some(set_nodes), ..Checker::new(&self.nodes, &self.mismatch, &value, budget) };
-        Some(checker.collect_findings()?.has_equal_keys)
-    }
 }
 
 fn check_condition(condition: bool) -> Option<()> {
@@ -150,7 +125,7 @@ fn check_condition(condition: bool) -> Option<()> {
 impl<'a> Checker<'a> {
     fn new(nodes: &'a [Node], mismatch: &'a Mismatch, value: &'a [u8], budget: &'a mut Budget) -> Self {
         let (decoder, findings) = (Decoder::new(value), Findings::default());
-        Self { nodes, mismatch, set_nodes: None, removes_defaults: false, decoder, budget, findings }
+        Self { nodes, mismatch, decoder, budget, findings }
     }
 
     fn collect_findings(mut self) -> Option<Findings> {
@@ -184,8 +159,7 @@ impl<'a> Checker<'a> {
             }
             Node::List(element) => {
                 let (start, count) = (decoder.position(), decoder.array().ok()?);
-                let mut keys = self.set_nodes.filter(|nodes| nodes.contains(&index)).map(|_| BTreeSet::new());
-                self.check_collection(start, count, |this| this.check_key(*element, depth, &mut keys))
+                self.check_collection(start, count, |this| this.check_item(*element, depth))
             }
             Node::Tuple(elements) => {
                 let (count, mut elements) = (decoder.array().ok()?, elements.iter());
@@ -194,9 +168,8 @@ impl<'a> Checker<'a> {
             }
             Node::Map(key, value) => {
                 let (start, count) = (decoder.position(), decoder.map().ok()?);
-                let mut keys = self.set_nodes.map(|_| BTreeSet::new());
                 self.check_collection(start, count, |this| {
-                    this.check_key(*key, depth, &mut keys).and_then(|()| this.check_item(*value, depth))
+                    this.check_item(*key, depth).and_then(|()| this.check_item(*value, depth))
                 })
             }
             Node::Struct(fields, denies_unknown) => {
@@ -214,16 +187,6 @@ impl<'a> Checker<'a> {
                 }
             }
         }
-    }
-
-    /// Like [`Self::check_item`], and adds the encoding of the item to `keys` unless that is `None`.
-    fn check_key(&mut self, index: NodeIndex, depth: u32, keys: &mut Option<BTreeSet<&'a [u8]>>) -> Option<()> {
-        let start = self.decoder.position();
-        self.check_item(index, depth)?;
-        let Some(keys) = keys else { return Some(()) };
-        let key = &self.decoder.input()[start..self.decoder.position()];
-        self.findings.has_equal_keys |= !keys.insert(key);
-        check_condition(self.budget.take_steps(keys.len().ilog2() as usize + key.len() / 4))
     }
 
     fn skip_item(&mut self) -> Option<()> {
@@ -262,7 +225,7 @@ impl<'a> Checker<'a> {
         let mut entries = (!self.findings.structs.contains_key(&node_index)).then(Vec::new);
         let (count, mut is_present, mut has_unknown_field) =
             (self.decoder.map().ok()?, vec![false; fields.len()], false);
-        let (head, mut default_count) = (start..self.decoder.position(), 0);
+        let head = start..self.decoder.position();
         self.check_each(count, |this| {
             check_condition(this.budget.take_steps(name_count))?;
             let entry_start = this.decoder.position();
@@ -271,16 +234,7 @@ impl<'a> Checker<'a> {
             let index = fields.iter().position(|field| field.names.iter().any(|known| known == name));
             match index {
                 Some(index) if std::mem::replace(&mut is_present[index], true) => None,
-                Some(index) => {
-                    let item_start = this.decoder.position();
-                    this.check_item(fields[index].node, depth)?;
-                    let item = &this.decoder.input()[item_start..this.decoder.position()];
-                    if this.removes_defaults && is_default_item(this.nodes, &fields[index], item) {
-                        default_count += 1;
-                        this.findings.removals.push((entry_start..this.decoder.position(), None));
-                    }
-                    Some(())
-                }
+                Some(index) => this.check_item(fields[index].node, depth),
                 None => {
                     has_unknown_field = true;
                     check_condition(!denies_unknown).and_then(|()| this.skip_item())?;
@@ -297,8 +251,8 @@ impl<'a> Checker<'a> {
         let range = start..self.decoder.position();
         self.findings.structs.extend(entries.map(|entries| (node_index, StructLayout { range, entries })));
         self.findings.has_unknown_field |= has_unknown_field;
-        if (has_unknown_field || default_count > 0) && count.is_some() {
-            let known_count = is_present.iter().filter(|is_present| **is_present).count() - default_count;
+        if has_unknown_field && count.is_some() {
+            let known_count = is_present.iter().filter(|is_present| **is_present).count();
             self.findings.removals.push((head, Some(known_count as u64)));
         }
         let missing_indices = (0..fields.len()).filter(|index| fields[*index].is_required && !is_present[*index]);

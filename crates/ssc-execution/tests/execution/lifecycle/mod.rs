@@ -11,6 +11,7 @@ mod named_timers;
 mod pending_work;
 mod schema;
 mod type_versions;
+mod unmarked_sets;
 
 use serde::de::DeserializeOwned;
 use ssc_sdk::{CallError, ModuleDigest};
