@@ -13,4 +13,4 @@ got its stored reply if its public key had a zero byte, as 12% do. With `device.
 No test has a `[u8; 32]` in a value.
 
 **Cost.** Up to four searches per traced key or value instead of one. A service that records devices in those forms now withholds outcomes
-in the same cases as one that stores a `PublicKey`. An encoding of the service's own, such as Base64, acts like a hash ([devices-6](bug-devices-6-device-list-discloses-reply.md)).
+in the same cases as one that stores a `PublicKey` ([badge-1](bug-badge-1-recorded-device-and-time-withhold-reply.md)). An encoding of the service's own, such as Base64, acts like a hash ([devices-6](bug-devices-6-device-list-discloses-reply.md)).

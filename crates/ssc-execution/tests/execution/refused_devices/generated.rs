@@ -639,6 +639,19 @@ mod undecidable {
         assert_eq!(run_from(&mut cluster, PHONE, "pay_1"), PAID, "the reply is withheld");
     }
 
+    #[test]
+    #[should_panic(expected = "withheld with has_timestamp: true")]
+    fn device_gets_its_reply_if_the_method_reads_the_time_and_rewrites_a_value_with_it() {
+        for has_timestamp in [false, true] {
+            let method = Method { policy: Policy::Deny, layout: Layout::ListInBalance, has_await: true, ..ALLOW_MAP };
+            let method = Method { lists_admitted_devices: true, has_timestamp, ..method };
+            let mut cluster = deploy_methods(&[method]);
+            method.write_state(&mut cluster, 100, &[PHONE]);
+            assert_eq!(run_from(&mut cluster, PHONE, "pay_1"), PAID);
+            assert_eq!(run_from(&mut cluster, PHONE, "pay_1"), PAID, "withheld with has_timestamp: {has_timestamp}");
+        }
+    }
+
     fn assert_refusal_leaves_key(method: Method, balance: u8, retry_signer: Option<PublicKey>) {
         let mut cluster = deploy_methods(&[method]);
         method.write_state(&mut cluster, balance, &[LAPTOP]);
