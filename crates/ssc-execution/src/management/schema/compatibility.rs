@@ -138,7 +138,12 @@ fn list_separated_aliases<'a>(
     writer: &Part<'a>,
     budget: &mut Budget,
 ) -> Option<Vec<(&'a String, &'a String)>> {
-    list_separated_names(reader, writer, |names| writer.get_written_names(names), budget)
+    let written_names = writer.index_written_names();
+    let select_names = |names: &'a [String]| {
+        let written = Vec::from_iter(names.iter().filter(|name| written_names.contains(name)));
+        if written.is_empty() { names.iter().collect() } else { written }
+    };
+    list_separated_names(reader, writer, select_names, budget)
 }
 
 /// Returns the pairs of names that are two variants of `separate` and one of `joined`. `select_names` returns the candidates

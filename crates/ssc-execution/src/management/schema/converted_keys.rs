@@ -10,12 +10,13 @@ use ssc_value::schema::{FieldSchema, Node, NodeIndex};
 
 use super::Budget;
 use super::compatibility::{count_parts, list_key_nodes};
-use super::round_trips::{COMPARISON_FUEL, Item, NEW_MODULE, OLD_MODULE, RoundTripQuery, split_item};
+use super::round_trips::{COMPARISON_FUEL, Item, NEW_MODULE, OLD_MODULE, RoundTripQuery, replace_part, split_item};
 use super::values::MAX_DEPTH;
 use crate::context::BlockContext;
 use crate::management::CommandResult;
 
-/// The collections of a value outside its opaque types. A *path* is a hash of the field names and tuple indices above an item.
+/// The collections of a value outside its opaque types. A *path* is a hash of the field names, tuple indices and collection
+/// structures above an item. It omits variants, because a conversion may move a collection to another variant.
 #[derive(Default)]
 struct Collections<'a> {
     /// The total number of entries at each path.
@@ -53,6 +54,7 @@ impl<'a> Collections<'a> {
         if let Node::Option(content) = node {
             return self.add_item(format, item, Cursor { node_index: *content, depth: depth + 1, ..cursor }, budget);
         }
+        let path = extend_path(format, node, path, budget)?;
         let enter_child = |node_index, step, is_key: bool| Cursor {
             node_index,
             path: hash_integer(path, step),
@@ -94,6 +96,30 @@ impl<'a> Collections<'a> {
         }
         Some(())
     }
+}
+
+/// Adds the structure of the entries of `node` to `path`, if it is a collection. Entry counts of different structures are not
+/// comparable, as those of a flat and a nested map. Returns `None` if `budget` is used up.
+fn extend_path<'a>(format: &'a FieldSchema, mut node: &'a Node, mut path: u64, budget: &mut Budget) -> Option<u64> {
+    if !matches!(node, Node::List(_) | Node::Map(..)) {
+        return Some(path);
+    }
+    let hash_name = |path, name: &str| hash_bytes(path, name.as_bytes());
+    for _ in 0..MAX_DEPTH {
+        (node, path) = match node {
+            Node::Option(content) => (&format.nodes[*content], path),
+            Node::List(element) => (&format.nodes[*element], hash_name(path, "list")),
+            Node::Map(_, value) => (&format.nodes[*value], hash_name(path, "map")),
+            _ => break,
+        };
+        budget.take_steps(count_parts(node)).then_some(())?;
+    }
+    Some(match node {
+        Node::Struct(fields, _) => fields.iter().fold(path, |path, field| hash_name(path, &field.names[0])),
+        Node::Enum(variants) => hash_integer(hash_name(path, "enum"), variants.len() as u64),
+        Node::Tuple(elements) => hash_integer(hash_name(path, "tuple"), elements.len() as u64),
+        _ => path,
+    })
 }
 
 /// Returns the node of the field or variant with the encoded name `key`, and a path step that is equal for all its aliases.
@@ -169,6 +195,25 @@ pub fn has_dropped_entries<'a>(
     compare_round_trips(context, query, formats, values, has_fewer_entries, true)
 }
 
+/// Returns `item` with the entries of each map in reverse order. Keys keep their encoding.
+pub(super) fn reverse_entries(item: &[u8], depth: u32, budget: &mut Budget) -> Option<Vec<u8>> {
+    (depth < MAX_DEPTH).then_some(())?;
+    let (first_child, entries) = match split_item(item, budget)? {
+        Item::Array(elements) => {
+            (elements.first().copied(), Vec::from_iter(elements.into_iter().map(|element| (&[][..], element))))
+        }
+        Item::Map(entries) => (entries.first().map(|entry| entry.0), entries.into_iter().rev().collect()),
+        Item::Scalar => (None, Vec::new()),
+    };
+    let mut output = item[..first_child.map_or(0, |child| child.as_ptr().addr() - item.as_ptr().addr())].to_vec();
+    for (key, value) in entries {
+        output.extend_from_slice(key);
+        output.append(&mut reverse_entries(value, depth + 1, budget)?);
+    }
+    output.extend_from_slice(&item[output.len()..]);
+    Some(output)
+}
+
 /// The search for a new conversion of keys, in a storage field with too many values to decode each. It examines one
 /// instance of each text and integer of the key types.
 pub(super) struct ConversionSearch<'a> {
@@ -212,6 +257,30 @@ pub(super) fn iter_key_probes(value: &[u8], scalar: &[u8]) -> impl Iterator<Item
             .into(),
         Err(_) => Vec::from_iter(cbor::decode::<i128>(scalar).map(|number| cbor::encode(&(number ^ 1)))),
     };
-    let (before, remainder) = value.split_at(scalar.as_ptr().addr() - value.as_ptr().addr());
-    replacements.into_iter().map(move |item| [before, &item, &remainder[scalar.len()..]].concat().into())
+    replacements.into_iter().map(move |item| replace_part(value, scalar, &item))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    #[test]
+    fn collections_of_two_variants_are_compared_only_if_their_entries_have_one_structure() {
+        let variants = [("Flat", 1), ("Lowercase", 2), ("Nested", 3)].map(|(name, index)| (name.into(), Some(index)));
+        let maps = [Node::Map(4, 5), Node::Map(4, 5), Node::Map(4, 1)];
+        let nodes = [&[Node::Enum(variants.into())], &maps[..], &[Node::Text, Node::Unsigned(64)]].concat();
+        let format = FieldSchema { nodes, ..FieldSchema::default() };
+        let drops_entries = |stored: Value, new: Value| {
+            let values = [stored, new].map(|value| cbor::encode(&value));
+            let [stored, new] =
+                values.each_ref().map(|value| Collections::new(&format, value, &mut Budget(COMPARISON_FUEL)));
+            has_fewer_entries([&stored, &stored, &new])
+        };
+        let balances = json!({"ann": 1, "Ann": 2});
+        assert!(!drops_entries(json!({"Flat": balances}), json!({"Nested": {"USD": balances}})));
+        assert!(drops_entries(json!({"Flat": balances}), json!({"Lowercase": {"ann": 2}})));
+        assert!(drops_entries(json!({"Nested": {"USD": balances}}), json!({"Nested": {"USD": {"ann": 2}}})));
+    }
 }

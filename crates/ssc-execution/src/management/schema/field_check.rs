@@ -19,7 +19,7 @@ use super::compatibility::{
     Mismatch, find_concurrent_conflict, find_renamed_field, list_key_nodes, list_renamed_variants, may_drop_duplicates,
     may_join_key_variants, may_merge_keys,
 };
-use super::converted_keys::{ConversionSearch, has_dropped_entries, has_map, iter_key_probes};
+use super::converted_keys::{ConversionSearch, has_dropped_entries, has_map, iter_key_probes, reverse_entries};
 use super::defaults::DefaultSearch;
 use super::earlier_readers::find_unreadable_write;
 use super::equal_keys::{EqualKeySearch, SetPosition, SetSample};
@@ -874,6 +874,36 @@ impl<'a> FieldCheck<'a> {
         Ok(losses.is_ok_and(|losses| losses.iter().all(|loss| *loss == 0)))
     }
 
+    /// Returns whether the old module has the SDK of version 2, and already merges each of `values` that the new one merges.
+    /// Its loss count then depends on the order of the entries, and equals that of the new module in both orders.
+    fn repeats_old_merges(&self, context: &mut BlockContext, values: &[Bytes]) -> CommandResult<bool> {
+        let (&Self { name, prefix, max_fuel, .. }, [old_id, new_id]) = (self, self.module_ids);
+        if has_complete_formats(context, old_id)? {
+            return Ok(false);
+        }
+        let budget = &mut Budget(CHECK_FUEL);
+        let reversed: Option<Vec<_>> =
+            values.iter().map(|value| reverse_entries(value, 0, budget).map(Bytes::from)).collect();
+        context.charge_fuel(CHECK_FUEL - budget.0);
+        let Some(reversed) = reversed else { return Ok(false) };
+        let mut losses = Vec::new();
+        // Version 2 counts a renamed field as lost.
+        for (module_id, metric) in [(old_id, LossMetric::Lost), (new_id, LossMetric::LostOrRenamed)] {
+            let counts = measure_losses(context, name, module_id, prefix, values, metric, max_fuel)?;
+            let reversed_counts = measure_losses(context, name, module_id, prefix, &reversed, metric, max_fuel)?;
+            let (Ok(counts), Ok(reversed_counts)) = (counts, reversed_counts) else { return Ok(false) };
+            losses.push(Vec::from_iter(counts.into_iter().zip(reversed_counts)));
+        }
+        let pairs = losses[0].iter().zip(&losses[1]).zip(values);
+        let unproven = Vec::from_iter(
+            pairs.filter(|((old, new), _)| old != new || old.0 == old.1).map(|(_, value)| value.clone()),
+        );
+        let query = self.build_round_trip_query(context);
+        // A query that has no fuel left reports no dropped entry.
+        Ok(!has_dropped_entries(context, &query, std::iter::repeat(&self.format), &unproven)?
+            && compute_fuel_limit(context, max_fuel) > 0)
+    }
+
     /// Describes one of `values` that the new module reads worse than the old one. `has_equal_elements` is whether the
     /// group could not exclude a duplicate in a set; see [`Self::has_unmarked_set`].
     fn find_unread_value(
@@ -894,6 +924,7 @@ impl<'a> FieldCheck<'a> {
             && !is_opaque
             && has_map(&self.format)
             && has_dropped_entries(context, &query, formats, values)?
+            && !self.repeats_old_merges(context, values)?
         {
             return Ok(Some("map keys that the module reads as equal, or other entries that it would drop"));
         }

@@ -58,18 +58,16 @@ impl<'a> Part<'a> {
         let Node::Enum(_) = self.node else { return Some(BTreeMap::new()) };
         let FieldSchema { variant_aliases, written_variants, .. } = self.schema;
         let variants = variant_aliases.iter().filter(|(index, _)| *index == self.index).map(|(_, names)| &names[..]);
-        // It includes the comparison of the names of each variant with each other and with the written ones.
-        let step_count: usize = variants.clone().map(|names| names.len().pow(2) * (1 + written_variants.len())).sum();
-        budget.take_steps(variant_aliases.len() + step_count).then_some(())?;
+        // It includes the comparison of the names of each variant with each other, and `index_written_names`.
+        let step_count: usize = variants.clone().map(|names| names.len().pow(2)).sum();
+        budget.take_steps(variant_aliases.len() + written_variants.len() + step_count).then_some(())?;
         Some(variants.flat_map(|names| names.iter().map(move |name| (name, names))).collect())
     }
 
-    /// Returns the one of `names` under which their variant is written, or all if the format does not show it.
-    pub fn get_written_names(&self, names: &'a [String]) -> Vec<&'a String> {
-        let written =
-            self.schema.written_variants.iter().filter(|(index, name)| *index == self.index && names.contains(name));
-        let written = Vec::from_iter(written.map(|(_, name)| name));
-        if written.is_empty() { names.iter().collect() } else { written }
+    /// Returns the name under which each variant with aliases is written, if the format shows it.
+    pub fn index_written_names(&self) -> BTreeSet<&'a String> {
+        let Node::Enum(_) = self.node else { return BTreeSet::new() };
+        self.schema.written_variants.iter().filter(|(index, _)| *index == self.index).map(|(_, name)| name).collect()
     }
 
     pub fn index_variants(&self) -> BTreeMap<&'a String, Option<NodeIndex>> {

@@ -1,21 +1,29 @@
 //! Finds a name in a value that is an alias for the old module, and another field or variant for the new one.
 //!
 //! **Invariant:** the new module reads an alias as it reads the name with which the old module would replace it.
+//!
+//! A comparison of round trips yields candidates. Both modules then decode the value with that one name replaced.
 
-use std::collections::BTreeMap;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use ssc_types::Bytes;
 use ssc_value::cbor::{self, Head, Reader};
 
 use super::Budget;
-use super::round_trips::{COMPARISON_FUEL, Item, NEW_MODULE, OLD_MODULE, RoundTripQuery, split_item};
+use super::round_trips::{COMPARISON_FUEL, Item, NEW_MODULE, OLD_MODULE, RoundTripQuery, replace_part, split_item};
 use crate::context::BlockContext;
 use crate::management::CommandResult;
 
 /// No field or variant is assumed to have a name that ends with this character.
 const UNKNOWN_NAME_SUFFIX: u8 = 0x7f;
-/// The maximum number of names of one value that the old module classifies.
-const MAX_PROBE_COUNT: usize = 8;
+/// The maximum number of candidates of one value.
+const MAX_CANDIDATE_COUNT: usize = 16;
+
+/// [`RoundTripQuery::reencode_values`] for a module index and values.
+type Reencode<'a> = dyn FnMut(usize, &[Bytes]) -> CommandResult<Option<Vec<Bytes>>> + 'a;
 
 /// The encodings of one item.
 #[derive(Clone, Copy)]
@@ -28,27 +36,60 @@ struct Encodings<'a> {
     rewritten: &'a [u8],
 }
 
+/// A text of a value, and the text with which the old module may replace it.
+#[derive(Clone, Copy, PartialEq)]
+struct Candidate<'a> {
+    name: &'a [u8],
+    replacement: &'a [u8],
+}
+
 /// The search through one value.
 struct NameSearch<'a, 'b> {
     /// Whether the new module decodes the old round trip.
     is_rewritten: bool,
-    /// The texts of the value that the old module replaces, and that the new module reads differently from their replacement.
-    names: Vec<&'a [u8]>,
+    /// The candidates within the items that the new module reads differently from their old round trip.
+    candidates: Vec<Candidate<'a>>,
     budget: &'b mut Budget,
 }
 
+fn is_name(item: &[u8]) -> bool {
+    matches!(Reader::new(item).read_head(), Ok(Head::Text([.., last])) if last.is_ascii())
+}
+
+/// It ignores the order of elements and entries.
+fn are_equivalent(left: &[u8], right: &[u8]) -> bool {
+    left == right || cbor::compute_digest(left).is_ok_and(|digest| cbor::compute_digest(right) == Ok(digest))
+}
+
 impl<'a> NameSearch<'a, '_> {
-    fn add_name(&mut self, item: &'a [u8]) {
-        let is_name = matches!(Reader::new(item).read_head(), Ok(Head::Text([.., last])) if last.is_ascii());
-        if is_name && self.names.len() < MAX_PROBE_COUNT && !self.names.contains(&item) {
-            self.names.push(item);
+    fn add_candidate(&mut self, name: &'a [u8], replacement: &'a [u8]) {
+        let candidate = Candidate { name, replacement };
+        if self.candidates.len() < MAX_CANDIDATE_COUNT
+            && is_name(name)
+            && is_name(replacement)
+            && !self.candidates.contains(&candidate)
+        {
+            self.candidates.push(candidate);
         }
     }
 
-    /// It ignores the order of elements and entries.
+    /// Returns the texts of `items` that have the position of a variant name.
+    fn list_variant_names(&mut self, mut items: Vec<&'a [u8]>) -> Option<BTreeSet<&'a [u8]>> {
+        let mut names = BTreeSet::new();
+        while let Some(item) = items.pop() {
+            match split_item(item, self.budget)? {
+                Item::Array(elements) => items.extend(elements),
+                Item::Map(entries) if entries.len() == 1 => items.extend([entries[0].0, entries[0].1]),
+                Item::Map(entries) => items.extend(entries.into_iter().map(|(_, value)| value)),
+                Item::Scalar => names.extend(is_name(item).then_some(item)),
+            }
+        }
+        Some(names)
+    }
+
     fn are_equal(&mut self, left: &[u8], right: &[u8]) -> Option<bool> {
         self.budget.take_steps(1 + (left.len() + right.len()) / 4).then_some(())?;
-        Some(left == right || cbor::compute_digest(left).ok()? == cbor::compute_digest(right).ok()?)
+        Some(are_equivalent(left, right))
     }
 
     fn compare_items(&mut self, Encodings { stored, old, new, rewritten }: Encodings<'a>) -> Option<()> {
@@ -65,11 +106,20 @@ impl<'a> NameSearch<'a, '_> {
                 Some(Item::Array(new)),
                 Some(Item::Array(rewritten)),
             ] => {
+                if self.is_rewritten {
+                    // A rename can change the order of a set.
+                    let (stored_names, old_names) =
+                        (self.list_variant_names(stored.clone())?, self.list_variant_names(old.clone())?);
+                    let replacements = Vec::from_iter(old_names.difference(&stored_names).take(MAX_CANDIDATE_COUNT));
+                    for name in stored_names.difference(&old_names).take(MAX_CANDIDATE_COUNT) {
+                        replacements.iter().for_each(|replacement| self.add_candidate(name, replacement));
+                    }
+                }
                 for (((stored, old), new), rewritten) in stored.into_iter().zip(old).zip(new).zip(rewritten) {
                     self.compare_items(Encodings { stored, old, new, rewritten })?;
                 }
             }
-            _ if self.is_rewritten && rewritten == old => self.add_name(stored),
+            _ if self.is_rewritten => self.add_candidate(stored, old),
             _ => {}
         }
         Some(())
@@ -78,14 +128,23 @@ impl<'a> NameSearch<'a, '_> {
     fn compare_maps(&mut self, maps: [BTreeMap<&'a [u8], &'a [u8]>; 4]) -> Option<()> {
         let [stored_map, old_map, new_map, rewritten_map] = &maps;
         let added = Vec::from_iter(old_map.iter().filter(|(key, _)| !stored_map.contains_key(*key)));
+        let new_keys = Vec::from_iter(new_map.keys().copied().filter(|key| !old_map.contains_key(key)));
         for (&key, &stored) in stored_map {
-            if let Some(old) = old_map.get(key) {
-                if let Some((new, rewritten)) = new_map.get(key).zip(rewritten_map.get(key)) {
+            if let Some(&old) = old_map.get(key) {
+                // The new module may rename the field.
+                let keys = if stored == old || new_map.contains_key(key) { &[key][..] } else { &new_keys };
+                self.budget.take_steps(keys.len()).then_some(())?;
+                for (new, rewritten) in keys.iter().filter_map(|key| new_map.get(key).zip(rewritten_map.get(key))) {
                     self.compare_items(Encodings { stored, old, new, rewritten })?;
                 }
                 continue;
             }
-            for &(old_key, &old) in &added {
+            // `added` also has the fields that the old module fills with a default.
+            self.budget.take_steps(added.len()).then_some(())?;
+            let has_equal_item = added.iter().any(|(_, old)| **old == stored);
+            for &(old_key, &old) in
+                added.iter().filter(|(_, old)| **old == stored || !(has_equal_item || **old == cbor::NULL))
+            {
                 self.budget.take_steps(1 + rewritten_map.len()).then_some(())?;
                 // The new module may rename the field again. If it lacks the field, it undoes the rename.
                 let entry = rewritten_map
@@ -94,9 +153,9 @@ impl<'a> NameSearch<'a, '_> {
                 let Some((new_key, rewritten)) = entry else { continue };
                 match new_map.get(new_key) {
                     Some(new) if self.are_equal(new, rewritten)? => {}
-                    Some(_) if *new_key != key && new_map.contains_key(key) => self.add_name(key),
+                    Some(_) if *new_key != key && new_map.contains_key(key) => self.add_candidate(key, old_key),
                     Some(new) if stored != old => self.compare_items(Encodings { stored, old, new, rewritten })?,
-                    _ if self.is_rewritten => self.add_name(key),
+                    _ if self.is_rewritten => self.add_candidate(key, old_key),
                     _ => {}
                 }
             }
@@ -105,42 +164,74 @@ impl<'a> NameSearch<'a, '_> {
     }
 }
 
-/// Returns whether the old module reads `name`, a part of `values[index]`, as a field or variant. An unknown name has the
-/// same round trip `old` as any other, and data keeps its characters.
-fn is_known_name(
-    context: &mut BlockContext,
-    query: &RoundTripQuery,
-    (values, index): (&[Bytes], usize),
-    name: &[u8],
-    old: &[u8],
-) -> CommandResult<bool> {
-    let (mut probe, mut probes) = (values[index].to_vec(), vec![Bytes::new(); values.len()]);
-    probe[name.as_ptr().addr() - values[index].as_ptr().addr() + name.len() - 1] = UNKNOWN_NAME_SUFFIX;
-    probes[index] = probe.into();
+fn build_unknown_name(name: &[u8]) -> Vec<u8> {
+    [&name[..name.len() - 1], &[UNKNOWN_NAME_SUFFIX]].concat()
+}
+
+/// Returns whether a text is a field or variant, given the round trips of a value with that text and with an unknown name
+/// instead. Two unknown names have the same round trip, and data keeps its characters.
+fn is_known_name(round_trip: &[u8], unknown_round_trip: &[u8]) -> bool {
     let count_suffixes = |value: &[u8]| value.iter().filter(|byte| **byte == UNKNOWN_NAME_SUFFIX).count();
-    let results = query.reencode_values(context, OLD_MODULE, &probes)?;
-    Ok(results.is_none_or(|results| results[index] != old && count_suffixes(&results[index]) <= count_suffixes(old)))
+    !are_equivalent(round_trip, unknown_round_trip) && count_suffixes(unknown_round_trip) <= count_suffixes(round_trip)
+}
+
+/// Returns whether the texts of one of `candidates`, each after its index in `values`, are one field or variant for the old
+/// module only. A failed query counts as such.
+fn confirm_candidates(
+    reencode: &mut Reencode,
+    [values, old_values, new_values]: [&[Bytes]; 3],
+    mut candidates: Vec<(usize, Candidate)>,
+) -> CommandResult<bool> {
+    let mut run_probes = |module_index, candidates: &[(usize, Candidate)], build_text: fn(Candidate) -> Vec<u8>| {
+        let mut probes = vec![Bytes::new(); values.len()];
+        for &(index, candidate) in candidates {
+            probes[index] = replace_part(&values[index], candidate.name, &build_text(candidate));
+        }
+        if candidates.is_empty() { Ok(Some(probes)) } else { reencode(module_index, &probes) }
+    };
+    let Some(old) = run_probes(OLD_MODULE, &candidates, |texts| texts.replacement.into())? else { return Ok(true) };
+    candidates.retain(|&(index, _)| are_equivalent(&old[index], &old_values[index]));
+    let Some(new) = run_probes(NEW_MODULE, &candidates, |texts| texts.replacement.into())? else { return Ok(true) };
+    candidates.retain(|&(index, _)| !new[index].is_empty() && !are_equivalent(&new[index], &new_values[index]));
+    // A module that lacks the replacement undoes the rename.
+    let unknown = run_probes(NEW_MODULE, &candidates, |texts| build_unknown_name(texts.replacement))?;
+    candidates.retain(|&(index, _)| unknown.as_ref().is_none_or(|unknown| is_known_name(&new[index], &unknown[index])));
+    let unknown = run_probes(OLD_MODULE, &candidates, |texts| build_unknown_name(texts.name))?;
+    Ok(candidates
+        .iter()
+        .any(|&(index, _)| unknown.as_ref().is_none_or(|unknown| is_known_name(&old_values[index], &unknown[index]))))
 }
 
 /// Returns whether the new module reads an alias in one of `values` as another field or variant than the old module does.
 pub fn has_reused_alias(context: &mut BlockContext, query: &RoundTripQuery, values: &[Bytes]) -> CommandResult<bool> {
-    let old_values = query.reencode_values(context, OLD_MODULE, values)?;
+    let mut comparison_fuel = 0;
+    let reencode = &mut |module_index, values: &[Bytes]| query.reencode_values(context, module_index, values);
+    let is_reused = search_values(reencode, values, &mut comparison_fuel)?;
+    context.charge_fuel(comparison_fuel);
+    Ok(is_reused)
+}
+
+fn search_values(reencode: &mut Reencode, values: &[Bytes], comparison_fuel: &mut u64) -> CommandResult<bool> {
+    let old_values = reencode(OLD_MODULE, values)?;
     let Some(old_values) = old_values.filter(|old_values| old_values != values) else { return Ok(false) };
-    let Some(new_values) = query.reencode_values(context, NEW_MODULE, values)? else { return Ok(false) };
+    let Some(new_values) = reencode(NEW_MODULE, values)? else { return Ok(false) };
     if new_values == old_values {
         return Ok(false);
     }
-    let Some(rewritten_values) = query.reencode_values(context, NEW_MODULE, &old_values)? else { return Ok(false) };
+    let Some(rewritten_values) = reencode(NEW_MODULE, &old_values)? else { return Ok(false) };
+    // One query decodes one candidate of each value.
+    let mut batches = vec![Vec::new(); MAX_CANDIDATE_COUNT];
     for (index, stored) in values.iter().enumerate() {
         let (old, new, is_rewritten) = (&old_values[index], &new_values[index], !rewritten_values[index].is_empty());
         let rewritten = if is_rewritten { &rewritten_values[index] } else { old };
-        let mut search = NameSearch { is_rewritten, names: Vec::new(), budget: &mut Budget(COMPARISON_FUEL) };
+        let mut search = NameSearch { is_rewritten, candidates: Vec::new(), budget: &mut Budget(COMPARISON_FUEL) };
         search.compare_items(Encodings { stored, old, new, rewritten });
-        context.charge_fuel(COMPARISON_FUEL - search.budget.0);
-        for name in search.names {
-            if is_known_name(context, query, (values, index), name, old)? {
-                return Ok(true);
-            }
+        *comparison_fuel += COMPARISON_FUEL - search.budget.0;
+        batches.iter_mut().zip(search.candidates).for_each(|(batch, candidate)| batch.push((index, candidate)));
+    }
+    for candidates in batches {
+        if confirm_candidates(reencode, [values, &old_values, &new_values], candidates)? {
+            return Ok(true);
         }
     }
     Ok(false)

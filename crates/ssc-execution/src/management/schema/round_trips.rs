@@ -88,3 +88,9 @@ pub(super) fn split_item<'a>(item: &'a [u8], budget: &mut Budget) -> Option<Item
     }
     Some(if is_map { Item::Map(entries) } else { Item::Array(elements) })
 }
+
+/// Returns `value` with `replacement` instead of its subslice `part`.
+pub(super) fn replace_part(value: &[u8], part: &[u8], replacement: &[u8]) -> Bytes {
+    let (before, remainder) = value.split_at(part.as_ptr().addr() - value.as_ptr().addr());
+    [before, replacement, &remainder[part.len()..]].concat().into()
+}

@@ -7,11 +7,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use ssc_sdk::schema::{FieldSchema, Node, Schema};
 use ssc_sdk::{Cell, cbor};
 
 use super::deployment_checks::assert_conflict;
 use super::pending_work::upload_copy;
-use super::schema::{assert_refused, deploy_field};
+use super::schema::{assert_refused, deploy_field, upload_schema};
 use super::type_versions::{SERVICE, TYPE_PATCH, start_transfers, upload_patched_module};
 use super::*;
 
@@ -175,5 +176,58 @@ fn alias_of_a_variant_is_reused_exactly_if_no_stored_value_has_it() {
             "Pro" | "Team" | "Duo" => assert_refused(result, "as different variants"),
             _ => result.unwrap(),
         }
+    }
+}
+
+#[test]
+fn unchanged_enum_with_many_aliases_fits_the_budget() {
+    let cluster = &mut Cluster::new(1, build_limits());
+    let variant_aliases =
+        Vec::from_iter((0..250).map(|index| (1, Vec::from(["A", "B", "C"].map(|prefix| format!("{prefix}{index}"))))));
+    let variants = Vec::from_iter(variant_aliases.iter().flat_map(|(_, names)| names).map(|name| (name.clone(), None)));
+    for bit_count in [32, 64] {
+        let format = FieldSchema {
+            nodes: vec![Node::Tuple(vec![1, 2]), Node::Enum(variants.clone()), Node::Unsigned(bit_count)],
+            variant_aliases: variant_aliases.clone(),
+            written_variants: variant_aliases.iter().map(|(index, names)| (*index, names[0].clone())).collect(),
+            ..FieldSchema::default()
+        };
+        let fields = ["a\0", "b\0", "c\0", "data\0"].map(|prefix| (prefix.into(), format.clone()));
+        let module = upload_schema(cluster, &Schema { fields: fields.into(), ..Schema::default() });
+        decode_reply::<()>(&cluster.run_deploy(SERVICE, module));
+        cluster.call_update::<()>(SERVICE, "put", ("A0", 1));
+    }
+}
+
+#[test]
+fn keys_may_stay_equal_after_a_module_of_version_2_has_merged_them() {
+    let cluster = &mut start_transfers();
+    let value = json!({"Bonus": [1], "Promotion": [2]});
+    // The loss counts if the last entry is `Bonus` or `Promotion`: after a merge, after a rename, and without a change.
+    for ([bonus_loss, promotion_loss], is_merged) in [([2, 1], true), ([1, 1], false), ([0, 0], false)] {
+        // Like the SDK of version 2, it fails on a third parameter.
+        let text = format!(
+            r#"(module
+                 (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+                 (import "ssc" "get_argument" (func $get_argument (param i32 i32) (result i32)))
+                 (import "ssc" "storage_put" (func $put (param i32 i32 i32 i32)))
+                 (memory (export "memory") 1) (data (i32.const 0) "\f6\00\81\0{bonus_loss}\81\0{promotion_loss}pockets\00")
+                 (func $read (result i32) (call $get_argument (i32.const 100) (i32.const 1000)))
+                 (func (export "ssc_update_put")
+                   (call $put (i32.const 6) (i32.const 8) (i32.const 100) (call $read))
+                   (call $reply (i32.const 0) (i32.const 1) (i32.const 0)))
+                 (func (export "ssc_query___check_values") (local $last_byte i32)
+                   (local.set $last_byte (i32.load8_u offset=99 (call $read)))
+                   (if (i32.ne (i32.load8_u (i32.const 100)) (i32.const 0x82)) (then unreachable))
+                   (call $reply (i32.mul (local.get $last_byte) (i32.const 2)) (i32.const 2) (i32.const 0))))"#
+        );
+        let old_module = cluster.upload_module(wat::parse_str(text).unwrap().leak());
+        cluster.submit_delete(SERVICE);
+        cluster.force_deploy(SERVICE, old_module);
+        cluster.call_update::<()>(SERVICE, "put", &value);
+        let new_module = upload_patched_module(cluster, TYPE_PATCH);
+        // The old module has no service type, which is a separate objection.
+        let outcome = format!("{:?}", cluster.run_deploy(SERVICE, new_module));
+        assert_eq!(outcome.contains("map keys that the module reads as equal"), !is_merged, "{outcome}");
     }
 }
