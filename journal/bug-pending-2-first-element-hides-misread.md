@@ -1,13 +1,12 @@
 # pending-2: A first list element that the catch-all cannot read hides a misread
 
+**Status.** Open. `resumed_transaction_fails_if_a_catch_all_reads_only_a_later_element` is expected to fail.
+
 **Found by** a model, as the tester "pending", in the fix of [shapes-6](bug-shapes-6-catch-all-in-list-hides-misread.md).
 
 **Symptom.** After `amount` became a `u64`, a suspended invocation settled 2 of 5,000,000,002 and cleared the list.
 
 **Cause.** The name check probes only the first element. Its text `note` did not fit `Other(BTreeMap<String, u64>)`, so no catch-all seemed to exist.
 
-**Fix.** The variant check of [shapes-4](bug-shapes-4-upgrade-changes-untagged-variant.md), which covers every element, also runs for the reads of a resumed transaction.
-
-**Test.** `resumed_transaction_fails_if_a_catch_all_reads_only_a_later_element`.
-
-**Cost.** That check uses part of the fuel limit of the resumption check.
+**Failed attempt.** The variant check of [shapes-4](bug-shapes-4-upgrade-changes-untagged-variant.md), which covers every element, detected it when it ran for
+resumed transactions. It was undone, because it also aborted invocations after harmless upgrades and slowed the group ([unions-7](bug-unions-7-variant-check-harms-resumed-transactions.md)).

@@ -1,6 +1,6 @@
 # shapes-4: An upgrade or rollback reads a stored value as another untagged variant
 
-**Status.** Open for a flattened untagged enum within another opaque type. [upgrade_changes_untagged_variant.py](../known-bugs/evolve/upgrade_changes_untagged_variant.py) is expected to fail.
+**Status.** Open for a flattened untagged enum within another opaque type, and for the writes of a resumed transaction. [upgrade_changes_untagged_variant.py](../known-bugs/evolve/upgrade_changes_untagged_variant.py) is expected to fail.
 
 **Found by** a model, as the tester "shapes". Version 2 has it too.
 
@@ -11,7 +11,7 @@ removed. With `Priced | Other(map)`, the rollback of a `u64` to a `u32` read a p
 
 **Fix.** A module reports the errors that its decoder creates, one per variant that it tries in vain. With probes, the group derives the
 name of the selected variant for each item (`untagged_variants.rs`). It refuses the upgrade if the new module selects another variant and still has the first, or
-may have renamed it. Pending arguments and resumed transactions get the same check.
+may have renamed it. Pending arguments get the same check, but resumed transactions [do not](bug-unions-7-variant-check-harms-resumed-transactions.md).
 
 **Test.** `upgrade_may_not_change_the_untagged_variant_of_a_value_or_a_timer`, `rollback_may_not_read_a_value_as_a_catch_all_variant`, and the seeded
 tests in `untagged_variants/tests.rs`, whose oracle is the `Debug` output.

@@ -267,6 +267,8 @@ pub struct MethodComparison<'a> {
     new_types: BTreeMap<MethodName, Vec<FieldSchema>>,
     /// The results of [`list_alias_changes`] for the compared methods.
     alias_changes: BTreeMap<MethodName, Vec<usize>>,
+    /// Whether untagged variants are compared. That can object falsely, so it must not abort an invocation.
+    pub compares_variants: bool,
     /// By method and parameter index.
     variant_searches: BTreeMap<(MethodName, u8), VariantSearch>,
     /// The unused part of [`TYPE_FUEL`].
@@ -283,6 +285,7 @@ impl<'a> MethodComparison<'a> {
             changed_types: BTreeMap::new(),
             new_types: BTreeMap::new(),
             alias_changes: BTreeMap::new(),
+            compares_variants: true,
             variant_searches: BTreeMap::new(),
             remaining_fuel: TYPE_FUEL,
         })
@@ -426,7 +429,7 @@ impl<'a> MethodComparison<'a> {
         }
         let budget = &mut VariantBudget::new(VARIANT_SEARCH_FUEL);
         for ((format, value), index) in types.iter().zip(values.chunks(1)).zip(0..=u8::MAX) {
-            if format.nodes.contains(&Node::Any) {
+            if self.compares_variants && format.nodes.contains(&Node::Any) {
                 let search = self.variant_searches.entry((method.clone(), index)).or_default();
                 match search.find_change(context, &query, index, value, budget)? {
                     Some(VariantChange::Found(_)) => return Ok(Some(ARGUMENT_CONVERTED)),

@@ -255,7 +255,7 @@ fn list_unread_fields<'a>(
                 check.prefix,
                 "holds a struct field that the module reads as a map entry (add a serde alias)".into(),
             ));
-        } else if let Some(cause) = check.find_variant_change(context, Access::Write, &values, &mut variant_budget)? {
+        } else if let Some(cause) = check.find_variant_change(context, &values, &mut variant_budget)? {
             causes.push((check.prefix, format!("holds {cause}")));
         } else {
             scans.push_back((cursor, check));
@@ -290,7 +290,6 @@ pub(in crate::management) fn find_unsafe_access(
     let old_formats =
         if values.is_empty() { Vec::new() } else { find_schema(context, module_ids[0])?.unwrap_or_default().formats };
     let old_formats = BTreeMap::from_iter(old_formats.iter().map(|format| (&format.prefix, format)));
-    let mut variant_budget = VariantBudget::new(max_fuel.saturating_sub(context.output.statistics.fuel_used));
     for format in formats {
         let prefix = format.prefix.as_bytes();
         let mut entries = values.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix)).peekable();
@@ -341,15 +340,11 @@ pub(in crate::management) fn find_unsafe_access(
                     check.find_unread_value(context, page, false)?.filter(|cause| *cause != VALUE_TOO_LARGE)
                 }
             };
-            let cause = match cause {
-                None if is_strict => check.find_variant_change(context, access, page, &mut variant_budget)?,
-                cause => cause.map(String::from),
-            };
             if is_strict && context.output.statistics.fuel_used >= max_fuel {
                 return Ok(describe_cause("more data of the transaction than the group can check"));
             }
             if let Some(cause) = cause {
-                return Ok(describe_cause(&cause));
+                return Ok(describe_cause(cause));
             }
         }
     }
@@ -554,19 +549,14 @@ impl<'a> FieldCheck<'a> {
     fn find_variant_change(
         &mut self,
         context: &mut BlockContext,
-        access: Access,
         values: &[Bytes],
         budget: &mut VariantBudget,
     ) -> CommandResult<Option<String>> {
         if !self.is_opaque {
             return Ok(None);
         }
-        let mut query = self.build_round_trip_query(context);
-        if access == Access::Read {
-            query.module_ids.reverse();
-        }
+        let query = self.build_round_trip_query(context);
         Ok(self.variants.find_change(context, &query, 0, values, budget)?.map(|change| match change {
-            VariantChange::Found(_) if access == Access::Read => VALUE_MISREAD.into(),
             VariantChange::Found([old, new]) => {
                 format!(
                     "a value whose untagged variant changes from `{}` to `{}`",
