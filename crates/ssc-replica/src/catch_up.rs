@@ -52,6 +52,8 @@ pub(crate) struct CatchUp {
     trimmed_reports: Option<(Vec<MemberIndex>, MonotonicTime)>,
     /// When a replica without a state next reads its local checkpoint.
     pub checkpoint_retry_time: MonotonicTime,
+    /// Until when no block executes, if the state was reopened empty because its checkpoint was unreadable.
+    pub checkpoint_retry_deadline: Option<MonotonicTime>,
     /// Whether the target of the sync is known only from the previous process.
     pub is_sync_unconfirmed: bool,
     /// By peer, the start of the newest unanswered request for blocks.

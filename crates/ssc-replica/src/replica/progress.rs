@@ -68,6 +68,9 @@ impl Replica {
 
     /// Starts the job for the next block, if there is one and the executor is free.
     pub(super) fn start_execution(&mut self, now: Now) -> Result<(), ReplicaError> {
+        if self.is_awaiting_checkpoint_retry(now) {
+            return Ok(());
+        }
         if let Some(key) = self.poll_executable_block(now) {
             // A replica that does not serve has no waiters, and needs only the state that a certified block leaves.
             let certificate = if self.availability.is_serving { None } else { self.log.read_certificate(key)? };

@@ -32,6 +32,8 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// The interval at which a replica without a state reads its checkpoint again.
 const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a reopened checkpoint may stay unreadable before a replay from block 1 replaces it.
+const CHECKPOINT_RETRY_TIMEOUT: Duration = Duration::from_secs(8);
 /// How many sync requests of one peer may be in progress. An honest peer sends fewer.
 const MAX_SERVE_JOB_COUNT: usize = 64;
 
@@ -217,6 +219,14 @@ impl Replica {
         if has_readable_checkpoint(self.file_system.clone()) { self.reopen_state(now) } else { Ok(()) }
     }
 
+    /// Returns whether execution waits for a retry of the local checkpoint, which a replay on the empty state would delete.
+    pub(super) fn is_awaiting_checkpoint_retry(&mut self, now: Now) -> bool {
+        if self.catch_up.checkpoint_retry_deadline.is_some_and(|deadline| self.check_due(now, deadline)) {
+            self.catch_up.checkpoint_retry_deadline = None;
+        }
+        self.catch_up.checkpoint_retry_deadline.is_some()
+    }
+
     /// Starts or redirects a state sync to `newest`, the newest certified checkpoint, if the replica needs it.
     fn follow_checkpoint(&mut self, now: Now, newest: CheckpointId) {
         let is_sync_needed = match &mut self.state {
@@ -298,8 +308,10 @@ impl Replica {
 
     fn reopen_state(&mut self, now: Now) -> Result<(), ReplicaError> {
         let was_syncing = matches!(&self.state, State::Syncing(sync) if sync.is_complete());
-        let checkpoint;
-        (self.state, checkpoint, _) = State::open(&self.file_system, &self.config, now)?;
+        let (checkpoint, open_error);
+        (self.state, checkpoint, open_error) = State::open(&self.file_system, &self.config, now)?;
+        let deadline = &mut self.catch_up.checkpoint_retry_deadline;
+        *deadline = open_error.map(|_| deadline.unwrap_or(now.monotonic + CHECKPOINT_RETRY_TIMEOUT));
         tracing::info!(checkpoint_height = checkpoint.height, "the state is complete");
         if checkpoint.height > self.log.get_certified_height() {
             // The log continues a checkpoint that was unreadable at the start, and the peers may be unable to send those blocks.

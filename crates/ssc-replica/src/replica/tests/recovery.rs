@@ -439,3 +439,51 @@ fn a_restored_member_whose_sync_has_removed_its_pointer_keeps_its_vote() {
     assert!(group.run_until(10 * SECOND, |group| group.replicas[3].availability.is_serving));
     group.commit_blocks(3, 0);
 }
+
+/// Returns a group and its disks. All logs start at block 1, and all members have failed to open their checkpoint after a repair.
+fn fail_checkpoint_open_after_repair() -> (Group, [MemoryFileSystem; 4]) {
+    let mut group = Group::start_with_limits(Limits { flush_log_bytes: 8192, ..Limits::default() });
+    let disks = [(); 4].map(|()| MemoryFileSystem::new());
+    for (index, disk) in disks.iter().enumerate() {
+        Replica::initialize(Arc::new(disk.clone()), &group.replicas[index].config).unwrap();
+        group.reopen_member(index, disk);
+    }
+    assert!(group.run_until(SECOND, |group| group.replicas.iter().all(|replica| replica.availability.is_serving)));
+    group.commit_blocks(60, 0);
+    group.run_until(SECOND / 5, |_| false);
+    let now = group.get_now();
+    for (replica, disk) in group.replicas.iter_mut().zip(&disks) {
+        assert!(replica.log.can_replay_block(1) && replica.get_status(now).checkpoint_height > 1);
+        let names = disk.list_files().unwrap();
+        let digest = names.iter().find_map(|name| name.strip_prefix("state-")?.parse().ok()).unwrap();
+        replica.handle_execution_result(now, Err(ssc_types::StateError::CorruptFile(digest).into())).unwrap();
+        disk.rename_file("checkpoint", "saved").unwrap();
+        disk.create_file("checkpoint").unwrap();
+    }
+    group.execution_counts = [0; 4];
+    let is_state_empty = |replica: &Replica| replica.get_applied_height() == Some(0);
+    assert!(group.run_until(SECOND, |group| group.replicas.iter().all(is_state_empty)));
+    (group, disks)
+}
+
+#[test]
+fn a_replay_starts_at_block_1_only_if_the_checkpoint_stays_unreadable() {
+    for is_permanent in [true, false] {
+        let (mut group, disks) = fail_checkpoint_open_after_repair();
+        let certified_height = group.replicas[0].log.get_certified_height();
+        group.run_until(5 * SECOND, |_| false);
+        if !is_permanent {
+            disks.iter().for_each(|disk| disk.rename_file("saved", "checkpoint").unwrap());
+        }
+        let has_recovered = |replica: &Replica| {
+            replica.availability.is_serving && replica.get_applied_height() >= Some(certified_height)
+        };
+        assert!(
+            group.run_until(10 * SECOND, |group| group.replicas.iter().all(has_recovered)),
+            "is_permanent: {is_permanent}"
+        );
+        let has_replayed_all_blocks = group.execution_counts.map(|count| count as Height >= certified_height);
+        assert_eq!(has_replayed_all_blocks, [is_permanent; 4], "execution_counts: {:?}", group.execution_counts);
+        group.commit_blocks(1, 0);
+    }
+}
