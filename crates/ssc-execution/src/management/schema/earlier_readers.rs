@@ -66,6 +66,7 @@ fn compare_formats(
         prove_readable_fields(context, change, earlier_id, &new.prefix, &mut reader.nodes, structs, budget)?;
     }
     let (key_nodes, set_nodes) = (list_key_nodes(&reader), BTreeSet::from_iter(&reader.set_nodes));
+    let tagged_nodes = BTreeSet::from_iter(reader.tagged_variants.iter().map(|(index, _)| index));
     let new_set_nodes =
         has_complete_formats(context, change.module_id)?.then(|| BTreeSet::from_iter(&writer.set_nodes));
     Ok(find_difference(&reader, &writer, budget, |position @ Position { reader, writers, .. }| {
@@ -78,7 +79,7 @@ fn compare_formats(
         let wider_type = writers.iter().find_map(|writer| {
             let is_list = new_set_nodes.as_ref().is_some_and(|nodes| !nodes.contains(&writer.index));
             let new_type = match (reader.node, writer.node) {
-                (Node::Any, _) => return None,
+                (Node::Any, _) if !tagged_nodes.contains(&reader.index) => return None,
                 _ if writer.is_optional && !reader.is_optional => "an option".into(),
                 (Node::List(_), Node::List(_)) if is_list && set_nodes.contains(&reader.index) => {
                     return Some("was a set and is a list".into());
@@ -102,9 +103,14 @@ fn infer_set_nodes(earlier: &FieldSchema, later: &FieldSchema, budget: &mut Budg
 
 /// Describes a field that the reader of `position` requires, and that a writing struct lacks or may omit.
 fn find_omitted_field(position: &Position) -> Option<String> {
-    position.writers.iter().find(|writer| matches!(writer.node, Node::Struct(..)))?;
+    let writer = position.writers.iter().find(|writer| matches!(writer.node, Node::Struct(..)))?;
     let mut required_fields = position.fields.iter().filter(|(field, _)| field.is_required);
     let (field, versions) = required_fields.find(|(_, versions)| versions.iter().all(|(_, new)| !new.is_required))?;
+    // The format of an adjacently tagged enum is that of its first variant, so it says nothing about another one.
+    let first_tags = position.reader.find_first_tag().zip(writer.find_first_tag());
+    if !versions.is_empty() && first_tags.is_some_and(|(earlier, new)| earlier != new) {
+        return None;
+    }
     let verb = if versions.is_empty() { "lacks" } else { "may omit" };
     Some(format!("{verb} the required field `{}`", field.names[0].escape_debug()))
 }

@@ -53,6 +53,13 @@ impl<'a> Part<'a> {
         if let Node::Struct(fields, _) = self.node { fields } else { &[] }
     }
 
+    /// Returns the name of the first variant, if this part has the format of an adjacently tagged enum.
+    pub fn find_first_tag(&self) -> Option<&'a String> {
+        let [tag, _] = self.get_fields() else { return None };
+        let Node::Enum(variants) = &self.schema.nodes[tag.node] else { return None };
+        variants.first().map(|(name, _)| name)
+    }
+
     /// Maps each name of a variant with aliases to all names of that variant. Returns `None` if `budget` is used up.
     pub fn index_aliases(&self, budget: &mut Budget) -> Option<BTreeMap<&'a String, &'a [String]>> {
         let Node::Enum(_) = self.node else { return Some(BTreeMap::new()) };

@@ -110,6 +110,34 @@ fn ordinary_changes_are_accepted_during_a_suspension() {
     }
 }
 
+#[test]
+fn tagged_enum_does_not_become_an_option_during_a_suspension() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Payment {
+        Cash,
+    }
+    let modules = [build_module::<Vec<Payment>>(3), build_module::<Vec<Option<Payment>>>(3)];
+    check_upgrades(&modules, Some("is an option"));
+}
+
+#[test]
+fn adjacently_tagged_enum_gets_a_first_unit_variant_during_a_suspension() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "type", content = "data")]
+    enum OldState {
+        Paid(u8),
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "type", content = "data")]
+    enum NewState {
+        Draft,
+        Paid(u8),
+    }
+    // The formats are compared first. The later objection is that these modules have no check of opaque values.
+    check_change::<OldState, NewState>(Some("the module cannot check its values"));
+}
+
 fn upload_version(cluster: &mut Cluster, version: u8) -> Digest {
     upload_patched_module(cluster, [TYPE_PATCH[0], format!("transfer type version {version}").as_bytes()])
 }
