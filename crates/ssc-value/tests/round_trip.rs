@@ -488,3 +488,17 @@ fn untagged_tuple_variants_are_ambiguous_only_at_one_length() {
     assert_refusal([Some(Position::Planar(1, 2)), Some(Position::Line(1, 2, 3, 4))], "two variants");
     assert_receiver_refusal([Position::Planar(1, 2), Position::Line(1, 2, 3, 4)], false);
 }
+
+/// See journal/bug-unions-8-shared-field-refused-as-ambiguous.md.
+#[test]
+#[should_panic(expected = "two variants of the untagged enum")]
+fn untagged_field_that_an_earlier_variant_reads_as_an_integer_round_trips() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Message {
+        Legacy { id: u64, code: u32 },
+        Request { id: Untagged<u64, String>, method: String },
+        Response { id: Untagged<u64, String>, result: u32 },
+    }
+    assert_round_trip([Message::Request { id: Untagged::Second("a".into()), method: "m".into() }]);
+}

@@ -3,7 +3,7 @@
 //! **Invariant:** if the old module reads an item as a variant that the new module still has, the new one selects that variant.
 //!
 //! No encoding shows the variant, but the *trace* of a value does: the errors that its decoding creates and discards.
-//! [`selection`] needs probes for each item, so a value is split into *fragments*, whose collections have one element each.
+//! [`selection`] needs probes for each item, so a value is split into *fragments*, whose collections have the fewest elements that decode.
 //! Only one fragment is examined per structure and pair of traces.
 
 mod selection;
@@ -65,6 +65,14 @@ impl From<cbor::Error> for Interruption {
 struct Trace {
     messages: Vec<Rc<str>>,
     is_decoded: bool,
+}
+
+fn is_decoded_by_both(traces: &[Trace; 2]) -> bool {
+    traces.iter().all(|trace| trace.is_decoded)
+}
+
+fn count_errors(traces: &[Trace; 2]) -> usize {
+    traces.iter().map(|trace| trace.messages.len()).sum()
 }
 
 /// Returns `None` unless the reply is well-formed and has `value_count` traces.
@@ -243,7 +251,10 @@ fn replace_range(value: &[u8], range: &Range<usize>, content: &[u8]) -> Bytes {
     [&value[..range.start], content, &value[range.end..]].concat().into()
 }
 
-/// A value from which the elements after the first of each collection are being removed.
+/// A value with one truncated collection, and its traces.
+type Truncation = (Bytes, [Trace; 2]);
+
+/// A value whose collections are being truncated.
 struct Fragment {
     value: Bytes,
     traces: [Trace; 2],
@@ -275,7 +286,7 @@ impl Comparison<'_> {
 
     /// Compares the variants of the items of `value` that overlap `range`.
     fn compare_value(&mut self, value: &Bytes, traces: [Trace; 2], range: Range<usize>) -> CheckResult<()> {
-        if !traces.iter().all(|trace| trace.is_decoded) {
+        if !is_decoded_by_both(&traces) {
             return Ok(());
         }
         let hash = self.hash_value(value, &traces)?;
@@ -290,10 +301,13 @@ impl Comparison<'_> {
         self.compare_selections(&fragment, range.start..start)?;
         for (start, elements) in &fragment.removed_elements {
             let Some(collection) = Container::parse_item(&fragment.value, *start, self.budget)? else { continue };
-            let range = &collection.elements[0].0;
+            let Some((range, _)) = collection.elements.last() else { continue };
             for page in elements.chunks((PAGE_BYTES as usize).div_ceil(fragment.value.len())) {
                 let values = Vec::from_iter(page.iter().map(|element| replace_range(&fragment.value, range, element)));
                 for ((value, element), traces) in values.iter().zip(page).zip(self.trace_in_both_modules(&values)?) {
+                    if collection.elements.len() > 1 && !is_decoded_by_both(&traces) {
+                        return Err(Interruption::Change(VariantChange::Undecided));
+                    }
                     self.compare_value(value, traces, range.start..range.start + element.len())?;
                 }
             }
@@ -334,37 +348,59 @@ impl Comparison<'_> {
         Ok(end + usize::from(container.is_indefinite))
     }
 
+    /// Returns `value` with each of `element_counts` as the length of `container`, and its traces. An entry is `None` if a
+    /// module fails on it, and all are if one panics.
+    fn trace_truncations<const N: usize>(
+        &mut self,
+        value: &[u8],
+        container: &Container,
+        element_counts: [usize; N],
+    ) -> CheckResult<[Option<Truncation>; N]> {
+        let end = container.elements[container.elements.len() - 1].0.end;
+        let probes = element_counts
+            .map(|count| container.replace_content(value, container.elements[count].0.start..end, &[], count));
+        let mut traces = match self.trace_in_both_modules(&probes) {
+            Err(Interruption::QueryFailure) => return Ok([const { None }; N]),
+            result => result?.into_iter(),
+        };
+        Ok(probes.map(|probe| Some((probe, traces.next().filter(is_decoded_by_both)?))))
+    }
+
     /// Returns `false` unless `container` is a collection with several elements. Unlike a tuple or a struct with a required
-    /// field, a collection causes no further error if it is empty.
+    /// field, a collection causes no further error if it is empty. One with a minimum length keeps several elements.
     fn truncate_container(&mut self, fragment: &mut Fragment, container: &Container) -> CheckResult<bool> {
-        let [(first, _), .., (last, _)] = &container.elements[..] else { return Ok(false) };
-        let probes = [(first.start, 0), (first.end, 1)]
-            .map(|(start, count)| container.replace_content(&fragment.value, start..last.end, &[], count));
-        let [empty_traces, traces] = &self.trace_in_both_modules(&probes)?[..] else { return Ok(false) };
-        let mut pairs = empty_traces.iter().zip(&fragment.traces);
-        let adds_no_error = pairs.clone().all(|(empty, original)| {
-            let mut messages = original.messages.iter();
-            empty.is_decoded && empty.messages.iter().all(|message| messages.any(|other| other == message))
-        });
-        require_steps(self.budget, fragment.traces.iter().map(|trace| trace.messages.len()).sum())?;
-        if !(adds_no_error || container.elements.len() > MAX_FIELD_COUNT)
-            || traces.iter().any(|trace| !trace.is_decoded)
-        {
+        if container.elements.len() < 2 {
             return Ok(false);
         }
-        let has_no_errors = adds_no_error && pairs.all(|(empty, other)| empty.messages.len() == other.messages.len());
+        let adds_no_error = |(_, traces): &Truncation| {
+            traces.iter().zip(&fragment.traces).all(|(truncated, original)| {
+                let mut messages = original.messages.iter();
+                truncated.messages.iter().all(|message| messages.any(|other| other == message))
+            })
+        };
+        let error_count = count_errors(&fragment.traces);
+        require_steps(self.budget, error_count)?;
+        let [empty, mut truncation] = self.trace_truncations(&fragment.value, container, [0, 1])?;
+        let (empty, is_large) = (empty.filter(adds_no_error), container.elements.len() > MAX_FIELD_COUNT);
+        let mut kept_count = 1;
+        while is_large && truncation.is_none() && kept_count * 2 <= MAX_FIELD_COUNT {
+            kept_count *= 2;
+            require_steps(self.budget, error_count)?;
+            let [longer] = self.trace_truncations(&fragment.value, container, [kept_count])?;
+            truncation = longer.filter(adds_no_error);
+        }
+        let Some(truncation) = truncation.filter(|_| is_large || empty.is_some()) else { return Ok(false) };
+        let has_no_errors = empty.is_some_and(|(_, traces)| count_errors(&traces) == error_count);
         let (mut structures, mut elements) = (BTreeSet::new(), Vec::new());
         let single_element_head = [fragment.value[container.head.start] & MAJOR_TYPE_MASK | 1];
-        for (range, _) in &container.elements {
+        for (index, (range, _)) in container.elements.iter().enumerate() {
             let element = fragment.value.slice(range.clone());
-            if !has_no_errors
-                || structures.insert(self.hash_value(&[&single_element_head, &element[..]].concat(), &[])?)
-            {
-                elements.push(element);
-            }
+            let is_distinct = !has_no_errors
+                || structures.insert(self.hash_value(&[&single_element_head, &element[..]].concat(), &[])?);
+            elements.extend((is_distinct && index >= kept_count).then_some(element));
         }
-        fragment.removed_elements.push((container.head.start, elements.split_off(1)));
-        (fragment.value, fragment.traces) = (probes[1].clone(), traces.clone());
+        fragment.removed_elements.push((container.head.start, elements));
+        (fragment.value, fragment.traces) = truncation;
         Ok(true)
     }
 }

@@ -16,7 +16,7 @@ use super::{
 };
 
 /// Encoded items, each with its description in an error: a byte string that is not UTF-8, and for an enum that accepts
-/// that, a null within three levels of `Some`.
+/// that or has a custom error for it, a null within three levels of `Some`.
 const REJECTED_ITEMS: [(&[u8], &str); 2] =
     [(&[0x41, 0xff], ": a byte string,"), (&[0xd8, 122, 0xd8, 122, 0xd8, 122, 0xf6], ": null,")];
 /// The entry `false: null`. It fails each variant of a flattened enum, which gets only maps.
@@ -26,7 +26,10 @@ const REJECTED_ENTRY: (&[u8], &str) = (&[0xf4, 0xf6], ": a boolean,");
 pub(super) struct Selection {
     /// The error of each variant for a rejected item, and the final error of each enum.
     variant_errors: Vec<Rc<str>>,
+    /// The number of its errors, which includes those that a flattened `Option` discards.
     index: usize,
+    /// Like `index`, but lower if a probe shows that only one earlier variant can match.
+    corrected_index: usize,
 }
 
 /// Returns the name of the variant of `error`, or the expected type if it is a newtype variant.
@@ -43,7 +46,13 @@ fn extract_name_without_width(error: &str) -> Option<&str> {
 impl Selection {
     /// Returns the names of both variants, unless `new` is this variant or replaces it.
     pub fn describe_change(&self, new: &Self) -> Option<[String; 2]> {
-        let (old_error, new_error) = (&self.variant_errors[self.index], &new.variant_errors[new.index]);
+        // The correction may succeed in only one module, so it cannot show a change by itself.
+        self.compare_variants(new, (self.index, new.index))?;
+        self.compare_variants(new, (self.corrected_index, new.corrected_index))
+    }
+
+    fn compare_variants(&self, new: &Self, indices: (usize, usize)) -> Option<[String; 2]> {
+        let (old_error, new_error) = (&self.variant_errors[indices.0], &new.variant_errors[indices.1]);
         let names @ [old_name, new_name] = [extract_name(old_error)?, extract_name(new_error)?];
         // Variants with one name correspond in their order.
         for extract in [extract_name_without_width, extract_name] {
@@ -51,7 +60,7 @@ impl Selection {
                 Vec::from_iter((0..errors.len()).filter(|index| extract(&errors[*index]) == extract(old_error)))
             });
             if old_indices.len() == new_indices.len() {
-                let is_same = old_indices.into_iter().zip(new_indices).any(|pair| pair == (self.index, new.index));
+                let is_same = old_indices.into_iter().zip(new_indices).any(|pair| pair == indices);
                 return (!is_same).then(|| names.map(String::from));
             }
         }
@@ -91,6 +100,8 @@ struct EnumDecoding {
     variant_errors: Vec<Rc<str>>,
     /// Its errors within the trace.
     span: Range<usize>,
+    /// The trace of its probe from `variant_errors` on.
+    probe_errors: Vec<Rc<str>>,
 }
 
 struct SelectionSearch<'a, 'c> {
@@ -100,8 +111,8 @@ struct SelectionSearch<'a, 'c> {
     /// The trace of `value`.
     messages: &'a [Rc<str>],
     range: &'a Range<usize>,
-    /// The [`Selection::variant_errors`] of each enum around the current item.
-    enclosing_enums: Vec<Vec<Rc<str>>>,
+    /// The enums around the current item, outermost first.
+    enclosing_enums: Vec<EnumDecoding>,
     selections: BTreeMap<usize, Selection>,
 }
 
@@ -113,10 +124,11 @@ impl SelectionSearch<'_, '_> {
             return Ok(Vec::new());
         }
         let container = Container::parse_item(self.value, start, self.comparison.budget)?;
-        let Some(EnumDecoding { variant_errors, mut span }) = self.probe_item(position, container.as_ref())? else {
+        let Some(decoding) = self.probe_item(position, container.as_ref())? else {
             return self.visit_children(position, container.as_ref());
         };
-        self.enclosing_enums.push(variant_errors.clone());
+        let (variant_errors, mut span) = (decoding.variant_errors.clone(), decoding.span.clone());
+        self.enclosing_enums.push(decoding);
         let mut spans = self.visit_children(position, container.as_ref())?;
         self.enclosing_enums.pop();
         let inner_spans = Vec::from_iter(spans.extract_if(.., |inner| span.contains(&inner.start)));
@@ -124,10 +136,41 @@ impl SelectionSearch<'_, '_> {
         match own_indices.get(variant_errors.len() - 1) {
             // No variant matches, and the final error is that of a variant of an enclosing enum.
             Some(index) => span.end = *index,
-            None => _ = self.selections.insert(start, Selection { variant_errors, index: own_indices.len() }),
+            None => {
+                let index = own_indices.len();
+                let mut selection = Selection { variant_errors, index, corrected_index: index };
+                if let Some(container) = &container
+                    && own_indices.iter().any(|index| is_missing_field(&self.messages[*index]))
+                {
+                    self.correct_index(&mut selection, container, span.start)?;
+                }
+                self.selections.insert(start, selection);
+            }
         }
         spans.extend((!span.is_empty()).then_some(span));
         Ok(spans)
+    }
+
+    /// Probes the first field of `container`. If each variant then has one error, those that miss a field are not selected.
+    fn correct_index(
+        &mut self,
+        selection: &mut Selection,
+        container: &Container,
+        span_start: usize,
+    ) -> CheckResult<()> {
+        let Some((element, key_end)) = container.elements.first() else { return Ok(()) };
+        let (start, trace) =
+            self.trace_probe(replace_range(self.value, &(*key_end..element.end), REJECTED_ITEMS[0].0))?;
+        let Some(common_errors) = self.messages.get(span_start..start) else { return Ok(()) };
+        let errors = [common_errors, &trace.messages].concat();
+        let final_index = errors.iter().position(|error| Some(error) == selection.variant_errors.last());
+        if final_index == Some(selection.variant_errors.len() - 1)
+            && let [index] =
+                Vec::from_iter((0..=selection.index).filter(|index| !is_missing_field(&errors[*index])))[..]
+        {
+            selection.corrected_index = index;
+        }
+        Ok(())
     }
 
     fn visit_children(&mut self, position: &Position, container: Option<&Container>) -> CheckResult<Vec<Range<usize>>> {
@@ -173,9 +216,10 @@ impl SelectionSearch<'_, '_> {
         for (item, description) in REJECTED_ITEMS {
             let (start, trace) = self.trace_probe(replace_range(self.value, &position.range, item))?;
             if let Some(variant_errors) = self.parse_variant_errors(&trace.messages, description)? {
-                return Ok(Some(EnumDecoding { variant_errors, span: start..self.find_span_end(position, item)? }));
+                let span = start..self.find_span_end(position, item)?;
+                return Ok(Some(EnumDecoding { variant_errors, span, probe_errors: trace.messages }));
             }
-            if !trace.is_decoded {
+            if !trace.is_decoded && !trace.messages.iter().any(|message| message.is_empty()) {
                 break;
             }
         }
@@ -184,26 +228,46 @@ impl SelectionSearch<'_, '_> {
         let probe = map.replace_content(self.value, map.head.end..map.head.end, entry, map.elements.len() + 1);
         let (start, trace) = self.trace_probe(probe)?;
         let Some(variant_errors) = self.parse_variant_errors(&trace.messages, description)? else { return Ok(None) };
-        Ok(Some(EnumDecoding { variant_errors, span: start..self.find_span_end(position, REJECTED_ITEMS[0].0)? }))
+        let span = start..self.find_span_end(position, REJECTED_ITEMS[0].0)?;
+        Ok(Some(EnumDecoding { variant_errors, span, probe_errors: trace.messages }))
     }
 
     /// Returns the first of `messages` that an enum creates for a rejected item with `description`. The variants of an
     /// enclosing enum create such errors too, if several of them read the item.
     fn parse_variant_errors(&mut self, messages: &[Rc<str>], description: &str) -> CheckResult<Option<Vec<Rc<str>>>> {
-        require_steps(self.comparison.budget, self.enclosing_enums.iter().map(Vec::len).sum())?;
-        if let Some(recursive) = self.enclosing_enums.iter().find(|errors| messages.starts_with(errors)) {
+        let mut enclosing_errors = self.enclosing_enums.iter().map(|outer| &outer.variant_errors);
+        require_steps(self.comparison.budget, enclosing_errors.clone().map(Vec::len).sum())?;
+        if let Some(recursive) = enclosing_errors.find(|errors| messages.starts_with(errors)) {
             return Ok(Some(recursive.clone()));
         }
-        let (mut seen_errors, mut length) = (BTreeSet::from_iter(self.enclosing_enums.iter().flatten()), 0);
+        let (mut seen_errors, mut length) = (BTreeSet::new(), 0);
         for (index, message) in messages.iter().enumerate().filter(|(_, message)| !message.contains(description)) {
             // A trace omits the text of `#[serde(expecting)]`.
             let is_final = (index > 0 && message.starts_with(NO_VARIANT_PREFIX)) || (index > 1 && message.is_empty());
-            if !is_final || !seen_errors.insert(message) {
+            if !is_final || !seen_errors.insert(message) || self.is_enclosing_error(messages, index)? {
                 break;
             }
             length = index + 1;
         }
         Ok((length > 0).then(|| messages[..length].into()))
+    }
+
+    /// Returns whether the final error `messages[index]` is that of an enclosing enum, and not of an item whose enum has the
+    /// same name.
+    fn is_enclosing_error(&mut self, messages: &[Rc<str>], index: usize) -> CheckResult<bool> {
+        let (errors, final_error) = (&messages[..=index], &messages[index]);
+        let outer = self.enclosing_enums.iter().rfind(|outer| outer.variant_errors.contains(final_error));
+        let Some(EnumDecoding { variant_errors, probe_errors, .. }) = outer else { return Ok(false) };
+        require_steps(
+            self.comparison.budget,
+            variant_errors.len() * errors.len() + probe_errors.len() + messages.len(),
+        )?;
+        // The item has the type of a newtype variant, as in `One(T) | Many(Vec<T>)`.
+        let is_variant_type =
+            variant_errors[..variant_errors.len() - 1].windows(errors.len()).any(|other| other == errors);
+        // A generic enum within itself fails once more than the outer one alone.
+        let count_failures = |trace: &[Rc<str>]| trace.iter().filter(|message| *message == final_error).count();
+        Ok(index < 2 || !(is_variant_type || count_failures(messages) > count_failures(probe_errors)))
     }
 
     /// Returns the index in the trace at which the first decoding of the item ends.
@@ -221,6 +285,10 @@ impl SelectionSearch<'_, '_> {
         }
         Ok(index)
     }
+}
+
+fn is_missing_field(message: &str) -> bool {
+    message.starts_with("missing field")
 }
 
 /// Returns whether `message` is about an inserted element or entry, and not about its container.

@@ -21,7 +21,9 @@ fn find_change<Old: DeserializeOwned, New: DeserializeOwned>(value: &Value) -> (
     let mut trace_values = |module_index: usize, values: &[Bytes], _: &mut Budget| {
         decoded_bytes += values.iter().map(Bytes::len).sum::<usize>();
         let decode = [cbor::decode_once::<Old>, cbor::decode_once::<New>][module_index];
-        Ok(parse_traces(cbor::trace_errors(values.iter().map(|value| &value[..]), decode), values.len()).unwrap())
+        let inputs = Vec::from_iter(values.iter().map(|value| &value[..]));
+        let reply = std::panic::catch_unwind(|| cbor::trace_errors(inputs.into_iter(), decode));
+        Ok(parse_traces(reply.map_err(|_| Interruption::QueryFailure)?, values.len()).unwrap())
     };
     let (values, budget) = ([cbor::encode(value).into()], &mut VariantBudget::new(1 << 40));
     match VariantSearch::default().compare_values(&mut trace_values, &values, budget) {
@@ -221,4 +223,199 @@ fn decoded_bytes_are_proportional_to_the_size_of_a_list() {
     let (change, decoded_bytes) = find_change::<Vec<Vec<Entry<u32, u32>>>, Vec<Vec<WithBonus<u8>>>>(&lists);
     assert_eq!(change, None);
     assert!(decoded_bytes < 6 * cbor::encode(&lists).len(), "{decoded_bytes}");
+}
+
+/// A list whose conversion fails with fewer than three elements, or panics if `PANICS`.
+#[derive(Debug, Deserialize)]
+#[serde(try_from = "Vec<T>")]
+struct ValidatedList<T, const PANICS: bool>(Vec<T>);
+
+impl<T, const PANICS: bool> TryFrom<Vec<T>> for ValidatedList<T, PANICS> {
+    type Error = &'static str;
+
+    fn try_from(elements: Vec<T>) -> Result<Self, Self::Error> {
+        assert!(!PANICS || elements.len() >= 3);
+        (elements.len() >= 3).then_some(Self(elements)).ok_or("fewer than 3 elements")
+    }
+}
+
+/// Returns `length` refunds, with a deposit in place of the one at `deposit_index`.
+fn build_entries(length: usize, deposit_index: usize) -> Value {
+    let build_entry =
+        |index| if index == deposit_index { json!({"amount": 1}) } else { json!({"amount": 1, "order": 1}) };
+    (0..length).map(build_entry).collect()
+}
+
+fn check_validated_lists<const PANICS: bool>() {
+    type List<O, const PANICS: bool> = ValidatedList<Entry<u32, O>, PANICS>;
+    let lists = Vec::from_iter((0..=40).flat_map(|index| [build_entries(3, index), build_entries(40, index)]));
+    assert_eq!(count_changes::<List<u32, PANICS>, ValidatedList<WithBonus<u8>, PANICS>>(&lists), 0);
+    assert_eq!(count_changes::<List<u32, PANICS>, List<Option<u32>, PANICS>>(&lists), 43);
+    let list = build_entries(300, 200);
+    let (change, decoded_bytes) = find_change::<List<u32, PANICS>, ValidatedList<WithBonus<u8>, PANICS>>(&list);
+    assert_eq!(change, None);
+    assert!(decoded_bytes < 20 * cbor::encode(&list).len(), "{decoded_bytes}");
+}
+
+#[test]
+fn list_with_a_minimum_length_is_compared_in_linear_time() {
+    check_validated_lists::<false>();
+}
+
+#[test]
+fn panic_on_a_truncated_list_is_no_change() {
+    check_validated_lists::<true>();
+}
+
+define_enums! {
+    OneOrMany<T> { One(T), Many(Vec<T>) }
+    FlagOrMany<T> { Flag(bool), One(T), Many(Vec<T>) }
+    Either<L, R> { Left(L), Right(R) }
+}
+
+#[derive(Debug, Deserialize)]
+struct Line<T> {
+    entry: T,
+}
+
+#[test]
+fn change_of_an_enum_that_two_variants_contain_is_found_exactly() {
+    let items = [json!({"amount": 1}), json!({"amount": 1, "order": 1}), build_entries(2, 1), build_entries(2, 2)];
+    type Original = Entry<u32, u32>;
+    assert_eq!(count_nested_changes::<OneOrMany<Original>, OneOrMany<Entry<u32, Option<u32>>>>(&items), 2);
+    assert_eq!(count_nested_changes::<FlagOrMany<Original>, FlagOrMany<WithoutOrder<u32>>>(&items), 2);
+    assert_eq!(count_nested_changes::<OneOrMany<Original>, FlagOrMany<WithBonus<u8>>>(&items), 0);
+    assert_eq!(count_nested_changes::<FlagOrMany<Original>, OneOrMany<WithNote<u64, u64>>>(&items), 0);
+}
+
+#[test]
+fn change_of_a_generic_enum_within_itself_is_found_exactly() {
+    #[derive(Debug, Deserialize)]
+    struct Refund<O> {
+        amount: u32,
+        order: O,
+    }
+    #[derive(Debug, Deserialize)]
+    struct Deposit {
+        amount: u32,
+    }
+    type Last<O> = Either<String, Line<Either<Refund<O>, Deposit>>>;
+    type First<O> = Either<Line<Either<Refund<O>, Deposit>>, String>;
+    let items = [json!("a"), json!({"entry": {"amount": 1}}), json!({"entry": {"amount": 1, "order": 1}})];
+    assert_eq!(count_nested_changes::<Last<u32>, Last<Option<u32>>>(&items), 1);
+    assert_eq!(count_nested_changes::<First<u32>, First<Option<u32>>>(&items), 1);
+    assert_eq!(count_nested_changes::<Last<u32>, First<u64>>(&items), 0);
+}
+
+#[test]
+fn new_generic_enum_within_itself_is_no_change() {
+    let items = [json!({"entry": ["a"]}), json!([{"entry": ["a", "b"]}, {"entry": []}])];
+    assert_eq!(count_nested_changes::<OneOrMany<Line<Vec<String>>>, OneOrMany<Line<OneOrMany<String>>>>(&items), 0);
+}
+
+/// A text whose decoder rejects a byte string with a custom error, like that of a UUID.
+#[derive(Debug)]
+struct Identifier;
+
+impl<'de> Deserialize<'de> for Identifier {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_str(Self)
+    }
+}
+
+impl serde::de::Visitor<'_> for Identifier {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("an identifier")
+    }
+
+    fn visit_str<E>(self, _: &str) -> Result<Self, E> {
+        Ok(self)
+    }
+
+    fn visit_bytes<E: serde::de::Error>(self, _: &[u8]) -> Result<Self, E> {
+        Err(E::custom("an identifier has 16 bytes"))
+    }
+}
+
+#[derive(Debug, Deserialize)]
+struct Card<N> {
+    number: N,
+    #[serde(flatten)]
+    audit: Option<Line<u8>>,
+}
+
+define_enums! {
+    Payment<C> { Deposit(C), Refund { amount: u32 } }
+    PaymentWithBonus<C> { Deposit(C), Bonus { code: u8 }, Refund { amount: u32 } }
+    Owner<S> { Text(Identifier), Small(S), Large(u64) }
+}
+
+#[test]
+fn change_of_an_enum_with_a_custom_error_is_found_exactly() {
+    assert_eq!(count_nested_changes::<Owner<u8>, Owner<u16>>(&[json!("a"), json!(1), json!(300)]), 1);
+    let items = [json!({"entry": 1}), json!({"entry": "a"}), json!({"amount": 1})];
+    assert_eq!(count_nested_changes::<Payment<Line<Owner<u8>>>, PaymentWithBonus<Line<Owner<u8>>>>(&items), 0);
+}
+
+#[test]
+fn error_of_a_flattened_option_does_not_count_as_a_variant() {
+    let items = [json!({"number": 1}), json!({"number": 1, "entry": 1}), json!({"amount": 1})];
+    assert_eq!(count_nested_changes::<Payment<Card<u32>>, PaymentWithBonus<Card<u32>>>(&items), 0);
+    assert_eq!(count_changes::<Payment<Card<u32>>, Payment<Line<Option<u8>>>>(&items[2..]), 1);
+}
+
+/// See journal/bug-unions-2-inner-error-counts-as-variant.md.
+#[test]
+#[should_panic(expected = r#"Found(["Refund", "Bonus"])"#)]
+fn error_of_a_flattened_option_after_an_untagged_field_does_not_count_as_a_variant() {
+    type Content = Card<Number<u8, u32>>;
+    count_changes::<Payment<Content>, PaymentWithBonus<Content>>(&[json!({"number": 1})]);
+}
+
+/// See journal/bug-unions-4-nested-enum-changes-variant.md.
+#[test]
+#[should_panic(expected = r#"None for [["Small"], ["Bonus"]]"#)]
+fn change_to_a_new_list_variant_is_found() {
+    count_changes::<OneOrMany<Number<u8, u32>>, OneOrMany<Reordered>>(&[json!([1])]);
+}
+
+/// See journal/bug-unions-1-reused-struct-name-refused.md.
+#[test]
+#[should_panic(expected = r#"Found(["struct Config", "struct ConfigV1"])"#)]
+fn new_variant_with_the_struct_name_of_an_old_one_is_no_change() {
+    mod old {
+        #[derive(Debug, serde::Deserialize)]
+        pub struct Config {
+            url: String,
+        }
+    }
+    #[derive(Debug, Deserialize)]
+    struct ConfigV1 {
+        url: String,
+    }
+    #[derive(Debug, Deserialize)]
+    struct Config {
+        urls: Vec<String>,
+    }
+    define_enums! {
+        Old { Text(String), V1(old::Config) }
+        New { Text(String), V1(ConfigV1), V2(Config) }
+    }
+    count_changes::<Old, New>(&[json!({"url": "a"})]);
+}
+
+/// See journal/bug-unions-5-optional-fields-exhaust-variant-check.md.
+#[test]
+#[should_panic(expected = "each combination of nulls is probed")]
+fn decoded_bytes_do_not_depend_on_the_optional_fields_beside_an_enum() {
+    let build_line = |mask: u8| -> Value {
+        let fields = (0..8).map(|bit| (format!("field_{bit}"), json!((mask >> bit & 1 == 1).then_some(1))));
+        fields.chain([("entry".into(), json!("a"))]).collect()
+    };
+    let lines = Value::from_iter((0..=255).map(build_line));
+    let (change, decoded_bytes) = find_change::<Vec<Line<Number<u8, u32>>>, Vec<Line<Reordered>>>(&lines);
+    assert_eq!(change, None);
+    assert!(decoded_bytes < 6 * cbor::encode(&lines).len(), "each combination of nulls is probed");
 }
