@@ -199,6 +199,9 @@ impl MisreadCheck {
     }
 }
 
+/// The number of distinct keys for which one [`LossCounter`] probes whether they are converted.
+const MAX_PROBED_KEY_COUNT: usize = 16;
+
 /// Compares values with what one type reads of them.
 struct LossCounter<'a> {
     reencode: Reencode,
@@ -207,6 +210,9 @@ struct LossCounter<'a> {
     value: &'a [u8],
     /// The results of [`Self::is_alias`], by the hash of the depth and both keys.
     aliases: Vec<(u64, bool)>,
+    /// The results of [`Self::is_converted_key`], by the hash of the depth and the key. It is `None` for a round
+    /// trip, whose keys are already converted.
+    converted_keys: Option<Vec<(u64, bool)>>,
     /// With the [`NameTree::map_contexts`] of the value, a skipped field counts if its absence selects a fallback.
     map_contexts: Option<&'a [(usize, u64)]>,
     /// The results of [`Self::has_fallback_entry`], by the hash of the keys and the removed keys, and by the type context.
@@ -215,12 +221,21 @@ struct LossCounter<'a> {
 
 impl<'a> LossCounter<'a> {
     fn new(reencode: Reencode, metric: LossMetric) -> Self {
-        Self { reencode, metric, value: &[], aliases: Vec::new(), map_contexts: None, fallbacks: Vec::new() }
+        Self {
+            reencode,
+            metric,
+            value: &[],
+            aliases: Vec::new(),
+            converted_keys: None,
+            map_contexts: None,
+            fallbacks: Vec::new(),
+        }
     }
 
     #[inline(never)]
     fn measure_loss(&mut self, value: &'a [u8]) -> u32 {
         self.value = value;
+        self.converted_keys.get_or_insert_default();
         (self.reencode)(value).map_or(UNDECODABLE_VALUE, |read| self.count_lost_parts(value, &read, 0))
     }
 
@@ -300,7 +315,35 @@ impl<'a> LossCounter<'a> {
         if self.metric != LossMetric::Misread || added.iter().any(Option::is_some) || !removed.iter().all(is_field) {
             return add_losses(count, removed.len() as u32);
         }
-        count + u32::from(!removed.is_empty() && self.has_fallback_entry(map, stored, &removed))
+        let Some(first_removed) = removed.first() else { return count };
+        count
+            + u32::from(
+                self.has_fallback_entry(map, stored, &removed) || self.is_converted_key(map, first_removed, depth),
+            )
+    }
+
+    /// Returns whether `entry`, if it is the only one of `map`, is written under another key. An unknown field has no effect.
+    fn is_converted_key(&mut self, map: &[u8], entry: &Entry, depth: u64) -> bool {
+        let Some(results) = &self.converted_keys else { return false };
+        let hash = hash_bytes(depth, entry[0]);
+        if let Some((_, is_converted)) = results.iter().find(|known| known.0 == hash) {
+            return *is_converted;
+        }
+        if results.len() >= MAX_PROBED_KEY_COUNT {
+            return false;
+        }
+        let mut value = Vec::new();
+        let offset = copy_pruned_item(self.value, map, &mut value);
+        let counter = LossCounter { value: &value, ..LossCounter::new(self.reencode, self.metric) };
+        let reencode_map = |items: &[&[u8]]| counter.reencode_edited(&value[offset..][..map.len()], &[], items);
+        let is_converted = reencode_map(&[]).is_ok_and(|empty| {
+            reencode_map(entry).is_ok_and(|single| {
+                single.len() > empty.len()
+                    && count_occurrences(&single, entry[0]) == count_occurrences(&empty, entry[0])
+            })
+        });
+        self.converted_keys.get_or_insert_default().push((hash, is_converted));
+        is_converted
     }
 
     /// Returns whether the absence of one of `removed` from `map`, which has `entries`, selects a fallback.
@@ -549,6 +592,30 @@ mod tests {
     fn shows_rename(codec: Codec, value: &[u8], read: &[u8]) -> bool {
         let [_, names] = codec.describe_round_trip(value).unwrap();
         MisreadCheck { codec, fallbacks: Vec::new() }.is_misread(value, read, &names)
+    }
+
+    #[test]
+    fn merged_text_keys_of_an_opaque_type_are_misread() {
+        #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        #[serde(from = "String")]
+        struct Code(String);
+        impl From<String> for Code {
+            fn from(text: String) -> Self {
+                Self(text.to_ascii_lowercase())
+            }
+        }
+        #[derive(Serialize, Deserialize)]
+        #[serde(tag = "type")]
+        enum Wallet {
+            Open { amounts: BTreeMap<Code, u8> },
+        }
+        for mask in 0..16 {
+            let amounts = ["a", "A", "b", "B"].into_iter().zip(0..).filter(|(_, bit)| mask >> bit & 1 == 1);
+            let wallet = serde_json::json!([{"type": "Open", "amounts": BTreeMap::from_iter(amounts), "unknown": 1}]);
+            let loss =
+                LossCounter::new(reencode_stored::<Vec<Wallet>>, LossMetric::Misread).measure_loss(&encode(&wallet));
+            assert_eq!(loss > 0, mask & 0b1010 != 0, "{wallet}");
+        }
     }
 
     #[test]
