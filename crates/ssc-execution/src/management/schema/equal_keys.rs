@@ -39,18 +39,36 @@ pub struct SetSample<'a> {
 impl SetSample<'_> {
     /// Returns `value` with one and with two copies of the element as the set. They get a longer head than any encoder
     /// writes, because the SDK of version 2 counts no element as lost whose bytes occur in its round trip.
-    pub fn build_probes(&self, value: &[u8]) -> [Bytes; 2] {
-        let (major_type, information) = (self.element[0] & 0xe0, self.element[0] & 31);
-        let head = match information {
-            ..24 => vec![major_type | 24, information],
-            24..27 => [vec![self.element[0] + 1], vec![0; 1 << (information - 24)]].concat(),
-            _ => vec![self.element[0]],
-        };
-        [1, 2].map(|count: u8| {
-            let elements = [&head, &self.element[1..]].concat().repeat(count.into());
+    /// The third probe has one copy whose first integer or string also has such a head, which that SDK counts as lost.
+    pub fn build_probes(&self, value: &[u8]) -> Option<[Bytes; 3]> {
+        let element = widen_head(self.element, 0);
+        let mut decoder = Decoder::new(&element);
+        loop {
+            match *element.get(decoder.position())? {
+                byte @ ..0x80 if byte & 31 < 27 => break,
+                0x80..0xa0 => decoder.array().map(drop),
+                0xa0..0xc0 => decoder.map().map(drop),
+                _ => decoder.skip(),
+            }
+            .ok()?;
+        }
+        let lossy_element = widen_head(&element, decoder.position());
+        Some([(&element, 1u8), (&element, 2), (&lossy_element, 1)].map(|(element, count)| {
+            let elements = element.repeat(count.into());
             [&value[..self.range.start], &[0x80 | count], &elements, &value[self.range.end..]].concat().into()
-        })
+        }))
     }
+}
+
+/// Returns `item` with the next longer form of the head at `offset`, if it has one.
+fn widen_head(item: &[u8], offset: usize) -> Vec<u8> {
+    let (major_type, information) = (item[offset] & 0xe0, item[offset] & 31);
+    let head = match information {
+        ..24 => vec![major_type | 24, information],
+        24..27 => [vec![item[offset] + 1], vec![0; 1 << (information - 24)]].concat(),
+        _ => vec![item[offset]],
+    };
+    [&item[..offset], &head, &item[offset + 1..]].concat()
 }
 
 pub struct EqualKeySearch {

@@ -507,13 +507,15 @@ impl<'a> FieldCheck<'a> {
         }
         context.charge_fuel(value.len() as u64 * SCHEMA_STEP_FUEL);
         let start_fuel = context.output.statistics.fuel_used;
-        for probe in sample.build_probes(value) {
+        for probe in sample.build_probes(value).into_iter().flatten() {
             losses.extend(
                 measure_losses(context, name, old_id, prefix, &[probe], LossMetric::Lost, None)?.unwrap_or_default(),
             );
         }
         budget.take_fuel(context.output.statistics.fuel_used - start_fuel);
-        Ok(matches!(losses[..], [single, double] if single.max(double) < DROPPED_DUPLICATES && double != single + 1))
+        let [single, double, lossy] = losses[..] else { return Ok(false) };
+        // Under an alias, the whole field counts as lost, so all probes have one result.
+        Ok(single.max(double) < DROPPED_DUPLICATES && double != single + 1 && (lossy != single || double != single))
     }
 
     /// Returns the first result of `find_cause` for a stored value.

@@ -109,8 +109,14 @@ fn elements_are_equal_whatever_the_order_of_their_sets() {
 
 #[test]
 fn module_compares_the_compound_elements_of_a_former_list() {
-    let value = [(1, 2), (1, 3)];
-    assert_decoded::<BTreeSet<(u8, u8)>>(value, "(i32.const 0)", true);
-    assert_decoded::<BTreeSet<(u8, u8)>>(&value[..1], "(i32.const 0)", false);
+    // Only the probe with a wider integer has a size of another parity.
+    let (value, list_loss) = ([(1, 2), (1, 3)], "(i32.and (local.get $bytes) (i32.const 1))");
+    assert_decoded::<BTreeSet<(u8, u8)>>(value, list_loss, true);
+    assert_decoded::<BTreeSet<(u8, u8)>>(&value[..1], list_loss, false);
     assert_decoded::<BTreeSet<(u8, u8)>>(value, &build_set_loss(&value[0]), false);
+}
+
+#[test]
+fn set_under_an_alias_is_no_former_list() {
+    assert_decoded::<BTreeSet<(u8, u8)>>([(1, 2), (1, 3)], "(i32.const 1)", false);
 }
