@@ -1,0 +1,25 @@
+"""A limit in `Serialize` must not abort an invocation that decodes all elements. The control lacks the unrelated map."""
+
+import sys
+
+sys.dont_write_bytecode = True
+from harness import Context, run_case
+
+SERVICE = "dev/account"
+
+
+def find_fault(context: Context) -> str | None:
+    v1, v2 = context.build_versions("history_limit", 2)
+    context.start_cluster()
+    context.deploy_module(SERVICE, v1).require_success()
+    context.run_update(SERVICE, "put_value").require_success()
+    finish_update = context.start_suspended_update(v1, SERVICE, "settle_total")
+    context.deploy_module(SERVICE, v2).require_success()
+    context.run_update(SERVICE, "put_value").require_success()
+    result = finish_update()
+    if result.is_refused() or result.get_reply() != 8:
+        return f"settle_total ended with {result}, expected 8"
+    return None
+
+
+run_case(find_fault)
