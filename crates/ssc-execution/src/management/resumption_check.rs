@@ -87,7 +87,7 @@ fn find_lost_effect(
     let mut timers = effects.timers.iter_new_timers().peekable();
     if timers.peek().is_some() {
         let mut comparison = MethodComparison::new(context, name, module_id, deployed_id)?;
-        comparison.compares_variants = false;
+        comparison.is_upgrade = false;
         // Without a round trip in the earlier module, a conversion may be one that this module performs too.
         let has_round_trip = find_method(context, module_id, CHECK_ARGUMENT_METHOD)?.is_some();
         for timer in timers {

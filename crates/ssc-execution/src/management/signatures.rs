@@ -267,8 +267,8 @@ pub struct MethodComparison<'a> {
     new_types: BTreeMap<MethodName, Vec<FieldSchema>>,
     /// The results of [`list_alias_changes`] for the compared methods.
     alias_changes: BTreeMap<MethodName, Vec<usize>>,
-    /// Whether untagged variants are compared. That can object falsely, so it must not abort an invocation.
-    pub compares_variants: bool,
+    /// Only an upgrade compares untagged variants and entry counts. That can object falsely, so it must not abort an invocation.
+    pub is_upgrade: bool,
     /// By method and parameter index.
     variant_searches: BTreeMap<(MethodName, u8), VariantSearch>,
     /// The unused part of [`TYPE_FUEL`].
@@ -285,7 +285,7 @@ impl<'a> MethodComparison<'a> {
             changed_types: BTreeMap::new(),
             new_types: BTreeMap::new(),
             alias_changes: BTreeMap::new(),
-            compares_variants: true,
+            is_upgrade: true,
             variant_searches: BTreeMap::new(),
             remaining_fuel: TYPE_FUEL,
         })
@@ -422,14 +422,14 @@ impl<'a> MethodComparison<'a> {
             fuel_limit: context.limits.max_transaction_fuel.saturating_mul(PROBE_FUEL_FACTOR),
         };
         let has_keys = types.iter().any(|format| has_map(format) || !format.set_nodes.is_empty());
-        if (has_keys && has_dropped_entries(context, &query, types.iter(), &values)?)
+        if (self.is_upgrade && has_keys && has_dropped_entries(context, &query, types.iter(), &values)?)
             || (change != TypeChange::Compatible && has_reused_alias(context, &query, &values)?)
         {
             return Ok(Some(ARGUMENT_CONVERTED));
         }
         let budget = &mut VariantBudget::new(VARIANT_SEARCH_FUEL);
         for ((format, value), index) in types.iter().zip(values.chunks(1)).zip(0..=u8::MAX) {
-            if self.compares_variants && format.nodes.contains(&Node::Any) {
+            if self.is_upgrade && format.nodes.contains(&Node::Any) {
                 let search = self.variant_searches.entry((method.clone(), index)).or_default();
                 match search.find_change(context, &query, index, value, budget)? {
                     Some(VariantChange::Found(_)) => return Ok(Some(ARGUMENT_CONVERTED)),

@@ -81,6 +81,8 @@ struct FieldCheck<'a> {
     is_log: bool,
     /// The fuel of the block at which each query ends. Without it, each has [`DECODING_FUEL`].
     max_fuel: Option<u64>,
+    /// Whether an objection refuses an upgrade. Otherwise it aborts a resumed transaction.
+    is_upgrade: bool,
     metric: LossMetric,
     named_fields: NamedFieldSearch,
     defaults: DefaultSearch,
@@ -296,7 +298,7 @@ pub(in crate::management) fn find_unsafe_access(
         let Some(reader) = entries.peek().and_then(|_| decode_format(format)) else { continue };
         context.charge_fuel(format.schema.len() as u64 * SCHEMA_STEP_FUEL);
         let check = FieldCheck::new(name, module_ids, &format.prefix, &reader);
-        let mut check = FieldCheck { max_fuel: is_strict.then_some(max_fuel), ..check };
+        let mut check = FieldCheck { max_fuel: is_strict.then_some(max_fuel), is_upgrade: false, ..check };
         let values =
             Vec::from_iter(entries.filter(|(key, _)| !check.is_log || *key != prefix).map(|(_, value)| value.clone()));
         let describe_cause = |cause: &str| {
@@ -439,6 +441,7 @@ impl<'a> FieldCheck<'a> {
             equal_keys: EqualKeySearch::new(reader),
             is_log,
             max_fuel: None,
+            is_upgrade: true,
             metric,
             named_fields,
             defaults,
@@ -912,7 +915,9 @@ impl<'a> FieldCheck<'a> {
             Err(error) => *error == QueryError::OutOfFuel,
         };
         let (query, formats) = (self.build_round_trip_query(context), std::iter::repeat(&self.format));
+        // A lossless conversion can shrink a map too, which must not abort an invocation.
         if may_merge_entries
+            && self.is_upgrade
             && !is_opaque
             && has_map(&self.format)
             && has_dropped_entries(context, &query, formats, values)?

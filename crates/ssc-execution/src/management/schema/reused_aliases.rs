@@ -20,7 +20,9 @@ use crate::management::CommandResult;
 /// No field or variant is assumed to have a name that ends with this character.
 const UNKNOWN_NAME_SUFFIX: u8 = 0x7f;
 /// The maximum number of candidates of one value.
-const MAX_CANDIDATE_COUNT: usize = 16;
+const MAX_CANDIDATE_COUNT: usize = 32;
+/// How many of them may pair the names of different list elements.
+const MAX_UNORDERED_CANDIDATE_COUNT: usize = 16;
 
 /// [`RoundTripQuery::reencode_values`] for a module index and values.
 type Reencode<'a> = dyn FnMut(usize, &[Bytes]) -> CommandResult<Option<Vec<Bytes>>> + 'a;
@@ -37,10 +39,12 @@ struct Encodings<'a> {
 }
 
 /// A text of a value, and the text with which the old module may replace it.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 struct Candidate<'a> {
     name: &'a [u8],
     replacement: &'a [u8],
+    /// Whether the new module writes both as fields of one struct.
+    has_both_fields: bool,
 }
 
 /// The search through one value.
@@ -63,11 +67,15 @@ fn are_equivalent(left: &[u8], right: &[u8]) -> bool {
 
 impl<'a> NameSearch<'a, '_> {
     fn add_candidate(&mut self, name: &'a [u8], replacement: &'a [u8]) {
-        let candidate = Candidate { name, replacement };
+        self.insert_candidate(Candidate { name, replacement, has_both_fields: false });
+    }
+
+    /// Equal texts at two positions are two candidates, because they may belong to different types.
+    fn insert_candidate(&mut self, candidate @ Candidate { name, replacement, .. }: Candidate<'a>) {
         if self.candidates.len() < MAX_CANDIDATE_COUNT
             && is_name(name)
             && is_name(replacement)
-            && !self.candidates.contains(&candidate)
+            && !self.candidates.iter().any(|other| std::ptr::eq(other.name, name) && other.replacement == replacement)
         {
             self.candidates.push(candidate);
         }
@@ -111,8 +119,12 @@ impl<'a> NameSearch<'a, '_> {
                     let (stored_names, old_names) =
                         (self.list_variant_names(stored.clone())?, self.list_variant_names(old.clone())?);
                     let replacements = Vec::from_iter(old_names.difference(&stored_names).take(MAX_CANDIDATE_COUNT));
-                    for name in stored_names.difference(&old_names).take(MAX_CANDIDATE_COUNT) {
-                        replacements.iter().for_each(|replacement| self.add_candidate(name, replacement));
+                    let names = stored_names.difference(&old_names);
+                    let pairs = names.flat_map(|name| replacements.iter().map(move |replacement| (name, replacement)));
+                    for (name, replacement) in
+                        pairs.take(MAX_UNORDERED_CANDIDATE_COUNT.saturating_sub(self.candidates.len()))
+                    {
+                        self.add_candidate(name, replacement);
                     }
                 }
                 for (((stored, old), new), rewritten) in stored.into_iter().zip(old).zip(new).zip(rewritten) {
@@ -153,7 +165,9 @@ impl<'a> NameSearch<'a, '_> {
                 let Some((new_key, rewritten)) = entry else { continue };
                 match new_map.get(new_key) {
                     Some(new) if self.are_equal(new, rewritten)? => {}
-                    Some(_) if *new_key != key && new_map.contains_key(key) => self.add_candidate(key, old_key),
+                    Some(_) if *new_key != key && new_map.contains_key(key) => {
+                        self.insert_candidate(Candidate { name: key, replacement: old_key, has_both_fields: true })
+                    }
                     Some(new) if stored != old => self.compare_items(Encodings { stored, old, new, rewritten })?,
                     _ if self.is_rewritten => self.add_candidate(key, old_key),
                     _ => {}
@@ -192,10 +206,14 @@ fn confirm_candidates(
     let Some(old) = run_probes(OLD_MODULE, &candidates, |texts| texts.replacement.into())? else { return Ok(true) };
     candidates.retain(|&(index, _)| are_equivalent(&old[index], &old_values[index]));
     let Some(new) = run_probes(NEW_MODULE, &candidates, |texts| texts.replacement.into())? else { return Ok(true) };
-    candidates.retain(|&(index, _)| !new[index].is_empty() && !are_equivalent(&new[index], &new_values[index]));
+    candidates.retain(|&(index, texts)| {
+        (texts.has_both_fields || !new[index].is_empty()) && !are_equivalent(&new[index], &new_values[index])
+    });
     // A module that lacks the replacement undoes the rename.
     let unknown = run_probes(NEW_MODULE, &candidates, |texts| build_unknown_name(texts.replacement))?;
-    candidates.retain(|&(index, _)| unknown.as_ref().is_none_or(|unknown| is_known_name(&new[index], &unknown[index])));
+    candidates.retain(|&(index, _)| {
+        new[index].is_empty() || unknown.as_ref().is_none_or(|unknown| is_known_name(&new[index], &unknown[index]))
+    });
     let unknown = run_probes(OLD_MODULE, &candidates, |texts| build_unknown_name(texts.name))?;
     Ok(candidates
         .iter()

@@ -231,3 +231,32 @@ fn keys_may_stay_equal_after_a_module_of_version_2_has_merged_them() {
         assert_eq!(outcome.contains("map keys that the module reads as equal"), !is_merged, "{outcome}");
     }
 }
+
+#[test]
+fn conversion_of_a_map_does_not_abort_a_resumed_write() {
+    let cluster = &mut start_transfers();
+    let value = cbor::encode(&json!({"Bonus": [1], "Promotion": [1]}));
+    let (length, data) = (value.len(), String::from_iter(value.iter().map(|byte| format!("\\{byte:02x}"))));
+    let text = format!(
+        r#"(module
+             (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+             (import "ssc" "sleep" (func $sleep (param i64) (result i32)))
+             (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
+             (import "ssc" "storage_put" (func $put (param i32 i32 i32 i32)))
+             (memory (export "memory") 1) (data (i32.const 4) "\f6pockets\00{data}")
+             (func (export "ssc_update_put")
+               (i32.store (i32.const 0) (call $sleep (i64.const 10000)))
+               (call $suspend (i32.const 0) (i32.const 1) (i32.const 0)))
+             (func (export "ssc_resume")
+               (call $put (i32.const 5) (i32.const 8) (i32.const 13) (i32.const {length}))
+               (call $reply (i32.const 4) (i32.const 1) (i32.const 0))))"#
+    );
+    let old_module = cluster.upload_module(wat::parse_str(text).unwrap().leak());
+    let new_module = upload_patched_module(cluster, TYPE_PATCH);
+    cluster.submit_delete(SERVICE);
+    cluster.force_deploy(SERVICE, old_module);
+    let suspended = cluster.submit_update(SERVICE, "put", ());
+    cluster.force_deploy(SERVICE, new_module);
+    cluster.time = cluster.time.add_ms(10_000);
+    cluster.wait_for_reply::<()>(suspended);
+}

@@ -99,3 +99,37 @@ fn rename_in_the_same_upgrade_does_not_hide_a_reused_alias() {
     assert!(is_alias_reused::<OriginalRecord<RenamedTier>, RenamedRecord<ReusedTier, u32>>(json!({"state": "Pro"})));
     assert!(!is_alias_reused::<OriginalRecord<RenamedTier>, RenamedRecord<RenamedTier, u32>>(json!({"state": "Pro"})));
 }
+
+#[test]
+fn required_field_may_not_reuse_an_alias() {
+    #[derive(Serialize, Deserialize)]
+    struct RequiredRecord {
+        state: u32,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct ReusedRecord {
+        state: u32,
+        status: Option<u32>,
+    }
+    assert!(is_alias_reused::<RenamedRecord<u32, u32>, ReusedRecord>(json!({"state": 100})));
+    assert!(!is_alias_reused::<RenamedRecord<u32, u32>, RequiredRecord>(json!({"state": 100})));
+}
+
+#[test]
+fn other_aliases_in_a_list_do_not_hide_a_reused_one() {
+    #[derive(Serialize, Deserialize)]
+    enum Letter {
+        #[serde(alias = "a")]
+        A,
+        #[serde(alias = "b")]
+        B,
+        #[serde(alias = "c")]
+        C,
+        #[serde(alias = "d")]
+        D,
+    }
+    assert!(is_alias_reused::<(RenamedTier, RenamedTier), (ReusedTier, RenamedTier)>(json!(["Pro", "Pro"])));
+    assert!(is_alias_reused::<(RenamedTier, RenamedTier), (RenamedTier, ReusedTier)>(json!(["Pro", "Pro"])));
+    let value = json!([["a", "b", "c", "d"], "Pro"]);
+    assert!(is_alias_reused::<(Vec<Letter>, RenamedTier), (Vec<Letter>, ReusedTier)>(value));
+}
