@@ -15,5 +15,5 @@ resort. The conditions for a sync are unchanged.
 
 **Cost.** If the checkpoint of a running member is permanently damaged and its log has block 1, its replay starts 8 s later.
 
-**Limit.** If every retry fails for 8 s, such a member still replays its whole log. The start of a process is unchanged; a restart during the errors did
-not show the bug.
+**Limit.** If every retry fails for 8 s, such a member still replays its whole log. The start of a process is unchanged.
+In one of three restarts during the errors, one member went back to checkpoint 24 of 871, without an outage of the group.
