@@ -74,7 +74,10 @@ impl<'a> Collections<'a> {
                 }
             }
             (Node::Map(key_node, value_node), Item::Map(entries)) => {
-                *self.entry_counts.entry(path).or_default() += entries.len();
+                // A struct with a flattened field has this format, and a module may skip a field of it.
+                if !matches!([&format.nodes[*key_node], &format.nodes[*value_node]], [Node::Text, Node::Any]) {
+                    *self.entry_counts.entry(path).or_default() += entries.len();
+                }
                 for (key, value) in entries {
                     self.add_item(format, key, enter_child(*key_node, 0, true), budget)?;
                     self.add_item(format, value, enter_child(*value_node, 1, false), budget)?;
@@ -265,6 +268,17 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
+
+    #[test]
+    fn fields_of_a_flattened_struct_are_not_counted_as_entries() {
+        let values = [json!({"amount": 1, "tip": 0}), json!({"amount": 1})].map(|value| cbor::encode(&value));
+        for (value_node, expected) in [(Node::Any, false), (Node::Unsigned(64), true)] {
+            let format = FieldSchema { nodes: vec![Node::Map(1, 2), Node::Text, value_node], ..FieldSchema::default() };
+            let [stored, new] =
+                values.each_ref().map(|value| Collections::new(&format, value, &mut Budget(COMPARISON_FUEL)));
+            assert_eq!(has_fewer_entries([&stored, &stored, &new]), expected);
+        }
+    }
 
     #[test]
     fn collections_of_two_variants_are_compared_only_if_their_entries_have_one_structure() {
