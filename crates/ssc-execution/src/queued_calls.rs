@@ -56,8 +56,7 @@ impl BlockContext<'_> {
                 break;
             }
         }
-        discard_declined_calls(self, name);
-        Ok(())
+        discard_declined_calls(self, name)
     }
 
     /// The call has reserved the space of a rejection, so its lane may be blocked.

@@ -97,16 +97,21 @@ pub fn accept_call(
 
 /// Makes the calls that sources keep for the deleted service `name` end in a rejection. The queued calls of `name` must have
 /// been rejected, so that a remaining one is a creation, for which the later calls of its source are meant.
-pub fn discard_declined_calls(context: &mut BlockContext, name: &ServiceName) {
+pub fn discard_declined_calls(context: &mut BlockContext, name: &ServiceName) -> Result<(), ssc_types::StateError> {
     let records = context.state.call_deferrals.declined_callees.iter();
     let mut keys = Vec::from_iter(records.filter(|(_, record)| record.name == *name).map(|(key, _)| *key));
     let lane_ids = Vec::from_iter(context.state.scheduler.iter_call_lanes(name));
     keys.retain(|(source, _)| lane_ids.iter().all(|id| !id.is_sealed() && *id != LaneId::Calls(*source)));
+    if !keys.is_empty() {
+        let creating_sources = crate::moving::list_held_creation_sources(context, name)?;
+        keys.retain(|(source, _)| !creating_sources.contains(source));
+    }
     for key @ (source, callee_hash) in keys {
         let deletion_id = context.state.counters.allocate_sequence();
         set_deletion_id(context, key, Some(deletion_id));
         send_deferral_message(context, source, &DeferralMessage::Deletion { callee_hash, deletion_id });
     }
+    Ok(())
 }
 
 /// Returns whether the accepted `call` from `source` was sent to a service that has since been deleted. A creation and the

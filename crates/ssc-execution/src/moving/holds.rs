@@ -192,6 +192,20 @@ pub(super) fn list_held_callees(context: &BlockContext, callers: &HashRanges) ->
     holds.flat_map(|hold| hold.callees.get_ranges()).copied().collect()
 }
 
+/// Returns the source group of each held creation of `name`.
+pub fn list_held_creation_sources(
+    context: &BlockContext,
+    name: &ssc_types::ServiceName,
+) -> Result<Vec<GroupId>, StateError> {
+    let (start, mut sources) = (Table::HeldCall.build_key(&[name.compute_hash()]), Vec::new());
+    scan_records(context.tree, &start, &build_prefix_end(&start), |key, value| {
+        let RoutedCall { callee, call, .. } = decode_record(key, value)?;
+        sources.extend((callee == *name && call.payload.method.as_str() == "__create").then_some(call.origin.group));
+        Ok(true)
+    })?;
+    Ok(sources)
+}
+
 /// Stores the call if a hold applies to it, and otherwise returns it. A call that was held before keeps its `sequence`.
 #[inline]
 pub(super) fn hold_call(

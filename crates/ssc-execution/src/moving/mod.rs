@@ -42,7 +42,7 @@ pub use self::copy::mirror_writes;
 use self::destination::{IncomingBatch, answer_sources, discard_batches};
 pub use self::ended_calls::record_ended_call;
 use self::holds::Hold;
-pub use self::holds::{Fence, dispatch_fence};
+pub use self::holds::{Fence, dispatch_fence, list_held_creation_sources};
 use self::messages::take_fragments;
 pub use self::messages::{MOVE_MESSAGE_TAG, has_move_message_space, induct_move_message};
 pub use self::migrated_handoff::retain_migrated_handoffs;
