@@ -33,17 +33,9 @@ async fn deploy_services(client: &Client, key: &SigningKey) {
 async fn run_round(client: &Client, key: &SigningKey) -> BTreeSet<GroupId> {
     let run_update = async |index| {
         let call = build_call(&build_name(index), "send_with_credit", &(build_name(index + 1), 3)).unwrap();
-        let deadline = std::time::Instant::now() + std::time::Duration::from_secs(30);
-        loop {
-            let outcome = client.update(key, call.clone()).await.unwrap();
-            // On a busy host, a group can exceed `acknowledgement_timeout_ms`. The refused update has sent no call.
-            let is_refused = matches!(&outcome.outcome, ssc_types::CallOutcome::Failed(failure)
-                if !failure.has_committed && failure.message.contains("GroupUnavailable"));
-            if !is_refused || std::time::Instant::now() >= deadline {
-                outcome.get_reply().unwrap();
-                return outcome.group;
-            }
-        }
+        let outcome = client.update(key, call).await.unwrap();
+        outcome.get_reply().unwrap();
+        outcome.group
     };
     join_all((0..SERVICE_COUNT).map(run_update)).await.into_iter().collect()
 }
