@@ -23,3 +23,4 @@ A model found these by reading. The confirmed ones are `bug-lead-*`.
 | Calls that are deferred in a third group may reach a successor if the callee moves, is deleted by force and is created again | Not tested |
 | With a fast clock and a rejected second request, `ssc call` may print only the second reference | Not tested |
 | An export failed with "snapshot has expired" during moves, and `ssc migrate` ran out of space with 130 MiB free | Seen once each |
+| `ssc sim --seeds 300465` times out with 22 unanswered operations | Open; it repeats. Of seven members, two are Byzantine, and two others are still catching up after a sync. The cause was not found |

@@ -21,16 +21,16 @@ ssc bench workloads/beryl_peak.toml --groups 4 --replicas 7 --replica-cores 0-27
 
 They offer 42,000 and 90,000 operations/s for 12 s, beyond the latency objective of both versions.
 
-| Workload | Figure | Version 2 | `8170cb4a` |
+| Workload | Figure | Version 2 | `a17852f0` |
 |---|---|---|---|
-| `peer_mix` | Updates/s, in thousands | 33.2, 33.2, 41.4 | 35.1, 30.1, 37.3 |
-| `beryl_peak` | Operations/s, in thousands | 89.3, 89.4, 89.5 | 84.9, 88.6, 89.0 |
-| `beryl_peak` | Replica CPU per operation, µs | 279, 270, 263 | 304, 284, 281 |
-| `beryl_peak` | p50 of `transfer`, ms | 464, 329, 294 | 630, 498, 468 |
-| `beryl_peak` | Refused transfers, of 14,343 | 0, 0, 0 | 436, 40, 0 |
-| `beryl_peak` | Peak replica memory, MiB | 179, 179, 179 | 201, 194, 194 |
+| `peer_mix` | Updates/s, in thousands | 31.9, 32.7, 33.6 | 34.5, 23.6, 27.1 |
+| `beryl_peak` | Operations/s, in thousands | 89.2, 89.1, 89.2 | 84.3, 83.3, 84.4 |
+| `beryl_peak` | Replica CPU per operation, µs | 278, 276, 275 | 304, 309, 305 |
+| `beryl_peak` | p50 of `transfer`, ms | 396, 411, 357 | 658, 700, 652 |
+| `beryl_peak` | Refused transfers, of 14,343 | 0, 0, 0 | 559, 738, 528 |
+| `beryl_peak` | Peak replica memory, MiB | 181, 180, 176 | 199, 196, 202 |
 
-Beryl takes 5 to 9% more CPU per operation, so it saturates earlier. The difference of `peer_mix` is within the spread of the runs.
+Beryl takes 9 to 12% more CPU per operation, so it saturates earlier. The median of `peer_mix` is 17% lower, but its runs spread by more than that.
 
 ## Backups
 
