@@ -161,11 +161,18 @@ fn lost_quorum_shows_in_metrics_status_and_streams() {
     });
 
     cluster.replica_pids[3..].iter().for_each(|pid| kill_process(*pid, Signal::KILL).unwrap());
+    // Until the connections close, the leader would take the call into a block that is never certified.
+    wait_until("the survivors have lost the quorum", || {
+        cluster.fetch_statuses(1)[..2].iter().all(|status| status["phase"] == "no_quorum")
+    });
     let route = json!([[callee.name]]).to_string();
     let _client = Process::spawn(
         cluster.build_command().args(["call", &caller.name, "count_hops", &route]).stderr(Stdio::null()),
     );
-    wait_until("the stream is stalled", || cluster.run(&["stream", "list"]).stdout.contains("new calls refused"));
+    wait_until("the stream from group 0 is stalled", || {
+        let is_stalled = |row: &str| row.trim_start().starts_with("0 ") && row.contains("new calls refused");
+        cluster.run(&["stream", "list"]).stdout.lines().any(is_stalled)
+    });
     let report = cluster.run(&["stream", "list", "--group=1", "--json"]).parse_json(1);
     let fields = ["source", "destination", "sent_count", "inducted_count", "backlog"];
     assert_eq!(fields.map(|field| report["streams"][0][field].as_u64().unwrap()), [0, 1, 2, 1, 1]);
