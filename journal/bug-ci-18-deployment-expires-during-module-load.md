@@ -7,7 +7,7 @@
 That took longer than the 15 s for which a request of `ssc` is valid. A second command succeeded.
 
 **Fix.** After a certified expiry, which proves that the request never runs, `submit_with_module` sends a new request, up to 3 times. The
-migration tests repeat an expired `ssc deploy` of an old release. A limit on the hold was rejected, because the load would then stall the group.
+migration tests repeat an expired `ssc deploy` or `ssc service create` of an old release. A limit on the hold was rejected, because the load would then stall the group.
 
 **Test.** `deployment_is_resent_at_most_three_times_and_only_after_a_certified_expiry` fails without the fix.
 

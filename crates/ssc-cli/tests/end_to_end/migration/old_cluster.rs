@@ -51,7 +51,8 @@ impl Release {
         let mut last_output = None;
         wait_until("the replicas have loaded the module", || {
             let output = last_output.insert(Output::from(self.build_command(cluster, line).output().unwrap()));
-            !(line.starts_with("deploy ") && output.stdout.contains(r#""outcome":"expired""#))
+            let is_deployment = line.starts_with("deploy ") || line.starts_with("service create ");
+            !(is_deployment && output.stdout.contains(r#""outcome":"expired""#))
         });
         last_output.unwrap().parse_json(0)
     }
