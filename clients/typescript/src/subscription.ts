@@ -150,7 +150,8 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
     private readonly options: SubscribeOptions,
     private readonly requestGrant: GrantRequester,
   ) {
-    [this.index, this.knownServiceId] = [options.startIndex, options.serviceId];
+    // A cursor from JSON or SQL has `null` for a missing service ID.
+    [this.index, this.knownServiceId] = [options.startIndex, options.serviceId ?? undefined];
     if (options.signal?.aborted) this.close();
     else options.signal?.addEventListener("abort", this.forwardAbort);
   }

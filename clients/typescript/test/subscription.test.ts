@@ -78,3 +78,15 @@ async function checkResumptions(seed: number): Promise<void> {
 test("the cursor passes only delivered events and handled gaps", async () => {
   for (let seed = 0; seed < 50; seed++) await checkResumptions(seed);
 });
+
+test("a service ID of null, as from JSON or SQL, binds no index", async () => {
+  const flags: boolean[] = [];
+  const requestGrant: GrantRequester = (_startIndex, _signal, isIndexUnbound) => {
+    flags.push(isIndexUnbound);
+    return buildGrant(3);
+  };
+  for (const cursor of ['{"startIndex":3}', '{"startIndex":3,"serviceId":null}', '{"startIndex":3,"serviceId":1}']) {
+    (await startSubscription(requestGrant, JSON.parse(cursor) as ssc.SubscribeOptions)).close();
+  }
+  assert.deepEqual(flags, [true, true, false]);
+});
