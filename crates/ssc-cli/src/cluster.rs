@@ -124,9 +124,9 @@ impl RequestArguments {
         options.into_iter().filter_map(format_option).collect()
     }
 
-    /// Returns `None` if no key is named and the default key file does not exist.
+    /// Returns `None` if neither a key nor a delegation is named, and the default key file does not exist.
     pub fn find_key(&self) -> Result<Option<SigningKey>> {
-        self.cluster.find_key(&self.key)
+        if self.delegation.is_some() { self.load_key().map(Some) } else { self.cluster.find_key(&self.key) }
     }
 
     pub fn load_key(&self) -> Result<SigningKey> {

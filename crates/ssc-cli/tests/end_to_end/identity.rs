@@ -222,3 +222,18 @@ fn idempotency_keys_follow_the_state_through_exports_and_imports() {
     run_json(&replacement);
     assert_eq!([add_once(&counter, "[1000]"), add_once(&counter, "[2]")], [1101, 1103]);
 }
+
+#[test]
+fn read_with_a_delegation_and_without_a_key_is_refused() {
+    let cluster = Cluster::start(1, 1);
+    let service = cluster.deploy("a", 0, TEST_MODULE);
+    service.call("emit_events", json!(["event", 1, 1]));
+    create_device(&cluster, "phone", &["--scope=dev"]);
+    std::fs::remove_file(cluster.get_path(".ssc/developer.key")).unwrap();
+    for line in
+        [format!("query {} get_context", service.name), format!("subscribe {} --from 0 --count 1", service.name)]
+    {
+        cluster.run_line(&line).parse_json(0);
+        cluster.run_line(&format!("{line} --delegation phone.json")).assert_error(1, "set --key or SSC_KEY");
+    }
+}
