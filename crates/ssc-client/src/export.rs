@@ -81,17 +81,27 @@ impl Client {
         while let Some(entries) = reader.read_page()? {
             checksum = extend_export_checksum(&checksum, &entries);
         }
+        let file_checksum = reader.checksum;
         let SnapshotDescription { module, formats, .. } = header.snapshot.clone();
         let plan = ImportPlan { module, formats, initial_checksum, checksum, may_replace };
-        let start_import = |may_replace| {
-            let command = Command::StartImport(ImportPlan { may_replace, ..plan.clone() });
+        let start_import = |checksum, may_replace| {
+            let command = Command::StartImport(ImportPlan { checksum, may_replace, ..plan.clone() });
             let action = Action::Manage { service: service.clone(), command };
             self.submit_with_module(key, &service, header.wasm.clone(), action)
         };
         // Only a plan without `may_replace` is answered with `ImportProgress::Finished`.
-        let mut outcome = start_import(may_replace && is_forced).await?;
+        let mut outcome = start_import(checksum, may_replace && is_forced).await?;
+        // Version 1 recorded a completed import under the checksum of the file, which omits the added head page.
+        if file_checksum != checksum
+            && outcome.is_rejected_for(RejectionReason::Conflict)
+            && let earlier_outcome = start_import(file_checksum, false).await?
+            && !earlier_outcome.is_rejected_for(RejectionReason::Conflict)
+            && earlier_outcome.decode_reply::<ImportProgress>()? == ImportProgress::Finished
+        {
+            return Ok((header, ImportProgress::Finished));
+        }
         if may_replace && outcome.is_rejected_for(RejectionReason::Conflict) {
-            outcome = start_import(true).await?;
+            outcome = start_import(checksum, true).await?;
         }
         let progress = outcome.decode_reply()?;
         let ImportProgress::Staged(staged_count) = progress else { return Ok((header, progress)) };

@@ -27,6 +27,7 @@ test_each_release!(
     key_generation_that_is_killed_in_any_phase_completes,
     member_that_replaced_another_migrates_on_its_own_machine,
     unused_dev_cluster_of_single_replicas_migrates,
+    repeated_import_of_the_old_binary_keeps_later_updates,
     acknowledged_update_survives_although_no_log_has_its_certificate
 );
 
@@ -203,6 +204,28 @@ fn unused_dev_cluster_of_single_replicas_migrates(release: Release) {
     start_migration(&cluster, &release.get_binary(), "").wait_for_exit().parse_json(0);
     cluster.start_dev(&[]);
     assert_eq!(cluster.deploy("counter", 1, COUNTER_MODULE).call("add", json!([2])), 2);
+}
+
+fn repeated_import_of_the_old_binary_keeps_later_updates(release: Release) {
+    let mut cluster = Cluster::prepare();
+    let mut process = Process::spawn(&mut release.build_command(&cluster, "dev --groups 1 --replicas 1"));
+    process.take_stdout().lines().next().unwrap().unwrap();
+    let import_line = "service import dev/counter counter.export --replace";
+    run_shell(
+        &cluster,
+        &format!("git -C '{ROOT}' show {}:examples/modules/counter.wasm >counter.wasm", release.commit),
+    );
+    for line in ["deploy dev/counter counter.wasm", "service export dev/counter counter.export", import_line] {
+        release.run_line(&cluster, line);
+    }
+    process.stop(rustix::process::Signal::TERM);
+    start_migration(&cluster, &release.get_binary(), "").wait_for_exit().parse_json(0);
+    cluster.start_dev(&[]);
+    cluster.run_line("call dev/counter add [1]").parse_json(0);
+    for (line, expected_count) in [(import_line.to_owned(), 1), (format!("{import_line} --force"), 0)] {
+        cluster.run_line(&line).parse_json(0);
+        assert_eq!(cluster.run_line("query dev/counter get_count").parse_json(0)["reply"], expected_count, "{line}");
+    }
 }
 
 /// An idle group writes the certificate of its last block up to 100 ms after the reply.
