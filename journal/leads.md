@@ -14,7 +14,6 @@ A model found these by reading. The confirmed ones are `bug-lead-*`.
 | A list field that is removed and added again as a set; a scan of timers on a full disk | Not tested |
 | A lost device whose refusal awaits may use up the key at a limit, as in known-9 | Not tested |
 | A read error in `BlockLog::create` omits the record `InitialState`, which matters only if the pointer is then lost too | Not tested |
-| `ssc migrate --cancel` may exit with 0 on a syncing member whose backup is deleted | Not tested |
 | `ssc cluster grow` exited with 1 beside single moves | Seen in 2 of 8 runs; the message was not recorded |
 | `prepare_update` in a new client checks no route; audit lines on nearly full disks; route pages after `cluster recover` | Not tested |
 | Two of 19 rollouts under faults exited with 1 and asked for a repetition | The cause was not examined |

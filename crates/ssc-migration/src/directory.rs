@@ -274,13 +274,23 @@ impl DataDirectory {
         Ok(())
     }
 
-    /// Empties a directory in which the new version has started without data and has none yet. Returns whether it was one.
-    pub fn clear_unused_files(&self) -> Result<bool> {
+    /// Returns whether the new version has started here without data, and has none yet.
+    fn is_unused(&self) -> Result<bool> {
         let is_recovering =
             |record: &Bytes| matches!(codec::decode(record), Ok(LogRecord::Safety(_, safety)) if safety.is_recovering);
-        let is_unused = self.read_version()? == DirectoryVersion::Current
+        Ok(self.read_version()? == DirectoryVersion::Current
             && !self.path.join(POINTER_NAME).try_exists()?
-            && self.read_new_log()?.0.iter().all(is_recovering);
+            && self.read_new_log()?.0.iter().all(is_recovering))
+    }
+
+    /// Returns whether the directory has data of the new version, and no files of the old one to which it could return.
+    pub fn has_only_new_data(&self) -> Result<bool> {
+        Ok(self.read_version()? == DirectoryVersion::Current && !self.has_backup() && !self.is_unused()?)
+    }
+
+    /// Empties an unused directory. Returns whether it was one.
+    pub fn clear_unused_files(&self) -> Result<bool> {
+        let is_unused = self.is_unused()?;
         if is_unused {
             let names = list_files(&self.path)?;
             names

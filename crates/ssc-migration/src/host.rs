@@ -295,6 +295,11 @@ fn cancel_migration(arguments: &MigrateArguments, members: &[LocalMember]) -> Re
             !directory.has_new_blocks()?,
             "cannot cancel: replica {id} has blocks of the new version, which would be lost"
         );
+        ensure!(
+            !directory.has_only_new_data()?,
+            "cannot cancel: replica {id} has only data of the new version, so its group may have committed a block. If the \
+             cancellation succeeds for all other members, empty its data directory and repeat the command"
+        );
     }
     delete_reports(arguments, |_| true)?;
     let restore_member = |LocalMember { id, directory, .. }: &LocalMember| {

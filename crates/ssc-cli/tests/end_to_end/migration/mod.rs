@@ -231,6 +231,7 @@ fn reports_can_be_copied_and_an_absent_host_fetches_the_state_later(release: Rel
     wait_until("the old tables leave their space to the sync", || !backup_path.exists());
     assert_ne!(cluster.fetch_statuses(0)[3]["phase"], "serving");
     drop(syncing_member);
+    run_migration(&cluster, &format!("{} --cancel", get_options(3))).assert_error(1, "cannot cancel: replica 0.3");
 
     let _member = start_host(3, "");
     wait_until("all members serve", || cluster.fetch_statuses(0).iter().all(|status| status["phase"] == "serving"));
