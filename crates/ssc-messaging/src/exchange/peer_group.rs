@@ -175,11 +175,11 @@ impl PeerGroup {
             self.submit_conflicting_head(context, slice, &signed)?;
         }
         let progress = Progress { end_index: slice.head.end_index, ack_index: slice.head.ack_index };
-        if let Some(link_rank) = self.puller.find_announcing_link(context, member, progress) {
+        if self.puller.is_new_announcement(context, member, progress) {
             if !verify_signature(&signed) {
                 return Err(ExchangeError::InvalidSignature);
             }
-            self.puller.handle_announcement(context.now, member, link_rank, progress);
+            self.puller.handle_announcement(context, member, progress);
         }
         Ok(())
     }

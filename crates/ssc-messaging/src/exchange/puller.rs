@@ -25,6 +25,9 @@ const STABLE_SUBSCRIPTION_AGE: Duration = Duration::from_secs(5);
 const OBSERVATION_LIFETIME: Duration = Duration::from_secs(1);
 /// The minimum interval between two redirects that a puller follows.
 const REDIRECT_INTERVAL: Duration = Duration::from_millis(500);
+/// The wait before a takeover from an announcer that is on no link. It exceeds the time in which the links end a stall,
+/// so a faulty announcer cannot disturb them.
+const FALLBACK_TAKEOVER_DELAY: Duration = Duration::from_secs(2);
 /// Timeouts double at most this often.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 
@@ -37,11 +40,11 @@ struct Upstream {
     is_subscribed: bool,
 }
 
-/// A certified head that a link has announced and that has not arrived.
+/// A certified head that a server has announced and that has not arrived.
 #[derive(Clone, Copy, Debug)]
 struct Announcement {
     server: MemberIndex,
-    link_rank: usize,
+    takeover_delay: Duration,
     progress: Progress,
     time: MonotonicTime,
     /// The size of the inducted messages at `time`.
@@ -53,7 +56,7 @@ pub(super) struct Puller {
     pub inbox: Inbox,
     upstream: Option<Upstream>,
     subscription: SubscriptionId,
-    /// At most one per link, oldest first.
+    /// At most one per server, oldest first.
     announcements: Vec<Announcement>,
     /// The origin and time of the last slice of this stream in a peer's batch.
     last_observation: Option<(MemberIndex, MonotonicTime)>,
@@ -252,23 +255,19 @@ impl Puller {
         }
     }
 
-    /// Returns the rank of the link to `server` if its announcement of `progress` is news worth verifying.
-    pub fn find_announcing_link(&self, context: &Context, server: MemberIndex, progress: Progress) -> Option<usize> {
-        let is_news = context.is_active
+    /// Returns whether the announcement of `progress` by `server` is news worth verifying.
+    pub fn is_new_announcement(&self, context: &Context, server: MemberIndex, progress: Progress) -> bool {
+        context.is_active
             && !self.inbox.get_received_progress().covers(progress)
-            && self.announcements.iter().all(|announcement| announcement.server != server);
-        context.assignment.iter_links().find(|&(_, remote)| is_news && remote == server).map(|(rank, _)| rank)
+            && self.announcements.iter().all(|announcement| announcement.server != server)
     }
 
-    pub fn handle_announcement(
-        &mut self,
-        now: MonotonicTime,
-        server: MemberIndex,
-        link_rank: usize,
-        progress: Progress,
-    ) {
+    pub fn handle_announcement(&mut self, context: &Context, server: MemberIndex, progress: Progress) {
         let inducted_bytes = self.inbox.get_inducted_bytes();
-        self.announcements.push(Announcement { server, link_rank, progress, time: now, inducted_bytes });
+        let link = context.assignment.iter_links().find(|&(_, remote)| remote == server);
+        let takeover_delay =
+            link.map_or(FALLBACK_TAKEOVER_DELAY, |(rank, _)| context.settings.takeover_stagger * (rank as u32 + 1));
+        self.announcements.push(Announcement { server, takeover_delay, progress, time: context.now, inducted_bytes });
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -300,9 +299,8 @@ impl Puller {
         let is_being_pulled = self.upstream.is_some_and(|upstream| upstream.is_subscribed)
             || self.last_observation.is_some_and(|(_, time)| context.now < time + OBSERVATION_LIFETIME);
         let timeout = context.settings.takeover_timeout.max(2 * context.induction_latency) * u32::from(is_being_pulled);
-        let stagger = context.settings.takeover_stagger;
         while let Some(index) = self.announcements.iter().position(|announcement| {
-            let deadline = announcement.time + timeout + stagger * (announcement.link_rank as u32 + 1);
+            let deadline = announcement.time + timeout + announcement.takeover_delay;
             !received.covers(announcement.progress) && context.poll_deadline(deadline.max(self.next_takeover_time))
         }) {
             let announcement = self.announcements.remove(index);

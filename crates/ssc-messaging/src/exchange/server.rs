@@ -15,6 +15,8 @@ const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(50);
 const AGE_RESOLUTION: Duration = Duration::from_millis(50);
 /// The maximum number of distinct ages of unacknowledged messages.
 const MAX_AGE_COUNT: usize = 64;
+/// How long no acknowledgement advances before a replica probes a member beyond its links, and then the next one.
+const FALLBACK_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Subscription {
@@ -39,7 +41,9 @@ pub(super) struct Server {
     subscribers: BTreeMap<MemberIndex, Subscriber>,
     /// The end indices of unacknowledged ranges and when they were certified, oldest first.
     unacknowledged_ranges: VecDeque<(StreamIndex, MonotonicTime)>,
-    /// The links that were probed in the interval that ends at `probe_interval_end`.
+    /// The highest certified acknowledgement, and when it last changed.
+    last_ack: (StreamIndex, MonotonicTime),
+    /// The members that were probed in the interval that ends at `probe_interval_end`.
     probed_members: MemberSet,
     probe_interval_end: MonotonicTime,
     /// Whether the state has lacked messages that a subscriber waits for.
@@ -75,6 +79,9 @@ impl Server {
 
     /// Records that the stream has `end_index` certified messages, of which those below `ack_index` are acknowledged.
     pub fn handle_certified(&mut self, now: MonotonicTime, end_index: StreamIndex, ack_index: StreamIndex) {
+        if ack_index != self.last_ack.0 {
+            self.last_ack = (ack_index, now);
+        }
         let ranges = &mut self.unacknowledged_ranges;
         while ranges.pop_front_if(|(range_end, _)| *range_end <= ack_index).is_some() {}
         let is_full = ranges.len() == MAX_AGE_COUNT;
@@ -141,6 +148,17 @@ impl Server {
         Ok(())
     }
 
+    /// Returns the member to probe besides the links while the stream is stalled. It rotates through the peer group,
+    /// because faulty members and honest ones that are catching up can together cover all links.
+    fn choose_fallback_member(&self, context: &mut Context) -> Option<MemberIndex> {
+        let (_, time) = self.unacknowledged_ranges.front().filter(|_| context.is_active && !context.is_broken)?;
+        let stall_time = self.last_ack.1.max(*time);
+        context.poll_deadline(stall_time + FALLBACK_INTERVAL).then(|| {
+            let interval_count = (context.now - stall_time).as_millis() / FALLBACK_INTERVAL.as_millis();
+            context.assignment.peer_order.get_member(context.assignment.own_rank + interval_count as usize)
+        })
+    }
+
     /// Probes the links of this replica if an acknowledgement is overdue or the stream is broken. Returns the members
     /// to keep connected.
     pub fn send_probes(&mut self, context: &mut Context, streams: &CertifiedStreams) -> MemberSet {
@@ -148,10 +166,13 @@ impl Server {
         let Some(start_time) = context.is_broken.then_some(context.now).or(overdue_time) else {
             return MemberSet::default();
         };
-        if !context.is_active || !context.assignment.has_links() || !context.poll_deadline(start_time) {
+        let fallback_member = self.choose_fallback_member(context);
+        let has_links = context.assignment.has_links() || fallback_member.is_some();
+        if !context.is_active || !has_links || !context.poll_deadline(start_time) {
             return MemberSet::default();
         }
-        let links: MemberSet = context.assignment.iter_links().map(|(_, member)| member).collect();
+        let links: MemberSet =
+            context.assignment.iter_links().map(|(_, member)| member).chain(fallback_member).collect();
         if context.now >= self.probe_interval_end {
             self.probe_interval_end = context.now + context.settings.probe_timeout;
             self.probed_members = MemberSet::default();

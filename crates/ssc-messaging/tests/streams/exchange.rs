@@ -208,3 +208,29 @@ fn redirect_to_a_silent_member_stalls_a_stream_only_once() {
         assert_eq!(measure_delivery_ms(&mut network), healthy_ms);
     }
 }
+
+/// Faulty members that vote let a group run ahead of as many honest ones, which then neither pull nor probe.
+#[test]
+fn stream_drains_while_faulty_and_lagging_members_cover_all_links() {
+    for sizes in [[1, 7], [7, 1], [4, 4], [7, 7], [13, 4]] {
+        for fault in [Fault::Silent, Fault::ForgingMessages, Fault::LosingBatches] {
+            let mut network = Network::new(&sizes, ExchangeSettings::default());
+            let (now, mut ranks) = (network.get_now(), 0..);
+            for (group, size) in (0..).zip(sizes) {
+                for _ in 0..(size - 1) / 3 {
+                    let [faulty, lagging] = [(); 2].map(|()| get_ranked_member(group, size, ranks.next().unwrap()));
+                    network.set_fault(faulty, fault);
+                    network.exchanges.get_mut(&lagging).unwrap().set_active(now, false);
+                }
+            }
+            for expected_count in 1..=2 {
+                let deadline_ms = network.time_ms + 70_000;
+                network.push_message(0, 1, b"payment");
+                while network.count_inducted(0, 1) != expected_count || !network.is_drained() {
+                    assert!(network.time_ms < deadline_ms, "{sizes:?} {fault:?}: message {expected_count} is stalled");
+                    network.run_for(100);
+                }
+            }
+        }
+    }
+}
