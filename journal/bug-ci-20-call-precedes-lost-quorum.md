@@ -8,3 +8,4 @@ that is never certified. `INDUCTED` counts that, as documented. In one run with 
 before the stream from group 0 was stalled, probably because the text matched the row of the reverse stream.
 
 **Fix.** The test waits until both survivors have the phase `no_quorum`, and then for the row of group 0. No assertion or limit has changed.
+All of 256 runs then passed, 12 at a time on a busy machine.
