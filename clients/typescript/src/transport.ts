@@ -6,6 +6,8 @@ import { GatewayError, VerificationError } from "./errors.js";
 /** The largest reply or batch of events, and its proof. */
 const MAX_MESSAGE_BYTES = (1 << 20) + (16 << 10);
 const MAX_DETAIL_BYTES = 300;
+/** `setTimeout` fires at once for a longer delay. */
+const MAX_DELAY_MS = 2 ** 31 - 1;
 const BINARY_TYPE = "application/octet-stream";
 
 /** Where one attempt of an operation goes, and what ends it. */
@@ -42,7 +44,7 @@ export class Exchange {
     clearTimeout(this.timer);
     if (this.controller.signal.aborted) return;
     const error = () => new Error(`the response did not end within ${timeoutMs} ms`);
-    this.timer = setTimeout(() => this.close(error()), timeoutMs);
+    this.timer = setTimeout(() => this.close(error()), Math.min(timeoutMs, MAX_DELAY_MS));
   }
 
   close(reason: unknown = "closed"): void {
@@ -117,7 +119,7 @@ export function waitForDelay(delayMs: number, signal: AbortSignal | undefined): 
       signal?.removeEventListener("abort", finishWait);
       resolve();
     };
-    const timer = setTimeout(finishWait, signal?.aborted ? 0 : delayMs);
+    const timer = setTimeout(finishWait, signal?.aborted ? 0 : Math.min(delayMs, MAX_DELAY_MS));
     signal?.addEventListener("abort", finishWait);
   });
 }

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import type { ServerResponse } from "node:http";
 import { test } from "node:test";
 
-import { Exchange } from "../src/transport.js";
+import { Exchange, waitForDelay } from "../src/transport.js";
 import { collectGarbage, startHttpServer, waitUntil } from "./harness.js";
 
 const FRAME = Uint8Array.of(1, 0, 0, 0, 7);
@@ -43,3 +43,19 @@ test("closing ends the reads of a response that has arrived in full", { timeout:
   exchange.close(new Error("the lease has ended"));
   await assert.rejects(exchange.readFrame(), /the lease has ended/);
 });
+
+for (const timeoutMs of [2 ** 31, Infinity]) {
+  test(`a timeout or delay of ${timeoutMs} ms outlasts a short one`, { timeout: 60_000 }, async (context) => {
+    const gateway = await startHttpServer(context, (_, response) => response.end(FRAME));
+    const [exchange, controller] = [new Exchange(undefined), new AbortController()];
+    context.after(() => {
+      exchange.close();
+      controller.abort();
+    });
+    exchange.setTimeout(timeoutMs);
+    const delays = [timeoutMs, 20].map((delayMs) => waitForDelay(delayMs, controller.signal).then(() => delayMs));
+    assert.equal(await Promise.race(delays), 20);
+    await exchange.postRequest(gateway, "/", new Uint8Array());
+    assert.deepEqual(await exchange.readFrame(), Uint8Array.of(7));
+  });
+}
