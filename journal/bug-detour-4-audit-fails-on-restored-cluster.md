@@ -8,6 +8,6 @@
 
 **Fix.** They pass the ID.
 
-**Test.** None in the suites. The tester's script, which audits a restored cluster, failed before and passes.
+**Test.** `clients/typescript/test/audit_subscription.test.ts` runs a subscriber on a mock, and fails without the fix. The tester's script, which audits a restored cluster, failed before and passes.
 
 **Cost.** The audit no longer resumes without an ID; the tests of the clients do. No attempt failed.

@@ -10,7 +10,7 @@
 loses nothing of the rest. The rules for formats decide about the removed fields, as they do without an opaque type. The search for a field that becomes a map entry
 skips them too.
 
-**Test.** `field_beside_an_opaque_type_is_removed_unless_that_type_loses_data`.
+**Test.** `field_beside_an_opaque_type_is_removed_unless_that_type_loses_data`. Without the removal of those fields, it gets the refusal above.
 
 **Cost.** A third decoding of such values, within the same budget.
 

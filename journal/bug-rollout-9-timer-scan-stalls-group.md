@@ -12,6 +12,7 @@ also finds a stricter validation. It is rejected if a later command has deployed
 
 **Test.** `last_of_many_opaque_timers_is_decoded` bounds the fuel of each block. `timer_that_is_set_before_the_cursor_of_a_scan_is_decoded`,
 `upgrade_does_not_override_a_command_that_ran_during_its_timer_scan`, `upgrade_decodes_the_timers_that_an_expired_scan_has_not_reached`.
+Each fails without its part of the fix: the steps (one block takes 9.3 billion fuel), the pass over newer timers, the rejection, and the steps after an expiry.
 
 **Cost.** A queued request has the new variant `ScanTimers`. Later requests to the service can run before the upgrade, and its own tasks share
 their fuel with the scan.

@@ -8,6 +8,6 @@
 
 **Fix.** A third probe loses a part in a list as well as in a set. If its result is also the same, the probes show nothing, and the digests decide.
 
-**Test.** `set_under_an_alias_is_no_former_list`.
+**Test.** `set_under_an_alias_is_no_former_list`. Without the comparison of the third probe, its deployment gets `Conflict`.
 
 **Cost.** One more query per set in the type.

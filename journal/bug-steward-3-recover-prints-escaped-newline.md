@@ -6,6 +6,6 @@
 
 **Fix.** It prints each line by itself.
 
-**Test.** An assertion in `a_restart_from_a_backup_names_the_loss_and_the_broken_streams`, which was not run without the fix. The tester's script failed before and passes.
+**Test.** An assertion in `a_restart_from_a_backup_names_the_loss_and_the_broken_streams`, which fails without the fix. The tester's script failed before and passes.
 
 **Cost.** None.

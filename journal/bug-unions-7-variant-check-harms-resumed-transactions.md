@@ -9,6 +9,6 @@ The false objections of unions-1, 2, 3 and 6 also aborted suspended invocations.
 
 **Fix.** The check runs only at an upgrade, where a refusal loses nothing.
 
-**Test.** The tester's script. The expected failure of pending-2 passes, and thereby fails the suite, if the check runs for resumed reads again.
+**Test.** `check_of_a_resumed_transaction_takes_little_fuel_if_no_type_has_changed`. A transaction takes 0.6 million fuel, and 8.5 million without the fix.
 
 **Cost.** [pending-2](bug-pending-2-first-element-hides-misread.md) is open again, and so is shapes-4 for the values and timers that a resumed transaction writes.

@@ -9,6 +9,6 @@ deletion of the old child, the creation succeeded, but those four got `NoSuchSer
 
 **Fix.** It also exempts each source with a held creation. No attempt failed.
 
-**Test.** Only the tester's script, which is not in the repository. The suites have no test of this case.
+**Test.** `forced_deletion_keeps_the_declined_calls_behind_a_held_creation`. Without the fix, 3 of its 70 calls run.
 
 **Cost.** A forced deletion of a service with declined calls reads its held calls.

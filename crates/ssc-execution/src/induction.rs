@@ -14,7 +14,7 @@ use crate::idempotency::complete_idempotency_key;
 use crate::invocation::SlotState;
 use crate::moving::{
     InductedPages, MOVE_MESSAGE_TAG, dispatch_call, has_move_message_space, induct_move_message, may_send_call,
-    record_ended_call, relay_response, take_foreign_request,
+    record_ended_call, record_rejected_arrival, relay_response, take_foreign_request,
 };
 use crate::requests::{build_rejection, measure_outcome};
 use crate::task::{CallOrigin, InvocationKey, Origin, RequestOrigin, Task, compute_task_bytes};
@@ -80,6 +80,7 @@ impl BlockContext<'_> {
                     Incoming::Call { callee, mut call } => {
                         call.origin.generation = slice.head.continuity.generation;
                         if !admits_all_calls && is_call_discarded(self, source, &callee, &call) {
+                            record_rejected_arrival(self, source, &callee, &call)?;
                             self.send_response(call.origin, reject_missing_service(&callee))?;
                             continue;
                         }

@@ -148,7 +148,8 @@ pub enum Table {
     StagedService = 0x4c,
     /// Service ID → the next idempotency key of a moved service whose retention has yet to stop or to resume.
     StagedKeyCursor = 0x4d,
-    /// Name hash, name → the number of calls that were queued at the handoff and have yet to arrive.
+    /// Name hash, name → the number of calls that were queued at the handoff and have yet to arrive, and whether a deletion
+    /// has discarded them.
     ArrivingCalls = 0x4e,
     /// Destination, batch ID, offset, index → a fragment of a message that a repaired stream must repeat.
     RetainedMessage = 0x4f,
@@ -167,6 +168,8 @@ pub enum Table {
     RoutePublication = 0x6b,
     /// Group, page index → the newest route page of that group, with its stream proof.
     RouteCertificate = 0x6c,
+    /// Hold ID, hash of a callee → the sequence number at which this group learned of the deletion of that callee.
+    HeldDeletion = 0x72,
 }
 
 impl Table {

@@ -5,6 +5,7 @@ use ssc_types::{CallOutcome, RejectionReason, ServiceName, StateError, Timestamp
 use crate::call_deferral::discard_declined_calls;
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL, TASK_FUEL};
+use crate::moving::discard_arriving_calls;
 use crate::requests::build_rejection;
 use crate::task::{LaneId, Origin, QueuedCall};
 use crate::transaction::reject_missing_service;
@@ -41,13 +42,13 @@ impl BlockContext<'_> {
         Ok(())
     }
 
-    /// Rejects the queued and the declined calls of `name`, which its running task has deleted, so that none waits for a later service of that
-    /// name. A queued creation and the calls behind it are meant for that service, and stay.
+    /// Rejects the queued, arriving and declined calls of `name`, which its running task has deleted, so that none waits for a later
+    /// service of that name. A queued creation and the calls behind it are meant for that service, and stay.
     pub fn reject_queued_calls(&mut self, name: &ServiceName) -> Result<(), StateError> {
         let mut lane_ids = Vec::from_iter(self.state.scheduler.iter_call_lanes(name));
         lane_ids.sort_by_key(|id| !id.is_sealed());
         for id in lane_ids {
-            let is_stale = |call: &QueuedCall| call.payload.method.as_str() != "__create";
+            let is_stale = |call: &QueuedCall| !call.is_creation();
             while let Some(call) = self.state.scheduler.pop_call_if(self.tree, name, id, is_stale)? {
                 self.reject_queued_call(&call, reject_missing_service(name))?;
             }
@@ -56,6 +57,7 @@ impl BlockContext<'_> {
                 break;
             }
         }
+        discard_arriving_calls(self, name)?;
         discard_declined_calls(self, name)
     }
 

@@ -72,6 +72,12 @@ pub struct QueuedCall {
     pub payload: CallPayload,
 }
 
+impl QueuedCall {
+    pub fn is_creation(&self) -> bool {
+        self.payload.method.as_str() == "__create"
+    }
+}
+
 /// The part of a call that a fan-out repeats.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallPayload {

@@ -461,6 +461,22 @@ impl TestService {
         sleep(0).await.map(|()| length)
     }
 
+    /// Each batch grows and frees 200 rows, and keeps 100 bytes across its await. Returns the kept size.
+    #[update]
+    async fn summarize_batches(&self, batch_count: u32) -> Result<usize, Refusal> {
+        let build_row = |_| {
+            let mut row = std::hint::black_box(vec![1u8; 16]);
+            row.resize(4096, 1);
+            row
+        };
+        let mut summaries = Vec::new();
+        for _ in 0..batch_count {
+            summaries.push(std::hint::black_box(Vec::from_iter((0..200).map(build_row)))[0][..100].to_vec());
+            ssc_sdk::sleep(0).await?;
+        }
+        Ok(summaries.iter().map(Vec::len).sum())
+    }
+
     #[update]
     async fn await_nothing(&self) {
         std::future::pending().await

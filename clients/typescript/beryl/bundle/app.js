@@ -1197,7 +1197,7 @@ var Subscription = class {
     this.event = event;
     this.options = options;
     this.requestGrant = requestGrant;
-    [this.index, this.knownServiceId] = [options.startIndex, options.serviceId];
+    [this.index, this.knownServiceId] = [options.startIndex, options.serviceId ?? void 0];
     if (options.signal?.aborted) this.close();
     else options.signal?.addEventListener("abort", this.forwardAbort);
   }

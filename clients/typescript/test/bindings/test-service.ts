@@ -535,6 +535,17 @@ export class TestServiceCalls {
     };
   }
 
+  /** Each batch grows and frees 200 rows, and keeps 100 bytes across its await. Returns the kept size. */
+  summarizeBatches(batchCount: number): ssc.Call<"update", ssc.Result<number, Refusal>> {
+    return {
+      kind: "update",
+      service: this.#service,
+      method: "summarize_batches",
+      argument: [ssc.codec.u32.encode(batchCount)],
+      reply: ssc.codec.defineResult(ssc.codec.u32, RefusalCodec),
+    };
+  }
+
   awaitNothing(): ssc.Call<"update", null> {
     return {
       kind: "update",

@@ -9,7 +9,7 @@ use ssc_types::{GroupId, HashRange, HashRanges, ServiceName, StateError, StateWr
 use super::{CallDeferrals, DeclinedCalls, DeferralMessage, DeferredBacklog, Section, send_deferral_message};
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
-use crate::moving::{Fence, dispatch_fence};
+use crate::moving::{DeletionStage, Fence, dispatch_fence, report_deletion};
 use crate::task::{LaneId, QueuedCall, compute_task_bytes};
 
 /// A source gets no further request while this multiple of the minimum of a lane has yet to arrive from it.
@@ -48,6 +48,12 @@ impl CallDeferrals {
     /// Returns the number of sources that keep calls to `callee`.
     pub fn count_declined_sources(&self, callee: &ServiceName) -> u64 {
         self.declined_callees.values().filter(|record| record.name == *callee).count() as u64
+    }
+
+    /// Iterates over the fences behind declined calls for which the disks have no space, each with the callee of those calls.
+    pub fn iter_waiting_fences(&self) -> impl Iterator<Item = (&ServiceName, &Fence)> {
+        let records = self.declined_callees.values().filter(|record| matches!(record.phase, Phase::Waiting { .. }));
+        records.flat_map(|record| record.fences.iter().map(|(fence, _)| (&record.name, fence)))
     }
 }
 
@@ -110,8 +116,18 @@ pub fn discard_declined_calls(context: &mut BlockContext, name: &ServiceName) ->
         let deletion_id = context.state.counters.allocate_sequence();
         set_deletion_id(context, key, Some(deletion_id));
         send_deferral_message(context, source, &DeferralMessage::Deletion { callee_hash, deletion_id });
+        report_to_delayed_fences(context, key, DeletionStage::Started)?;
     }
     Ok(())
+}
+
+fn report_to_delayed_fences(
+    context: &mut BlockContext,
+    key: (GroupId, u64),
+    stage: DeletionStage,
+) -> Result<(), StateError> {
+    let fences = context.state.call_deferrals.declined_callees[&key].fences.clone();
+    fences.into_iter().try_for_each(|(fence, _)| report_deletion(context, fence, stage))
 }
 
 /// Returns whether the accepted `call` from `source` was sent to a service that has since been deleted. A creation and the
@@ -119,17 +135,23 @@ pub fn discard_declined_calls(context: &mut BlockContext, name: &ServiceName) ->
 pub fn is_call_discarded(context: &mut BlockContext, source: GroupId, callee: &ServiceName, call: &QueuedCall) -> bool {
     let key = (source, callee.compute_hash());
     let is_deleted = find_deletion_id(context, key).is_some();
-    if is_deleted && call.payload.method.as_str() == "__create" {
+    if is_deleted && call.is_creation() {
         set_deletion_id(context, key, None);
         return false;
     }
     is_deleted
 }
 
-pub(super) fn handle_deletion_boundary(context: &mut BlockContext, key: (GroupId, u64), deletion_id: u64) {
+pub(super) fn handle_deletion_boundary(
+    context: &mut BlockContext,
+    key: (GroupId, u64),
+    deletion_id: u64,
+) -> Result<(), StateError> {
     if find_deletion_id(context, key) == Some(deletion_id) {
         set_deletion_id(context, key, None);
+        report_to_delayed_fences(context, key, DeletionStage::Confirmed)?;
     }
+    Ok(())
 }
 
 fn find_deletion_id(context: &BlockContext, key: (GroupId, u64)) -> Option<u64> {
@@ -179,6 +201,9 @@ pub(super) fn handle_status(
         }
     }
     let fences = Vec::from_iter(record.fences.extract_if(.., |(_, bytes)| backlog.is_none() || *bytes == Some(0)));
+    if record.deletion_id.is_some() {
+        fences.iter().try_for_each(|(fence, _)| report_deletion(context, fence.clone(), DeletionStage::Confirmed))?;
+    }
     if let Some(mut backlog) = backlog {
         // Calls join the FIFO during each round trip. The requests grow until one covers those too.
         if let Phase::Requested { max_bytes, .. } = record.phase {

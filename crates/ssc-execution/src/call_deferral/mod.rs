@@ -216,7 +216,7 @@ pub fn induct_deferral_message(context: &mut BlockContext, peer: GroupId, encodi
             handle_deletion(context, Callee { group: peer, name_hash: callee_hash }, deletion_id);
         }
         Ok(DeferralMessage::DeletionBoundary { callee_hash, deletion_id }) => {
-            handle_deletion_boundary(context, (peer, callee_hash), deletion_id);
+            handle_deletion_boundary(context, (peer, callee_hash), deletion_id)?;
         }
         Ok(DeferralMessage::Heartbeat) | Err(_) => {}
     }

@@ -1,21 +1,43 @@
 //! The calls that were queued at a handoff and still travel behind it. They count as queued in the destination.
+//!
+//! **Invariant:** a deletion rejects the same calls, however many of them have arrived.
 
-use ssc_types::{HashRanges, ServiceName, StateError, StateWrite};
+use serde::{Deserialize, Serialize};
+use ssc_types::{GroupId, HashRanges, ServiceName, StateError, StateWrite};
 
-use super::build_prefix_end;
+use super::{build_prefix_end, may_hold_calls};
 use crate::context::BlockContext;
 use crate::keys::{Key, Table, join_key, read_record, scan_records};
+use crate::task::QueuedCall;
+
+#[derive(Default, Serialize, Deserialize)]
+struct ArrivingCalls {
+    call_count: u64,
+    /// Whether the next of them was sent to a service that has since been deleted.
+    is_discarded: bool,
+}
 
 fn build_count_key(name: &ServiceName) -> Key {
     join_key(&Table::ArrivingCalls.build_key(&[name.compute_hash()]), name.as_str().as_bytes())
 }
 
+fn read_arriving_calls(context: &BlockContext, name: &ServiceName) -> Result<ArrivingCalls, StateError> {
+    if !context.state.moves.has_holds() {
+        return Ok(ArrivingCalls::default());
+    }
+    Ok(read_record(context.tree, &build_count_key(name))?.unwrap_or_default())
+}
+
+fn store_arriving_calls(context: &mut BlockContext, name: &ServiceName, calls: ArrivingCalls) {
+    match calls.call_count {
+        0 => context.tree.delete(&build_count_key(name)),
+        _ => context.tree.put_record(&build_count_key(name), &calls, false),
+    }
+}
+
 /// Returns the number of queued calls of `name`, which this group hosts, that have yet to reach its queue.
 pub fn count_arriving_calls(context: &BlockContext, name: &ServiceName) -> Result<u64, StateError> {
-    if !context.state.moves.has_holds() {
-        return Ok(0);
-    }
-    Ok(read_record(context.tree, &build_count_key(name))?.unwrap_or(0))
+    read_arriving_calls(context, name).map(|calls| if calls.is_discarded { 0 } else { calls.call_count })
 }
 
 /// Returns the number of all queued calls of `name`, which this group hosts. The declined calls of one source count as one.
@@ -26,16 +48,42 @@ pub fn count_queued_calls(context: &BlockContext, name: &ServiceName) -> Result<
 }
 
 pub(super) fn set_arriving_count(context: &mut BlockContext, name: &ServiceName, call_count: u64) {
-    match call_count {
-        0 => context.tree.delete(&build_count_key(name)),
-        _ => context.tree.put_record(&build_count_key(name), &call_count, false),
-    }
+    store_arriving_calls(context, name, ArrivingCalls { call_count, is_discarded: false });
 }
 
-/// Counts a call that enters the queue of `name`. The hold of the arrival lets no other call precede the arriving ones.
-pub(super) fn record_arrival(context: &mut BlockContext, name: &ServiceName) -> Result<(), StateError> {
-    if let Some(call_count) = count_arriving_calls(context, name)?.checked_sub(1) {
-        set_arriving_count(context, name, call_count);
+/// Makes the arriving calls of the deleted service `name` end in a rejection. The queued calls of `name` must have been
+/// rejected, so that a remaining one is a creation, for which the arriving calls are meant.
+pub fn discard_arriving_calls(context: &mut BlockContext, name: &ServiceName) -> Result<(), StateError> {
+    let call_count = count_arriving_calls(context, name)?;
+    if call_count > 0 && context.state.scheduler.iter_call_lanes(name).next().is_none() {
+        store_arriving_calls(context, name, ArrivingCalls { call_count, is_discarded: true });
+    }
+    Ok(())
+}
+
+/// Counts `call` to `name`, which no hold applies to. The hold of the arrival lets no other call precede the arriving ones.
+/// Returns whether `call` was sent to a service that has since been deleted. A creation and the calls behind it were not.
+pub(super) fn record_arrival(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    call: &QueuedCall,
+) -> Result<bool, StateError> {
+    let calls = read_arriving_calls(context, name)?;
+    let Some(call_count) = calls.call_count.checked_sub(1) else { return Ok(false) };
+    let is_discarded = calls.is_discarded && !call.is_creation();
+    store_arriving_calls(context, name, ArrivingCalls { call_count, is_discarded });
+    Ok(is_discarded)
+}
+
+/// Counts `call` from `source`, which is rejected at its induction, if it is one of the arriving calls of `name`.
+pub fn record_rejected_arrival(
+    context: &mut BlockContext,
+    source: GroupId,
+    name: &ServiceName,
+    call: &QueuedCall,
+) -> Result<(), StateError> {
+    if context.state.moves.routes.route_service(name) == context.group && !may_hold_calls(context, source, name) {
+        record_arrival(context, name, call)?;
     }
     Ok(())
 }

@@ -15,6 +15,7 @@ use ssc_types::{GroupId, HashRanges, StateError, StateWrite, Timestamp};
 
 use super::arriving_calls::clear_arriving_calls;
 use super::build_prefix_end;
+use super::held_deletions::clear_deletions;
 use super::messages::{MoveMessage, send_move_message};
 use super::routes::{MAX_HOP_COUNT, RoutedCall, dispatch_routed_call, route_call, set_routes};
 use super::trust::{exchange_successors, may_speak_for};
@@ -50,7 +51,7 @@ pub struct Hold {
     /// Those for which the fence is not answered.
     callees: HashRanges,
     /// The fences of other holds that follow the held calls.
-    fences: Vec<Fence>,
+    pub(super) fences: Vec<Fence>,
     fence_time: Timestamp,
     fence_interval_ms: u64,
 }
@@ -58,15 +59,20 @@ pub struct Hold {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fence {
     /// The group that has the hold.
-    owner: GroupId,
-    hold_id: u64,
+    pub(super) owner: GroupId,
+    pub(super) hold_id: u64,
     /// Those of [`HoldKind::Callers`], or none.
-    callers: HashRanges,
+    pub(super) callers: HashRanges,
     pub callees: HashRanges,
-    hop_count: u32,
+    pub(super) hop_count: u32,
 }
 
 impl Fence {
+    /// Returns whether it belongs to a hold of `group` that a move of its callees from or to that group waits for.
+    pub fn blocks_move(&self, group: GroupId) -> bool {
+        self.owner == group && self.callers.is_empty()
+    }
+
     pub fn with_callees(&self, callees: HashRanges) -> Self {
         Self { callees, callers: self.callers.clone(), ..*self }
     }
@@ -87,7 +93,7 @@ impl Hold {
         self.fence_interval_ms > FENCE_INTERVAL_MS || time.get_ms_since(self.fence_time) >= OVERDUE_HOLD_AGE_MS
     }
 
-    fn get_callers(&self) -> HashRanges {
+    pub(super) fn get_callers(&self) -> HashRanges {
         if let HoldKind::Callers(callers) = &self.kind { callers.clone() } else { HashRanges::default() }
     }
 
@@ -110,7 +116,7 @@ impl Hold {
     }
 
     /// `is_later` tells whether `routed` was first dispatched after the start of this hold.
-    fn holds_call(&self, callee_hash: u64, routed: &RoutedCall, is_later: bool) -> bool {
+    pub(super) fn holds_call(&self, callee_hash: u64, routed: &RoutedCall, is_later: bool) -> bool {
         self.callees.contains_hash(callee_hash)
             && match &self.kind {
                 HoldKind::Callers(callers) => {
@@ -200,7 +206,7 @@ pub fn list_held_creation_sources(
     let (start, mut sources) = (Table::HeldCall.build_key(&[name.compute_hash()]), Vec::new());
     scan_records(context.tree, &start, &build_prefix_end(&start), |key, value| {
         let RoutedCall { callee, call, .. } = decode_record(key, value)?;
-        sources.extend((callee == *name && call.payload.method.as_str() == "__create").then_some(call.origin.group));
+        sources.extend((callee == *name && call.is_creation()).then_some(call.origin.group));
         Ok(true)
     })?;
     Ok(sources)
@@ -326,6 +332,7 @@ fn release_hold(
     } else if hold.kind == HoldKind::Arrival {
         clear_arriving_calls(context, &callees)?;
     }
+    clear_deletions(context, hold_id, &callees)?;
     let fences = std::mem::take(&mut hold.fences);
     store_hold(context, hold_id, hold);
     release_calls(context, &callees, host.is_none())?;

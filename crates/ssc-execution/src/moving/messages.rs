@@ -11,6 +11,7 @@ use super::destination::{Offer, Receipt, handle_retransmission, handle_source_me
 use super::ended_calls::EndedCall;
 use super::former_states::MovedFormerState;
 use super::handoff::MovedService;
+use super::held_deletions::{DeletionStage, handle_deletion};
 use super::holds::{Fence, handle_fence, handle_fence_answer, refresh_routes};
 use super::retransmission::{answer_repairs, finish_repair};
 use super::source::handle_destination_message;
@@ -58,6 +59,8 @@ pub enum MoveMessage {
     /// Follows the retransmissions of a repaired stream, with the IDs and the retained names of the batches whose handoffs are
     /// unconfirmed. All others have ended.
     Repair(BTreeMap<u64, HashRanges>),
+    /// The callee of the fence was deleted while the fence waited behind its declined calls.
+    Deletion(Fence, DeletionStage),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -181,6 +184,7 @@ pub fn induct_move_message(context: &mut BlockContext, peer: GroupId, message: &
             handle_retransmission(context, (peer, batch_id), offset, message, bytes.min(encoding.len() as u64))?
         }
         Ok(MoveMessage::Repair(batches)) => finish_repair(context, peer, batches)?,
+        Ok(MoveMessage::Deletion(fence, stage)) => handle_deletion(context, peer, fence, stage)?,
         Err(_) => {}
     }
     Ok(())

@@ -14,6 +14,7 @@ mod destination;
 mod ended_calls;
 mod former_states;
 mod handoff;
+mod held_deletions;
 mod holds;
 mod installation;
 mod key_expiry;
@@ -37,10 +38,13 @@ use serde::de::DeserializeOwned;
 use ssc_store::StateTree;
 use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, StateError, Timestamp};
 
-pub use self::arriving_calls::{count_arriving_calls, count_queued_calls};
+pub use self::arriving_calls::{
+    count_arriving_calls, count_queued_calls, discard_arriving_calls, record_rejected_arrival,
+};
 pub use self::copy::mirror_writes;
 use self::destination::{IncomingBatch, answer_sources, discard_batches};
 pub use self::ended_calls::record_ended_call;
+pub use self::held_deletions::{DeletionStage, report_deletion};
 use self::holds::Hold;
 pub use self::holds::{Fence, dispatch_fence, list_held_creation_sources};
 use self::messages::take_fragments;

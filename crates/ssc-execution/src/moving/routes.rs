@@ -15,6 +15,7 @@ use crate::context::BlockContext;
 use crate::keys::Table;
 use crate::requests::build_rejection;
 use crate::task::{Origin, QueuedCall, Task, compute_task_bytes};
+use crate::transaction::reject_missing_service;
 
 /// Routes form a cycle only after a rollback, which takes more than f faults. This bound ends what travels in it.
 pub const MAX_HOP_COUNT: u32 = 64;
@@ -92,7 +93,9 @@ pub(super) fn route_call(
         call.origin.is_one_way = origin.is_one_way;
     }
     if group == context.group {
-        record_arrival(context, &callee)?;
+        if record_arrival(context, &callee, &call)? {
+            return context.send_outcome(Origin::Call(call.origin), reject_missing_service(&callee));
+        }
         context.state.scheduler.push_task(&callee, Task::Call(call));
     } else {
         send_call(context, Callee { group, name_hash: hash }, &callee, call);

@@ -133,6 +133,11 @@ pub fn advance_moves(context: &mut BlockContext) -> Result<(), StateError> {
             _ if outgoing.batch.members.len() > MAX_MEMBER_COUNT => {
                 Err(format!("new services have grown a batch beyond {MAX_MEMBER_COUNT}; repeat the move"))
             }
+            Stage::Offered | Stage::Copying if is_blocked_by_pause(context, &outgoing) => Err(format!(
+                "group {} has no space for the calls that follow a paused service since its last move; resume that service \
+                 or free space, and repeat the move",
+                context.group
+            )),
             Stage::Scanning => Ok(scan_services(context, &mut outgoing, &mut scan_budget)?),
             Stage::Announcing => offer_batch(context, &mut outgoing)?,
             Stage::Copying => advance_copy(context, &mut outgoing)?,
@@ -144,6 +149,16 @@ pub fn advance_moves(context: &mut BlockContext) -> Result<(), StateError> {
         }
     }
     convert_key_expiries(context)
+}
+
+/// Returns whether the handoff needs the answer to a fence that waits until a service is resumed.
+fn is_blocked_by_pause(context: &BlockContext, OutgoingMove { status, batch, .. }: &OutgoingMove) -> bool {
+    context.state.call_deferrals.iter_waiting_fences().any(|(callee, fence)| {
+        fence.callees.has_overlap(&batch.names)
+            && context.state.scheduler.is_paused(callee)
+            && ((fence.blocks_move(context.group) && find_unfinished_hold(context, &fence.callees).is_some())
+                || (fence.blocks_move(status.destination) && batch.stage == Stage::Offered))
+    })
 }
 
 pub(super) fn take_moves(context: &mut BlockContext, is_selected: impl Fn(&OutgoingMove) -> bool) -> Vec<OutgoingMove> {

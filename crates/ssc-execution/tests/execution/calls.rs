@@ -159,3 +159,10 @@ fn beryl_post_to_ten_thousand_feeds_fits_the_default_limits() {
         cluster.call_update(&names[0], "post", (1, targets, Bytes::from(vec![0; 280])));
     assert_eq!(receipt.unwrap().delivered.len(), 10_000);
 }
+
+#[test]
+fn await_loop_reuses_the_memory_that_earlier_batches_have_freed() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    // All batches together allocate 164 MB.
+    assert_eq!(cluster.call_update::<Result<usize, Refusal>>(&service, "summarize_batches", (200,)), Ok(20_000));
+}

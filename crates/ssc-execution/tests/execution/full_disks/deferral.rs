@@ -1,6 +1,7 @@
 //! A call that waits for disk space delays only later calls to its callee.
 
 use super::*;
+use crate::moves::{build_order, build_scope, expect_failed_move};
 use crate::registry::{build_payload, sign_change};
 
 /// Their arguments exceed the share of paused services.
@@ -10,15 +11,21 @@ impl Cluster {
     /// Pauses `callee`, and sends it one-way calls from `caller` until its group declines them. Returns their number.
     fn fill_paused_queue(&mut self, caller: &str, callee: &str) -> u32 {
         self.call_command::<()>(callee, Command::Pause);
-        let parameters =
-            Parameters { callee, call_count: 10, padding_bytes: VALUE_BYTES, is_one_way: true, ..Default::default() };
-        let outcomes = (0..DEFERRED_CALL_COUNT / 10).map(|_| self.run_guest_update(caller, "send_calls", parameters));
-        let accepted_count: u32 = outcomes.map(|outcome| CallCounts::from_outcome(&outcome).accepted).sum();
-        self.run_checked_rounds(200);
+        let accepted_count = self.send_large_calls(caller, callee);
         assert!(
             self.groups.iter().map(|group| group.count_queue_entries("inducted_calls")).sum::<u64>()
                 < accepted_count.into()
         );
+        accepted_count
+    }
+
+    /// Sends up to [`DEFERRED_CALL_COUNT`] one-way calls, and returns the number of accepted ones.
+    fn send_large_calls(&mut self, caller: &str, callee: &str) -> u32 {
+        let parameters =
+            Parameters { callee, call_count: 10, padding_bytes: VALUE_BYTES, is_one_way: true, ..Default::default() };
+        let outcomes = (0..DEFERRED_CALL_COUNT / 10).map(|_| self.run_guest_update(caller, "send_calls", parameters));
+        let accepted_count = outcomes.map(|outcome| CallCounts::from_outcome(&outcome).accepted).sum();
+        self.run_checked_rounds(200);
         accepted_count
     }
 }
@@ -240,19 +247,7 @@ fn caller_moves_repeatedly_while_its_calls_to_a_paused_service_are_deferred() {
 fn declined_call_prevents_an_unforced_deletion_of_its_callee() {
     let (mut cluster, [callee, neighbour, caller]) = start_cluster([0, 0, 1], &[0]);
     let previous_count = cluster.count_runs(&callee);
-    cluster.fill_storage(&neighbour);
-    cluster.fill_paused_queue(&caller, &neighbour);
-    cluster.call_command::<()>(&callee, Command::Pause);
-    let parameters = Parameters {
-        callee: &callee,
-        call_count: 1,
-        padding_bytes: VALUE_BYTES,
-        is_one_way: true,
-        ..Default::default()
-    };
-    assert_eq!(CallCounts::from_outcome(&cluster.run_guest_update(&caller, "send_calls", parameters)).accepted, 1);
-    cluster.run_checked_rounds(20);
-    assert_eq!(cluster.groups[0].count_queue_entries("declined_callees"), 2);
+    cluster.send_declined_call(&caller, &callee, &neighbour);
     let id = cluster.submit_action(GroupId(0), Some(OWNER), Action::Delete(callee.parse().unwrap()));
     let outcome = cluster.wait_for_checked_outcome(id);
     assert!(!is_replied(&outcome), "the service was deleted");
@@ -268,7 +263,7 @@ fn declined_call_prevents_an_unforced_deletion_of_its_callee() {
 fn forced_deletion_discards_declined_calls_and_no_later_ones() {
     for deletion_count in [1, 2] {
         let (mut cluster, [callee, caller]) = start_cluster([0, 1], &[0]);
-        let module = Digest::hash_parts(Domain::Module, &[&wat::parse_str(include_str!("guest.wat")).unwrap()]);
+        let module = compute_guest_digest();
         cluster.fill_paused_queue(&caller, &callee);
         let parameters = Parameters { callee: &callee, call_count: 5, ..Default::default() };
         for deletion_index in 1..=deletion_count {
@@ -291,4 +286,212 @@ fn forced_deletion_discards_declined_calls_and_no_later_ones() {
         assert_eq!(run_count, 5, "after {deletion_count} deletions");
         cluster.finish_test();
     }
+}
+
+impl Cluster {
+    fn deploy_child(&mut self, parent: &str, group: u16) -> String {
+        let child = self.find_name(group, &format!("{parent}/child"));
+        let wasm = wat::parse_str(include_str!("guest.wat")).unwrap();
+        self.deploy_services(std::slice::from_ref(&child), wasm.leak(), ());
+        child
+    }
+
+    /// Pauses `callee`, and sends it one call that group 0 declines because `neighbour` has taken the space.
+    fn send_declined_call(&mut self, caller: &str, callee: &str, neighbour: &str) {
+        self.fill_storage(neighbour);
+        self.fill_paused_queue(caller, neighbour);
+        self.call_command::<()>(callee, Command::Pause);
+        let parameters =
+            Parameters { callee, call_count: 1, padding_bytes: VALUE_BYTES, is_one_way: true, ..Default::default() };
+        assert_eq!(CallCounts::from_outcome(&self.run_guest_update(caller, "send_calls", parameters)).accepted, 1);
+        self.run_checked_rounds(20);
+        assert_eq!(self.groups[0].count_queue_entries("declined_callees"), 2);
+    }
+
+    /// Moves `service` to group 0, whose disks shrink before its queued calls arrive, one message per block.
+    fn move_to_small_disks(&mut self, service: &str) {
+        self.start_move(self.route_name(service), build_order(build_scope(service), 0));
+        self.max_slice_bytes = 1;
+        let is_installed = (0..1000).any(|_| {
+            self.run_rounds(1);
+            self.find_host(service) == Some(GroupId(0))
+        });
+        assert!(is_installed, "group 0 has not installed {service}");
+        self.set_group_capacity(0, CAPACITY_BYTES);
+    }
+
+    fn send_small_calls(&mut self, caller: &str, callee: &str, call_count: u32) {
+        let parameters = Parameters { callee, call_count, is_one_way: true, ..Default::default() };
+        let outcome = self.run_guest_update(caller, "send_calls", parameters);
+        assert_eq!(CallCounts::from_outcome(&outcome).accepted, call_count);
+    }
+
+    fn send_creation(&mut self, parent: &str, child: &str) {
+        let mut call = Parameters { callee: child, ..Default::default() }.build_call(parent, "create_child");
+        call.argument = [&call.argument[..], &compute_guest_digest().0, &[0x80]].concat().into();
+        let id = self.submit_action(self.route_name(parent), Some(USER), Action::Update(call));
+        assert!(is_replied(&self.wait_for_checked_outcome(id)));
+    }
+}
+
+fn compute_guest_digest() -> Digest {
+    Digest::hash_parts(Domain::Module, &[&wat::parse_str(include_str!("guest.wat")).unwrap()])
+}
+
+#[test]
+fn forced_deletion_keeps_the_declined_calls_behind_a_held_creation() {
+    let (mut cluster, [_, _, parent]) = start_cluster([0, 1, 2], &[0]);
+    let child = cluster.deploy_child(&parent, 1);
+    cluster.start_move(GroupId(1), build_order(build_scope(&child), 0));
+    cluster.wait_for_handoff(&child);
+    // Group 1 forwards the fence of group 2, but not that of group 0, which therefore holds the calls of `parent`.
+    cluster.groups[0].is_down = true;
+    cluster.run_rounds(20);
+    let slices = cluster.pull_slices(GroupId(0));
+    cluster.run_block(0, Some(ssc_execution::Payload { slices, ..Default::default() }));
+    (cluster.groups[0].is_down, cluster.groups[1].is_down) = (false, true);
+    cluster.run_rounds(20);
+    assert_eq!(cluster.find_host(&child), Some(GroupId(0)));
+    cluster.send_creation(&parent, &child);
+    let accepted_count = cluster.send_large_calls(&parent, &child);
+    assert_eq!(cluster.groups[0].count_queue_entries("declined_callees"), 1);
+    cluster.call_command::<()>(&child, Command::ForceDelete);
+    cluster.groups[1].is_down = false;
+    cluster.drain_work();
+    assert_eq!(cluster.count_runs(&child), accepted_count);
+    cluster.finish_test();
+}
+
+#[test]
+fn forced_deletion_rejects_the_same_calls_in_every_block_of_their_arrival() {
+    let mut declined_case_count = 0;
+    for (round_count, has_creation) in
+        [0, 1, 3, 6, 10, 15, 30, 80].into_iter().flat_map(|count| [(count, false), (count, true)])
+    {
+        let (mut cluster, [_, parent]) = start_cluster([0, 1], &[]);
+        let child = cluster.deploy_child(&parent, 1);
+        cluster.call_command::<()>(&child, Command::Pause);
+        let later_calls = Parameters { callee: &child, call_count: 3, ..Default::default() };
+        let queued_calls = Parameters { call_count: 35, padding_bytes: VALUE_BYTES, is_one_way: true, ..later_calls };
+        for sends_creation in [has_creation, false] {
+            let outcome = cluster.run_guest_update(&parent, "send_calls", queued_calls);
+            assert_eq!(CallCounts::from_outcome(&outcome).accepted, 35);
+            if sends_creation {
+                cluster.send_creation(&parent, &child);
+            }
+        }
+        // One request for declined calls covers these and the later ones.
+        cluster.send_small_calls(&parent, &child, 2);
+        cluster.move_to_small_disks(&child);
+        cluster.run_rounds(round_count);
+
+        cluster.groups[1].is_down = true;
+        declined_case_count += cluster.groups[0].count_queue_entries("declined_callees");
+        cluster.call_command::<()>(&child, Command::ForceDelete);
+        if !has_creation {
+            let id = cluster.submit_deploy(&child, compute_guest_digest(), ());
+            cluster.wait_for_reply::<serde::de::IgnoredAny>(id);
+        }
+        cluster.groups[1].is_down = false;
+        // Group 1 has to learn of the deletion before its deferred calls count as later ones.
+        cluster.run_rounds(5);
+        let id = cluster.submit_guest_update(&parent, "send_calls", later_calls);
+        cluster.expect_all_replies(id, 3);
+        cluster.drain_work();
+        let expected_count = if has_creation { 40 } else { 3 };
+        assert_eq!(
+            cluster.count_runs(&child),
+            expected_count,
+            "round_count {round_count}, has_creation {has_creation}"
+        );
+        cluster.finish_test();
+    }
+    assert!(declined_case_count > 0, "group 0 has declined no arriving call");
+}
+
+#[test]
+fn forced_deletion_rejects_the_held_calls_behind_declined_ones_up_to_a_creation() {
+    // Each move has the index of the parent or the child, and a destination.
+    for moves in [&[(0, 2)][..], &[(0, 2), (0, 1)], &[(0, 0)], &[(1, 0)], &[(1, 0), (0, 2)]] {
+        // The creation is absent, behind the declined calls, or behind the first held calls.
+        for creation_index in [None, Some(0), Some(1)] {
+            let (mut cluster, [_, parent, _]) = start_cluster([0, 1, 2], &[]);
+            let child = cluster.deploy_child(&parent, if moves[0].0 == 0 { 0 } else { 2 });
+            if moves[0].0 == 0 {
+                cluster.set_group_capacity(0, CAPACITY_BYTES);
+            }
+            cluster.call_command::<()>(&child, Command::Pause);
+            cluster.send_large_calls(&parent, &child);
+            for index in 0..=moves.len() {
+                if creation_index == Some(index) {
+                    cluster.send_creation(&parent, &child);
+                }
+                match moves.get(index) {
+                    Some(&(0, destination)) => cluster.move_service(&parent, destination),
+                    Some(_) => cluster.move_to_small_disks(&child),
+                    None => {}
+                }
+                cluster.run_checked_rounds(200);
+                cluster.send_small_calls(&parent, &child, 5);
+            }
+            assert!(cluster.groups[0].count_queue_entries("declined_callees") > 0, "moves {moves:?}");
+            cluster.call_command::<()>(&child, Command::ForceDelete);
+            if creation_index.is_none() {
+                let id = cluster.submit_deploy(&child, compute_guest_digest(), ());
+                cluster.wait_for_reply::<serde::de::IgnoredAny>(id);
+            }
+            cluster.run_rounds(3);
+            cluster.send_small_calls(&parent, &child, 3);
+            cluster.drain_work();
+            let expected_count = 3 + creation_index.map_or(0, |index| 5 * (moves.len() + 1 - index) as u32);
+            assert_eq!(cluster.count_runs(&child), expected_count, "moves {moves:?}, creation {creation_index:?}");
+            assert!((0..3).all(|group| cluster.count_keys(group, 0x72..0x73) == 0));
+            cluster.finish_test();
+        }
+    }
+}
+
+#[test]
+fn move_fails_instead_of_waiting_until_a_service_with_declined_calls_is_resumed() {
+    let (mut cluster, [_, caller, callee]) = start_cluster([0, 1, 2], &[]);
+    cluster.call_command::<()>(&callee, Command::Pause);
+    let expected_count = cluster.count_runs(&callee) + cluster.send_large_calls(&caller, &callee);
+    cluster.move_to_small_disks(&callee);
+    cluster.run_checked_rounds(200);
+    for destination in [1, 2] {
+        let status = cluster.start_move(GroupId(0), build_order(build_scope(&callee), destination));
+        expect_failed_move(&mut cluster, &status, "resume that service");
+    }
+    cluster.call_command::<()>(&callee, Command::Resume);
+    cluster.move_service(&callee, 1);
+    cluster.drain_work();
+    assert_eq!(cluster.count_runs(&callee), expected_count);
+    cluster.finish_test();
+}
+
+/// Known issue caretaker-3.
+#[test]
+#[should_panic(expected = "the declined call has outlasted its start deadline")]
+fn declined_call_is_rejected_at_its_start_deadline() {
+    let (mut cluster, [callee, neighbour]) = start_cluster([0, 1], &[0]);
+    let caller = cluster.find_name(1, "dev/caller");
+    cluster.deploy_services(std::slice::from_ref(&caller), TEST_SERVICE, ());
+    cluster.fill_paused_queue(&neighbour, &callee);
+    let id = cluster.submit_update(&caller, "append_before", (&callee, cluster.time.add_ms(100).0));
+    cluster.run_checked_rounds(200);
+    assert!(cluster.outcomes.contains_key(&id), "the declined call has outlasted its start deadline");
+}
+
+/// Known issue caretaker-6.
+#[test]
+#[should_panic(expected = "the move has hidden the declined call")]
+fn declined_call_of_a_third_group_prevents_an_unforced_deletion_after_a_move() {
+    let (mut cluster, [callee, neighbour, caller, _]) = start_cluster([0, 0, 1, 2], &[0]);
+    // The first move between two groups needs all groups.
+    [2, 0].into_iter().for_each(|destination| cluster.move_service(&callee, destination));
+    cluster.send_declined_call(&caller, &callee, &neighbour);
+    cluster.groups[1].is_down = true;
+    cluster.move_service(&callee, 2);
+    let id = cluster.submit_action(GroupId(2), Some(OWNER), Action::Delete(callee.parse().unwrap()));
+    assert!(!is_replied(&cluster.wait_for_checked_outcome(id)), "the move has hidden the declined call");
 }

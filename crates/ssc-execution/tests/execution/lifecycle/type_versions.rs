@@ -709,6 +709,22 @@ fn renamed_variant_is_found_beside_another_enum_with_its_names() {
 }
 
 #[test]
+fn check_of_a_resumed_transaction_takes_little_fuel_if_no_type_has_changed() {
+    let mut cluster = start_transfers();
+    let transfers = [build_booking(true), build_auction(5), json!({"type": "Sale", "offer": {"amount": 1}})];
+    cluster.call_update::<()>(SERVICE, "set_transfer", (0, json!({"type": "Bundle", "transfers": transfers})));
+    let suspended = Vec::from_iter((1..=10).map(|id| cluster.submit_update(SERVICE, "copy_transfer", (0, id, false))));
+    let module = super::pending_work::upload_copy(&mut cluster, ORDERS_V1);
+    decode_reply::<()>(&cluster.run_deploy(SERVICE, module));
+    let start_fuel = cluster.sum_statistic(|statistics| statistics.fuel_used);
+    cluster.time = cluster.time.add_ms(10_000);
+    suspended.iter().for_each(|id| cluster.wait_for_reply::<()>(*id));
+    let fuel = (cluster.sum_statistic(|statistics| statistics.fuel_used) - start_fuel) / suspended.len() as u64;
+    // It takes 0.6 million, and 8.5 million if each transaction compares the untagged variants of both modules.
+    assert!(fuel < 3_000_000, "each resumed transaction has used {fuel} fuel");
+}
+
+#[test]
 fn stricter_validation_is_accepted_if_a_stored_instance_proves_the_default() {
     let mut cluster = Cluster::new(1, Limits { reclaim_delay_ms: 86_400_000, ..build_limits() });
     cluster.deploy_services(&[SERVICE.into()], patch_module(ORDERS_V1, NAME_RULE_PATCH), ());

@@ -31,7 +31,7 @@ pub fn build_scope(service: &str) -> MoveScope {
 }
 
 #[track_caller]
-fn expect_failed_move(cluster: &mut Cluster, status: &MoveStatus, expected_text: &str) {
+pub fn expect_failed_move(cluster: &mut Cluster, status: &MoveStatus, expected_text: &str) {
     let phase = cluster.wait_for_move(status, MoveStatus::has_ended).phase;
     assert!(matches!(&phase, MovePhase::Failed(cause) if cause.contains(expected_text)), "{phase:?}");
 }
@@ -58,7 +58,7 @@ impl Cluster {
     }
 
     /// Runs rounds until the source has certified the handoff of `service`, which the destination has yet to pull.
-    fn wait_for_handoff(&mut self, service: &str) {
+    pub fn wait_for_handoff(&mut self, service: &str) {
         let is_handed_off = (0..5000).any(|_| {
             self.run_rounds(1);
             self.find_host(service).is_none()
@@ -79,7 +79,7 @@ impl Cluster {
         self.wait_for_reply(id)
     }
 
-    fn count_keys(&self, group: usize, tables: std::ops::Range<u8>) -> usize {
+    pub fn count_keys(&self, group: usize, tables: std::ops::Range<u8>) -> usize {
         let (tree, mut count) = (self.groups[group].replica.executor.get_tree(), 0);
         let mut count_key = |_: &[u8], _: &[u8]| {
             count += 1;
