@@ -26,6 +26,8 @@ struct Inode {
     abandoned_sectors: BTreeMap<usize, Vec<u8>>,
     /// Reads of these sectors fail until they are written.
     unreadable_sectors: BTreeSet<usize>,
+    /// Each open handle holds a clone.
+    handle_token: Arc<()>,
 }
 
 impl Inode {
@@ -253,8 +255,16 @@ impl MemoryFileSystem {
         lock(&self.0).get_used_bytes()
     }
 
+    /// Returns the names of the files that have an open handle.
+    pub fn list_open_files(&self) -> BTreeSet<String> {
+        let disk = lock(&self.0);
+        let open_files = disk.names.iter().filter(|(_, inode)| Arc::strong_count(&lock(inode).handle_token) > 1);
+        open_files.map(|(name, _)| name.clone()).collect()
+    }
+
     fn create_handle(&self, disk: &Disk, inode: SharedInode) -> Arc<dyn File> {
-        Arc::new(MemoryFile { disk: self.0.clone(), generation: disk.generation, inode })
+        let _handle_token = lock(&inode).handle_token.clone();
+        Arc::new(MemoryFile { disk: self.0.clone(), generation: disk.generation, inode, _handle_token })
     }
 }
 
@@ -320,6 +330,7 @@ struct MemoryFile {
     disk: Arc<Mutex<Disk>>,
     generation: u64,
     inode: SharedInode,
+    _handle_token: Arc<()>,
 }
 
 impl MemoryFile {

@@ -119,12 +119,14 @@ impl TableReader {
     }
 
     /// Pins the filters and indexes of as many of `tables` as fit into `max_pinned_bytes`, in order, and unpins all
-    /// others. Evicts the blocks of all tables that are not in `tables`, which would otherwise fill the cache.
+    /// others. Evicts the blocks and closes the files of all tables that are not in `tables`, which would otherwise fill
+    /// the caches. The job that later deletes such a file, not this thread, then pays for freeing the space.
     pub fn pin_tables<'a>(&mut self, tables: impl Iterator<Item = &'a Arc<Table>>, max_pinned_bytes: u64) {
         let tables = Vec::from_iter(tables);
         let live_keys: HashSet<TableKey, FixedState> =
             tables.iter().map(|table| get_table_key(&table.digest)).collect();
         self.blocks.get_mut().retain(|(key, _), _| live_keys.contains(key));
+        self.files.get_mut().retain(|digest, _| live_keys.contains(&get_table_key(digest)));
         let mut previous = std::mem::take(&mut self.pinned_tables);
         self.pinned_bytes = 0;
         for table in tables {
@@ -157,11 +159,6 @@ impl TableReader {
     /// Closes all files, so that replaced ones are opened again.
     pub fn close_files(&mut self) {
         self.files.get_mut().clear();
-    }
-
-    /// Closes the files for which `is_live` returns false.
-    pub fn retain_files(&mut self, is_live: impl Fn(&Digest) -> bool) {
-        self.files.get_mut().retain(|digest, _| is_live(digest));
     }
 
     /// Returns the size of the cached blocks and of those that may be pinned.

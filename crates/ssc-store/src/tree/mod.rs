@@ -391,10 +391,6 @@ impl StateTree {
             .poll_task()
             .or_else(|| self.poll_metadata_task())
             .filter(|_| !self.job_scope.is_cancelled())?;
-        if let Task::Publish { live_blobs, .. } = &task {
-            // The job's thread, not this one, then pays for freeing the space.
-            self.reader.retain_files(|digest| live_blobs.contains(digest));
-        }
         Some(TreeJob {
             token: self.job_scope.create_token(),
             directory: self.directory.clone(),

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use ssc_store::{MemoryFileSystem, PinCommand, StateFile};
 use ssc_types::{CheckpointId, Digest, MonotonicTime, PIN_TIMEOUT};
 
-use crate::harness::{History, Replica, read_state_files};
+use crate::harness::{History, Replica, read_state_files, scan_all};
 
 const START_TIME: MonotonicTime = MonotonicTime::ZERO;
 const MEMBER_COUNT: usize = 4;
@@ -35,13 +35,18 @@ fn list_unpinned_digests(history: &History) -> BTreeSet<Digest> {
     list_digests(&replica)
 }
 
-/// Pins the checkpoint in the middle of `history`, and replays the rest.
-fn replay_with_pin(history: &History, member_index: usize, free_bytes: u64) -> (Replica, CheckpointId) {
-    let mut replica = replay_first_half(history);
+fn pin_durable_checkpoint(replica: &mut Replica, member_index: usize, free_bytes: u64) -> CheckpointId {
     let id = replica.tree.get_durable_checkpoint();
     let pin = PinCommand::Pin { now: START_TIME, height: id.height, member_index, member_count: MEMBER_COUNT };
     replica.tree.run_pin_command(pin);
     replica.tree.run_pin_command(PinCommand::SetFreeBytes(free_bytes));
+    id
+}
+
+/// Pins the checkpoint in the middle of `history`, and replays the rest.
+fn replay_with_pin(history: &History, member_index: usize, free_bytes: u64) -> (Replica, CheckpointId) {
+    let mut replica = replay_first_half(history);
+    let id = pin_durable_checkpoint(&mut replica, member_index, free_bytes);
     replica.finish_history(history);
     (replica, id)
 }
@@ -68,6 +73,23 @@ fn pinned_files_stay_until_release_expiry_or_space_deficit() {
         }
         replica.run_all_jobs().unwrap();
         assert_eq!(list_digests(&replica), unpinned_digests, "seed {seed}");
+    }
+}
+
+#[test]
+fn replaced_files_are_closed_while_they_are_pinned() {
+    for seed in 0..12 {
+        let history = History::generate(seed, 400);
+        let mut replica = replay_first_half(&history);
+        pin_durable_checkpoint(&mut replica, 0, u64::MAX);
+        scan_all(&replica.tree);
+        assert!(!replica.file_system.list_open_files().is_empty(), "seed {seed}");
+
+        replica.finish_history(&history);
+        let open_files = replica.file_system.list_open_files();
+        for digest in &list_digests(&replica) - &list_unpinned_digests(&history) {
+            assert!(!open_files.contains(&format!("state-{digest}")), "seed {seed}: replaced file {digest} is open");
+        }
     }
 }
 
