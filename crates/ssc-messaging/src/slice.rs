@@ -182,7 +182,7 @@ impl Slice {
     }
 
     /// Checks the sizes and the framing, and returns the index after the last message.
-    fn compute_stop_index(&self) -> Result<StreamIndex, SliceError> {
+    pub(crate) fn compute_stop_index(&self) -> Result<StreamIndex, SliceError> {
         if self.messages.0.len() > MAX_SLICE_MESSAGE_BYTES || self.range_proof.len() > MAX_RANGE_PROOF_LENGTH {
             return Err(SliceError::TooLarge);
         }

@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ssc_types::{MonotonicTime, Signature};
+use ssc_crypto::verify_signature;
+use ssc_types::{MonotonicTime, Signature, SignedStatement};
 
 use super::{ExchangeError, ExchangeSettings};
 use crate::accumulator::Frontier;
@@ -55,8 +56,9 @@ pub(super) struct Inbox {
     batched: VecDeque<BatchedSlice>,
     /// The part of the window that `queued` and `batched` use.
     pub held_bytes: usize,
-    /// The part of the window that is free again, and that the server has not been told of.
-    pub released_bytes: usize,
+    /// The part of the window that is free again, and that the server has not been told of. It is negative while the
+    /// server counts on a part that slices of an earlier subscription use.
+    pub released_bytes: i64,
     /// A batched slice whose latency is being measured. It survives a reset, so that a timeout hides no latency.
     latency_sample: Option<(Progress, MonotonicTime)>,
     /// A verified head that may prove a rollback. It is batched once, outside the window.
@@ -104,7 +106,7 @@ impl Inbox {
             released_bytes += slice.window_bytes;
         }
         self.held_bytes -= released_bytes;
-        self.released_bytes += released_bytes;
+        self.released_bytes += released_bytes as i64;
         self.frontier.take_if(|frontier| self.held_bytes == 0 || progress.end_index >= frontier.get_end_index());
         self.ack_index = self.ack_index.max(progress.ack_index);
         self.latency_sample.take_if(|(sample, _)| progress.covers(*sample)).map(|(_, time)| now.saturating_sub(time))
@@ -129,7 +131,7 @@ impl Inbox {
 
     /// Checks the messages of `slice` and queues what is new in it.
     pub fn push_slice(&mut self, mut slice: Slice, settings: &ExchangeSettings) -> Result<(), ExchangeError> {
-        if self.held_bytes >= settings.window_bytes {
+        if self.held_bytes as i64 + self.released_bytes.min(0) >= settings.window_bytes as i64 {
             return Err(ExchangeError::WindowExceeded(settings.window_bytes));
         }
         let mut window_bytes = slice.get_size_bytes();
@@ -143,7 +145,7 @@ impl Inbox {
                 slice.range_proof.clear();
             }
             None => {
-                self.released_bytes += window_bytes;
+                self.released_bytes += window_bytes as i64;
                 return Ok(());
             }
         }
@@ -158,6 +160,29 @@ impl Inbox {
             }
         }
         self.queued.push_back(QueuedSlice { slice, progress: self.get_received_progress(), window_bytes });
+        Ok(())
+    }
+
+    /// Queues a slice of an earlier subscription if it continues the stream and the window has room.
+    ///
+    /// Its signature `signed` is verified here, because a failure in the batch would count against the current server.
+    pub fn push_late_slice(
+        &mut self,
+        slice: Slice,
+        signed: &SignedStatement,
+        settings: &ExchangeSettings,
+    ) -> Result<(), ExchangeError> {
+        let indices = slice.start_index..slice.compute_stop_index()?;
+        if indices.contains(&self.get_frontier().get_end_index()) && self.held_bytes < settings.window_bytes {
+            if !verify_signature(signed) {
+                return Err(ExchangeError::InvalidSignature);
+            }
+            let size_bytes = slice.get_size_bytes();
+            // A mismatch may be the fault of the current server, whose signatures are not verified yet.
+            if self.push_slice(slice, settings).is_ok() {
+                self.released_bytes -= size_bytes as i64;
+            }
+        }
         Ok(())
     }
 

@@ -112,6 +112,12 @@ impl PeerGroup {
                 let result = self.handle_slice(context, own_group, member, slice);
                 result.inspect_err(|_| self.puller.handle_forgery(context))?;
             }
+            // On a slow link, each slice may arrive after a takeover has replaced its subscription.
+            StreamMessage::Slice { slice, .. } if self.puller.get_server().is_some() => {
+                if let Ok(signed) = own_group.check_slice(context.peer, &slice) {
+                    self.puller.inbox.push_late_slice(slice, &signed, context.settings)?;
+                }
+            }
             StreamMessage::Slice { .. } => {}
             StreamMessage::Redirect(target) => self.puller.handle_redirect(context, member, target),
             StreamMessage::Probe { head, ack_index } => {

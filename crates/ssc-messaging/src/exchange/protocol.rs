@@ -10,7 +10,7 @@ use crate::{Slice, SliceError, StreamIndex};
 /// The largest window that a server honours.
 pub const MAX_WINDOW_BYTES: usize = 4 << 20;
 
-/// Distinguishes the successive subscriptions of a puller, so that it ignores slices of an earlier one.
+/// Distinguishes the successive subscriptions of a puller, each of which has its own window.
 pub type SubscriptionId = u32;
 
 /// A message between replicas of two groups.

@@ -56,6 +56,8 @@ pub(super) struct Puller {
     pub inbox: Inbox,
     upstream: Option<Upstream>,
     subscription: SubscriptionId,
+    /// When the subscription was last started or extended, or has delivered a slice.
+    last_activity_time: MonotonicTime,
     /// At most one per server, oldest first.
     announcements: Vec<Announcement>,
     /// The origin and time of the last slice of this stream in a peer's batch.
@@ -198,6 +200,7 @@ impl Puller {
         server: MemberIndex,
         slice: Slice,
     ) -> Result<(), ExchangeError> {
+        self.last_activity_time = context.now;
         match self.inbox.push_slice(slice, context.settings) {
             // An honest server skips acknowledged messages, which this replica may not have seen certified yet.
             Err(ExchangeError::InvalidSlice(SliceError::Gap { .. })) => {
@@ -308,11 +311,23 @@ impl Puller {
                 tracing::debug!(source = %context.peer, server = announcement.server, "taking over a stalled stream");
                 // The announcer may redirect to the server that has caused the stall.
                 self.preferred_server_penalty_end = context.now + PREFERRED_SERVER_PENALTY;
-                self.select_server(context, announcement.server, Duration::ZERO);
+                if self.may_have_slices_in_transit(context, &announcement) {
+                    self.pending_redirect_time = None;
+                } else {
+                    self.select_server(context, announcement.server, Duration::ZERO);
+                }
                 self.displaced_puller = self.last_observation.map(|(origin, _)| origin);
                 self.next_takeover_time = context.now + context.settings.takeover_timeout / 2;
             }
         }
+    }
+
+    /// Returns whether a new subscription to the announcer would only make it send its window again.
+    ///
+    /// A connection is FIFO, so only a probe that arrives long after the last activity shows that the server sends nothing.
+    fn may_have_slices_in_transit(&self, context: &Context, announcement: &Announcement) -> bool {
+        self.is_subscribed(announcement.server, self.subscription)
+            && announcement.time < self.last_activity_time + context.settings.probe_timeout
     }
 
     /// Returns whether the stream has moved as fast since `announcement` as honest replicas would move it.
@@ -341,7 +356,8 @@ impl Puller {
     fn maintain_subscription(&mut self, context: &mut Context) {
         let Some(Upstream { server, start_time, is_subscribed }) = self.upstream else { return };
         if is_subscribed {
-            if self.inbox.released_bytes > context.settings.window_bytes / 2 {
+            if self.inbox.released_bytes > context.settings.window_bytes as i64 / 2 {
+                self.last_activity_time = context.now;
                 let released_bytes = std::mem::take(&mut self.inbox.released_bytes).try_into().unwrap_or(u32::MAX);
                 context.send_message(server, StreamMessage::ExtendWindow { released_bytes });
             }
@@ -362,7 +378,7 @@ impl Puller {
         self.upstream = Some(Upstream { server, start_time: context.now, is_subscribed: true });
         self.has_used_preferred_server |= server == self.get_preferred_server(context);
         self.subscription = self.subscription.wrapping_add(1);
-        self.inbox.released_bytes = 0;
+        (self.inbox.released_bytes, self.last_activity_time) = (0, context.now);
         let Progress { end_index: next_index, ack_index } = self.inbox.get_received_progress();
         let window_bytes = context.settings.window_bytes as i64 - self.inbox.held_bytes as i64;
         let (subscription, generation) = (self.subscription, context.generation);

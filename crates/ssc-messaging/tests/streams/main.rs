@@ -5,3 +5,4 @@ mod group;
 mod induction;
 mod network;
 mod rollback;
+mod slow_links;

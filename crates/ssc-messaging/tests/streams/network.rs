@@ -49,6 +49,12 @@ pub struct Network {
     pub time_ms: u64,
     /// No slices are taken into batches before this time.
     pub stall_end_ms: u64,
+    /// The bandwidth that all connections from one group share equally.
+    pub link_bytes_per_s: Option<usize>,
+    /// The size of all slices that servers have sent.
+    pub sent_slice_bytes: usize,
+    /// By sender and recipient, the messages that wait for bandwidth, each with its untransmitted size.
+    send_queues: BTreeMap<(ReplicaId, ReplicaId), VecDeque<(usize, StreamMessage)>>,
     has_restored_group: bool,
     dials: BTreeSet<(ReplicaId, ReplicaId)>,
     packets: VecDeque<(u64, ReplicaId, ReplicaId, StreamMessage)>,
@@ -71,6 +77,9 @@ impl Network {
             batched_slice_count: 0,
             time_ms: 0,
             stall_end_ms: 0,
+            link_bytes_per_s: None,
+            sent_slice_bytes: 0,
+            send_queues: BTreeMap::new(),
             has_restored_group: false,
             dials: BTreeSet::new(),
             packets: VecDeque::new(),
@@ -143,6 +152,7 @@ impl Network {
         for _ in 0..duration_ms / TICK_MS {
             self.time_ms += TICK_MS;
             self.update_connections();
+            self.transmit_queued_messages();
             self.deliver_packets();
             self.certify_blocks();
             for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
@@ -170,6 +180,24 @@ impl Network {
             }
         }
         self.connections = connections;
+    }
+
+    fn transmit_queued_messages(&mut self) {
+        let Some(link_bytes_per_s) = self.link_bytes_per_s else { return };
+        self.send_queues
+            .retain(|&(from, to), queue| !queue.is_empty() && self.connections.contains(&(from.min(to), from.max(to))));
+        let source_groups = Vec::from_iter(self.send_queues.keys().map(|(from, _)| from.group));
+        for (&(from, to), queue) in &mut self.send_queues {
+            let connection_count = source_groups.iter().filter(|group| **group == from.group).count();
+            let mut budget_bytes = link_bytes_per_s * TICK_MS as usize / 1000 / connection_count;
+            while let Some((size_bytes, message)) = queue.pop_front_if(|(size_bytes, _)| *size_bytes <= budget_bytes) {
+                budget_bytes -= size_bytes;
+                self.packets.push_back((self.time_ms, from, to, message));
+            }
+            if let Some((size_bytes, _)) = queue.front_mut() {
+                *size_bytes -= budget_bytes;
+            }
+        }
     }
 
     fn deliver_packets(&mut self) {
@@ -223,9 +251,15 @@ impl Network {
                 ExchangeAction::Send(peer, mut message) => {
                     if let StreamMessage::Slice { slice, .. } = &mut message {
                         forge_slice(fault, slice);
+                        self.sent_slice_bytes += slice.get_size_bytes();
                     }
                     self.packet_count += 1;
-                    self.packets.push_back((self.time_ms + get_delay_ms(fault), id, peer, message));
+                    if self.link_bytes_per_s.is_some() {
+                        let size_bytes = ssc_types::codec::compute_encoded_size(&message);
+                        self.send_queues.entry((id, peer)).or_default().push_back((size_bytes, message));
+                    } else {
+                        self.packets.push_back((self.time_ms + get_delay_ms(fault), id, peer, message));
+                    }
                 }
             }
         }
