@@ -26,6 +26,8 @@ pub(crate) struct LogWriter {
     held_messages: VecDeque<HeldMessage>,
     /// When the running write started, and its size.
     running_write: Option<(MonotonicTime, usize)>,
+    /// The durations of the last two writes.
+    write_durations: [Duration; 2],
     /// When the buffered records are written at the latest.
     deadline: Option<MonotonicTime>,
     /// The height up to which the log was last trimmed.
@@ -86,7 +88,13 @@ impl LogWriter {
     /// Ends the running write, and returns its size and its duration.
     pub fn finish_write(&mut self, now: MonotonicTime) -> (usize, Duration) {
         let (start_time, size) = self.running_write.take().expect("a write has started");
+        self.write_durations = [self.write_durations[1], now - start_time];
         (size, now - start_time)
+    }
+
+    /// Returns the duration of the faster of the last two writes. A single one may span a pause of the process.
+    pub fn get_write_latency(&self) -> Duration {
+        self.write_durations[0].min(self.write_durations[1])
     }
 
     /// Records that the certificate of a new checkpoint is in `log`.

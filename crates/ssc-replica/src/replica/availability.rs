@@ -9,6 +9,8 @@ use super::Replica;
 
 /// How far the applied block time may trail the certified one while the replica accepts requests.
 const MAX_SERVING_LAG_MS: u64 = 1000;
+/// The stall timeout covers at least this many log writes. A block needs two, each of which may wait for an earlier one.
+const STALL_TIMEOUT_WRITE_COUNT: u32 = 6;
 
 /// Whether the replica takes work, and the times from which that follows.
 pub(super) struct Availability {
@@ -64,7 +66,9 @@ impl Replica {
             return ReplicaPhase::Syncing;
         }
         let has_quorum = self.outbox.get_connected_peers().len() + 1 >= self.config.get_group().get_quorum_size();
-        let is_stalled = now.monotonic > self.availability.last_progress_time + self.config.settings.stall_timeout;
+        let stall_timeout =
+            self.config.settings.stall_timeout.max(STALL_TIMEOUT_WRITE_COUNT * self.log_writer.get_write_latency());
+        let is_stalled = now.monotonic > self.availability.last_progress_time + stall_timeout;
         let phase = self.consensus.get_status().phase;
         match if self.is_serving_through_handover(phase) { Phase::Active } else { phase } {
             Phase::Starting => ReplicaPhase::Starting,

@@ -6,6 +6,7 @@ mod clock;
 mod forks;
 mod key_generation;
 mod recovery;
+mod slow_disks;
 mod speculation;
 
 use ssc_consensus::Message;
