@@ -65,6 +65,8 @@ pub(crate) struct PairSnapshot {
     pub outgoing: Arc<OutgoingState>,
     pub head: StreamHead,
     pub incoming: Arc<IncomingState>,
+    /// The size of the stored outgoing messages, for local timeouts.
+    pub unacknowledged_bytes: u64,
     /// A cache of the newest unacknowledged segments, oldest first: the start index and the messages of each.
     pub recent_segments: Vec<(StreamIndex, Bytes)>,
 }

@@ -235,7 +235,13 @@ impl Pair {
         }
         let head = self.outgoing.build_head(peer, accumulator, &self.incoming);
         self.is_changed = false;
-        PairSnapshot { outgoing: self.outgoing.clone(), head, incoming: self.incoming.clone(), recent_segments }
+        PairSnapshot {
+            outgoing: self.outgoing.clone(),
+            head,
+            incoming: self.incoming.clone(),
+            unacknowledged_bytes: self.unacknowledged_bytes,
+            recent_segments,
+        }
     }
 }
 
@@ -279,7 +285,13 @@ impl Streams {
             self.ack_deadlines.extend(pair.pending_ack.map(|ack| (ack.deadline, peer)));
             let (outgoing, incoming) = (pair.outgoing.clone(), pair.incoming.clone());
             let head = outgoing.build_head(peer, outgoing.frontier.compute_accumulator(), &incoming);
-            snapshots.push(Arc::new(PairSnapshot { head, outgoing, incoming, recent_segments: Vec::new() }));
+            snapshots.push(Arc::new(PairSnapshot {
+                head,
+                outgoing,
+                incoming,
+                unacknowledged_bytes: pair.unacknowledged_bytes,
+                recent_segments: Vec::new(),
+            }));
             self.pairs.push(pair);
         }
         *tree = MerkleTree::new(snapshots.iter().map(|pair| pair.head.compute_leaf()).collect());

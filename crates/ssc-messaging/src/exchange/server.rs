@@ -17,6 +17,10 @@ const AGE_RESOLUTION: Duration = Duration::from_millis(50);
 const MAX_AGE_COUNT: usize = 64;
 /// How long no acknowledgement advances before a replica probes a member beyond its links, and then the next one.
 const FALLBACK_INTERVAL: Duration = Duration::from_secs(5);
+/// The interval grows up to this while a backlog is acknowledged slowly. Further subscriptions would divide a slow link.
+const MAX_FALLBACK_INTERVAL: Duration = Duration::from_secs(120);
+/// The interval also covers the time that the slices in transit take at this rate of one connection.
+const SLOW_CONNECTION_BYTES_PER_S: u64 = 16 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Subscription {
@@ -150,11 +154,16 @@ impl Server {
 
     /// Returns the member to probe besides the links while the stream is stalled. It rotates through the peer group,
     /// because faulty members and honest ones that are catching up can together cover all links.
-    fn choose_fallback_member(&self, context: &mut Context) -> Option<MemberIndex> {
+    fn choose_fallback_member(&self, context: &mut Context, streams: &CertifiedStreams) -> Option<MemberIndex> {
         let (_, time) = self.unacknowledged_ranges.front().filter(|_| context.is_active && !context.is_broken)?;
         let stall_time = self.last_ack.1.max(*time);
-        context.poll_deadline(stall_time + FALLBACK_INTERVAL).then(|| {
-            let interval_count = (context.now - stall_time).as_millis() / FALLBACK_INTERVAL.as_millis();
+        let backlog_bytes = streams.snapshot.pairs[context.peer.to_index()].unacknowledged_bytes;
+        let transit_s = backlog_bytes.min(2 * context.settings.window_bytes as u64) / SLOW_CONNECTION_BYTES_PER_S;
+        let interval = (2 * (stall_time - *time))
+            .max(Duration::from_secs(transit_s))
+            .clamp(FALLBACK_INTERVAL, MAX_FALLBACK_INTERVAL);
+        context.poll_deadline(stall_time + interval).then(|| {
+            let interval_count = (context.now - stall_time).as_millis() / interval.as_millis();
             context.assignment.peer_order.get_member(context.assignment.own_rank + interval_count as usize)
         })
     }
@@ -166,7 +175,7 @@ impl Server {
         let Some(start_time) = context.is_broken.then_some(context.now).or(overdue_time) else {
             return MemberSet::default();
         };
-        let fallback_member = self.choose_fallback_member(context);
+        let fallback_member = self.choose_fallback_member(context, streams);
         let has_links = context.assignment.has_links() || fallback_member.is_some();
         if !context.is_active || !has_links || !context.poll_deadline(start_time) {
             return MemberSet::default();
