@@ -24,4 +24,3 @@ A model found these by reading. The confirmed ones are `bug-lead-*`.
 | An export failed with "snapshot has expired" during moves, and `ssc migrate` ran out of space with 130 MiB free | Seen once each |
 | `ssc sim --seeds 300465` times out with 22 unanswered operations | Open; it repeats. Of seven members, two are Byzantine, and two others are still catching up after a sync. The cause was not found |
 | `ssc sim --seeds 302565` refuses a page of an import: "its index is 3; expected 0" | Open; it repeats. Whether the product or the simulator's client is wrong was not examined |
-| The descriptors of one replica grew in a [soak](measurements-version-3.md#soak) | Open; seen once. The cause was not found |

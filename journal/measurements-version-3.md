@@ -54,4 +54,4 @@ of a replica was 124 MiB, and commits resumed 1.8 s after the restart.
 three thirds were 114, 119 and 118 MiB of memory and 94, 96 and 99 descriptors for the largest replica, and 84, 93 and 94 MiB for the largest directory.
 
 At `05257259`, at a load average of 60 to 110, it had no violation but **failed** its check of trends. One of the three observed replicas had medians of
-92, 103 and 181 descriptors. The other two ended at 102 and 111. Memory and disk passed.
+92, 103 and 181 descriptors. The other two ended at 102 and 111. Memory and disk passed. See [soak-1](bug-soak-1-replaced-tables-stay-open.md).
