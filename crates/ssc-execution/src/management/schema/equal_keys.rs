@@ -39,36 +39,43 @@ pub struct SetSample<'a> {
 impl SetSample<'_> {
     /// Returns `value` with one and with two copies of the element as the set. They get a longer head than any encoder
     /// writes, because the SDK of version 2 counts no element as lost whose bytes occur in its round trip.
-    /// The third probe has one copy whose first integer or string also has such a head, which that SDK counts as lost.
-    pub fn build_probes(&self, value: &[u8]) -> Option<[Bytes; 3]> {
-        let element = widen_head(self.element, 0);
-        let mut decoder = Decoder::new(&element);
-        loop {
-            match *element.get(decoder.position())? {
-                byte @ ..0x80 if byte & 31 < 27 => break,
-                0x80..0xa0 => decoder.array().map(drop),
-                0xa0..0xc0 => decoder.map().map(drop),
-                _ => decoder.skip(),
-            }
-            .ok()?;
-        }
-        let lossy_element = widen_head(&element, decoder.position());
-        Some([(&element, 1u8), (&element, 2), (&lossy_element, 1)].map(|(element, count)| {
+    /// If the element has an integer or a string, a third probe has one copy in which the first of those also has such a
+    /// head, which that SDK counts as lost.
+    pub fn build_probes(&self, value: &[u8]) -> Vec<Bytes> {
+        let build_probe = |element: &[u8], count: u8| {
             let elements = element.repeat(count.into());
             [&value[..self.range.start], &[0x80 | count], &elements, &value[self.range.end..]].concat().into()
-        }))
+        };
+        let element = widen_head(self.element, 0);
+        let lossy_probe = find_scalar_offset(&element).map(|offset| build_probe(&widen_head(&element, offset), 1));
+        [build_probe(&element, 1), build_probe(&element, 2)].into_iter().chain(lossy_probe).collect()
     }
 }
 
-/// Returns `item` with the next longer form of the head at `offset`, if it has one.
+/// Returns the offset of the first integer or string in `item`.
+fn find_scalar_offset(item: &[u8]) -> Option<usize> {
+    let mut decoder = Decoder::new(item);
+    loop {
+        match *item.get(decoder.position())? {
+            byte @ ..0x80 if byte & 31 <= 27 => return Some(decoder.position()),
+            0x80..0xa0 => decoder.array().map(drop),
+            0xa0..0xc0 => decoder.map().map(drop),
+            _ => decoder.skip(),
+        }
+        .ok()?;
+    }
+}
+
+/// Returns `item` with a head at `offset` that is longer than its argument requires. An argument of 8 bytes loses its upper 4.
 fn widen_head(item: &[u8], offset: usize) -> Vec<u8> {
     let (major_type, information) = (item[offset] & 0xe0, item[offset] & 31);
-    let head = match information {
-        ..24 => vec![major_type | 24, information],
-        24..27 => [vec![item[offset] + 1], vec![0; 1 << (information - 24)]].concat(),
-        _ => vec![item[offset]],
+    let (head, replaced_bytes) = match information {
+        ..24 => (vec![major_type | 24, information], 1),
+        24..27 => ([vec![item[offset] + 1], vec![0; 1 << (information - 24)]].concat(), 1),
+        27 => (vec![item[offset], 0, 0, 0, 0], 5),
+        _ => return item.into(),
     };
-    [&item[..offset], &head, &item[offset + 1..]].concat()
+    [&item[..offset], &head, &item[offset + replaced_bytes..]].concat()
 }
 
 pub struct EqualKeySearch {

@@ -510,15 +510,15 @@ impl<'a> FieldCheck<'a> {
         }
         context.charge_fuel(value.len() as u64 * SCHEMA_STEP_FUEL);
         let start_fuel = context.output.statistics.fuel_used;
-        for probe in sample.build_probes(value).into_iter().flatten() {
+        for probe in sample.build_probes(value) {
             losses.extend(
                 measure_losses(context, name, old_id, prefix, &[probe], LossMetric::Lost, None)?.unwrap_or_default(),
             );
         }
         budget.take_fuel(context.output.statistics.fuel_used - start_fuel);
-        let [single, double, lossy] = losses[..] else { return Ok(false) };
+        let [single, double, ..] = losses[..] else { return Ok(false) };
         // Under an alias, the whole field counts as lost, so all probes have one result.
-        Ok(single.max(double) < DROPPED_DUPLICATES && double != single + 1 && (lossy != single || double != single))
+        Ok(single.max(double) < DROPPED_DUPLICATES && double != single + 1 && losses != [single; 3])
     }
 
     /// Returns the first result of `find_cause` for a stored value.

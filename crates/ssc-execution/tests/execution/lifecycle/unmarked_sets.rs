@@ -120,3 +120,16 @@ fn module_compares_the_compound_elements_of_a_former_list() {
 fn set_under_an_alias_is_no_former_list() {
     assert_decoded::<BTreeSet<(u8, u8)>>([(1, 2), (1, 3)], "(i32.const 1)", false);
 }
+
+#[test]
+fn former_list_is_found_without_a_head_to_widen() {
+    let value = [(false, true), (false, false)];
+    assert_decoded::<BTreeSet<(bool, bool)>>(value, "(i32.const 0)", true);
+    assert_decoded::<BTreeSet<(bool, bool)>>(value, &build_set_loss(&value[0]), false);
+    // The last integer of the argument is lost if it has an 8-byte encoding whose upper half is 0.
+    let list_loss = "(i32.eqz (i32.load offset=32759 (local.get $bytes)))";
+    let value = [(1u64 << 40, true), (1 << 40, false)];
+    assert_decoded::<BTreeSet<(u64, bool)>>(value, list_loss, true);
+    assert_decoded::<BTreeSet<(u64, bool)>>(value, &build_set_loss(&value[0]), false);
+    assert_decoded::<BTreeSet<(u64, bool)>>(value, "(i32.const 1)", false);
+}
