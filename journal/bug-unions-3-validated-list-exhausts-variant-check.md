@@ -6,7 +6,7 @@
 
 **Cause.** The list did not decode with one element, so it was not truncated, and each scalar got a probe of the whole value.
 
-**Fix.** Such a list keeps 2, 4, 8, 16 or 32 elements, and each removed element replaces the last of those. If the result does not decode, the comparison is undecided.
+**Fix.** Such a list keeps 2, 4, 8, 16 or 32 elements, and each removed element replaces the last of those. For a result that does not decode, see [recheck-6](bug-recheck-6-numbered-list-is-undecided.md).
 
 **Test.** `list_with_a_minimum_length_is_compared_in_linear_time`.
 

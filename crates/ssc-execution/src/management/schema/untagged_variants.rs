@@ -19,7 +19,7 @@ use ssc_types::{Bytes, Caller, FailureReason};
 use ssc_value::cbor::{self, ErrorTraces, Head, Reader, hash_bytes, hash_integer};
 use ssc_value::schema::ERROR_TRACE_MODE;
 
-use self::selection::list_selections;
+use self::selection::{REJECTED_ITEMS, list_selections};
 use super::round_trips::{NEW_MODULE, OLD_MODULE, RoundTripQuery};
 use super::{Budget, MAX_NAME_BYTES};
 use crate::context::BlockContext;
@@ -61,7 +61,7 @@ impl From<cbor::Error> for Interruption {
     }
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 struct Trace {
     messages: Vec<Rc<str>>,
     is_decoded: bool,
@@ -69,6 +69,11 @@ struct Trace {
 
 fn is_decoded_by_both(traces: &[Trace; 2]) -> bool {
     traces.iter().all(|trace| trace.is_decoded)
+}
+
+/// Returns the index at which two traces diverge.
+fn count_common_messages(left: &[Rc<str>], right: &[Rc<str>]) -> usize {
+    left.iter().zip(right).take_while(|(left, right)| left == right).count()
 }
 
 fn count_errors(traces: &[Trace; 2]) -> usize {
@@ -162,7 +167,7 @@ impl VariantSearch {
 
     fn compare_values(&mut self, tracer: Tracer, values: &[Bytes], budget: &mut VariantBudget) -> CheckResult<()> {
         let traces = Comparison { search: self, tracer, budget: &mut budget.required }.trace_in_both_modules(values)?;
-        for (value, traces) in values.iter().zip(traces) {
+        for (value, traces) in values.iter().zip(traces).filter(|(_, traces)| is_decoded_by_both(traces)) {
             let is_required = traces[0].messages.len() != traces[1].messages.len();
             let budget = if is_required { &mut budget.required } else { &mut budget.optional };
             match (Comparison { search: self, tracer, budget }).compare_value(value, traces, 0..value.len()) {
@@ -255,6 +260,7 @@ fn replace_range(value: &[u8], range: &Range<usize>, content: &[u8]) -> Bytes {
 type Truncation = (Bytes, [Trace; 2]);
 
 /// A value whose collections are being truncated.
+#[derive(Clone)]
 struct Fragment {
     value: Bytes,
     traces: [Trace; 2],
@@ -286,34 +292,88 @@ impl Comparison<'_> {
 
     /// Compares the variants of the items of `value` that overlap `range`.
     fn compare_value(&mut self, value: &Bytes, traces: [Trace; 2], range: Range<usize>) -> CheckResult<()> {
-        if !is_decoded_by_both(&traces) {
-            return Ok(());
-        }
         let hash = self.hash_value(value, &traces)?;
         if self.search.passed_hashes.contains(&hash) {
             return Ok(());
         }
-        let mut fragment = Fragment { value: value.clone(), traces, removed_elements: Vec::new() };
+        let original = Fragment { value: value.clone(), traces, removed_elements: Vec::new() };
+        let mut fragment = original.clone();
         let (mut start, suffix_bytes) = (range.start, value.len() - range.end);
         while start < fragment.value.len() - suffix_bytes {
             start = self.truncate_collections(&mut fragment, start)?;
         }
         self.compare_selections(&fragment, range.start..start)?;
         for (start, elements) in &fragment.removed_elements {
-            let Some(collection) = Container::parse_item(&fragment.value, *start, self.budget)? else { continue };
-            let Some((range, _)) = collection.elements.last() else { continue };
-            for page in elements.chunks((PAGE_BYTES as usize).div_ceil(fragment.value.len())) {
-                let values = Vec::from_iter(page.iter().map(|element| replace_range(&fragment.value, range, element)));
-                for ((value, element), traces) in values.iter().zip(page).zip(self.trace_in_both_modules(&values)?) {
-                    if collection.elements.len() > 1 && !is_decoded_by_both(&traces) {
-                        return Err(Interruption::Change(VariantChange::Undecided));
-                    }
-                    self.compare_value(value, traces, range.start..range.start + element.len())?;
-                }
+            match self.compare_removed_elements(&fragment.value, *start, elements) {
+                Ok(true) => {}
+                Ok(false) | Err(Interruption::QueryFailure) => return self.compare_selections(&original, range),
+                Err(interruption) => return Err(interruption),
             }
         }
         self.search.passed_hashes.insert(hash);
         Ok(())
+    }
+
+    /// Compares each of `elements` as the last one of the collection at `start` of `value`. Returns `false` if a module may
+    /// not read one of them there.
+    fn compare_removed_elements(&mut self, value: &[u8], start: usize, elements: &[Bytes]) -> CheckResult<bool> {
+        let Some(collection) = Container::parse_item(value, start, self.budget)? else { return Ok(true) };
+        let Some((range, _)) = collection.elements.last() else { return Ok(true) };
+        for page in elements.chunks((PAGE_BYTES as usize).div_ceil(value.len())) {
+            let probes = Vec::from_iter(page.iter().map(|element| replace_range(value, range, element)));
+            let mut rejected_elements = Vec::new();
+            for ((probe, element), traces) in probes.iter().zip(page).zip(self.trace_in_both_modules(&probes)?) {
+                if is_decoded_by_both(&traces) {
+                    self.compare_value(probe, traces, range.start..range.start + element.len())?;
+                } else {
+                    rejected_elements.push(element);
+                }
+            }
+            if !rejected_elements.is_empty()
+                && !self.compare_appended_elements(value, &collection, range.end, &rejected_elements)?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Like [`Self::compare_removed_elements`], but inserts each of `elements` at the `end` of `collection`. The result need
+    /// not decode: the errors of an element precede that of a validation which relates it to the others.
+    fn compare_appended_elements(
+        &mut self,
+        value: &[u8],
+        collection: &Container,
+        end: usize,
+        elements: &[&Bytes],
+    ) -> CheckResult<bool> {
+        let append_elements = |elements: &[&[u8]]| {
+            collection.replace_content(value, end..end, &elements.concat(), collection.elements.len() + elements.len())
+        };
+        let probes = Vec::from_iter(elements.iter().map(|element| append_elements(&[element])));
+        for ((probe, element), mut traces) in probes.iter().zip(elements).zip(self.trace_in_both_modules(&probes)?) {
+            let hash = self.hash_value(probe, &traces)?;
+            if self.search.passed_hashes.contains(&hash) {
+                continue;
+            }
+            let key = if collection.is_map { Reader::new(element).read_item()? } else { &[] };
+            let [first, second] = REJECTED_ITEMS.map(|(item, _)| [key, item].concat());
+            let rejections = [&[&first[..]][..], &[element, &first], &[element, &second]].map(append_elements);
+            for (module_index, trace) in traces.iter_mut().enumerate().filter(|(_, trace)| !trace.is_decoded) {
+                let rejection_traces = (self.tracer)(module_index, &rejections, self.budget)?;
+                if rejection_traces[..2].contains(trace) {
+                    return Ok(false);
+                }
+                // The error of the validation must not count as that of a variant.
+                for other in &rejection_traces[1..] {
+                    trace.messages.truncate(count_common_messages(&trace.messages, &other.messages));
+                }
+            }
+            let element_end = probe.len() - (value.len() - end);
+            self.compare_value(probe, traces, element_end - element.len()..element_end)?;
+            self.search.passed_hashes.insert(hash);
+        }
+        Ok(true)
     }
 
     fn compare_selections(&mut self, fragment: &Fragment, range: Range<usize>) -> CheckResult<()> {
@@ -321,7 +381,9 @@ impl Comparison<'_> {
         if self.search.passed_hashes.contains(&hash) {
             return Ok(());
         }
-        let old_selections = list_selections(self, OLD_MODULE, fragment, &range)?;
+        let mut old_selections = list_selections(self, OLD_MODULE, fragment, &range)?;
+        // If a validation fails, the enclosing enums select no variant.
+        old_selections.retain(|start, _| is_decoded_by_both(&fragment.traces) || range.contains(start));
         if !old_selections.is_empty() {
             for (start, new) in list_selections(self, NEW_MODULE, fragment, &range)? {
                 if let Some(names) = old_selections.get(&start).and_then(|old| old.describe_change(&new)) {

@@ -12,12 +12,13 @@ use ssc_types::Bytes;
 use ssc_value::cbor::NO_VARIANT_PREFIX;
 
 use super::{
-    CheckResult, Comparison, Container, Fragment, MAJOR_TYPE_MASK, TEXT_MAJOR_TYPE, Trace, replace_range, require_steps,
+    CheckResult, Comparison, Container, Fragment, MAJOR_TYPE_MASK, TEXT_MAJOR_TYPE, Trace, count_common_messages,
+    replace_range, require_steps,
 };
 
 /// Encoded items, each with its description in an error: a byte string that is not UTF-8, and for an enum that accepts
 /// that or has a custom error for it, a null within three levels of `Some`.
-const REJECTED_ITEMS: [(&[u8], &str); 2] =
+pub(super) const REJECTED_ITEMS: [(&[u8], &str); 2] =
     [(&[0x41, 0xff], ": a byte string,"), (&[0xd8, 122, 0xd8, 122, 0xd8, 122, 0xf6], ": null,")];
 /// The entry `false: null`. It fails each variant of a flattened enum, which gets only maps.
 const REJECTED_ENTRY: (&[u8], &str) = (&[0xf4, 0xf6], ": a boolean,");
@@ -206,7 +207,7 @@ impl SelectionSearch<'_, '_> {
     /// Returns the index at which the trace of `probe` diverges, and that trace from there on.
     fn trace_probe(&mut self, probe: Bytes) -> CheckResult<(usize, Trace)> {
         let mut trace = (self.comparison.tracer)(self.module_index, &[probe], self.comparison.budget)?.remove(0);
-        let index = trace.messages.iter().zip(self.messages).take_while(|(new, old)| new == old).count();
+        let index = count_common_messages(&trace.messages, self.messages);
         trace.messages.drain(..index);
         Ok((index, trace))
     }

@@ -267,6 +267,106 @@ fn panic_on_a_truncated_list_is_no_change() {
     check_validated_lists::<true>();
 }
 
+/// A list of at least `MIN_LENGTH` elements, each with its index. Its conversion fails otherwise, or panics if `PANICS`.
+#[derive(Debug, Deserialize)]
+#[serde(try_from = "Vec<(usize, T)>")]
+struct NumberedList<T, const MIN_LENGTH: usize, const PANICS: bool>(Vec<(usize, T)>);
+
+impl<T, const MIN_LENGTH: usize, const PANICS: bool> TryFrom<Vec<(usize, T)>> for NumberedList<T, MIN_LENGTH, PANICS> {
+    type Error = &'static str;
+
+    fn try_from(elements: Vec<(usize, T)>) -> Result<Self, Self::Error> {
+        let is_valid = elements.len() >= MIN_LENGTH && elements.iter().map(|element| element.0).eq(0..elements.len());
+        assert!(!PANICS || is_valid);
+        is_valid.then_some(Self(elements)).ok_or("too few elements, or a wrong index")
+    }
+}
+
+fn build_numbered_entries(length: usize, deposit_index: usize) -> Value {
+    json!(Vec::from_iter(build_entries(length, deposit_index).as_array().unwrap().iter().enumerate()))
+}
+
+fn check_numbered_lists<const N: usize, const PANICS: bool>() {
+    type Original<const N: usize, const PANICS: bool> = NumberedList<Entry<u32, u32>, N, PANICS>;
+    type Extended<C, const N: usize, const PANICS: bool> = NumberedList<WithBonus<C>, N, PANICS>;
+    let lists = [0, 1, 2, 6, 39, 40].map(|index| [10, 40].map(|length| build_numbered_entries(length, index))).concat();
+    assert_eq!(count_changes::<Original<N, PANICS>, Extended<Option<u8>, N, PANICS>>(&lists), 9);
+    assert_eq!(count_changes::<Original<N, PANICS>, Extended<u8, N, PANICS>>(&lists), 0);
+    assert_eq!(count_changes::<Original<N, PANICS>, Original<N, PANICS>>(&lists), 0);
+    let lists = Vec::from_iter(lists.iter().map(|list| json!({"content": list})));
+    assert_eq!(count_changes::<Envelope<Original<N, PANICS>>, Envelope<Extended<Option<u8>, N, PANICS>>>(&lists), 9);
+    assert_eq!(count_changes::<Envelope<Original<N, PANICS>>, Envelope<Extended<u8, N, PANICS>>>(&lists), 0);
+}
+
+#[test]
+fn change_in_a_list_whose_validation_relates_its_elements_is_found_exactly() {
+    check_numbered_lists::<2, false>();
+    check_numbered_lists::<0, false>();
+    check_numbered_lists::<2, true>();
+    type List<T> = NumberedList<T, 0, false>;
+    let lists = [build_numbered_entries(4, 3), build_numbered_entries(4, 4)];
+    assert_eq!(count_nested_changes::<List<Entry<u32, u32>>, List<WithBonus<Option<u8>>>>(&lists), 1);
+    assert_eq!(count_nested_changes::<List<Entry<u32, u32>>, List<WithBonus<u8>>>(&lists), 0);
+}
+
+#[test]
+fn numbered_list_is_compared_in_linear_time() {
+    type List<T> = NumberedList<T, 2, false>;
+    let list = build_numbered_entries(2000, 1500);
+    let (change, decoded_bytes) = find_change::<List<Entry<u32, u32>>, List<WithBonus<u8>>>(&list);
+    assert_eq!(change, None);
+    assert!(decoded_bytes < 20 * cbor::encode(&list).len(), "{decoded_bytes}");
+}
+
+#[test]
+fn change_in_a_late_field_of_a_large_tagged_struct_is_found_exactly() {
+    #[derive(Debug, Deserialize)]
+    #[serde(tag = "_type")]
+    enum Profile<T> {
+        Public { last: Option<T> },
+    }
+    let fields = (0..MAX_FIELD_COUNT).map(|index| (format!("field_{index}"), json!(1)));
+    let fields = [("_type".into(), json!("Public"))].into_iter().chain(fields);
+    let profiles = [fields.chain([("last".into(), json!({"amount": 1}))]).collect()];
+    assert_eq!(count_changes::<Profile<Entry<u32, u32>>, Profile<WithBonus<Option<u8>>>>(&profiles), 1);
+    assert_eq!(count_changes::<Profile<Entry<u32, u32>>, Profile<WithBonus<u8>>>(&profiles), 0);
+}
+
+/// The values of a map whose decoder rejects a key other than the next index before it reads the value.
+#[derive(Debug)]
+struct NumberedMap<T>(Vec<T>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for NumberedMap<T> {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self(Vec::new()))
+    }
+}
+
+impl<'de, T: Deserialize<'de>> serde::de::Visitor<'de> for NumberedMap<T> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a numbered map")
+    }
+
+    fn visit_map<A: serde::de::MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(key) = map.next_key::<String>()? {
+            if key.parse() != Ok(self.0.len()) {
+                return Err(serde::de::Error::custom("the key is not the next index"));
+            }
+            self.0.push(map.next_value()?);
+        }
+        Ok(self)
+    }
+}
+
+#[test]
+fn change_behind_a_rejected_key_is_found_exactly() {
+    let maps = [json!({"0": {"amount": 1, "order": 1}, "1": {"amount": 1, "order": 1}, "2": {"amount": 1}})];
+    assert_eq!(count_changes::<NumberedMap<Entry<u32, u32>>, NumberedMap<WithBonus<Option<u8>>>>(&maps), 1);
+    assert_eq!(count_changes::<NumberedMap<Entry<u32, u32>>, NumberedMap<WithBonus<u8>>>(&maps), 0);
+}
+
 define_enums! {
     OneOrMany<T> { One(T), Many(Vec<T>) }
     FlagOrMany<T> { Flag(bool), One(T), Many(Vec<T>) }
@@ -357,6 +457,17 @@ fn change_of_an_enum_with_a_custom_error_is_found_exactly() {
     assert_eq!(count_nested_changes::<Owner<u8>, Owner<u16>>(&[json!("a"), json!(1), json!(300)]), 1);
     let items = [json!({"entry": 1}), json!({"entry": "a"}), json!({"amount": 1})];
     assert_eq!(count_nested_changes::<Payment<Line<Owner<u8>>>, PaymentWithBonus<Line<Owner<u8>>>>(&items), 0);
+}
+
+#[test]
+fn error_of_a_validation_does_not_count_as_a_variant() {
+    define_enums! {
+        OwnerWithBonus { Text(Identifier), Bonus(bool), Small(u8), Large(u64) }
+    }
+    type List<T> = NumberedList<T, 0, false>;
+    let lists = [json!([[0, 1], [1, 1], [2, "a"]]), json!([[0, "a"], [1, "a"], [2, 1], [3, 300]])];
+    assert_eq!(count_nested_changes::<List<Owner<u8>>, List<OwnerWithBonus>>(&lists), 0);
+    assert_eq!(count_nested_changes::<List<Owner<u8>>, List<Owner<u16>>>(&lists), 1);
 }
 
 #[test]
