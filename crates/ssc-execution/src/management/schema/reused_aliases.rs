@@ -5,7 +5,7 @@
 //! A comparison of round trips yields candidates. Both modules then decode the value with that one name replaced.
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,13 +19,14 @@ use crate::management::CommandResult;
 
 /// No field or variant is assumed to have a name that ends with this character.
 const UNKNOWN_NAME_SUFFIX: u8 = 0x7f;
+const MAP_MAJOR_TYPE: u8 = 0xa0;
 /// The maximum number of candidates of one value.
 const MAX_CANDIDATE_COUNT: usize = 32;
 /// How many of them may pair the names of different list elements.
 const MAX_UNORDERED_CANDIDATE_COUNT: usize = 16;
 
 /// [`RoundTripQuery::reencode_values`] for a module index and values.
-type Reencode<'a> = dyn FnMut(usize, &[Bytes]) -> CommandResult<Option<Vec<Bytes>>> + 'a;
+pub(super) type Reencode<'a> = dyn FnMut(usize, &[Bytes]) -> CommandResult<Option<Vec<Bytes>>> + 'a;
 
 /// The encodings of one item.
 #[derive(Clone, Copy)]
@@ -34,7 +35,7 @@ struct Encodings<'a> {
     /// The round trips of `stored` in the two modules.
     old: &'a [u8],
     new: &'a [u8],
-    /// The round trip of `old` in the new module, or `old` if that module does not decode it.
+    /// See [`RewriteSource`].
     rewritten: &'a [u8],
 }
 
@@ -47,17 +48,32 @@ struct Candidate<'a> {
     has_both_fields: bool,
 }
 
+/// What [`Encodings::rewritten`] is.
+#[derive(Clone, Copy, PartialEq)]
+enum RewriteSource {
+    /// The round trip of the old round trip in the new module.
+    BothModules,
+    /// The old round trip, which the new module does not decode.
+    OldModule,
+    /// The new round trip of the value with its [`Insertions`].
+    ExtendedValue,
+}
+
+/// By the address of a map within a value: the entries with which the old module may replace its aliases.
+type Insertions<'a> = BTreeMap<*const u8, BTreeMap<&'a [u8], &'a [u8]>>;
+
 /// The search through one value.
 struct NameSearch<'a, 'b> {
-    /// Whether the new module decodes the old round trip.
-    is_rewritten: bool,
+    source: RewriteSource,
+    /// The entries that the new module does not write, for [`RewriteSource::OldModule`].
+    insertions: Insertions<'a>,
     /// The candidates within the items that the new module reads differently from their old round trip.
-    candidates: Vec<Candidate<'a>>,
+    candidates: &'b mut Vec<Candidate<'a>>,
     budget: &'b mut Budget,
 }
 
 fn is_name(item: &[u8]) -> bool {
-    matches!(Reader::new(item).read_head(), Ok(Head::Text([.., last])) if last.is_ascii())
+    matches!(Reader::new(item).read_head(), Ok(Head::Text([_, ..])))
 }
 
 /// It ignores the order of elements and entries.
@@ -104,9 +120,10 @@ impl<'a> NameSearch<'a, '_> {
         if stored == old || self.are_equal(new, rewritten)? {
             return Some(());
         }
+        let address = stored.as_ptr();
         match [stored, old, new, rewritten].map(|item| split_item(item, self.budget)) {
             [Some(Item::Map(stored)), Some(Item::Map(old)), Some(Item::Map(new)), Some(Item::Map(rewritten))] => {
-                self.compare_maps([stored, old, new, rewritten].map(BTreeMap::from_iter))?;
+                self.compare_maps(address, [stored, old, new, rewritten].map(BTreeMap::from_iter))?;
             }
             [
                 Some(Item::Array(stored)),
@@ -114,7 +131,7 @@ impl<'a> NameSearch<'a, '_> {
                 Some(Item::Array(new)),
                 Some(Item::Array(rewritten)),
             ] => {
-                if self.is_rewritten {
+                if self.source == RewriteSource::BothModules {
                     // A rename can change the order of a set.
                     let (stored_names, old_names) =
                         (self.list_variant_names(stored.clone())?, self.list_variant_names(old.clone())?);
@@ -131,13 +148,14 @@ impl<'a> NameSearch<'a, '_> {
                     self.compare_items(Encodings { stored, old, new, rewritten })?;
                 }
             }
-            _ if self.is_rewritten => self.add_candidate(stored, old),
+            _ if self.source == RewriteSource::BothModules => self.add_candidate(stored, old),
             _ => {}
         }
         Some(())
     }
 
-    fn compare_maps(&mut self, maps: [BTreeMap<&'a [u8], &'a [u8]>; 4]) -> Option<()> {
+    /// `address` is that of the stored map.
+    fn compare_maps(&mut self, address: *const u8, maps: [BTreeMap<&'a [u8], &'a [u8]>; 4]) -> Option<()> {
         let [stored_map, old_map, new_map, rewritten_map] = &maps;
         let added = Vec::from_iter(old_map.iter().filter(|(key, _)| !stored_map.contains_key(*key)));
         let new_keys = Vec::from_iter(new_map.keys().copied().filter(|key| !old_map.contains_key(key)));
@@ -159,17 +177,20 @@ impl<'a> NameSearch<'a, '_> {
             {
                 self.budget.take_steps(1 + rewritten_map.len()).then_some(())?;
                 // The new module may rename the field again. If it lacks the field, it undoes the rename.
+                let is_extended = self.source == RewriteSource::ExtendedValue;
+                let is_new_key = |key| !(old_map.contains_key(key) || is_extended && new_map.contains_key(key));
                 let entry = rewritten_map
                     .get_key_value(old_key)
-                    .or_else(|| rewritten_map.iter().find(|(key, item)| **item == old && !old_map.contains_key(*key)));
+                    .or_else(|| rewritten_map.iter().find(|(key, item)| **item == old && is_new_key(**key)));
+                let field_candidate = Candidate { name: key, replacement: old_key, has_both_fields: true };
                 let Some((new_key, rewritten)) = entry else { continue };
                 match new_map.get(new_key) {
                     Some(new) if self.are_equal(new, rewritten)? => {}
-                    Some(_) if *new_key != key && new_map.contains_key(key) => {
-                        self.insert_candidate(Candidate { name: key, replacement: old_key, has_both_fields: true })
-                    }
+                    Some(_) if *new_key != key && new_map.contains_key(key) => self.insert_candidate(field_candidate),
                     Some(new) if stored != old => self.compare_items(Encodings { stored, old, new, rewritten })?,
-                    _ if self.is_rewritten => self.add_candidate(key, old_key),
+                    _ if self.source == RewriteSource::BothModules => self.add_candidate(key, old_key),
+                    None if is_extended => self.insert_candidate(field_candidate),
+                    None if is_name(old_key) => _ = self.insertions.entry(address).or_default().insert(old_key, old),
                     _ => {}
                 }
             }
@@ -178,8 +199,12 @@ impl<'a> NameSearch<'a, '_> {
     }
 }
 
-fn build_unknown_name(name: &[u8]) -> Vec<u8> {
-    [&name[..name.len() - 1], &[UNKNOWN_NAME_SUFFIX]].concat()
+/// Replaces each byte of the last character of the encoded text `name`.
+pub(super) fn build_unknown_name(name: &[u8]) -> Vec<u8> {
+    let last_offset = name.iter().rposition(|byte| !matches!(byte, 0x80..0xc0)).unwrap_or_default();
+    let mut unknown_name = name.to_vec();
+    unknown_name[last_offset..].fill(UNKNOWN_NAME_SUFFIX);
+    unknown_name
 }
 
 /// Returns whether a text is a field or variant, given the round trips of a value with that text and with an unknown name
@@ -187,6 +212,18 @@ fn build_unknown_name(name: &[u8]) -> Vec<u8> {
 fn is_known_name(round_trip: &[u8], unknown_round_trip: &[u8]) -> bool {
     let count_suffixes = |value: &[u8]| value.iter().filter(|byte| **byte == UNKNOWN_NAME_SUFFIX).count();
     !are_equivalent(round_trip, unknown_round_trip) && count_suffixes(unknown_round_trip) <= count_suffixes(round_trip)
+}
+
+/// Returns `value_count` round trips, which are empty except at the index of each of `probes`.
+pub(super) fn reencode_probes(
+    reencode: &mut Reencode,
+    module_index: usize,
+    value_count: usize,
+    probes: impl Iterator<Item = (usize, Bytes)>,
+) -> CommandResult<Option<Vec<Bytes>>> {
+    let mut values = vec![Bytes::new(); value_count];
+    probes.for_each(|(index, probe)| values[index] = probe);
+    if values.iter().all(Bytes::is_empty) { Ok(Some(values)) } else { reencode(module_index, &values) }
 }
 
 /// Returns whether the texts of one of `candidates`, each after its index in `values`, are one field or variant for the old
@@ -197,11 +234,10 @@ fn confirm_candidates(
     mut candidates: Vec<(usize, Candidate)>,
 ) -> CommandResult<bool> {
     let mut run_probes = |module_index, candidates: &[(usize, Candidate)], build_text: fn(Candidate) -> Vec<u8>| {
-        let mut probes = vec![Bytes::new(); values.len()];
-        for &(index, candidate) in candidates {
-            probes[index] = replace_part(&values[index], candidate.name, &build_text(candidate));
-        }
-        if candidates.is_empty() { Ok(Some(probes)) } else { reencode(module_index, &probes) }
+        let probes = candidates
+            .iter()
+            .map(|&(index, texts)| (index, replace_part(&values[index], texts.name, &build_text(texts))));
+        reencode_probes(reencode, module_index, values.len(), probes)
     };
     let Some(old) = run_probes(OLD_MODULE, &candidates, |texts| texts.replacement.into())? else { return Ok(true) };
     candidates.retain(|&(index, _)| are_equivalent(&old[index], &old_values[index]));
@@ -229,6 +265,43 @@ pub fn has_reused_alias(context: &mut BlockContext, query: &RoundTripQuery, valu
     Ok(is_reused)
 }
 
+/// Returns `value` with `insertions`, whose keys `build_key` converts.
+fn insert_entries(value: &[u8], insertions: &Insertions, build_key: fn(&[u8]) -> Vec<u8>) -> Bytes {
+    let (mut output, mut copied_bytes) = (Vec::new(), 0);
+    for (address, entries) in insertions {
+        let offset = address.addr() - value.as_ptr().addr();
+        let mut reader = Reader::new(&value[offset..]);
+        let mut head = match reader.read_head() {
+            Ok(Head::Map(Some(count))) => cbor::encode(&(count + entries.len())),
+            _ => vec![value[offset]],
+        };
+        head[0] |= MAP_MAJOR_TYPE;
+        output.extend([&value[copied_bytes..offset], &head].concat());
+        output.extend(entries.iter().flat_map(|(key, item)| [&build_key(key), *item].concat()));
+        copied_bytes = value.len() - reader.get_remaining_bytes();
+    }
+    [&output, &value[copied_bytes..]].concat().into()
+}
+
+/// Returns the new round trip of each of `values` with its `insertions`, by index, if the new module reads one of those as a
+/// field. That tells a field which `skip_serializing_if` omits from one that a rollback removes.
+fn reencode_extended_values(
+    reencode: &mut Reencode,
+    [values, new_values]: [&[Bytes]; 2],
+    mut insertions: Vec<(usize, Insertions)>,
+) -> CommandResult<Vec<(usize, Bytes)>> {
+    let mut run_probes = |insertions: &[(usize, Insertions)], build_key| {
+        let probes = insertions.iter().map(|(index, maps)| (*index, insert_entries(&values[*index], maps, build_key)));
+        reencode_probes(reencode, NEW_MODULE, values.len(), probes)
+    };
+    let Some(extended) = run_probes(&insertions, <[u8]>::to_vec)? else { return Ok(Vec::new()) };
+    insertions
+        .retain(|&(index, _)| !extended[index].is_empty() && !are_equivalent(&extended[index], &new_values[index]));
+    let Some(unknown) = run_probes(&insertions, build_unknown_name)? else { return Ok(Vec::new()) };
+    insertions.retain(|&(index, _)| is_known_name(&extended[index], &unknown[index]));
+    Ok(insertions.iter().map(|&(index, _)| (index, extended[index].clone())).collect())
+}
+
 fn search_values(reencode: &mut Reencode, values: &[Bytes], comparison_fuel: &mut u64) -> CommandResult<bool> {
     let old_values = reencode(OLD_MODULE, values)?;
     let Some(old_values) = old_values.filter(|old_values| old_values != values) else { return Ok(false) };
@@ -237,18 +310,33 @@ fn search_values(reencode: &mut Reencode, values: &[Bytes], comparison_fuel: &mu
         return Ok(false);
     }
     let Some(rewritten_values) = reencode(NEW_MODULE, &old_values)? else { return Ok(false) };
-    // One query decodes one candidate of each value.
-    let mut batches = vec![Vec::new(); MAX_CANDIDATE_COUNT];
-    for (index, stored) in values.iter().enumerate() {
-        let (old, new, is_rewritten) = (&old_values[index], &new_values[index], !rewritten_values[index].is_empty());
-        let rewritten = if is_rewritten { &rewritten_values[index] } else { old };
-        let mut search = NameSearch { is_rewritten, candidates: Vec::new(), budget: &mut Budget(COMPARISON_FUEL) };
-        search.compare_items(Encodings { stored, old, new, rewritten });
+    let (mut candidates, mut insertions) = (vec![Vec::new(); values.len()], Vec::new());
+    let mut search_value = |index: usize, source, rewritten| {
+        let (candidates, budget) = (&mut candidates[index], &mut Budget(COMPARISON_FUEL));
+        let mut search = NameSearch { source, insertions: Insertions::new(), candidates, budget };
+        search.compare_items(Encodings {
+            stored: &values[index],
+            old: &old_values[index],
+            new: &new_values[index],
+            rewritten,
+        });
         *comparison_fuel += COMPARISON_FUEL - search.budget.0;
-        batches.iter_mut().zip(search.candidates).for_each(|(batch, candidate)| batch.push((index, candidate)));
+        (!search.insertions.is_empty()).then_some((index, search.insertions))
+    };
+    for (index, rewritten) in rewritten_values.iter().enumerate() {
+        insertions.extend(match rewritten.is_empty() {
+            true => search_value(index, RewriteSource::OldModule, &old_values[index][..]),
+            false => search_value(index, RewriteSource::BothModules, rewritten),
+        });
     }
-    for candidates in batches {
-        if confirm_candidates(reencode, [values, &old_values, &new_values], candidates)? {
+    let extended_values = reencode_extended_values(reencode, [values, &new_values], insertions)?;
+    for (index, rewritten) in &extended_values {
+        search_value(*index, RewriteSource::ExtendedValue, rewritten);
+    }
+    // One query decodes one candidate of each value.
+    for batch_index in 0..MAX_CANDIDATE_COUNT {
+        let batch = candidates.iter().enumerate().filter_map(|(index, list)| Some((index, *list.get(batch_index)?)));
+        if confirm_candidates(reencode, [values, &old_values, &new_values], batch.collect())? {
             return Ok(true);
         }
     }

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::*;
 
-fn reencode_value<T: Serialize + DeserializeOwned>(value: &Bytes) -> Bytes {
+pub fn reencode_value<T: Serialize + DeserializeOwned>(value: &Bytes) -> Bytes {
     cbor::decode::<T>(value).map(|value| cbor::encode(&value)).unwrap_or_default().into()
 }
 
@@ -132,4 +132,118 @@ fn other_aliases_in_a_list_do_not_hide_a_reused_one() {
     assert!(is_alias_reused::<(RenamedTier, RenamedTier), (RenamedTier, ReusedTier)>(json!(["Pro", "Pro"])));
     let value = json!([["a", "b", "c", "d"], "Pro"]);
     assert!(is_alias_reused::<(Vec<Letter>, RenamedTier), (Vec<Letter>, ReusedTier)>(value));
+}
+
+/// A struct whose required field has the name of the alias of [`RenamedRecord`].
+#[derive(Serialize, Deserialize)]
+struct RequiredState<Others> {
+    state: u32,
+    #[serde(flatten)]
+    others: Others,
+}
+
+#[derive(Serialize, Deserialize)]
+struct OmittedStatus {
+    #[serde(default, skip_serializing_if = "is_zero")]
+    status: u32,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
+}
+
+#[test]
+fn omitted_field_does_not_hide_a_reused_alias() {
+    #[derive(Serialize, Deserialize)]
+    struct RenamedStatus {
+        #[serde(alias = "status", skip_serializing_if = "Option::is_none")]
+        status_code: Option<u32>,
+    }
+    type Old = RenamedRecord<u32, u32>;
+    type Reused = RequiredState<OmittedStatus>;
+    assert!(is_alias_reused::<Old, Reused>(json!({"state": 100})));
+    assert!(is_alias_reused::<Old, RequiredState<RenamedStatus>>(json!({"state": 100})));
+    for nonzero_index in 0..=40 {
+        let list = Value::from_iter((0..40).map(|index| json!({"state": u32::from(index == nonzero_index)})));
+        let is_reused = is_alias_reused::<[Vec<Old>; 2], (Vec<RequiredState<()>>, Vec<Reused>)>(json!([list, list]));
+        assert_eq!(is_reused, nonzero_index < 40, "{list}");
+    }
+}
+
+#[test]
+fn rollback_to_a_required_field_reuses_no_alias() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct StrictRecord {
+        state: u32,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct OmittedDefault {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        added: Option<u32>,
+    }
+    type Old = RenamedRecord<u32, u32>;
+    for value in [json!({"state": 0}), json!({"state": 100})] {
+        assert!(!is_alias_reused::<Old, StrictRecord>(value.clone()));
+        assert!(!is_alias_reused::<Old, RequiredState<BTreeMap<String, u32>>>(value.clone()));
+        assert!(!is_alias_reused::<Old, RequiredState<OmittedDefault>>(value));
+    }
+}
+
+#[test]
+fn query_count_of_a_rollback_does_not_depend_on_the_list_length() {
+    let codecs = [reencode_value::<Vec<RenamedRecord<u32, u32>>>, reencode_value::<Vec<RequiredState<()>>>];
+    let mut query_count = 0;
+    let reencode = &mut |index: usize, values: &[Bytes]| {
+        query_count += 1;
+        Ok(Some(values.iter().map(codecs[index]).collect()))
+    };
+    let value = cbor::encode(&vec![json!({"state": 100}); 40]).into();
+    assert_eq!(search_values(reencode, &[value], &mut 0).ok(), Some(false));
+    assert_eq!(query_count, 4);
+}
+
+#[test]
+fn reused_alias_may_end_with_any_character() {
+    #[derive(Serialize, Deserialize)]
+    enum Renamed {
+        #[serde(alias = "Café")]
+        Thé,
+    }
+    #[derive(Serialize, Deserialize)]
+    enum Reused {
+        Café,
+        Thé,
+    }
+    assert!(is_alias_reused::<Renamed, Reused>(json!("Café")));
+    assert!(!is_alias_reused::<Renamed, String>(json!("Café")));
+}
+
+/// See journal/bug-recheck-10-omitted-field-hides-reused-alias.md.
+#[test]
+#[should_panic(expected = "the alias of the catch-all variant is reused")]
+fn reused_alias_of_a_catch_all_variant_is_found() {
+    #[derive(Serialize, Deserialize)]
+    enum CatchAllTier {
+        #[serde(other, alias = "Pro")]
+        Plus,
+    }
+    assert!(is_alias_reused::<CatchAllTier, ReusedTier>(json!("Pro")), "the alias of the catch-all variant is reused");
+}
+
+/// See journal/bug-recheck-10-omitted-field-hides-reused-alias.md.
+#[test]
+#[should_panic(expected = "the alias of the changed variant is reused")]
+fn reused_alias_of_a_variant_with_changed_content_is_found() {
+    #[derive(Serialize, Deserialize)]
+    enum Renamed {
+        #[serde(alias = "Pro")]
+        Plus(u32),
+    }
+    #[derive(Serialize, Deserialize)]
+    enum Reused {
+        Plus(String),
+        Pro(u32),
+    }
+    assert!(is_alias_reused::<Renamed, Reused>(json!({"Pro": 1})), "the alias of the changed variant is reused");
 }
