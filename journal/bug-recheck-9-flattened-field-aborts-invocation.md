@@ -8,4 +8,4 @@
 
 **Test.** `fields_of_a_flattened_struct_are_not_counted_as_entries` fails without the fix.
 
-**Cost.** The entry counts no longer reveal merged keys in a real map of that format.
+**Cost.** That hid the merged keys of a real map of that format, until the fix of [terminal-1](bug-terminal-1-key-in-value-hides-merge.md).

@@ -10,10 +10,15 @@ use ssc_value::schema::{FieldSchema, Node, NodeIndex};
 
 use super::Budget;
 use super::compatibility::{count_parts, list_key_nodes};
+use super::reused_aliases::{Reencode, build_unknown_name, reencode_probes};
 use super::round_trips::{COMPARISON_FUEL, Item, NEW_MODULE, OLD_MODULE, RoundTripQuery, replace_part, split_item};
 use super::values::MAX_DEPTH;
 use crate::context::BlockContext;
 use crate::management::CommandResult;
+
+const INDEFINITE_MAP: u8 = 0xbf;
+/// The items that `skip_serializing_if` usually omits: the empty text, array and map, `false` and null.
+const EMPTY_ITEMS: [u8; 5] = [0x60, 0x80, 0xa0, 0xf4, 0xf6];
 
 /// The collections of a value outside its opaque types. A *path* is a hash of the field names, tuple indices and collection
 /// structures above an item. It omits variants, because a conversion may move a collection to another variant.
@@ -21,6 +26,10 @@ use crate::management::CommandResult;
 struct Collections<'a> {
     /// The total number of entries at each path.
     entry_counts: BTreeMap<u64, usize>,
+    /// The keys of the nonempty entries of the maps from texts to opaque values, by path.
+    opaque_map_keys: BTreeMap<u64, Vec<&'a [u8]>>,
+    /// The paths of the structs with a flattened field. They have the format of such a map, but are encoded without a length.
+    flattened_paths: BTreeSet<u64>,
     /// The texts and integers within map keys and set elements, by path.
     key_scalars: BTreeMap<u64, BTreeSet<&'a [u8]>>,
     /// The first of those for each node.
@@ -74,9 +83,11 @@ impl<'a> Collections<'a> {
                 }
             }
             (Node::Map(key_node, value_node), Item::Map(entries)) => {
-                // A struct with a flattened field has this format, and a module may skip a field of it.
-                if !matches!([&format.nodes[*key_node], &format.nodes[*value_node]], [Node::Text, Node::Any]) {
-                    *self.entry_counts.entry(path).or_default() += entries.len();
+                *self.entry_counts.entry(path).or_default() += entries.len();
+                if matches!([&format.nodes[*key_node], &format.nodes[*value_node]], [Node::Text, Node::Any]) {
+                    self.flattened_paths.extend((item[0] == INDEFINITE_MAP).then_some(path));
+                    let nonempty_entries = entries.iter().filter(|(_, value)| !EMPTY_ITEMS.contains(&value[0]));
+                    self.opaque_map_keys.entry(path).or_default().extend(nonempty_entries.map(|(key, _)| *key));
                 }
                 for (key, value) in entries {
                     self.add_item(format, key, enter_child(*key_node, 0, true), budget)?;
@@ -143,7 +154,7 @@ fn find_named_child(node: &Node, key: &[u8]) -> Option<(NodeIndex, u64)> {
 type Comparison = fn([&Collections; 3]) -> bool;
 
 fn has_fewer_entries([stored, old, new]: [&Collections; 3]) -> bool {
-    new.entry_counts.iter().any(|(path, count)| {
+    new.entry_counts.iter().filter(|(path, _)| !new.flattened_paths.contains(path)).any(|(path, count)| {
         stored.entry_counts.get(path) > Some(count) && old.entry_counts.get(path).is_none_or(|old| old > count)
     })
 }
@@ -155,22 +166,22 @@ fn has_converted_key([stored, old, new]: [&Collections; 3]) -> bool {
     })
 }
 
-/// Returns whether `compare` holds for one of `values`, each of which has its new format in `formats`.
+/// Returns whether `compare` holds for one of `values`, each of which has its new format in `formats` and its new round trip
+/// in `new_values`.
 fn compare_round_trips<'a>(
     context: &mut BlockContext,
     query: &RoundTripQuery,
     formats: impl Iterator<Item = &'a FieldSchema> + Clone,
-    values: &[Bytes],
+    [values, new_values]: [&[Bytes]; 2],
     compare: Comparison,
     result_without_old_round_trip: bool,
 ) -> CommandResult<bool> {
-    let Some(new_values) = query.reencode_values(context, NEW_MODULE, values)? else { return Ok(false) };
     let compare_values = |context: &mut BlockContext, old_values: Option<&[Bytes]>| {
         let budget = &mut Budget(COMPARISON_FUEL);
         let mut changed =
             (0..values.len()).zip(formats.clone()).filter(|(index, _)| values[*index] != new_values[*index]);
         let has_difference = changed.any(|(index, format)| {
-            let [stored, new] = [values, &new_values].map(|values| Collections::new(format, &values[index], budget));
+            let [stored, new] = [values, new_values].map(|values| Collections::new(format, &values[index], budget));
             let old = old_values.map(|values| Collections::new(format, &values[index], budget));
             compare([&stored, old.as_ref().unwrap_or(&stored), &new])
         });
@@ -195,7 +206,56 @@ pub fn has_dropped_entries<'a>(
     formats: impl Iterator<Item = &'a FieldSchema> + Clone,
     values: &[Bytes],
 ) -> CommandResult<bool> {
-    compare_round_trips(context, query, formats, values, has_fewer_entries, true)
+    let Some(new_values) = query.reencode_values(context, NEW_MODULE, values)? else { return Ok(false) };
+    if compare_round_trips(context, query, formats.clone(), [values, &new_values], has_fewer_entries, true)? {
+        return Ok(true);
+    }
+    let budget = &mut Budget(COMPARISON_FUEL);
+    let reencode = &mut |module_index, values: &[Bytes]| query.reencode_values(context, module_index, values);
+    let has_merged_keys = has_merged_flattened_keys(reencode, formats, [values, &new_values], budget)?;
+    context.charge_fuel(COMPARISON_FUEL - budget.0);
+    Ok(has_merged_keys)
+}
+
+/// Returns `value` with an unknown name for each key that a struct with a flattened field loses in `round_trip`, if it loses any.
+fn build_flattened_probe(format: &FieldSchema, value: &[u8], round_trip: &[u8], budget: &mut Budget) -> Option<Bytes> {
+    (value != round_trip && format.nodes.contains(&Node::Any) && round_trip.contains(&INDEFINITE_MAP)).then_some(())?;
+    let [stored, new] = [value, round_trip].map(|value| Collections::new(format, value, budget));
+    let mut probe = value.to_vec();
+    for path in &new.flattened_paths {
+        let has_fewer_keys = stored.entry_counts.get(path) > new.entry_counts.get(path);
+        let Some(keys) = stored.opaque_map_keys.get(path).filter(|_| has_fewer_keys) else { continue };
+        let new_keys = BTreeSet::from_iter(&new.opaque_map_keys[path]);
+        for key in keys.iter().filter(|key| key.len() > 1 && !new_keys.contains(key)) {
+            probe[key.as_ptr().addr() - value.as_ptr().addr()..][..key.len()].copy_from_slice(&build_unknown_name(key));
+        }
+    }
+    (probe != value).then(|| probe.into())
+}
+
+/// Like [`has_dropped_entries`], for the structs with a flattened field. A flattened map keeps a dropped entry under another
+/// key, whereas a struct skips an unknown field under any name.
+fn has_merged_flattened_keys<'a>(
+    reencode: &mut Reencode,
+    formats: impl Iterator<Item = &'a FieldSchema> + Clone,
+    [values, new_values]: [&[Bytes]; 2],
+    budget: &mut Budget,
+) -> CommandResult<bool> {
+    let formats = (0..values.len()).zip(formats);
+    let probes = formats.clone().filter_map(|(index, format)| {
+        Some((index, build_flattened_probe(format, &values[index], &new_values[index], budget)?))
+    });
+    let Some(probed_values) = reencode_probes(reencode, NEW_MODULE, values.len(), probes)? else { return Ok(false) };
+    let mut has_more_keys = |other_values: &[Bytes], (index, format): (usize, &FieldSchema)| {
+        !other_values[index].is_empty() && other_values[index] != new_values[index] && {
+            let [other, new] =
+                [other_values, new_values].map(|values| Collections::new(format, &values[index], budget));
+            new.flattened_paths.iter().any(|path| other.entry_counts.get(path) > new.entry_counts.get(path))
+        }
+    };
+    let merged = Vec::from_iter(formats.filter(|entry| has_more_keys(&probed_values, *entry)));
+    Ok(!merged.is_empty()
+        && reencode(OLD_MODULE, values)?.is_none_or(|old| merged.into_iter().any(|entry| has_more_keys(&old, entry))))
 }
 
 /// Returns `item` with the entries of each map in reverse order. Keys keep their encoding.
@@ -248,7 +308,15 @@ impl<'a> ConversionSearch<'a> {
         query: &RoundTripQuery,
         values: &[Bytes],
     ) -> CommandResult<bool> {
-        compare_round_trips(context, query, std::iter::repeat(self.format), values, has_converted_key, false)
+        let Some(new_values) = query.reencode_values(context, NEW_MODULE, values)? else { return Ok(false) };
+        compare_round_trips(
+            context,
+            query,
+            std::iter::repeat(self.format),
+            [values, &new_values],
+            has_converted_key,
+            false,
+        )
     }
 }
 
@@ -265,18 +333,76 @@ pub(super) fn iter_key_probes(value: &[u8], scalar: &[u8]) -> impl Iterator<Item
 
 #[cfg(test)]
 mod tests {
+    use serde::de::DeserializeOwned;
+    use serde::{Deserialize, Serialize};
     use serde_json::{Value, json};
 
+    use super::super::reused_aliases::tests::reencode_value;
     use super::*;
+
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    #[serde(from = "String")]
+    struct LowercaseKey(String);
+
+    impl From<String> for LowercaseKey {
+        fn from(text: String) -> Self {
+            Self(text.to_lowercase())
+        }
+    }
+
+    #[derive(Serialize, Deserialize)]
+    struct Flattened<T> {
+        amount: u8,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        note: Option<u8>,
+        #[serde(flatten)]
+        others: T,
+    }
+
+    /// Returns whether `New` drops an entry of `value` as `Writer` encodes it, and `Old` keeps that entry.
+    fn drops_entry<Writer, Old, New>(value: &Value) -> bool
+    where
+        Writer: Serialize + DeserializeOwned,
+        Old: Serialize + DeserializeOwned,
+        New: Serialize + DeserializeOwned,
+    {
+        let format = FieldSchema { nodes: vec![Node::Map(1, 2), Node::Text, Node::Any], ..FieldSchema::default() };
+        let (codecs, budget) = ([reencode_value::<Old>, reencode_value::<New>], &mut Budget(COMPARISON_FUEL));
+        let stored = reencode_value::<Writer>(&cbor::encode(value).into());
+        let [old, new] = codecs.map(|reencode| reencode(&stored));
+        let reencode = &mut |index: usize, values: &[Bytes]| Ok(Some(values.iter().map(codecs[index]).collect()));
+        has_fewer_entries([&stored, &old, &new].map(|value| Collections::new(&format, value, budget)).each_ref())
+            || has_merged_flattened_keys(reencode, std::iter::once(&format), [&[stored], &[new]], budget).ok().unwrap()
+    }
 
     #[test]
     fn fields_of_a_flattened_struct_are_not_counted_as_entries() {
-        let values = [json!({"amount": 1, "tip": 0}), json!({"amount": 1})].map(|value| cbor::encode(&value));
-        for (value_node, expected) in [(Node::Any, false), (Node::Unsigned(64), true)] {
-            let format = FieldSchema { nodes: vec![Node::Map(1, 2), Node::Text, value_node], ..FieldSchema::default() };
-            let [stored, new] =
-                values.each_ref().map(|value| Collections::new(&format, value, &mut Budget(COMPARISON_FUEL)));
-            assert_eq!(has_fewer_entries([&stored, &stored, &new]), expected);
+        #[derive(Serialize, Deserialize)]
+        struct Untyped {
+            #[serde(flatten)]
+            entries: Value,
+        }
+        let value = json!({"amount": 1, "note": null, "tip": 0, "fee": 5});
+        assert!(!drops_entry::<Untyped, Untyped, Flattened<()>>(&value));
+        assert!(!drops_entry::<Value, Value, Flattened<()>>(&value));
+        assert!(!drops_entry::<Untyped, Untyped, Flattened<Value>>(&value));
+    }
+
+    #[test]
+    fn merged_keys_of_a_map_with_opaque_values_are_found_exactly() {
+        type Lowercase = BTreeMap<LowercaseKey, Value>;
+        for mask in 0..16 {
+            let keys = ["Ann", "ann", "Bob", "bob"].into_iter().zip(0..).filter(|(_, bit)| mask >> bit & 1 == 1);
+            let value = keys.map(|(key, _)| (key, json!({"payer": key}))).chain([("amount", json!(1))]).collect();
+            let expected = mask & 3 == 3 || mask >> 2 == 3;
+            assert_eq!(drops_entry::<Value, Value, Lowercase>(&value), expected, "{value}");
+            assert_eq!(
+                drops_entry::<Flattened<Value>, Flattened<Value>, Flattened<Lowercase>>(&value),
+                expected,
+                "{value}"
+            );
+            assert!(!drops_entry::<Value, Lowercase, Lowercase>(&value), "{value}");
+            assert!(!drops_entry::<Flattened<Value>, Flattened<Lowercase>, Flattened<Lowercase>>(&value), "{value}");
         }
     }
 
