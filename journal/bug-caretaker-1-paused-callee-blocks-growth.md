@@ -8,6 +8,7 @@
 
 **Fix.** The move fails with that cause, like others that lack space. A growth skips that order, moves the other slots, and exits with 1. No attempt failed.
 
-**Test.** `move_fails_instead_of_waiting_until_a_service_with_declined_calls_is_resumed`. Without the fix, its move is stuck.
+**Test.** `move_fails_instead_of_waiting_until_a_service_with_declined_calls_is_resumed`. Without the fix, its move is stuck. In the tester's script, the move
+and the growth now exit with 1 and the cause, which that script still counts as a failure. The growth moves 14,336 of 16,384 slots, and the rest after the resume.
 
 **Cost.** None. Such a service and the slots of its order still move only after a resume, or with more space.
