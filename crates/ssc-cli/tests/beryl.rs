@@ -38,7 +38,8 @@ impl Fixture {
         let cluster =
             LocalCluster::start(env!("CARGO_BIN_EXE_ssc"), directory, LocalClusterOptions::default()).unwrap();
         cluster.wait_until_ready(TIMEOUT).await.unwrap();
-        let client = Client::new(cluster.get_registry().clone(), ClientSettings::default()).unwrap();
+        let settings = ClientSettings { admin_key: Some(administrator.clone()), ..ClientSettings::default() };
+        let client = Client::new(cluster.get_registry().clone(), settings).unwrap();
         let beryl = Arc::new(Deployment::new(client, administrator, POPULATION, "beryl").unwrap());
         beryl.install_services().await.unwrap();
         Self { beryl, cluster, _directory: temporary }
@@ -175,7 +176,12 @@ async fn transfer_conserves_money_when_a_call_is_rejected_failed_or_refused() {
     fixture.cluster.kill(get_replica(2)).unwrap();
     let interrupt_transfer = async {
         wait_until(async || beryl.audit_service(payments_service).await.unwrap().sequence == 3).await;
-        tokio::time::sleep(Duration::from_millis(1500)).await;
+        // A late block restarts `acknowledgement_timeout_ms`, so no fixed delay guarantees the refusal.
+        wait_until(async || {
+            let streams = beryl.client.get_details(get_replica(1)).await.unwrap().streams;
+            streams.iter().any(|stream| stream.peer == GroupId(2) && stream.refuses_calls)
+        })
+        .await;
         assert_eq!(run_transfer(payments, recipient, 5).await, Ok((Delivery::Applied(4), Delivery::Refused)));
         assert_eq!(beryl.audit_service(sender).await.unwrap().unsettled_amount, 100);
         let (name, command) = (beryl.get_name(payments_service).clone(), ssc_types::Command::ForceDelete);
