@@ -67,7 +67,8 @@ pub async fn partitioned_replica_declines_and_catches_up_after_healing() {
     let fixture = Fixture::start(&[4], LocalClusterOptions { enable_partitions: true, ..Default::default() }).await;
     let counter = fixture.deploy_counter(0).await;
     let (isolated, other) = (build_member_id(0), build_member_id(1));
-    fixture.client.get_status(isolated).await.unwrap();
+    // This opens the client connection that the partition spares. The deployment has needed only a quorum.
+    fixture.wait_for_status(isolated, |status| status.connected_peers.len() == 3).await;
     fixture.cluster.partition_from_replicas(isolated).unwrap();
     assert_eq!(fixture.add_amount(&counter, 5).await, 5);
     let height = fixture.wait_for_status(other, |status| status.connected_peers.len() == 2).await.height;
@@ -116,6 +117,8 @@ pub async fn partition_silences_a_replica_until_it_heals() {
     let fixture = Fixture::start(&[4], LocalClusterOptions { enable_partitions: true, ..Default::default() }).await;
     let counter = fixture.deploy_counter(0).await;
     let (isolated, other) = (build_member_id(0), build_member_id(1));
+    // Only an open connection can time out, and a quorum does not imply this one.
+    fixture.wait_for_status(other, |status| status.connected_peers.len() == 3).await;
     fixture.cluster.partition(isolated).unwrap();
     assert!(fixture.client.get_status(isolated).await.is_err());
     assert_eq!(fixture.add_amount(&counter, 5).await, 5);
