@@ -1,7 +1,7 @@
 //! The order of the phases of a block. Each phase uses the [`BlockContext`], which uses none of them.
 
 use crate::admission::Admission;
-use crate::call_deferral::{advance_deferred_calls, request_declined_calls};
+use crate::call_deferral::{advance_deferred_calls, end_notices, request_declined_calls};
 use crate::context::BlockContext;
 use crate::diagnostics::answer_diagnostic_queries;
 use crate::management::reclaim_unused;
@@ -61,6 +61,7 @@ pub fn execute_payloads(
     let BlockStatistics { fuel_used, query_fuel_used, .. } = context.output.statistics;
     context.tree.add_replay_fuel(fuel_used + if must_replay_reads { query_fuel_used } else { 0 });
     request_declined_calls(context);
+    end_notices(context);
     answer_move_peers(context);
     context.state.write_changes(context.tree, context.limits);
     mirror_writes(context)?;

@@ -58,7 +58,7 @@ impl BlockContext<'_> {
             }
         }
         discard_arriving_calls(self, name)?;
-        discard_declined_calls(self, name)
+        discard_declined_calls(self, name, u64::MAX)
     }
 
     /// The call has reserved the space of a rejection, so its lane may be blocked.

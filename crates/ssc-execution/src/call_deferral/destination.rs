@@ -45,9 +45,14 @@ impl DeclinedCallee {
 }
 
 impl CallDeferrals {
-    /// Returns the number of sources that keep calls to `callee`.
+    /// Returns the number of sources that keep calls to `callee`. Those that an earlier host has declined count as one.
     pub fn count_declined_sources(&self, callee: &ServiceName) -> u64 {
-        self.declined_callees.values().filter(|record| record.name == *callee).count() as u64
+        let source_count = self.iter_declined_callees().filter(|name| *name == callee).count();
+        (source_count + self.notices.iter_received(callee).count()) as u64
+    }
+
+    pub(super) fn iter_declined_callees(&self) -> impl Iterator<Item = &ServiceName> {
+        self.declined_callees.values().map(|record| &record.name)
     }
 
     /// Iterates over the fences behind declined calls for which the disks have no space, each with the callee of those calls.
@@ -102,17 +107,29 @@ pub fn accept_call(
 }
 
 /// Makes the calls that sources keep for the deleted service `name` end in a rejection. The queued calls of `name` must have
-/// been rejected, so that a remaining one is a creation, for which the later calls of its source are meant.
-pub fn discard_declined_calls(context: &mut BlockContext, name: &ServiceName) -> Result<(), ssc_types::StateError> {
+/// been rejected, so that a remaining one is a creation, for which the later calls of its source are meant. Earlier hosts
+/// learn of the deletion if their notices precede `end_notice_id`.
+pub fn discard_declined_calls(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    end_notice_id: u64,
+) -> Result<(), StateError> {
     let records = context.state.call_deferrals.declined_callees.iter();
-    let mut keys = Vec::from_iter(records.filter(|(_, record)| record.name == *name).map(|(key, _)| *key));
-    let lane_ids = Vec::from_iter(context.state.scheduler.iter_call_lanes(name));
-    keys.retain(|(source, _)| lane_ids.iter().all(|id| !id.is_sealed() && *id != LaneId::Calls(*source)));
-    if !keys.is_empty() {
-        let creating_sources = crate::moving::list_held_creation_sources(context, name)?;
-        keys.retain(|(source, _)| !creating_sources.contains(source));
+    let keys = Vec::from_iter(records.filter(|(_, record)| record.name == *name).map(|(key, _)| *key));
+    let notice_keys = context.state.call_deferrals.notices.iter_received(name);
+    let notice_keys = Vec::from_iter(notice_keys.filter(|(_, id)| *id < end_notice_id));
+    if keys.is_empty() && notice_keys.is_empty() {
+        return Ok(());
     }
-    for key @ (source, callee_hash) in keys {
+    let lane_ids = Vec::from_iter(context.state.scheduler.iter_call_lanes(name));
+    let creating_sources = crate::moving::list_held_creation_sources(context, name)?;
+    let is_discarded = |(source, _): &(GroupId, u64)| {
+        !creating_sources.contains(source) && lane_ids.iter().all(|id| !id.is_sealed() && *id != LaneId::Calls(*source))
+    };
+    for (peer, notice_id) in notice_keys.into_iter().filter(is_discarded) {
+        send_deferral_message(context, peer, &DeferralMessage::NoticeDeletion { notice_id });
+    }
+    for key @ (source, callee_hash) in keys.into_iter().filter(is_discarded) {
         let deletion_id = context.state.counters.allocate_sequence();
         set_deletion_id(context, key, Some(deletion_id));
         send_deferral_message(context, source, &DeferralMessage::Deletion { callee_hash, deletion_id });

@@ -17,6 +17,7 @@
 //! rejects the calls that arrive before the matching [`DeferralMessage::DeletionBoundary`].
 
 mod destination;
+mod notices;
 mod source;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,12 +25,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use ssc_messaging::{Callee, StreamIndex, Streams};
 use ssc_store::StateTree;
-use ssc_types::{GroupId, StateError, StateWrite, codec};
+use ssc_types::{GroupId, ServiceName, StateError, StateWrite, codec};
 
 use self::destination::{DeclinedCallee, handle_deletion_boundary, handle_status};
 pub use self::destination::{
     accept_call, decline_calls, delay_fence, discard_declined_calls, is_call_discarded, request_declined_calls,
 };
+use self::notices::{Notices, handle_notice, handle_notice_deletion, handle_notice_end};
+pub use self::notices::{end_notices, send_notices};
 use self::source::{DeferredCallee, handle_decline, handle_deletion, handle_request};
 pub use self::source::{advance_deferred_calls, send_call};
 use crate::context::BlockContext;
@@ -51,11 +54,22 @@ enum Section {
     DeferredCall = 3,
     /// Sequence → an argument of several deferred calls. Sequence, 0 → their number.
     SharedArgument = 4,
+    /// Notice ID → a callee with declined calls that has moved to the peer.
+    SentNotice = 5,
+    /// Notice ID → the name of a callee with declined calls that has moved from the peer.
+    ReceivedNotice = 6,
 }
 
 impl Section {
-    const ALL: [Self; 5] =
-        [Self::DeclinedCallee, Self::DeclinedMessage, Self::DeferredCallee, Self::DeferredCall, Self::SharedArgument];
+    const ALL: [Self; 7] = [
+        Self::DeclinedCallee,
+        Self::DeclinedMessage,
+        Self::DeferredCallee,
+        Self::DeferredCall,
+        Self::SharedArgument,
+        Self::SentNotice,
+        Self::ReceivedNotice,
+    ];
 
     fn build_key(self, peer: GroupId, numbers: &[u64]) -> Key {
         Table::CallDeferral.build_key(&[&[self as u64, peer.0.into()], numbers].concat())
@@ -105,6 +119,19 @@ enum DeferralMessage {
         callee_hash: u64,
         deletion_id: u64,
     },
+    /// The sender is about to hand off `callee`, and has yet to forward declined calls to it.
+    Notice {
+        notice_id: u64,
+        callee: ServiceName,
+    },
+    /// The sender has forwarded those calls.
+    NoticeEnd {
+        notice_id: u64,
+    },
+    /// The callee of a notice of the recipient was deleted.
+    NoticeDeletion {
+        notice_id: u64,
+    },
 }
 
 /// The calls of one message that its destination has not inducted.
@@ -134,6 +161,7 @@ pub struct CallDeferrals {
     /// The unanswered requests in `deferred_callees`, by their sequence.
     requests: BTreeMap<u64, Callee>,
     deferred_bytes: u64,
+    notices: Notices,
 }
 
 impl CallDeferrals {
@@ -148,6 +176,7 @@ impl CallDeferrals {
             requests: requests.collect(),
             deferred_bytes: deferred_callees.values().map(|record| record.bytes).sum(),
             deferred_callees,
+            notices: Notices::load(tree)?,
         })
     }
 
@@ -218,6 +247,9 @@ pub fn induct_deferral_message(context: &mut BlockContext, peer: GroupId, encodi
         Ok(DeferralMessage::DeletionBoundary { callee_hash, deletion_id }) => {
             handle_deletion_boundary(context, (peer, callee_hash), deletion_id)?;
         }
+        Ok(DeferralMessage::Notice { notice_id, callee }) => handle_notice(context, peer, notice_id, callee),
+        Ok(DeferralMessage::NoticeEnd { notice_id }) => handle_notice_end(context, peer, notice_id),
+        Ok(DeferralMessage::NoticeDeletion { notice_id }) => handle_notice_deletion(context, (peer, notice_id))?,
         Ok(DeferralMessage::Heartbeat) | Err(_) => {}
     }
     Ok(())

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use ssc_messaging::{Callee, StreamIndex, read_message};
 use ssc_types::{Bytes, GroupId, ServiceName, StateError, StateRead, StateWrite, codec};
 
+use super::notices::record_creation;
 use super::{CallDeferrals, DeclinedCalls, DeferralMessage, DeferredBacklog, Section, send_deferral_message};
 use crate::context::BlockContext;
 use crate::cost::{STATE_ENTRY_FUEL, TASK_OVERHEAD_BYTES};
@@ -76,6 +77,9 @@ fn find_record(context: &BlockContext, callee: Callee) -> Option<DeferredCallee>
 /// Sends `call` to `callee` in another group, or defers it behind the calls that this group keeps for that callee.
 #[inline]
 pub fn send_call(context: &mut BlockContext, callee: Callee, name: &ServiceName, call: QueuedCall) {
+    if call.is_creation() {
+        record_creation(context, name);
+    }
     if context.state.call_deferrals.has_deferred_calls(callee) {
         let position = [StreamIndex::MAX, context.state.counters.allocate_sequence()];
         let bytes = compute_task_bytes(call.payload.argument.len());

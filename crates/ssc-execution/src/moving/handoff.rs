@@ -19,6 +19,7 @@ use super::routes::{RoutedCall, route_call, set_routes};
 use super::single_names::remove_single_names;
 use super::source::{Batch, OutgoingMove, Stage, StepResult, list_live_members, restart_batch, send_to_destination};
 use super::space::reserve_handoff_space;
+use crate::call_deferral::send_notices;
 use crate::clock::GroupClock;
 use crate::context::BlockContext;
 use crate::cost::{DEPLOYMENT_FUEL, STATE_ENTRY_FUEL, SUSPENSION_FUEL};
@@ -155,6 +156,7 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
         queued_tasks.push((context.state.scheduler.take_tasks(&name, context.tree)?, name));
     }
     sort_invocations(&mut services, queued_tasks.iter().flat_map(|(tasks, _)| tasks));
+    send_notices(context, destination, &names);
     let counters = &mut context.state.counters;
     let (last_service_id, last_sequence) = (counters.last_service_id, counters.allocate_sequence());
     let GroupClock { block_time, timer_time, .. } = context.state.clock;

@@ -36,7 +36,7 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use ssc_store::StateTree;
-use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, StateError, Timestamp};
+use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, ServiceName, StateError, Timestamp};
 
 pub use self::arriving_calls::{
     count_arriving_calls, count_queued_calls, discard_arriving_calls, record_rejected_arrival,
@@ -165,6 +165,12 @@ impl Moves {
     /// Returns whether `own_group` hosts any name.
     fn hosts_names(&self, own_group: GroupId) -> bool {
         self.routes.get_starts().iter().any(|(_, group)| *group == own_group)
+    }
+
+    /// Returns whether this group has accepted a batch from `source` that contains `name`.
+    pub fn is_incoming_name(&self, source: GroupId, name: &ServiceName) -> bool {
+        let mut batches = self.incoming.values().filter(|batch| batch.source == source && batch.is_accepted());
+        batches.any(|batch| batch.offer.names.contains_hash(name.compute_hash()))
     }
 
     /// Returns whether a call of this group may have to be held.

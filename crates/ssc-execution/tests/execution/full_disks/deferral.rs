@@ -482,16 +482,57 @@ fn declined_call_is_rejected_at_its_start_deadline() {
     assert!(cluster.outcomes.contains_key(&id), "the declined call has outlasted its start deadline");
 }
 
-/// Known issue caretaker-6.
-#[test]
-#[should_panic(expected = "the move has hidden the declined call")]
-fn declined_call_of_a_third_group_prevents_an_unforced_deletion_after_a_move() {
-    let (mut cluster, [callee, neighbour, caller, _]) = start_cluster([0, 0, 1, 2], &[0]);
+/// Returns a cluster whose group 1 is down and keeps a call that group 0 has declined, after moves of the paused callee to `destinations`.
+fn move_callee_of_declined_call(destinations: &[u16]) -> (Cluster, [String; 2]) {
+    let (mut cluster, [callee, neighbour, caller, ..]) = start_cluster([0, 0, 1, 2, 3], &[0]);
     // The first move between two groups needs all groups.
-    [2, 0].into_iter().for_each(|destination| cluster.move_service(&callee, destination));
+    [2, 3, 2, 0].into_iter().for_each(|destination| cluster.move_service(&callee, destination));
     cluster.send_declined_call(&caller, &callee, &neighbour);
     cluster.groups[1].is_down = true;
-    cluster.move_service(&callee, 2);
-    let id = cluster.submit_action(GroupId(2), Some(OWNER), Action::Delete(callee.parse().unwrap()));
-    assert!(!is_replied(&cluster.wait_for_checked_outcome(id)), "the move has hidden the declined call");
+    cluster.set_group_capacity(0, 4 * CAPACITY_BYTES);
+    cluster.call_command::<()>(&neighbour, Command::Resume);
+    destinations.iter().for_each(|destination| cluster.move_service(&callee, *destination));
+    (cluster, [caller, callee])
+}
+
+const MOVE_SEQUENCES: [&[u16]; 5] = [&[2], &[2, 3], &[2, 0], &[2, 3, 2], &[2, 0, 2, 3]];
+
+#[test]
+fn declined_call_of_a_third_group_prevents_an_unforced_deletion_after_moves() {
+    for destinations in MOVE_SEQUENCES {
+        let (mut cluster, [_, callee]) = move_callee_of_declined_call(destinations);
+        let (host, previous_count) = (cluster.find_host(&callee).unwrap(), cluster.count_runs(&callee));
+        for round in 0..30 {
+            cluster.groups[1].is_down = round < 10;
+            let id = cluster.submit_action(host, Some(OWNER), Action::Delete(callee.parse().unwrap()));
+            assert!(
+                !is_replied(&cluster.wait_for_checked_outcome(id)),
+                "round {round} after moves to {destinations:?}"
+            );
+        }
+        cluster.call_command::<()>(&callee, Command::Resume);
+        cluster.drain_work();
+        assert_eq!(cluster.count_runs(&callee), previous_count + 1);
+        let id = cluster.submit_action(host, Some(OWNER), Action::Delete(callee.parse().unwrap()));
+        cluster.wait_for_reply::<()>(id);
+        assert!((0..4).all(|group| cluster.count_keys(group, 0x39..0x3a) == 0));
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn forced_deletion_discards_the_declined_call_of_a_third_group_after_moves() {
+    for destinations in MOVE_SEQUENCES {
+        let (mut cluster, [caller, callee]) = move_callee_of_declined_call(destinations);
+        cluster.call_command::<()>(&callee, Command::ForceDelete);
+        let id = cluster.submit_deploy(&callee, compute_guest_digest(), ());
+        cluster.wait_for_reply::<serde::de::IgnoredAny>(id);
+        cluster.run_rounds(10);
+        cluster.groups[1].is_down = false;
+        cluster.drain_work();
+        cluster.send_small_calls(&caller, &callee, 3);
+        cluster.drain_work();
+        assert_eq!(cluster.count_runs(&callee), 3, "after moves to {destinations:?}");
+        cluster.finish_test();
+    }
 }
