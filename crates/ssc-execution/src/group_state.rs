@@ -13,6 +13,7 @@ use ssc_types::{
 };
 
 pub use self::open_calls::OpenCalls;
+use crate::call_deadlines::CallDeadlines;
 use crate::call_deferral::CallDeferrals;
 use crate::clock::GroupClock;
 use crate::cost::MIN_DEBT_DIVISOR;
@@ -97,6 +98,7 @@ pub struct GroupState {
     pub streams: Streams,
     pub outbox: Outbox,
     pub call_deferrals: CallDeferrals,
+    pub call_deadlines: CallDeadlines,
     pub moves: crate::moving::Moves,
     /// All that guests write. The other fields are the ledgers of the group.
     pub service_states: ServiceStates,
@@ -142,6 +144,7 @@ impl GroupState {
             injections: None,
             outbox: Outbox::new(registry.groups.len()),
             call_deferrals,
+            call_deadlines: CallDeadlines::load(tree)?,
             moves: crate::moving::Moves::load(registry, tree)?,
         })
     }
@@ -212,9 +215,11 @@ impl GroupState {
             self.streams.get_oldest_unacknowledged_time(group).is_some()
                 && !counters.unavailable_groups.contains(&group)
         });
+        let deadlines =
+            [self.scheduler.get_next_deadline(), self.call_deadlines.get_first_entry().map(|(time, _)| time)];
         // A start deadline beyond the longest timer stands for none.
         let expiry_time =
-            self.scheduler.get_next_deadline().map(|time| self.clock.convert_to_timer_time(time.add_ms(1)));
+            deadlines.into_iter().flatten().min().map(|time| self.clock.convert_to_timer_time(time.add_ms(1)));
         [
             awaits_acknowledgement.then(|| counters.block_time.add_ms(limits.acknowledgement_timeout_ms.div_ceil(3))),
             self.timer_jumps.find_next_due_time(&self.clock, counters.first_timer.filter(|_| counters.timer_count > 0)),

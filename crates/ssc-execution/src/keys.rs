@@ -125,6 +125,8 @@ pub enum Table {
     Hold = 0x61,
     /// Hash of the callee, sequence → a held call.
     HeldCall = 0x62,
+    /// Start deadline, key of a held or deferred call → nothing.
+    CallDeadline = 0x73,
     /// Group, service ID, invocation ID, handle → where the response from that group goes.
     Relay = 0x63,
     /// Request ID → that ID and the relay for the outcome of a request that another group has accepted.

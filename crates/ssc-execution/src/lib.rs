@@ -31,6 +31,7 @@
 mod abort;
 mod admission;
 mod block;
+mod call_deadlines;
 mod call_deferral;
 mod capacity;
 mod clock;

@@ -1,13 +1,14 @@
 //! The queued calls that end without a turn, and the lanes that wait for an unavailable group.
 
-use ssc_types::{CallOutcome, RejectionReason, ServiceName, StateError, Timestamp};
+use ssc_types::{CallOutcome, GroupId, RejectionReason, ServiceName, StateError, Timestamp};
 
-use crate::call_deferral::discard_declined_calls;
+use crate::call_deferral::{discard_declined_calls, reject_deferred_call};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL, TASK_FUEL};
-use crate::moving::discard_arriving_calls;
+use crate::keys::{Key, Table};
+use crate::moving::{discard_arriving_calls, reject_held_call};
 use crate::requests::build_rejection;
-use crate::task::{LaneId, Origin, QueuedCall};
+use crate::task::{CallOrigin, LaneId, Origin, QueuedCall};
 use crate::transaction::reject_missing_service;
 
 /// The expiry of calls uses at most this fraction of the fuel of a block.
@@ -21,14 +22,14 @@ pub fn reject_late_call(deadline: Timestamp, time: Timestamp) -> CallOutcome {
 impl BlockContext<'_> {
     /// Rejects the stored calls whose start deadline has passed. Rewriting their segments is paced like other overwrites.
     pub fn expire_queued_calls(&mut self) -> Result<(), StateError> {
-        let is_due =
+        let is_queue_due =
             |context: &Self| context.state.scheduler.get_next_deadline().is_some_and(|time| time < context.time);
-        if !is_due(self) {
+        if !is_queue_due(self) && self.find_late_call().is_none() {
             return Ok(());
         }
         let (mut total_bytes, budget_bytes) = (0, self.compute_write_budget_bytes());
         let end_fuel = self.output.statistics.fuel_used + self.limits.max_block_fuel.div_ceil(EXPIRY_FUEL_DIVISOR);
-        while is_due(self) && total_bytes < budget_bytes && self.output.statistics.fuel_used < end_fuel {
+        while is_queue_due(self) && total_bytes < budget_bytes && self.output.statistics.fuel_used < end_fuel {
             let (calls, written_bytes) = self.state.scheduler.take_expired_calls(self.tree, self.time)?;
             total_bytes += written_bytes;
             self.state.disk.add_written_bytes(written_bytes);
@@ -39,6 +40,32 @@ impl BlockContext<'_> {
             }
         }
         self.add_write_debt(total_bytes, budget_bytes);
+        while self.output.statistics.fuel_used < end_fuel
+            && let Some((deadline, key)) = self.find_late_call()
+        {
+            let reject_call = if key[0] == Table::HeldCall as u8 { reject_held_call } else { reject_deferred_call };
+            let call_bytes = reject_call(self, &key, reject_late_call(deadline, self.time))?;
+            self.charge_fuel(TASK_FUEL + call_bytes * DATA_BYTE_FUEL);
+        }
+        Ok(())
+    }
+
+    /// Returns the deadline and the key of a held or deferred call whose start deadline has passed.
+    fn find_late_call(&self) -> Option<(Timestamp, Key)> {
+        let (deadline, key) = self.state.call_deadlines.get_first_entry()?;
+        (deadline < self.time).then(|| (deadline, Key::from_slice(key)))
+    }
+
+    /// Ends the call `origin` of this group, which has not been sent to `destination`, and grants its credit to waiters.
+    pub fn reject_unsent_call(
+        &mut self,
+        destination: GroupId,
+        origin: CallOrigin,
+        rejection: CallOutcome,
+    ) -> Result<(), StateError> {
+        if let Some(callee) = self.deliver_response(destination, origin.invocation, origin.handle, rejection)? {
+            self.grant_credits(callee)?;
+        }
         Ok(())
     }
 

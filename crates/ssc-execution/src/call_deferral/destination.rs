@@ -9,7 +9,7 @@ use ssc_types::{GroupId, HashRange, HashRanges, ServiceName, StateError, StateWr
 use super::{CallDeferrals, DeclinedCalls, DeferralMessage, DeferredBacklog, Section, send_deferral_message};
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
-use crate::moving::{DeletionStage, Fence, dispatch_fence, report_deletion};
+use crate::moving::{DeletionStage, Fence, dispatch_fence, finish_arrivals, report_deletion};
 use crate::task::{LaneId, QueuedCall, compute_task_bytes};
 
 /// A source gets no further request while this multiple of the minimum of a lane has yet to arrive from it.
@@ -166,6 +166,8 @@ pub(super) fn handle_deletion_boundary(
 ) -> Result<(), StateError> {
     if find_deletion_id(context, key) == Some(deletion_id) {
         set_deletion_id(context, key, None);
+        let name = context.state.call_deferrals.declined_callees[&key].name.clone();
+        finish_arrivals(context, key.0, &name);
         report_to_delayed_fences(context, key, DeletionStage::Confirmed)?;
     }
     Ok(())
@@ -251,7 +253,7 @@ pub fn request_declined_calls(context: &mut BlockContext) {
     context.reset_call_admission();
     let lane_bytes = context.compute_lane_minimum_bytes();
     let max_request_bytes = lane_bytes * if context.has_space_for_all_calls() { MAX_REQUESTED_LANE_COUNT } else { 1 };
-    for (_, key @ (source, callee_hash), backlog) in candidates {
+    for (_, key @ (source, _), backlog) in candidates {
         let requested_bytes = requested_sizes.entry(source).or_default();
         if *requested_bytes >= MAX_REQUESTED_LANE_COUNT * lane_bytes {
             continue;
@@ -261,13 +263,22 @@ pub fn request_declined_calls(context: &mut BlockContext) {
         let name = context.state.call_deferrals.declined_callees[&key].name.clone();
         if context.admit_calls(source, &name, max_bytes, true) {
             *requested_bytes += max_bytes;
-            let record = context.state.call_deferrals.declined_callees.remove(&key).expect("a candidate has a record");
-            store_record(
-                context,
-                key,
-                DeclinedCallee { phase: Phase::Requested { max_bytes, received_bytes: 0 }, ..record },
-            );
-            send_deferral_message(context, source, &DeferralMessage::Request { callee_hash, max_bytes });
+            send_request(context, key, max_bytes);
         }
+    }
+}
+
+fn send_request(context: &mut BlockContext, key @ (source, callee_hash): (GroupId, u64), max_bytes: u64) {
+    let record = context.state.call_deferrals.declined_callees.remove(&key).expect("the callee has declined calls");
+    store_record(context, key, DeclinedCallee { phase: Phase::Requested { max_bytes, received_bytes: 0 }, ..record });
+    send_deferral_message(context, source, &DeferralMessage::Request { callee_hash, max_bytes });
+}
+
+/// Requests only a status, which needs no space, unless one is already due.
+pub(super) fn handle_empty_backlog(context: &mut BlockContext, key: (GroupId, u64)) {
+    if let Some(DeclinedCallee { phase: Phase::Waiting { .. }, .. }) =
+        context.state.call_deferrals.declined_callees.get(&key)
+    {
+        send_request(context, key, 0);
     }
 }

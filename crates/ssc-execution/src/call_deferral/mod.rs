@@ -27,14 +27,14 @@ use ssc_messaging::{Callee, StreamIndex, Streams};
 use ssc_store::StateTree;
 use ssc_types::{GroupId, ServiceName, StateError, StateWrite, codec};
 
-use self::destination::{DeclinedCallee, handle_deletion_boundary, handle_status};
+use self::destination::{DeclinedCallee, handle_deletion_boundary, handle_empty_backlog, handle_status};
 pub use self::destination::{
     accept_call, decline_calls, delay_fence, discard_declined_calls, is_call_discarded, request_declined_calls,
 };
 use self::notices::{Notices, handle_notice, handle_notice_deletion, handle_notice_end};
 pub use self::notices::{end_notices, send_notices};
 use self::source::{DeferredCallee, handle_decline, handle_deletion, handle_request};
-pub use self::source::{advance_deferred_calls, send_call};
+pub use self::source::{advance_deferred_calls, reject_deferred_call, send_call};
 use crate::context::BlockContext;
 use crate::keys::{Key, Table, decode_record, read_key_number, scan_records};
 
@@ -102,7 +102,7 @@ enum DeferralMessage {
         callee_hash: u64,
         backlog: Option<DeferredBacklog>,
     },
-    /// The sender inducts the first deferred calls to the callee, up to a size that covers at least one.
+    /// The sender inducts the first deferred calls to the callee, up to a size that is 0 or covers at least one.
     Request {
         callee_hash: u64,
         max_bytes: u64,
@@ -131,6 +131,10 @@ enum DeferralMessage {
     /// The callee of a notice of the recipient was deleted.
     NoticeDeletion {
         notice_id: u64,
+    },
+    /// The last deferred call to the callee has expired. Only the answer to a request can end the deferral.
+    EmptyBacklog {
+        callee_hash: u64,
     },
 }
 
@@ -250,6 +254,7 @@ pub fn induct_deferral_message(context: &mut BlockContext, peer: GroupId, encodi
         Ok(DeferralMessage::Notice { notice_id, callee }) => handle_notice(context, peer, notice_id, callee),
         Ok(DeferralMessage::NoticeEnd { notice_id }) => handle_notice_end(context, peer, notice_id),
         Ok(DeferralMessage::NoticeDeletion { notice_id }) => handle_notice_deletion(context, (peer, notice_id))?,
+        Ok(DeferralMessage::EmptyBacklog { callee_hash }) => handle_empty_backlog(context, (peer, callee_hash)),
         Ok(DeferralMessage::Heartbeat) | Err(_) => {}
     }
     Ok(())
@@ -266,6 +271,7 @@ pub fn discard_deferrals(context: &mut BlockContext, peer: GroupId) -> Result<()
         })?;
     }
     keys.iter().for_each(|key| context.tree.delete(key));
+    context.state.call_deadlines.remove_entries(context.tree, &keys);
     context.state.call_deferrals = CallDeferrals::load(context.tree)?;
     Ok(())
 }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use ssc_messaging::{Callee, StreamIndex, read_message};
-use ssc_types::{Bytes, GroupId, ServiceName, StateError, StateRead, StateWrite, codec};
+use ssc_types::{Bytes, CallOutcome, GroupId, ServiceName, StateError, StateRead, StateWrite, codec};
 
 use super::notices::record_creation;
 use super::{CallDeferrals, DeclinedCalls, DeferralMessage, DeferredBacklog, Section, send_deferral_message};
@@ -96,14 +96,30 @@ pub fn send_call(context: &mut BlockContext, callee: Callee, name: &ServiceName,
 #[cold]
 fn insert_call(context: &mut BlockContext, callee: Callee, [major, minor]: [u64; 2], deferred: &DeferredCall) {
     context.charge_fuel(STATE_ENTRY_FUEL);
-    context.tree.put_record(
-        &Section::DeferredCall.build_key(callee.group, &[callee.name_hash, major, minor]),
-        deferred,
-        false,
-    );
+    let key = Section::DeferredCall.build_key(callee.group, &[callee.name_hash, major, minor]);
+    context.tree.put_record(&key, deferred, false);
+    context.state.call_deadlines.insert_entry(context.tree, &key, &deferred.call);
     let mut record = find_record(context, callee).expect("the calls to the callee are deferred");
     record.bytes += u64::from(deferred.bytes);
     store_record(context, callee, Some(record));
+}
+
+/// Ends the deferred call at `key` with `rejection`, and returns its size.
+pub fn reject_deferred_call(context: &mut BlockContext, key: &[u8], rejection: CallOutcome) -> Result<u64, StateError> {
+    let DeferredCall { call, bytes, argument_id, .. } = decode_record(key, &read_required(context.tree, key)?)?;
+    let callee = Callee { group: GroupId(read_key_number(key, 1) as u16), name_hash: read_key_number(key, 2) };
+    context.state.call_deadlines.delete_call(context.tree, key, &call);
+    if let Some(id) = argument_id {
+        take_shared_argument(context, callee.group, id)?;
+    }
+    let mut record = find_record(context, callee).expect("the calls to the callee are deferred");
+    record.bytes -= u64::from(bytes);
+    store_record(context, callee, Some(record));
+    if record.bytes == 0 {
+        send_deferral_message(context, callee.group, &DeferralMessage::EmptyBacklog { callee_hash: callee.name_hash });
+    }
+    context.reject_unsent_call(callee.group, call.origin, rejection)?;
+    Ok(bytes.into())
 }
 
 pub(super) fn handle_decline(
@@ -253,7 +269,7 @@ fn answer_request(context: &mut BlockContext, callee: Callee) -> Result<(), Stat
     context.state.disk.add_written_bytes(sent_bytes);
     for (key, DeferredCall { callee: name, mut call, argument_id, .. }) in calls {
         context.charge_fuel(STATE_ENTRY_FUEL);
-        context.tree.delete(&key);
+        context.state.call_deadlines.delete_call(context.tree, &key, &call);
         let position = [3, 4].map(|index| read_key_number(&key, index));
         if let Some(Deletion { id, .. }) = record.deletion.take_if(|deletion| deletion.position < position) {
             send_deferral_message(context, peer, &DeferralMessage::DeletionBoundary { callee_hash, deletion_id: id });

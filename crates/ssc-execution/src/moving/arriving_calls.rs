@@ -82,13 +82,24 @@ pub fn record_rejected_arrival(
     name: &ServiceName,
     call: &QueuedCall,
 ) -> Result<(), StateError> {
-    if context.state.moves.routes.route_service(name) == context.group && !may_hold_calls(context, source, name) {
+    if may_send_arriving_calls(context, source, name) {
         record_arrival(context, name, call)?;
     }
     Ok(())
 }
 
-/// Forgets the calls to `names` that a stream repair has ended.
+/// Forgets the arriving calls of `name` that have expired in `source`, which has sent all others.
+pub fn finish_arrivals(context: &mut BlockContext, source: GroupId, name: &ServiceName) {
+    if may_send_arriving_calls(context, source, name) {
+        set_arriving_count(context, name, 0);
+    }
+}
+
+fn may_send_arriving_calls(context: &BlockContext, source: GroupId, name: &ServiceName) -> bool {
+    context.state.moves.routes.route_service(name) == context.group && !may_hold_calls(context, source, name)
+}
+
+/// Forgets the calls to `names` that a stream repair or a start deadline has ended.
 pub(super) fn clear_arriving_calls(context: &mut BlockContext, names: &HashRanges) -> Result<(), StateError> {
     let mut keys = Vec::new();
     for range in names.get_ranges() {

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use ssc_types::{GroupId, HashRanges, StateError, StateWrite};
 
-use super::holds::{Fence, Hold};
+use super::holds::{Fence, Hold, reject_held_call};
 use super::messages::{MoveMessage, send_move_message};
 use super::read_records;
 use super::routes::{MAX_HOP_COUNT, RoutedCall};
@@ -14,7 +14,6 @@ use super::trust::may_speak_for;
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
 use crate::keys::{Table, read_key_number, read_record};
-use crate::task::Origin;
 use crate::transaction::reject_missing_service;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,13 +85,7 @@ fn reject_held_calls(
         {
             continue;
         }
-        context.tree.delete(&key);
-        context.state.moves.held_bytes -= routed.measure_size();
-        let rejection = reject_missing_service(&routed.callee);
-        match routed.expected_group {
-            Some(group) => _ = context.deliver_response(group, origin.invocation, origin.handle, rejection)?,
-            None => context.send_outcome(Origin::Call(origin), rejection)?,
-        }
+        reject_held_call(context, &key, reject_missing_service(&routed.callee))?;
     }
     Ok(!creating_sources.is_empty())
 }

@@ -11,7 +11,7 @@
 //! repeated fence of a refresh has a *probe*, which no hold stops. It is answered only after [`MAX_HOP_COUNT`] hops.
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{GroupId, HashRanges, StateError, StateWrite, Timestamp};
+use ssc_types::{CallOutcome, GroupId, HashRanges, StateError, StateWrite, Timestamp};
 
 use super::arriving_calls::clear_arriving_calls;
 use super::build_prefix_end;
@@ -22,7 +22,8 @@ use super::trust::{exchange_successors, may_speak_for};
 use crate::call_deferral::delay_fence;
 use crate::context::BlockContext;
 use crate::cost::STATE_ENTRY_FUEL;
-use crate::keys::{Key, Table, decode_record, read_key_number, scan_records};
+use crate::keys::{Key, Table, decode_record, read_key_number, read_required, scan_records};
+use crate::task::Origin;
 
 /// Only a stream repair loses a fence. It is repeated after this time, and then at doubling intervals.
 const FENCE_INTERVAL_MS: u64 = 5_000;
@@ -226,9 +227,23 @@ pub(super) fn hold_call(
     }
     context.charge_fuel(STATE_ENTRY_FUEL);
     let number = sequence.unwrap_or_else(|| context.state.counters.allocate_sequence());
-    context.tree.put_record(&Table::HeldCall.build_key(&[callee_hash, number]), &routed, sequence.is_none());
+    let key = Table::HeldCall.build_key(&[callee_hash, number]);
+    context.tree.put_record(&key, &routed, sequence.is_none());
+    context.state.call_deadlines.insert_entry(context.tree, &key, &routed.call);
     context.state.moves.held_bytes += routed.measure_size();
     None
+}
+
+/// Ends the held call at `key` with `rejection`, and returns its size.
+pub fn reject_held_call(context: &mut BlockContext, key: &[u8], rejection: CallOutcome) -> Result<u64, StateError> {
+    let routed: RoutedCall = decode_record(key, &read_required(context.tree, key)?)?;
+    context.state.call_deadlines.delete_call(context.tree, key, &routed.call);
+    context.state.moves.held_bytes -= routed.measure_size();
+    match routed.expected_group {
+        Some(group) => context.reject_unsent_call(group, routed.call.origin, rejection)?,
+        None => context.send_outcome(Origin::Call(routed.call.origin), rejection)?,
+    }
+    Ok(routed.measure_size())
 }
 
 pub(super) fn handle_fence(context: &mut BlockContext, source: GroupId, mut fence: Fence) -> Result<(), StateError> {
@@ -355,7 +370,7 @@ fn release_calls(context: &mut BlockContext, callees: &HashRanges, is_cyclic: bo
     context.state.moves.held_bytes -= released_bytes;
     context.add_write_debt(released_bytes, context.compute_write_budget_bytes());
     for (key, routed) in calls {
-        context.tree.delete(&key);
+        context.state.call_deadlines.delete_call(context.tree, &key, &routed.call);
         if is_cyclic && routed.expected_group.is_none() {
             route_call(context, read_key_number(&key, 0), routed, MAX_HOP_COUNT)?;
         } else {

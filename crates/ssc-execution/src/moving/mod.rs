@@ -39,14 +39,14 @@ use ssc_store::StateTree;
 use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, ServiceName, StateError, Timestamp};
 
 pub use self::arriving_calls::{
-    count_arriving_calls, count_queued_calls, discard_arriving_calls, record_rejected_arrival,
+    count_arriving_calls, count_queued_calls, discard_arriving_calls, finish_arrivals, record_rejected_arrival,
 };
 pub use self::copy::mirror_writes;
 use self::destination::{IncomingBatch, answer_sources, discard_batches};
 pub use self::ended_calls::record_ended_call;
 pub use self::held_deletions::{DeletionStage, report_deletion};
 use self::holds::Hold;
-pub use self::holds::{Fence, dispatch_fence, list_held_creation_sources};
+pub use self::holds::{Fence, dispatch_fence, list_held_creation_sources, reject_held_call};
 use self::messages::take_fragments;
 pub use self::messages::{MOVE_MESSAGE_TAG, has_move_message_space, induct_move_message};
 pub use self::migrated_handoff::retain_migrated_handoffs;

@@ -112,10 +112,15 @@ fn declined_calls_survive_an_acknowledgement_that_overtakes_their_decline() {
 fn stream_repair_ends_deferred_calls() {
     let (mut cluster, [callee, caller]) = start_cluster([0, 1], &[0]);
     cluster.fill_paused_queue(&caller, &callee);
+    let start_deadline = Some(cluster.time.add_ms(60_000));
+    let parameters = Parameters { callee: &callee, is_one_way: true, start_deadline, ..Default::default() };
+    cluster.run_guest_update(&caller, "send_calls", parameters);
+    assert_eq!(cluster.count_keys(1, 0x73..0x74), 1);
     let repair =
         sign_change(&cluster.registry, RegistryChange::RepairStreams { group: GroupId(0), peers: vec![GroupId(1)] });
     (0..2).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
     assert_eq!(cluster.groups[1].count_queue_entries("open_calls"), 0);
+    assert_eq!(cluster.count_keys(1, 0x73..0x74), 0);
     cluster.call_command::<()>(&callee, Command::Resume);
     let id = cluster.submit_guest_update(&caller, "send_calls", Parameters { callee: &callee, ..Default::default() });
     cluster.expect_all_replies(id, 1);
@@ -469,17 +474,81 @@ fn move_fails_instead_of_waiting_until_a_service_with_declined_calls_is_resumed(
     cluster.finish_test();
 }
 
-/// Known issue caretaker-3.
+impl Cluster {
+    /// Awaits three calls to the paused `callee`, which must end at their start deadline.
+    #[track_caller]
+    fn expect_expired_calls(&mut self, caller: &str, callee: &str, padding_bytes: u32) {
+        let deadline = self.time.add_ms(500);
+        let parameters =
+            Parameters { callee, call_count: 3, padding_bytes, start_deadline: Some(deadline), ..Default::default() };
+        let id = self.submit_guest_update(caller, "send_calls", parameters);
+        while self.time < deadline {
+            assert!(!self.outcomes.contains_key(&id), "the calls have ended before their start deadline");
+            self.run_rounds(1);
+        }
+        self.run_rounds(10);
+        assert!(self.outcomes.contains_key(&id), "a call has outlasted its start deadline");
+        assert_eq!(
+            CallCounts::from_outcome(&self.wait_for_outcome(id)),
+            CallCounts { accepted: 3, ..Default::default() }
+        );
+    }
+}
+
 #[test]
-#[should_panic(expected = "the declined call has outlasted its start deadline")]
-fn declined_call_is_rejected_at_its_start_deadline() {
-    let (mut cluster, [callee, neighbour]) = start_cluster([0, 1], &[0]);
-    let caller = cluster.find_name(1, "dev/caller");
-    cluster.deploy_services(std::slice::from_ref(&caller), TEST_SERVICE, ());
-    cluster.fill_paused_queue(&neighbour, &callee);
-    let id = cluster.submit_update(&caller, "append_before", (&callee, cluster.time.add_ms(100).0));
-    cluster.run_checked_rounds(200);
-    assert!(cluster.outcomes.contains_key(&id), "the declined call has outlasted its start deadline");
+fn deferred_and_held_calls_are_rejected_at_their_start_deadline() {
+    let (mut cluster, [callee, caller, _]) = start_cluster([0, 1, 2], &[0]);
+    let expected_count = cluster.count_runs(&callee) + cluster.fill_paused_queue(&caller, &callee) + 3;
+    let start_deadline = Some(cluster.time.add_ms(3_600_000));
+    let timely_call = Parameters { callee: &callee, is_one_way: true, start_deadline, ..Default::default() };
+    for destination in [2, 0, 1] {
+        cluster.expect_expired_calls(&caller, &callee, 0);
+        cluster.run_guest_update(&caller, "send_calls", timely_call);
+        cluster.move_service(&caller, destination);
+    }
+    cluster.call_command::<()>(&callee, Command::Resume);
+    cluster.drain_work();
+    assert_eq!(cluster.count_runs(&callee), expected_count);
+    assert!((0..3).all(|group| cluster.count_keys(group, 0x73..0x74) == 0));
+    cluster.finish_test();
+}
+
+#[test]
+fn expiry_of_all_declined_calls_ends_their_deferral() {
+    let (mut cluster, [callee, neighbour, caller]) = start_cluster([0, 0, 1], &[0]);
+    cluster.fill_storage(&neighbour);
+    cluster.fill_paused_queue(&caller, &neighbour);
+    cluster.call_command::<()>(&callee, Command::Pause);
+    let key_count = cluster.count_keys(1, 0x39..0x3a);
+    cluster.expect_expired_calls(&caller, &callee, VALUE_BYTES);
+    assert_eq!(cluster.count_keys(1, 0x39..0x3a), key_count);
+    let id = cluster.submit_action(GroupId(0), Some(OWNER), Action::Delete(callee.parse().unwrap()));
+    cluster.wait_for_reply::<()>(id);
+    cluster.call_command::<()>(&neighbour, Command::Resume);
+    cluster.finish_test();
+}
+
+#[test]
+fn forced_deletion_rejects_no_later_call_in_place_of_an_expired_arriving_call() {
+    let (mut cluster, [_, parent]) = start_cluster([0, 1], &[]);
+    let child = cluster.deploy_child(&parent, 1);
+    cluster.call_command::<()>(&child, Command::Pause);
+    cluster.send_large_calls(&parent, &child);
+    let calls = Parameters { callee: &child, call_count: 3, ..Default::default() };
+    let start_deadline = Some(cluster.time.add_ms(5_000));
+    let id = cluster.submit_guest_update(&parent, "send_calls", Parameters { start_deadline, ..calls });
+    cluster.move_to_small_disks(&child);
+    assert!(!cluster.outcomes.contains_key(&id));
+    assert_eq!(CallCounts::from_outcome(&cluster.wait_for_checked_outcome(id)).replied, 0);
+    cluster.groups[1].is_down = true;
+    cluster.call_command::<()>(&child, Command::ForceDelete);
+    let id = cluster.submit_deploy(&child, compute_guest_digest(), ());
+    cluster.wait_for_reply::<serde::de::IgnoredAny>(id);
+    cluster.groups[1].is_down = false;
+    cluster.run_rounds(5);
+    let id = cluster.submit_guest_update(&parent, "send_calls", calls);
+    cluster.expect_all_replies(id, 3);
+    cluster.finish_test();
 }
 
 /// Returns a cluster whose group 1 is down and keeps a call that group 0 has declined, after moves of the paused callee to `destinations`.

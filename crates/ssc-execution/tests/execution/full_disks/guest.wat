@@ -25,6 +25,7 @@
   (global $callee_length i32 (i32.const 28))
   (global $callee i32 (i32.const 32))
   (global $key_step i32 (i32.const 60))
+  (global $start_deadline_ms i32 (i32.const 64))
   ;; Buffers. `$results` holds the `CallCounts`, and `$runs` the run count and the count of calls out of order.
   (global $method i32 (i32.const 500000))
   (global $results i32 (i32.const 500016))
@@ -89,7 +90,7 @@
       (local.set $handle (call $call
         (global.get $callee) (i32.load (global.get $callee_length)) (global.get $method) (i32.const 10)
         (i32.const 0) (i32.add (i32.const 64) (i32.load (global.get $padding_bytes)))
-        (i32.load (global.get $is_one_way)) (i64.const 0)))
+        (i32.load (global.get $is_one_way)) (i64.load (global.get $start_deadline_ms))))
       (if (i32.ge_s (local.get $handle) (i32.const 0)) (then
         (i32.store (call $locate_handle (local.get $count)) (local.get $handle))
         (local.set $count (i32.add (local.get $count) (i32.const 1)))

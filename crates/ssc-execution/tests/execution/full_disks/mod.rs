@@ -32,6 +32,7 @@ struct Parameters<'a> {
     key: u32,
     /// The difference between the keys of consecutive rows.
     key_step: u32,
+    start_deadline: Option<Timestamp>,
     /// A service, or the method of a timer.
     callee: &'a str,
 }
@@ -44,6 +45,7 @@ impl Parameters<'_> {
         let mut argument = [fields.map(u32::to_le_bytes).as_flattened(), callee.as_bytes()].concat();
         argument.resize(60, 0);
         argument.extend(self.key_step.to_le_bytes());
+        argument.extend(self.start_deadline.iter().flat_map(|time| time.0.to_le_bytes()));
         MethodCall { argument: argument.into(), ..build_call(service, method, ()) }
     }
 }
