@@ -10,4 +10,4 @@
 
 **Test.** `calls_expire_on_time_at_any_position_of_a_paused_or_stalled_queue` in `ssc-execution`.
 
-**Cost.** One table, and one record per stored segment with a deadline. A call in transit, which includes one that waits in its source for disk space, is still rejected only after its arrival. So is one that an earlier version has queued, when it leaves its queue.
+**Cost.** One table, and one record per stored segment with a deadline. A call in transit is still rejected only after its arrival. So is one that an earlier version has queued, when it leaves its queue. [caretaker-3](bug-caretaker-3-declined-call-misses-deadline.md) covers the calls that wait for disk space.
