@@ -79,8 +79,11 @@ impl Simulation {
                 None => self.plan_import(step.export),
             }
         }
-        let is_unfinished =
-            reply.is_none() && matches!(step.action, Action::Manage { command: Command::ForceImport { .. }, .. });
+        let is_unfinished = reply.is_none()
+            && matches!(
+                step.action,
+                Action::Manage { command: Command::ImportPage { .. } | Command::ForceImport { .. }, .. }
+            );
         // A move of the slot of the copy cancels its import, which must then start again.
         let must_restart = is_unfinished && self.scenario.moves.moves_slots;
         let export = self.get_export(step.export);
