@@ -1,5 +1,6 @@
 //! The effects that a replica asks its driver to perform.
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use ssc_store::{
 use ssc_types::{Bytes, Digest, MemberIndex, ReplicaId, ServerMessage, codec};
 
 use crate::backup_pins::{BackupJob, BackupResult};
+use crate::in_flight_batches::{InFlightBatches, compute_ping_number};
 use crate::member_keys::MemberKeys;
 use crate::message::PeerMessage;
 use crate::own_batch::{OwnBatchJob, OwnBatchResult};
@@ -205,12 +207,13 @@ impl Job {
 pub(crate) struct Outbox {
     own_id: ReplicaId,
     connected_peers: Vec<MemberIndex>,
+    pub in_flight_batches: InFlightBatches,
     pub actions: VecDeque<Action>,
 }
 
 impl Outbox {
     pub fn new(own_id: ReplicaId) -> Self {
-        Self { own_id, connected_peers: Vec::new(), actions: VecDeque::new() }
+        Self { own_id, connected_peers: Vec::new(), in_flight_batches: Default::default(), actions: VecDeque::new() }
     }
 
     /// Returns the connected members of the own group other than this replica, in increasing order.
@@ -219,6 +222,7 @@ impl Outbox {
     }
 
     pub fn set_connected(&mut self, peer: MemberIndex, is_connected: bool) {
+        self.in_flight_batches.reset_peer(peer);
         match (self.connected_peers.binary_search(&peer), is_connected) {
             (Err(index), true) => self.connected_peers.insert(index, peer),
             (Ok(index), false) => _ = self.connected_peers.remove(index),
@@ -247,6 +251,22 @@ impl Outbox {
             message: message.clone(),
             priority,
         }));
+    }
+
+    /// Sends the batch to those `members` to which it is not in flight. The others get its `Ping` again, in case they dropped it.
+    pub fn send_batch(&mut self, members: &[MemberIndex], digest: &Digest, encoded: &Bytes) {
+        let batch = PeerMessage::Batch(encoded.clone());
+        let (priority, message) = (batch.get_priority(), LazyCell::new(|| codec::encode(&batch)));
+        for &member in members {
+            let (peer, ping_number) =
+                (ReplicaId { member, ..self.own_id }, compute_ping_number(member, digest, encoded.len()));
+            if ping_number.is_none_or(|number| self.in_flight_batches.insert_batch(member, number)) {
+                self.actions.push_back(Action::SendPeer { peer, message: message.clone(), priority });
+            }
+            if let Some(number) = ping_number {
+                self.send_replica(peer, &PeerMessage::Ping(number));
+            }
+        }
     }
 
     pub fn send_client(&mut self, client: ClientId, message: &ServerMessage) {

@@ -25,6 +25,7 @@ mod clients;
 mod config;
 mod error;
 mod held_deployments;
+mod in_flight_batches;
 mod leader_monitor;
 mod load_balancer;
 mod log_retention;

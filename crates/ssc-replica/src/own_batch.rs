@@ -28,6 +28,7 @@ pub(crate) struct CheckedRequest {
     pub service: Option<ServiceHash>,
     pub waiter: Waiter,
     pub admission_time: MonotonicTime,
+    pub size: usize,
     pub is_valid: bool,
 }
 
@@ -48,9 +49,9 @@ impl OwnBatchJob {
         let Self { cluster, group, serial_number, requests, queue_delay, slices } = self;
         let cost_us = requests.iter().map(|queued| queued.cost_us).sum();
         let size = requests.iter().map(|queued| queued.size).sum();
-        let split_request = |QueuedRequest { id, waiter, admission_time, request, .. }| {
+        let split_request = |QueuedRequest { id, waiter, admission_time, size, request, .. }| {
             let service = ServiceHash::from_action(&request.action);
-            (CheckedRequest { id, service, waiter, admission_time, is_valid: false }, (id, request))
+            (CheckedRequest { id, service, waiter, admission_time, size, is_valid: false }, (id, request))
         };
         let (mut checked_requests, requests): (Vec<_>, _) = requests.into_iter().map(split_request).unzip();
         let mut payload = Payload { requests, slices, ..Payload::default() };

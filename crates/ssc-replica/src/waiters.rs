@@ -43,6 +43,7 @@ struct Entry {
     /// When the newest waiter was admitted.
     admission_time: MonotonicTime,
     service: Option<ServiceHash>,
+    request_bytes: usize,
 }
 
 /// Identifies the service of an update. Reads are answered in their block, so they need no share.
@@ -96,13 +97,14 @@ impl Waiters {
         admission_time: MonotonicTime,
         id: RequestId,
         service: Option<ServiceHash>,
+        request_bytes: usize,
         waiter: Waiter,
     ) -> Option<Waiter> {
         let entry = self.entries.entry(id).or_insert_with(|| {
             if let Some(service) = service {
                 *self.service_counts.0.entry(service).or_default() += 1;
             }
-            Entry { waiters: SmallVec::new(), admission_time, service }
+            Entry { waiters: SmallVec::new(), admission_time, service, request_bytes }
         });
         entry.admission_time = admission_time;
         if !entry.waiters.contains(&waiter) {
@@ -118,9 +120,20 @@ impl Waiters {
 
     /// Removes the waiters whose lifetime is over at `now`, and returns them in a deterministic order.
     pub fn remove_expired(&mut self, now: MonotonicTime) -> Vec<Waiter> {
-        let expired = self.entries.extract_if(|_, entry| entry.admission_time + WAITER_LIFETIME <= now);
-        let expired = expired.inspect(|(_, entry)| self.service_counts.remove_entry(entry));
-        let mut waiters: Vec<Waiter> = expired.flat_map(|(_, entry)| entry.waiters).collect();
+        self.remove_selected(|entry| entry.admission_time + WAITER_LIFETIME <= now)
+    }
+
+    /// Like [`Self::remove_expired`], for the waiters of the requests of at most `max_bytes`.
+    pub fn remove_by_size(&mut self, max_bytes: usize) -> Vec<Waiter> {
+        self.remove_selected(|entry| entry.request_bytes <= max_bytes)
+    }
+
+    fn remove_selected(&mut self, is_selected: impl Fn(&Entry) -> bool) -> Vec<Waiter> {
+        let removed = self
+            .entries
+            .extract_if(|_, entry| is_selected(entry))
+            .inspect(|(_, entry)| self.service_counts.remove_entry(entry));
+        let mut waiters: Vec<Waiter> = removed.flat_map(|(_, entry)| entry.waiters).collect();
         waiters.sort_unstable();
         self.entries.shrink_to(4 * self.entries.len() + 1024);
         self.service_counts.0.shrink_to(self.entries.capacity());
@@ -215,7 +228,7 @@ mod tests {
         let build_waiter = |tag| Waiter { client: ClientId(1), tag };
         let displaced: Vec<_> = [0, 0, 1, 2, 3, 4]
             .into_iter()
-            .filter_map(|tag| waiters.insert(Duration::ZERO, RequestId::default(), None, build_waiter(tag)))
+            .filter_map(|tag| waiters.insert(Duration::ZERO, RequestId::default(), None, 0, build_waiter(tag)))
             .collect();
         assert_eq!(displaced, [build_waiter(0)]);
         assert_eq!(waiters.remove_expired(WAITER_LIFETIME / 2), []);
@@ -225,7 +238,7 @@ mod tests {
     #[test]
     fn waiters_expire_early_only_while_over_half_are_in_use() {
         let (mut waiters, waiter) = (Waiters::default(), Waiter { client: ClientId(1), tag: 0 });
-        waiters.insert(Duration::ZERO, RequestId::default(), None, waiter);
+        waiters.insert(Duration::ZERO, RequestId::default(), None, 0, waiter);
         for (max_count, expected) in [(2, vec![]), (1, vec![waiter])] {
             let time = CONTENDED_WAITER_LIFETIME + waiters.compute_lifetime_reduction(max_count);
             assert_eq!(waiters.remove_expired(time), expected);

@@ -61,11 +61,15 @@ impl Replica {
         })
     }
 
+    fn is_quorum_connected(&self) -> bool {
+        self.outbox.get_connected_peers().len() + 1 >= self.config.get_group().get_quorum_size()
+    }
+
     pub(super) fn get_phase(&self, now: Now) -> ReplicaPhase {
         if self.state.get_pipeline().is_none() {
             return ReplicaPhase::Syncing;
         }
-        let has_quorum = self.outbox.get_connected_peers().len() + 1 >= self.config.get_group().get_quorum_size();
+        let has_quorum = self.is_quorum_connected();
         let stall_timeout =
             self.config.settings.stall_timeout.max(STALL_TIMEOUT_WRITE_COUNT * self.log_writer.get_write_latency());
         let is_stalled = now.monotonic > self.availability.last_progress_time + stall_timeout;
@@ -96,6 +100,9 @@ impl Replica {
             if !self.availability.is_serving {
                 self.decline_all_requests();
             }
+        }
+        if !self.availability.is_serving && self.clients.waiters.get_count() > 0 {
+            self.decline_unserved_waiters(phase == ReplicaPhase::NoQuorum && self.is_quorum_connected());
         }
     }
 }

@@ -19,6 +19,8 @@ use crate::waiters::Waiter;
 
 /// The size of the uncertified own slices up to which slices share a batch with requests.
 const MAX_SHARED_SLICE_BYTES: usize = 128 << 10;
+/// The size above which the transfer of a request may stall a group with slow links.
+const LARGE_REQUEST_BYTES: usize = 128 << 10;
 
 impl Replica {
     /// Handles a message of an anonymous client.
@@ -98,9 +100,18 @@ impl Replica {
         }
     }
 
+    /// Declines the waiters of a replica that does not serve. During a stall, those of large requests stay:
+    /// their transfer may be its cause, and each retry would broadcast another copy.
+    pub(super) fn decline_unserved_waiters(&mut self, is_stalled: bool) {
+        let max_bytes = if is_stalled { LARGE_REQUEST_BYTES } else { usize::MAX };
+        for waiter in self.clients.waiters.remove_by_size(max_bytes) {
+            self.decline_request(waiter, DeclineReason::Unavailable);
+        }
+    }
+
+    /// Ends the leases, and declines the requests that are in no batch.
     pub(super) fn decline_all_requests(&mut self) {
         self.clients.subscribers.end_all_leases(&mut self.outbox);
-        self.decline_waiters(MonotonicTime::MAX, DeclineReason::Unavailable);
         for (waiter, _) in self.clients.held_deployments.take_requests() {
             self.decline_request(waiter, DeclineReason::Unavailable);
         }
@@ -190,7 +201,8 @@ impl Replica {
     }
 
     fn broadcast_batch(&mut self, now: Now, batch: Arc<Batch>) {
-        self.outbox.broadcast(&PeerMessage::Batch(batch.encoded.clone()));
+        let peers = self.outbox.get_connected_peers().to_vec();
+        self.outbox.send_batch(&peers, &batch.digest, &batch.encoded);
         self.pool.insert(now.monotonic, self.config.id.member, batch);
     }
 
@@ -198,13 +210,13 @@ impl Replica {
     pub(super) fn handle_own_batch(&mut self, now: Now, result: OwnBatchResult) {
         let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
         self.clients.batch_job_count -= 1;
-        for CheckedRequest { id, service, waiter, admission_time, is_valid } in result.requests {
+        for CheckedRequest { id, service, waiter, admission_time, size, is_valid } in result.requests {
             if !is_valid {
                 let reason = format!("a signature is not valid for group {group} of cluster {cluster}");
                 self.decline_request(waiter, DeclineReason::Invalid(reason));
             } else if !self.availability.is_serving {
                 self.decline_request(waiter, DeclineReason::Unavailable);
-            } else if let Some(displaced) = self.clients.waiters.insert(admission_time, id, service, waiter) {
+            } else if let Some(displaced) = self.clients.waiters.insert(admission_time, id, service, size, waiter) {
                 self.decline_request(displaced, DeclineReason::WaitExpired);
             }
         }

@@ -175,20 +175,20 @@ impl Replica {
         for digest in &digests {
             let batch = self.pool.get(digest).or_else(|| self.window.find_batch(digest));
             budget.charge_item(now.monotonic, batch.map_or(0, |batch| batch.encoded.len()));
-            batches.extend(batch.map(|batch| batch.encoded.clone()));
+            batches.extend(batch.map(|batch| (batch.digest, batch.encoded.clone())));
         }
         // The log holds the batches of a block in one record, so a read costs as much as all of them.
         match block.filter(|_| batches.len() < digests.len()).map(|key| self.log.read_batches(key)) {
             Some(Ok(Some(logged))) => {
                 budget.charge_item(now.monotonic, logged.iter().map(|encoded| encoded.len()).sum());
-                batches = logged;
-                batches.retain(|encoded| digests.contains(&Batch::compute_digest(encoded)));
+                batches = logged.into_iter().map(|encoded| (Batch::compute_digest(&encoded), encoded)).collect();
+                batches.retain(|(digest, _)| digests.contains(digest));
             }
             Some(Err(error)) => return self.record_error(Err(error)),
             Some(Ok(None)) | None => {}
         }
-        for encoded in batches {
-            self.outbox.send_member(peer, &PeerMessage::Batch(encoded));
+        for (digest, encoded) in batches {
+            self.outbox.send_batch(&[peer], &digest, &encoded);
         }
     }
 }

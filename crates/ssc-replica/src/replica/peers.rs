@@ -37,7 +37,7 @@ impl Replica {
         }
         for pooled in self.pool.iter_sender(self.config.id.member) {
             budget.charge_item(now.monotonic, pooled.batch.encoded.len());
-            self.outbox.send_member(peer.member, &PeerMessage::Batch(pooled.batch.encoded.clone()));
+            self.outbox.send_batch(&[peer.member], &pooled.batch.digest, &pooled.batch.encoded);
         }
     }
 
@@ -128,6 +128,7 @@ impl Replica {
             PeerMessage::Ready(height) => self.pacer.observe_ready(now.monotonic, member, height),
             PeerMessage::Ping(serial_number) => self.outbox.send_member(member, &PeerMessage::Pong(serial_number)),
             PeerMessage::Pong(serial_number) => {
+                self.outbox.in_flight_batches.handle_pong(member, serial_number);
                 let quorum_size = self.config.get_group().get_quorum_size();
                 self.leader_monitor.handle_pong(now.monotonic, member, serial_number, quorum_size);
             }

@@ -72,8 +72,9 @@ impl Replica {
             return Ok(());
         }
         if let Some(key) = self.poll_executable_block(now) {
-            // A replica that does not serve has no waiters, and needs only the state that a certified block leaves.
-            let certificate = if self.availability.is_serving { None } else { self.log.read_certificate(key)? };
+            // A replica that neither serves nor has waiters needs only the state that a certified block leaves.
+            let needs_replies = self.availability.is_serving || self.clients.waiters.get_count() > 0;
+            let certificate = if needs_replies { None } else { self.log.read_certificate(key)? };
             let reply_root = certificate.map(|certificate| certificate.header.reply_root);
             let pipeline = self.state.get_pipeline_mut().expect("an executable block implies an executor");
             let job = pipeline.start_execution(now, &self.window.blocks[&key], reply_root, self.thread_count);

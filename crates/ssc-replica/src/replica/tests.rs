@@ -7,6 +7,7 @@ mod forks;
 mod key_generation;
 mod recovery;
 mod slow_disks;
+mod slow_links;
 mod speculation;
 
 use ssc_consensus::Message;
