@@ -22,5 +22,5 @@ A model found these by reading. The confirmed ones are `bug-lead-*`.
 | Calls that are deferred in a third group may reach a successor if the callee moves, is deleted by force and is created again | Not tested |
 | With a fast clock and a rejected second request, `ssc call` may print only the second reference | Not tested |
 | An export failed with "snapshot has expired" during moves, and `ssc migrate` ran out of space with 130 MiB free | Seen once each |
-| `ssc sim --seeds 300465` times out with 22 unanswered operations | Open; it repeats. Of seven members, two are Byzantine, and two others are still catching up after a sync. The cause was not found |
-| `ssc sim --seeds 302565` refuses a page of an import: "its index is 3; expected 0" | Open; it repeats. Whether the product or the simulator's client is wrong was not examined |
+| `ssc sim --seeds 300465` times out with 22 unanswered operations | Confirmed and fixed: [seed-2](bug-seed-2-lagging-members-cover-stream-links.md) |
+| `ssc sim --seeds 302565` refuses a page of an import: "its index is 3; expected 0" | The simulator's client was wrong: [seed-3](bug-seed-3-simulated-import-continues-after-rejection.md) |
