@@ -55,3 +55,7 @@ three thirds were 114, 119 and 118 MiB of memory and 94, 96 and 99 descriptors f
 
 At `05257259`, at a load average of 60 to 110, it had no violation but **failed** its check of trends. One of the three observed replicas had medians of
 92, 103 and 181 descriptors. The other two ended at 102 and 111. Memory and disk passed. See [soak-1](bug-soak-1-replaced-tables-stay-open.md).
+
+A repetition without that fix passed, with up to 404 descriptors. With the fix, the medians of the three replicas stayed between 87 and 97, and the maximum was 145.
+That run had no violation but **failed** the trend of its latencies: the p99 of reads was 180 to 350 ms for 15 rounds, and 930 to 1,260 ms in the last three.
+The load average was then 100 to 190, and the host lost 27% of its CPU time to steal just after the run. Contention is the likely cause, but no run on a quiet host has confirmed it.
