@@ -1,6 +1,6 @@
 """A struct reads `name`, or else `title`. A suspended invocation must be able to read a value in which an upgrade writes both.
 
-The control does not read `title`.
+`skip_serializing_if` omits an empty `name`. The control does not read `title`.
 """
 
 import sys

@@ -14,6 +14,7 @@ pub struct StoredLabel {
 #[derive(Serialize, Deserialize, Clone)]
 #[serde(from = "StoredLabel")]
 pub struct Label {
+    #[serde(skip_serializing_if = "String::is_empty")]
     name: String,
     #[cfg(feature = "v2")]
     title: String,

@@ -318,12 +318,14 @@ impl<'a> LossCounter<'a> {
         let Some(first_removed) = removed.first() else { return count };
         count
             + u32::from(
-                self.has_fallback_entry(map, stored, &removed) || self.is_converted_key(map, first_removed, depth),
+                self.has_fallback_entry(map, stored, &removed)
+                    || self.is_converted_key(map, first_removed, read, depth),
             )
     }
 
-    /// Returns whether `entry`, if it is the only one of `map`, is written under another key. An unknown field has no effect.
-    fn is_converted_key(&mut self, map: &[u8], entry: &Entry, depth: u64) -> bool {
+    /// Returns whether `entry`, if it is the only one of `map`, is written under another key. An unknown field has no effect,
+    /// and a fallback field adds none of the keys in `read`, the round trip of `map`.
+    fn is_converted_key(&mut self, map: &[u8], entry: &Entry, read: &[Entry], depth: u64) -> bool {
         let Some(results) = &self.converted_keys else { return false };
         let hash = hash_bytes(depth, entry[0]);
         if let Some((_, is_converted)) = results.iter().find(|known| known.0 == hash) {
@@ -338,8 +340,12 @@ impl<'a> LossCounter<'a> {
         let reencode_map = |items: &[&[u8]]| counter.reencode_edited(&value[offset..][..map.len()], &[], items);
         let is_converted = reencode_map(&[]).is_ok_and(|empty| {
             reencode_map(entry).is_ok_and(|single| {
+                let is_key_added = |[key, _]: &Entry| {
+                    count_occurrences(&single, key) > count_occurrences(&empty, key) + count_occurrences(entry[1], key)
+                };
                 single.len() > empty.len()
-                    && count_occurrences(&single, entry[0]) == count_occurrences(&empty, entry[0])
+                    && !is_key_added(entry)
+                    && (read.len() > MAX_FIELD_COUNT || read.iter().any(is_key_added))
             })
         });
         self.converted_keys.get_or_insert_default().push((hash, is_converted));
@@ -607,14 +613,42 @@ mod tests {
         #[derive(Serialize, Deserialize)]
         #[serde(tag = "type")]
         enum Wallet {
-            Open { amounts: BTreeMap<Code, u8> },
+            Open { amounts: BTreeMap<Code, serde_json::Value> },
         }
-        for mask in 0..16 {
+        for mask in 0..32 {
             let amounts = ["a", "A", "b", "B"].into_iter().zip(0..).filter(|(_, bit)| mask >> bit & 1 == 1);
+            let amounts = amounts.map(|(key, bit)| (key, if mask < 16 { serde_json::json!(bit) } else { key.into() }));
             let wallet = serde_json::json!([{"type": "Open", "amounts": BTreeMap::from_iter(amounts), "unknown": 1}]);
             let loss =
                 LossCounter::new(reencode_stored::<Vec<Wallet>>, LossMetric::Misread).measure_loss(&encode(&wallet));
             assert_eq!(loss > 0, mask & 0b1010 != 0, "{wallet}");
+        }
+    }
+
+    #[test]
+    fn unused_fallback_field_is_no_merged_key() {
+        #[derive(Deserialize)]
+        struct StoredLabel {
+            name: Option<String>,
+            title: Option<String>,
+        }
+        #[derive(Serialize, Deserialize)]
+        #[serde(from = "StoredLabel")]
+        struct Label {
+            name: String,
+        }
+        impl From<StoredLabel> for Label {
+            fn from(stored: StoredLabel) -> Self {
+                Self { name: stored.name.or(stored.title).unwrap_or_default() }
+            }
+        }
+        for text in ["ann", "name", "title"] {
+            let value = encode(&BTreeMap::from([("name", text), ("title", text)]));
+            assert_eq!(
+                LossCounter::new(reencode_stored::<Label>, LossMetric::Misread).measure_loss(&value),
+                0,
+                "{text}"
+            );
         }
     }
 
