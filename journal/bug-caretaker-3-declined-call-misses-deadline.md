@@ -11,7 +11,8 @@ has expired, the destination requests a status, which ends the deferral. The sou
 An expired call may be counted as arriving after a move, so the boundary of a forced deletion clears that count.
 
 **Tests,** in `ssc-execution`: `deferred_and_held_calls_are_rejected_at_their_start_deadline`, `expiry_of_all_declined_calls_ends_their_deferral` and
-`forced_deletion_rejects_no_later_call_in_place_of_an_expired_arriving_call`.
+`forced_deletion_rejects_no_later_call_in_place_of_an_expired_arriving_call`. The first two fail without the fix. The third also passes if the boundary
+does not clear the count, so no test shows that step.
 
 **Cost.** One table and one message variant. Each such call with a deadline has one key on disk and in memory. A call in a stream, or one that version 2 has held,
 is still rejected only after its arrival.
