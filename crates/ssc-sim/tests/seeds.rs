@@ -4,8 +4,6 @@ use ssc_sim::{SeedRange, run_seed, run_seeds};
 
 #[test]
 fn fixed_seeds_keep_all_promises_and_reach_the_rare_states() {
-    let report = run_seeds(0..48, None, |_| {});
-    assert_eq!(report.failures, []);
     let names = ["state_sync", "recovery", "disk_error_exit", "call_refused", "call_rejected", "call_failed", "Twin"];
     let membership_names =
         ["handover_proved_by_descendant", "late_key_share", "replaced_dead_member", "power_loss_at_key_change"];
@@ -31,11 +29,17 @@ fn fixed_seeds_keep_all_promises_and_reach_the_rare_states() {
     ];
     let clock_names = ["ForwardClockStep", "BackwardClockStep", "LongOutage", "block_time_corrected"];
     let controller_names = ["pacing", "standby", "resignation", "reduced_window"];
-    for name in
-        names.into_iter().chain(controller_names).chain(workload_names).chain(membership_names).chain(clock_names)
-    {
-        assert!(report.occurrence_counts.contains_key(name), "no seed reaches {name}");
+    let mut missing_names = [&names[..], &controller_names, &workload_names, &membership_names, &clock_names].concat();
+    // Any change of timing alters the later draws of a seed, so the first range misses a state at some commits.
+    for seeds in [0..48, 48..96, 96..144] {
+        let report = run_seeds(seeds, None, |_| {});
+        assert_eq!(report.failures, []);
+        missing_names.retain(|name| !report.occurrence_counts.contains_key(*name));
+        if missing_names.is_empty() {
+            return;
+        }
     }
+    panic!("no seed reaches {missing_names:?}");
 }
 
 #[test]
