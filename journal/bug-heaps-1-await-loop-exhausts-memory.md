@@ -8,6 +8,6 @@
 
 **Fix.** That change is undone, so the allocator is that of version 2.
 
-**Test.** None in the suites, because the code is removed. The tester's script failed before and passes.
+**Test.** `await_loop_reuses_the_memory_that_earlier_batches_have_freed` runs out of memory with the coalescing allocator. The tester's script failed before and passes.
 
 **Cost.** evolve-7 is open again.

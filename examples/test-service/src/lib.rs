@@ -461,20 +461,33 @@ impl TestService {
         sleep(0).await.map(|()| length)
     }
 
-    /// Each batch grows and frees 200 rows, and keeps 100 bytes across its await. Returns the kept size.
+    /// Each batch frees its rows and a grown buffer, and keeps 100 bytes. Returns the size of the address range of the kept bytes.
     #[update]
-    async fn summarize_batches(&self, batch_count: u32) -> Result<usize, Refusal> {
+    async fn summarize_batches(
+        &self,
+        batch_count: u32,
+        row_count: u32,
+        row_bytes: usize,
+        buffer_bytes: usize,
+    ) -> Result<usize, Refusal> {
         let build_row = |_| {
-            let mut row = std::hint::black_box(vec![1u8; 16]);
-            row.resize(4096, 1);
+            let mut row = std::hint::black_box(vec![1u8; 100]);
+            row.resize(row_bytes, 1);
             row
         };
         let mut summaries = Vec::new();
         for _ in 0..batch_count {
-            summaries.push(std::hint::black_box(Vec::from_iter((0..200).map(build_row)))[0][..100].to_vec());
+            let rows = Vec::from_iter((0..row_count).map(build_row));
+            summaries.push(vec![1u8; 100]);
+            let mut buffer = vec![1u8; 16];
+            while buffer.len() < buffer_bytes {
+                buffer.extend_from_within(..);
+            }
+            drop(std::hint::black_box((buffer, rows)));
             ssc_sdk::sleep(0).await?;
         }
-        Ok(summaries.iter().map(Vec::len).sum())
+        let addresses = summaries.iter().map(|summary| summary.as_ptr().addr());
+        Ok(addresses.clone().max().unwrap_or(0) - addresses.min().unwrap_or(0))
     }
 
     #[update]
