@@ -163,6 +163,8 @@ fn beryl_post_to_ten_thousand_feeds_fits_the_default_limits() {
 #[test]
 fn await_loop_reuses_the_memory_that_earlier_batches_have_freed() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
-    // All batches together allocate about 8 times the memory limit.
-    assert_eq!(cluster.call_update::<Result<usize, Refusal>>(&service, "summarize_batches", (400,)), Ok(40_000));
+    // One batch allocates about 1.5 MiB.
+    let arguments = (400, 4000, 100, 1 << 20);
+    let range_bytes = cluster.call_update::<Result<usize, Refusal>>(&service, "summarize_batches", arguments).unwrap();
+    assert!(range_bytes < 8 << 20, "the kept bytes are spread over {range_bytes} bytes");
 }
