@@ -671,6 +671,7 @@ var ClientClock = class {
 // src/transport.ts
 var MAX_MESSAGE_BYTES = (1 << 20) + (16 << 10);
 var MAX_DETAIL_BYTES = 300;
+var MAX_DELAY_MS = 2 ** 31 - 1;
 var BINARY_TYPE = "application/octet-stream";
 var Exchange = class {
   constructor(signal) {
@@ -697,7 +698,7 @@ var Exchange = class {
     clearTimeout(this.timer);
     if (this.controller.signal.aborted) return;
     const error = () => new Error(`the response did not end within ${timeoutMs} ms`);
-    this.timer = setTimeout(() => this.close(error()), timeoutMs);
+    this.timer = setTimeout(() => this.close(error()), Math.min(timeoutMs, MAX_DELAY_MS));
   }
   close(reason = "closed") {
     clearTimeout(this.timer);
@@ -761,7 +762,7 @@ function waitForDelay(delayMs, signal) {
       signal?.removeEventListener("abort", finishWait);
       resolve();
     };
-    const timer = setTimeout(finishWait, signal?.aborted ? 0 : delayMs);
+    const timer = setTimeout(finishWait, signal?.aborted ? 0 : Math.min(delayMs, MAX_DELAY_MS));
     signal?.addEventListener("abort", finishWait);
   });
 }
@@ -1124,10 +1125,10 @@ var Gateways = class {
 var MAX_ROUTE_COUNT = 1024;
 var IMMEDIATE_HOP_COUNT = 3;
 var INITIAL_DELAY_MS = 5;
-var MAX_DELAY_MS = 500;
+var MAX_DELAY_MS2 = 500;
 function computeHopDelayMs(hopCount) {
   if (hopCount < IMMEDIATE_HOP_COUNT) return 0;
-  return Math.min(INITIAL_DELAY_MS * 2 ** (hopCount - IMMEDIATE_HOP_COUNT), MAX_DELAY_MS);
+  return Math.min(INITIAL_DELAY_MS * 2 ** (hopCount - IMMEDIATE_HOP_COUNT), MAX_DELAY_MS2);
 }
 var Routes = class {
   constructor(keys) {

@@ -535,13 +535,13 @@ export class TestServiceCalls {
     };
   }
 
-  /** Each batch grows and frees 200 rows, and keeps 100 bytes across its await. Returns the kept size. */
-  summarizeBatches(batchCount: number): ssc.Call<"update", ssc.Result<number, Refusal>> {
+  /** Each batch frees its rows and a grown buffer, and keeps 100 bytes. Returns the size of the address range of the kept bytes. */
+  summarizeBatches(batchCount: number, rowCount: number, rowBytes: number, bufferBytes: number): ssc.Call<"update", ssc.Result<number, Refusal>> {
     return {
       kind: "update",
       service: this.#service,
       method: "summarize_batches",
-      argument: [ssc.codec.u32.encode(batchCount)],
+      argument: [ssc.codec.u32.encode(batchCount), ssc.codec.u32.encode(rowCount), ssc.codec.u32.encode(rowBytes), ssc.codec.u32.encode(bufferBytes)],
       reply: ssc.codec.defineResult(ssc.codec.u32, RefusalCodec),
     };
   }
