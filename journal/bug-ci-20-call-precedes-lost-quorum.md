@@ -9,3 +9,5 @@ before the stream from group 0 was stalled, probably because the text matched th
 
 **Fix.** The test waits until both survivors have the phase `no_quorum`, and then for the row of group 0. No assertion or limit has changed.
 All of 256 runs then passed, 12 at a time on a busy machine.
+
+**Review.** Model-reviewed by the tester "sequel", by reading: it is as strict.

@@ -129,7 +129,7 @@ function leavesKeyFree(outcome: CertifiedOutcome): boolean {
 const MIN_REFERENCE_BYTES = 16 + 1 + 32;
 /** A group declines a request whose delegation expires later than this after it. */
 const MAX_DELEGATION_LIFETIME_MS = 90 * 86_400_000;
-/** A step that another one may have to follow gets the timeout divided by this. */
+/** A step that another one may have to follow gets the timeout, up to the default one, divided by this. */
 const STEP_TIMEOUT_DIVISOR = 4;
 /** How long a read waits for the first answer of a group before its route is checked. */
 const FIRST_CHECK_DELAY_MS = 250;
@@ -160,6 +160,7 @@ export class Client {
   private readonly clock = new ClientClock();
   private readonly options: ClientOptions;
   private readonly timeoutMs: number;
+  private readonly stepTimeoutMs: number;
 
   constructor(options: ClientOptions) {
     const { clusterKeys, signer, delegation } = options;
@@ -172,6 +173,7 @@ export class Client {
     // Handovers change the entries of this copy.
     this.options = { ...options, clusterKeys: { ...clusterKeys, groups: [...clusterKeys.groups] } };
     this.timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
+    this.stepTimeoutMs = Math.min(this.timeoutMs, DEFAULT_TIMEOUT_MS) / STEP_TIMEOUT_DIVISOR;
     this.gateways = new Gateways(this.options);
     this.routes = new Routes(this.options.clusterKeys);
     this.addedGroups = new AddedGroups(this.options.clusterKeys, this.gateways, this.clock);
@@ -256,7 +258,7 @@ export class Client {
 
   /** Returns the limits of a step that must leave time for another one. */
   private createStepLimits({ signal, deadlineMs }: OperationLimits): OperationLimits {
-    return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + this.timeoutMs / STEP_TIMEOUT_DIVISOR) };
+    return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + this.stepTimeoutMs) };
   }
 
   private async describeUpdate(
@@ -282,7 +284,7 @@ export class Client {
     ];
     let nextGroup: number | undefined;
     const abortStaleRead = async () => {
-      const [{ signal }, stepMs] = [checkController, this.timeoutMs / STEP_TIMEOUT_DIVISOR];
+      const [{ signal }, stepMs] = [checkController, this.stepTimeoutMs];
       let delayMs = this.gateways.answeredGroups.has(group) ? stepMs : Math.min(stepMs, FIRST_CHECK_DELAY_MS);
       for (; nextGroup === undefined; delayMs = stepMs) {
         await waitForDelay(delayMs, signal);

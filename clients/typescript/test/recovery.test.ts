@@ -91,6 +91,17 @@ test("a learned route to a stopped group is replaced only if the original group 
   assert.equal(await client.update(counter.add(1n)), 2n);
 });
 
+test("a read without a timeout leaves a route to a stopped group", async (context) => {
+  const [counter, stoppedGroups] = [await deployCounter("dev/unlimited"), new Set<number>()];
+  const original = await ssc.routeService(clusterKeys, "dev/unlimited");
+  const client = createClient({ gateways: [await startPartialGateway(context, stoppedGroups)], timeoutMs: Infinity });
+  await cluster.runCommand("service", "move", "dev/unlimited", `--group=${1 - original}`);
+  assert.equal(await client.update(counter.add(1n)), 1n);
+  await cluster.runCommand("service", "move", "dev/unlimited", `--group=${original}`);
+  stoppedGroups.add(1 - original);
+  assert.equal(await client.query(counter.getCount(), { signal: AbortSignal.timeout(120_000) }), 1n);
+});
+
 test("operations that a signal ends make the client leave a route to a stopped group", async (context) => {
   const counter = await deployCounter("dev/aborted");
   const original = await ssc.routeService(clusterKeys, "dev/aborted");

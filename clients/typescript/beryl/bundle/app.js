@@ -1380,6 +1380,7 @@ var Client = class {
   clock = new ClientClock();
   options;
   timeoutMs;
+  stepTimeoutMs;
   constructor(options) {
     const { clusterKeys, signer, delegation } = options;
     validateClusterKeys(clusterKeys);
@@ -1390,6 +1391,7 @@ var Client = class {
     }
     this.options = { ...options, clusterKeys: { ...clusterKeys, groups: [...clusterKeys.groups] } };
     this.timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
+    this.stepTimeoutMs = Math.min(this.timeoutMs, DEFAULT_TIMEOUT_MS) / STEP_TIMEOUT_DIVISOR;
     this.gateways = new Gateways(this.options);
     this.routes = new Routes(this.options.clusterKeys);
     this.addedGroups = new AddedGroups(this.options.clusterKeys, this.gateways, this.clock);
@@ -1463,7 +1465,7 @@ var Client = class {
   }
   /** Returns the limits of a step that must leave time for another one. */
   createStepLimits({ signal, deadlineMs }) {
-    return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + this.timeoutMs / STEP_TIMEOUT_DIVISOR) };
+    return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + this.stepTimeoutMs) };
   }
   async describeUpdate(call, idempotencyKey, limits) {
     const action = encodeCall(ActionKind.Update, call.service, call.method, encodeCbor(call.argument));
@@ -1482,7 +1484,7 @@ var Client = class {
     ];
     let nextGroup;
     const abortStaleRead = async () => {
-      const [{ signal }, stepMs] = [checkController, this.timeoutMs / STEP_TIMEOUT_DIVISOR];
+      const [{ signal }, stepMs] = [checkController, this.stepTimeoutMs];
       let delayMs = this.gateways.answeredGroups.has(group) ? stepMs : Math.min(stepMs, FIRST_CHECK_DELAY_MS);
       for (; nextGroup === void 0; delayMs = stepMs) {
         await waitForDelay(delayMs, signal);
