@@ -82,7 +82,7 @@ fn replaced_files_are_closed_while_they_are_pinned() {
         let history = History::generate(seed, 400);
         let mut replica = replay_first_half(&history);
         pin_durable_checkpoint(&mut replica, 0, u64::MAX);
-        scan_all(&replica.tree);
+        scan_all(&replica.tree).unwrap();
         assert!(!replica.file_system.list_open_files().is_empty(), "seed {seed}");
 
         replica.finish_history(&history);
