@@ -49,6 +49,9 @@ pub struct RecoverArguments {
 struct Assessment {
     #[serde(serialize_with = "serialize_replicas")]
     survivors: Vec<ReplicaId>,
+    /// The members that lost their disks, and vote because an unfinished restart has forced them to.
+    #[serde(serialize_with = "serialize_replicas")]
+    forced: Vec<ReplicaId>,
     #[serde(serialize_with = "serialize_replicas")]
     recovering: Vec<ReplicaId>,
     #[serde(serialize_with = "serialize_replicas")]
@@ -60,6 +63,14 @@ struct Assessment {
     /// The groups whose streams had neither continued nor stopped at the end of the command.
     unverified_groups: Vec<GroupId>,
     is_restarted: bool,
+}
+
+impl Assessment {
+    fn list_voters(&self) -> Vec<ReplicaId> {
+        let mut voters = [&self.survivors[..], &self.forced].concat();
+        voters.sort();
+        voters
+    }
 }
 
 fn serialize_replicas<S: serde::Serializer>(replicas: &[ReplicaId], serializer: S) -> Result<S::Ok, S::Error> {
@@ -100,6 +111,7 @@ pub async fn run_recover(arguments: RecoverArguments, printer: Printer) -> Resul
         printer.print_result(&assessment, text);
         return Ok(ExitStatus::Success);
     }
+    recovery.separate_forced_members(&mut assessment).await?;
     assessment.can_lose_updates = assessment.survivors.len() <= quorum_size / 2;
     if assessment.can_lose_updates {
         assessment.broken_streams = recovery.list_broken_streams(&assessment).await?;
@@ -128,11 +140,11 @@ pub async fn run_recover(arguments: RecoverArguments, printer: Printer) -> Resul
 }
 
 fn describe_assessment(assessment: &Assessment, quorum_size: usize) -> Vec<String> {
-    let Assessment { survivors, recovering, unavailable, height, .. } = assessment;
+    let Assessment { survivors, forced, recovering, unavailable, height, .. } = assessment;
     let (survivor_count, lossless_count) = (survivors.len(), quorum_size / 2 + 1);
     let mut lines = vec![
         format!("Members with their disk: {}", format_replicas(survivors)),
-        format!("Members that lost it: {}", format_replicas(recovering)),
+        format!("Members that lost it: {}", format_replicas(&[&forced[..], recovering].concat())),
     ];
     if !unavailable.is_empty() {
         let replicas = format_replicas(unavailable);
@@ -232,6 +244,16 @@ impl Recovery {
         }
     }
 
+    /// Removes the members that an interrupted restart has forced from the survivors, whose phase they share.
+    async fn separate_forced_members(&self, assessment: &mut Assessment) -> Result<()> {
+        for id in std::mem::take(&mut assessment.survivors) {
+            let queues = self.client.get_details(id).await?.queues;
+            let is_forced = queues.iter().any(|queue| queue.name == "forced_rejoins" && queue.count > Some(0));
+            if is_forced { &mut assessment.forced } else { &mut assessment.survivors }.push(id);
+        }
+        Ok(())
+    }
+
     /// Returns whether only the restart can make `id` fetch the checkpoint of a restore or a migration from all survivors.
     async fn is_waiting_for_start_checkpoint(&self, id: ReplicaId, survivor_count: usize) -> bool {
         let (queues, count) = (
@@ -244,7 +266,7 @@ impl Recovery {
     /// Makes just enough members vote for a quorum. The others rejoin through it.
     async fn restart_group(&self, assessment: &Assessment) -> Result<()> {
         let deadline = Instant::now() + self.timeout;
-        let survivors = Vec::from_iter(assessment.survivors.iter().map(|id| id.member));
+        let survivors = Vec::from_iter(assessment.list_voters().iter().map(|id| id.member));
         let mut pending = assessment.recovering[..self.quorum_size - survivors.len()].to_vec();
         loop {
             for id in std::mem::take(&mut pending) {

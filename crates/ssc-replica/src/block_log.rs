@@ -54,6 +54,8 @@ enum Record {
     Summary(ViewStarts, PeerVotes),
     /// The replica was initialized with the state of a restore or a migration, so it never starts from the genesis.
     InitialState,
+    /// An operator has forced the rejoin of the replica at this certified height.
+    ForcedRejoin(Height),
 }
 
 /// The records of one block. They are appended in the order of the fields, except that a certificate may precede the
@@ -96,6 +98,8 @@ pub(crate) struct BlockLog {
     pub is_recovering: bool,
     /// The end of the safety record that last cleared `is_recovering`.
     recovery_end: Option<LogPosition>,
+    /// That of the newest [`Record::ForcedRejoin`].
+    forced_rejoin_height: Option<Height>,
     pub view_starts: ViewStarts,
     pub peer_votes: PeerVotes,
 }
@@ -138,6 +142,7 @@ impl BlockLog {
             view_starts,
             peer_votes,
             has_initial_state: false,
+            forced_rejoin_height: None,
         };
         let mut scan_result = Ok(());
         let (log, recovery) = Log::open(file_system, settings, |position, bytes| {
@@ -157,6 +162,7 @@ impl BlockLog {
             certified_height: 0,
             is_recovering: false,
             recovery_end: None,
+            forced_rejoin_height: scan.forced_rejoin_height,
             view_starts: scan.view_starts,
             peer_votes: scan.peer_votes,
         };
@@ -277,6 +283,18 @@ impl BlockLog {
         }
     }
 
+    /// Records a forced rejoin at `certified_height`. It must precede the safety record that ends the recovery.
+    pub fn append_forced_rejoin(&mut self, certified_height: Height) {
+        if self.forced_rejoin_height.replace(certified_height) != Some(certified_height) {
+            self.append_record(&Record::ForcedRejoin(certified_height));
+        }
+    }
+
+    /// Returns the certified height at the last forced rejoin, unless a later block has been certified.
+    pub fn get_uncertified_rejoin_height(&self) -> Option<Height> {
+        self.forced_rejoin_height.filter(|height| self.certified_height <= *height)
+    }
+
     /// Returns whether a crash now could leave the replica recovering, so that it still counts as one of the f faults.
     pub fn may_restart_recovering(&self) -> bool {
         self.is_recovering || self.recovery_end.is_some_and(|end| self.log.get_synced_end() < end)
@@ -378,6 +396,9 @@ impl BlockLog {
         if self.view_starts.get_newest_start().is_some() || !self.peer_votes.is_empty() {
             self.append_record(&Record::Summary(self.view_starts.clone(), self.peer_votes.clone()));
         }
+        if let Some(height) = self.get_uncertified_rejoin_height() {
+            self.append_record(&Record::ForcedRejoin(height));
+        }
         self.append_safety(safety);
         self.log.trim_before(first_needed);
         last_height.is_some()
@@ -391,7 +412,7 @@ fn decode_record(bytes: &[u8]) -> Result<Record, ReplicaError> {
 /// Adds a record to `index`. Batches and certificates of blocks that are not in the index are ignored.
 fn index_record(index: &mut BTreeMap<BlockKey, Location>, record: &Record, position: LogPosition, size: usize) {
     let key = match record {
-        Record::Safety(..) | Record::Summary(..) | Record::InitialState => return,
+        Record::Safety(..) | Record::Summary(..) | Record::InitialState | Record::ForcedRejoin(_) => return,
         Record::Block(block) => {
             let (parent_digest, view_start) = (block.parent_digest, ViewStarts::find_start(block));
             let location =
@@ -407,7 +428,11 @@ fn index_record(index: &mut BTreeMap<BlockKey, Location>, record: &Record, posit
     match record {
         Record::Batches(..) => location.batches = Some(position),
         Record::Certificate(_) => location.certificate = Some(position),
-        Record::Safety(..) | Record::Block(_) | Record::Summary(..) | Record::InitialState => {}
+        Record::Safety(..)
+        | Record::Block(_)
+        | Record::Summary(..)
+        | Record::InitialState
+        | Record::ForcedRejoin(_) => {}
     }
 }
 
@@ -420,6 +445,7 @@ struct Scan {
     view_starts: ViewStarts,
     peer_votes: PeerVotes,
     has_initial_state: bool,
+    forced_rejoin_height: Option<Height>,
 }
 
 impl Scan {
@@ -442,6 +468,7 @@ impl Scan {
             Record::Certificate(certificate) => self.highest_certificate = Some(*certificate),
             Record::Summary(view_starts, peer_votes) => (self.view_starts, self.peer_votes) = (view_starts, peer_votes),
             Record::InitialState => self.has_initial_state = true,
+            Record::ForcedRejoin(height) => self.forced_rejoin_height = Some(height),
             Record::Block(_) | Record::Batches(..) => {}
         }
         Ok(())

@@ -79,14 +79,15 @@ impl Recovery {
     pub async fn list_broken_streams(&self, assessment: &Assessment) -> Result<Vec<String>> {
         // The streams of a member that is not recovering may include uncertified blocks.
         let mut own_details = self.client.get_details(assessment.recovering[0]).await?;
+        let voters = assessment.list_voters();
         // Before the first certificate after a restore or a migration, only the survivors have the state.
-        if let Some(survivor) = assessment.survivors.first().filter(|_| own_details.status.height < assessment.height) {
+        if let Some(survivor) = voters.first().filter(|_| own_details.status.height < assessment.height) {
             own_details = self.client.get_details(*survivor).await?;
         }
         // The restart can certify those blocks, and they too can have seen lost blocks of a peer.
         let (mut survivor_details, mut texts) = (Vec::new(), Vec::new());
         let deadline = Instant::now() + self.timeout;
-        for survivor in &assessment.survivors {
+        for survivor in &voters {
             let mut details = self.client.get_details(*survivor).await?;
             while !has_executed_lock(&details) && Instant::now() < deadline {
                 tokio::time::sleep(POLL_INTERVAL).await;

@@ -6,6 +6,8 @@ use std::process::Stdio;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use ssc_client::{Client, ClientSettings, load_signing_key};
+use ssc_types::AdminCommand;
 
 use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, wait_until};
 use crate::hosts::Hosts;
@@ -93,6 +95,50 @@ fn a_restart_needs_a_threshold_of_the_operators() {
     assert_eq!(hosts.cluster.fetch_statuses(0)[2]["phase"], "recovering");
     assert_eq!(run_confirm("--key second.key").parse_json(0)["is_restarted"], true);
     assert_eq!(counter.call("add", json!([1])), 101);
+}
+
+#[test]
+fn a_repeated_restart_does_not_count_a_forced_member_as_a_survivor() {
+    let hosts = Hosts::create();
+    let mut processes = hosts.start_all_hosts();
+    let counter = hosts.cluster.deploy("counter", 0, COUNTER_MODULE);
+    counter.call("add", json!([100]));
+    lose_disks(&hosts, &mut processes, &[1, 2, 3], &[0, 1, 2, 3], || ());
+    assert_eq!(run_recover(&hosts, &["--json"]).parse_json(0)["can_lose_updates"], true);
+
+    // The interrupted command has forced only member 1.
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let admin_key = Some(load_signing_key(hosts.cluster.get_path(".ssc/operator.key")).unwrap());
+    let registry = hosts.cluster.load_registry();
+    let id = registry.iter_replicas().nth(1).unwrap().0;
+    let client = Client::new(registry.into(), ClientSettings { admin_key, ..Default::default() }).unwrap();
+    let is_voting = || matches!(hosts.cluster.fetch_statuses(0)[1]["phase"].as_str(), Some("serving" | "no_quorum"));
+    wait_until("member 1 votes", || {
+        runtime.block_on(client.run_admin_command(id, AdminCommand::ForceRejoin { survivors: vec![0] })).unwrap();
+        is_voting()
+    });
+    let assert_loss = || {
+        let report = run_recover(&hosts, &["--json"]).parse_json(0);
+        assert_eq!(get_fields(&report, ["survivors", "forced", "can_lose_updates"]), json!([["0.0"], ["0.1"], true]));
+        report["height"].to_string()
+    };
+    assert_loss();
+    processes[1].take().unwrap().stop(Signal::KILL);
+    processes[1] = Some(hosts.start_host(1));
+    wait_until("member 1 votes after its restart", is_voting);
+    let height = assert_loss();
+    run_recover(&hosts, &["--confirm"]).assert_error(1, "refused to restart");
+    let options = ["--json", "--confirm", "--accept-loss-after-height", &height, "--accept-broken-streams"];
+    assert_eq!(run_recover(&hosts, &options).parse_json(0)["is_restarted"], true);
+
+    hosts.wait_until_serving(&[0, 1, 2, 3]);
+    wait_until("member 1 has logged a later certificate", || {
+        counter.run("query", "get_count", json!([]));
+        hosts.cluster.fetch_statuses(0)[1]["height"].as_u64() > Some(height.parse::<u64>().unwrap() + 10)
+    });
+    lose_disks(&hosts, &mut processes, &[2, 3], &[0, 1, 2, 3], || ());
+    let report = run_recover(&hosts, &["--json"]).parse_json(0);
+    assert_eq!(get_fields(&report, ["survivors", "can_lose_updates"]), json!([["0.0", "0.1"], false]));
 }
 
 #[test]

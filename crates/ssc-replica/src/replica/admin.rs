@@ -1,5 +1,6 @@
 //! The public status of a replica, and the commands that need authentication.
 
+use ssc_consensus::Phase;
 use ssc_types::{
     AdminCommand, AdminError, AdminIdentity, AdminReply, MemberIndex, Now, PublicKey, ReplicaDetails, ReplicaPhase,
     ReplicaStatus, SUPPORTED_PROTOCOL_VERSIONS, ServiceName, SyncProgress,
@@ -56,6 +57,9 @@ impl Replica {
                 }
                 if is_own_key || self.approvals.add_approval(now.monotonic, &registry.operators, identity.key, &command)
                 {
+                    if self.consensus.get_status().phase == Phase::Recovering {
+                        self.log.append_forced_rejoin(self.consensus.get_certified_height());
+                    }
                     let result = self.consensus.force_rejoin(now, survivors);
                     result.map_err(|error| AdminError::Failed(error.to_string()))?;
                     self.membership.trusted_survivors.clone_from(survivors);
