@@ -172,6 +172,8 @@ pub enum Table {
     RouteCertificate = 0x6c,
     /// Hold ID, hash of a callee → the sequence number at which this group learned of the deletion of that callee.
     HeldDeletion = 0x72,
+    /// Module digest, namespace → nothing, if that pin was recently removed. It expires.
+    RemovedPin = 0x76,
 }
 
 impl Table {

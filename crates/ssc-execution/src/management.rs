@@ -31,6 +31,7 @@ use self::access::{find_controller, find_owner_key, is_valid_controller, read_me
 use self::deployment::{Deployment, create_service, deploy_service, upgrade_service};
 pub use self::export::save_preimages;
 use self::export::{finish_export, start_export};
+pub use self::import::discard_imports;
 use self::import::{Replacement, cancel_import, finish_import, import_page, start_import};
 pub use self::inspection::run_inspection;
 pub use self::module_access::list_owned_namespaces;

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use ssc_runtime::{MAX_KEY_BYTES, MAX_TIMER_NAME_BYTES, MAX_VALUE_BYTES};
 use ssc_types::{
-    Bytes, Caller, Digest, ImportPlan, ImportProgress, MAX_EVENT_BYTES, MAX_PAYLOAD_BYTES, RejectionReason,
+    Bytes, Caller, Digest, HashRanges, ImportPlan, ImportProgress, MAX_EVENT_BYTES, MAX_PAYLOAD_BYTES, RejectionReason,
     ServiceName, StateEntry, StateError, StateRead, StateWrite, Timestamp, codec, extend_export_checksum,
 };
 
@@ -21,7 +21,8 @@ use super::{
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::idempotency::{KeyStore, import_known_account, open_key_store};
-use crate::keys::{Table, build_storage_prefix, join_key, read_record};
+use crate::keys::{Table, build_storage_prefix, decode_record, join_key, read_record, scan_records};
+use crate::moving::parse_service_key;
 use crate::reclaim::start_reclaiming;
 use crate::requests::measure_outcome;
 use crate::services::Service;
@@ -320,6 +321,19 @@ pub(super) fn cancel_import(context: &mut BlockContext, name: &ServiceName) -> C
         discard_import(context, name, import)?;
     }
     Ok(SUCCESS)
+}
+
+/// Discards the staged imports of `names`, which leave this group. No command could finish or cancel them.
+pub fn discard_imports(context: &mut BlockContext, names: &HashRanges) -> Result<(), StateError> {
+    let mut imports = Vec::new();
+    scan_records(context.tree, &Table::Import.build_key(&[]), &Table::Import.get_end_key(), |key, value| {
+        let name = parse_service_key(key)?;
+        if names.contains_hash(name.compute_hash()) {
+            imports.push((name, decode_record(key, value)?));
+        }
+        Ok(true)
+    })?;
+    imports.into_iter().try_for_each(|(name, import)| discard_import(context, &name, import))
 }
 
 /// Discards the import with the service ID `id` if it has had no page for long enough.

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use ssc_runtime::validate_module;
 use ssc_types::{
-    Bytes, CallOutcome, Caller, Digest, Domain, FailureReason, PublicKey, RejectionReason, StateError, StateWrite,
-    Timestamp, codec,
+    Bytes, CallOutcome, Caller, Digest, Domain, FailureReason, PublicKey, RejectionReason, StateError, StateRead,
+    StateWrite, Timestamp, codec,
 };
 
 use super::module_access::{grant_module, has_module_access, list_access_keys, list_owned_namespaces};
@@ -18,11 +18,14 @@ use super::retention::{Retained, Retention, is_reclaim_due, schedule_reclaim};
 use super::{CommandResult, SUCCESS, build_command_error};
 use crate::context::BlockContext;
 use crate::cost::{DATA_BYTE_FUEL, MODULE_BYTE_FUEL};
-use crate::keys::{Key, Table, decode_record, read_key_number, read_record, read_required};
+use crate::keys::{Key, Table, decode_record, join_key, read_key_number, read_record, read_required};
 use crate::reclaim::read_page;
 use crate::requests::build_rejection;
 use crate::task::InvocationKey;
 use crate::transaction::build_failure;
+
+/// How long the removal of a pin overrides the pins of moved modules, which their source may have read before its own removal.
+const REMOVED_PIN_RETENTION_MS: u64 = 86_400_000;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ModuleRecord {
@@ -91,6 +94,14 @@ pub fn pin_module(
         let message = format!("key {sender} does not own the namespace {namespace}");
         return Ok(build_rejection(RejectionReason::NotAuthorized, message));
     }
+    // The module may be absent only because a move has yet to deliver it.
+    let removal_key = build_removed_pin_key(module, namespace);
+    if !is_pinned {
+        let expiry = context.state.clock.served_time.add_ms(REMOVED_PIN_RETENTION_MS);
+        context.tree.put_expiring(&removal_key, Bytes::new(), expiry);
+    } else if context.tree.get(&removal_key)?.is_some() {
+        context.tree.delete(&removal_key);
+    }
     let namespaces = list_owned_namespaces(context, &Caller::User(*sender));
     let id = match read_record(context.tree, &Table::ModuleId.build_digest_key(module))? {
         Some(id) if has_module_access(context, id, &namespaces)? => id,
@@ -104,6 +115,10 @@ pub fn pin_module(
         _ = if is_pinned { record.pins.insert(namespace.into()) } else { record.pins.remove(namespace) }
     })?;
     Ok(SUCCESS)
+}
+
+pub(super) fn build_removed_pin_key(module: &Digest, namespace: &str) -> Key {
+    join_key(&Table::RemovedPin.build_digest_key(module), namespace.as_bytes())
 }
 
 pub(super) fn describe_missing_module(context: &BlockContext, module: &Digest) -> String {

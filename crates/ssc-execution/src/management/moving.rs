@@ -7,7 +7,9 @@ use ssc_types::{Bytes, CallOutcome, Digest, Domain, ServiceName, StateError, Sta
 
 use super::access::read_metadata;
 use super::module_access::grant_module;
-use super::module_store::{ModuleRecord, acquire_module, change_module, read_module_record, upload_module};
+use super::module_store::{
+    ModuleRecord, acquire_module, build_removed_pin_key, change_module, read_module_record, upload_module,
+};
 use super::{Metadata, index_controllers, write_metadata};
 use crate::context::BlockContext;
 use crate::keys::{Table, decode_record, read_key_number, read_record, scan_records};
@@ -61,11 +63,18 @@ pub fn store_moved_module(context: &mut BlockContext, module: MovedModule) -> Re
         CallOutcome::Rejected(rejection) => return Ok(Err(rejection.message)),
         CallOutcome::Failed(failure) => return Ok(Err(failure.message)),
     }
-    let id_key = Table::ModuleId.build_digest_key(&Digest::hash_parts(Domain::Module, &[&wasm]));
+    let digest = Digest::hash_parts(Domain::Module, &[&wasm]);
+    let id_key = Table::ModuleId.build_digest_key(&digest);
     let id = read_record(context.tree, &id_key)?.expect("the upload has succeeded");
     // No namespace has this name. A module without any grant would count as one of an earlier version.
     grant_module(context, id, "");
-    change_module(context, id, |record| record.pins.extend(pins))?;
+    let mut current_pins = Vec::new();
+    for namespace in pins {
+        if context.tree.get(&build_removed_pin_key(&digest, &namespace))?.is_none() {
+            current_pins.push(namespace);
+        }
+    }
+    change_module(context, id, |record| record.pins.extend(current_pins))?;
     acquire_module(context, id)?;
     schema.map_or(Ok(()), |schema| store_moved_schema(context, id, schema))?;
     Ok(Ok(id))

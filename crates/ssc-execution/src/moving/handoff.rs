@@ -28,7 +28,7 @@ use crate::idempotency::{MovedKeyTotals, RunningKey, open_key_store};
 use crate::invocation::{Invocation, SlotState};
 use crate::invocation_table::{build_blob_key, read_invocation};
 use crate::keys::{Table, read_key_number, scan_records};
-use crate::management::{MovedRecords, read_moved_records, read_moved_schemas, remove_service};
+use crate::management::{MovedRecords, discard_imports, read_moved_records, read_moved_schemas, remove_service};
 use crate::requests::build_rejection;
 use crate::services::Service;
 use crate::task::{CallOrigin, InvocationKey, Origin, RequestOrigin, Task};
@@ -146,6 +146,7 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
         send_to_destination(context, outgoing, SourceMessage::AmbiguousIndices(ambiguous_indices));
     }
     remove_single_names(context, &names)?;
+    discard_imports(context, &names)?;
     outgoing.names.take_intersection(&names);
     outgoing.status.service_count += services.len() as u64;
     let lengths = queues.iter().map(|name| (name.clone(), context.state.scheduler.get_call_count(name)));

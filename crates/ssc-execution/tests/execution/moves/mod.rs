@@ -79,6 +79,11 @@ impl Cluster {
         self.wait_for_reply(id)
     }
 
+    fn list_group_modules(&mut self, group: GroupId) -> Vec<ModuleDescription> {
+        let id = self.submit_action(group, Some(OWNER), Action::Inspect(Inspection::ListModules(None)));
+        self.wait_for_reply(id)
+    }
+
     pub fn count_keys(&self, group: usize, tables: std::ops::Range<u8>) -> usize {
         let (tree, mut count) = (self.groups[group].replica.executor.get_tree(), 0);
         let mut count_key = |_: &[u8], _: &[u8]| {
@@ -100,9 +105,7 @@ impl Cluster {
             for tables in [0x0b..0x0e, 0x40..0x4a, 0x4b..0x51, 0x57..0x59, 0x61..0x65, 0x66..0x67, 0x68..0x6b] {
                 assert_eq!(self.count_keys(index, tables.clone()), 0, "group {index} has keys in {tables:x?}");
             }
-            let id =
-                self.submit_action(GroupId(index as u16), Some(OWNER), Action::Inspect(Inspection::ListModules(None)));
-            let modules: Vec<ModuleDescription> = self.wait_for_reply(id);
+            let modules = self.list_group_modules(GroupId(index as u16));
             assert!(modules.iter().all(|module| module.reference_count == 0), "{modules:?}");
             assert_eq!(
                 self.groups[index].statistics.storage_bytes,

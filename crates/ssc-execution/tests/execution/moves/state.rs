@@ -181,3 +181,51 @@ fn singly_moved_service_stays_when_its_slots_arrive_and_leave() {
     assert_eq!([0, 1].map(|source| move_slots(&mut cluster, source)), [[1, 1], [0, 0]]);
     cluster.finish_move_test(&services);
 }
+
+#[test]
+fn handoff_discards_only_the_staged_imports_of_its_names() {
+    let (mut cluster, services) = Cluster::with_services(build_limits(), [0, 0, 1]);
+    let (module, checksum) = (Digest::hash_parts(Domain::Module, &[TEST_SERVICE]), Digest::default());
+    let plan =
+        ImportPlan { module, formats: Default::default(), initial_checksum: checksum, checksum, may_replace: true };
+    let names = [services[0].clone(), services[1].clone(), cluster.find_name(0, "dev/new")];
+    for name in &names {
+        let action = Action::Manage { service: name.parse().unwrap(), command: Command::StartImport(plan.clone()) };
+        let id = cluster.submit_action(GroupId(0), Some(OWNER), action);
+        assert_eq!(cluster.wait_for_reply::<ImportProgress>(id), ImportProgress::Staged(0));
+    }
+    // Each service and each import holds one reference.
+    for (name, expected_count) in names.iter().zip([3, 1, 0]) {
+        let status = cluster.start_move(GroupId(0), build_order(build_scope(name), 1));
+        assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+        assert_eq!(cluster.list_group_modules(GroupId(0))[0].reference_count, expected_count);
+    }
+    cluster.finish_move_test(&services);
+}
+
+#[test]
+fn move_does_not_restore_a_pin_that_the_destination_has_removed() {
+    for has_module in [false, true] {
+        let mut cluster = Cluster::new(2, build_limits());
+        let module = Digest::hash_parts(Domain::Module, &[TEST_SERVICE]);
+        let build_pin =
+            |namespace: &str, is_pinned| Action::PinModule { module, namespace: namespace.into(), is_pinned };
+        for group in 0..=u16::from(has_module) {
+            for action in [Action::UploadModule(TEST_SERVICE.into()), build_pin("dev", true), build_pin("beryl", true)]
+            {
+                let id = cluster.submit_action(GroupId(group), Some(OWNER), action);
+                cluster.wait_for_reply::<()>(id);
+            }
+        }
+        // The same request has yet to reach the source.
+        let id = cluster.submit_action(GroupId(1), Some(OWNER), build_pin("dev", false));
+        cluster.wait_for_outcome(id);
+        let status = cluster.start_move(GroupId(0), build_order(MoveScope::Slots { first: 0, last: Slot::MAX }, 1));
+        assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+        assert_eq!(cluster.list_group_modules(GroupId(1))[0].pins, ["beryl"]);
+        let id = cluster.submit_action(GroupId(1), Some(OWNER), build_pin("dev", true));
+        cluster.wait_for_reply::<()>(id);
+        assert_eq!(cluster.list_group_modules(GroupId(1))[0].pins, ["beryl", "dev"]);
+        cluster.finish_move_test(&[]);
+    }
+}
