@@ -13,3 +13,5 @@ the waiting group makes one every 334 ms. After a block that was 167 ms late, th
 **Test.** That test passed 150 of 150 runs with the same pauses.
 
 **Cost.** None. No attempt failed.
+
+**Review.** Model-reviewed by the tester "narrow": it is as strict.

@@ -17,3 +17,5 @@ is slower than its peers waits for it in `SharedLoad::complete_load`, on its eve
 **Limit.** The wait of the event loop remains, so on a starved host a replica can lose its connections during a deployment. It then reconnects.
 
 **Cost.** None. No attempt failed.
+
+**Review.** Model-reviewed by the tester "narrow": it is as strict.

@@ -13,3 +13,5 @@ moved back, and group 1 correctly refused page 3. The real client stops at the f
 
 **Cost.** None. By reading, a false alarm remains possible: if the slot returns during the second attempt, the group still has the first one,
 and refuses the next page in the same way. Repeating the import then resumes it.
+
+**Review.** Model-reviewed by the tester "narrow": it is as strict.

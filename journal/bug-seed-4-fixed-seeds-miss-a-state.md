@@ -9,3 +9,5 @@
 **Fix.** The test still runs seeds 0 to 47. While a state is missing, it adds up to 96 more. Every seed that runs must keep all promises, and every state must be reached.
 
 **Cost.** Such a commit runs two or three times as many seeds. A state may become three times rarer before the test reports it.
+
+**Review.** Model-reviewed by the tester "narrow": the checks of the promises are as strict, and the bound on the coverage is looser.
