@@ -17,6 +17,7 @@ import {
   UnknownOutcomeError,
 } from "./errors.js";
 import {
+  DEFAULT_ATTEMPT_TIMEOUT_MS,
   type ConnectionOptions,
   DEFAULT_TIMEOUT_MS,
   Gateways,
@@ -258,7 +259,10 @@ export class Client {
 
   /** Returns the limits of a step that must leave time for another one. */
   private createStepLimits({ signal, deadlineMs }: OperationLimits): OperationLimits {
-    return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + this.stepTimeoutMs) };
+    const { gateways, attemptTimeoutMs = DEFAULT_ATTEMPT_TIMEOUT_MS } = this.options;
+    // A long timeout leaves time for an attempt at each gateway.
+    const attemptsMs = Math.min(gateways.length * attemptTimeoutMs, this.timeoutMs / STEP_TIMEOUT_DIVISOR);
+    return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + Math.max(this.stepTimeoutMs, attemptsMs)) };
   }
 
   private async describeUpdate(

@@ -13,7 +13,7 @@ import { type Attempt, Exchange, waitForDelay } from "./transport.js";
 import { verifyResponse } from "./verification.js";
 
 export const DEFAULT_TIMEOUT_MS = 60_000;
-const DEFAULT_ATTEMPT_TIMEOUT_MS = 15_000;
+export const DEFAULT_ATTEMPT_TIMEOUT_MS = 15_000;
 const INITIAL_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
 /** It keeps one gateway from stalling an operation that another could serve. */

@@ -1465,7 +1465,9 @@ var Client = class {
   }
   /** Returns the limits of a step that must leave time for another one. */
   createStepLimits({ signal, deadlineMs }) {
-    return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + this.stepTimeoutMs) };
+    const { gateways, attemptTimeoutMs = DEFAULT_ATTEMPT_TIMEOUT_MS } = this.options;
+    const attemptsMs = Math.min(gateways.length * attemptTimeoutMs, this.timeoutMs / STEP_TIMEOUT_DIVISOR);
+    return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + Math.max(this.stepTimeoutMs, attemptsMs)) };
   }
   async describeUpdate(call, idempotencyKey, limits) {
     const action = encodeCall(ActionKind.Update, call.service, call.method, encodeCbor(call.argument));
