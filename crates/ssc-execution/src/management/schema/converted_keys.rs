@@ -17,6 +17,7 @@ use crate::context::BlockContext;
 use crate::management::CommandResult;
 
 const INDEFINITE_MAP: u8 = 0xbf;
+const BREAK: u8 = 0xff;
 /// The items that `skip_serializing_if` usually omits: the empty text, array and map, `false` and null.
 const EMPTY_ITEMS: [u8; 5] = [0x60, 0x80, 0xa0, 0xf4, 0xf6];
 
@@ -26,8 +27,8 @@ const EMPTY_ITEMS: [u8; 5] = [0x60, 0x80, 0xa0, 0xf4, 0xf6];
 struct Collections<'a> {
     /// The total number of entries at each path.
     entry_counts: BTreeMap<u64, usize>,
-    /// The keys of the nonempty entries of the maps from texts to opaque values, by path.
-    opaque_map_keys: BTreeMap<u64, Vec<&'a [u8]>>,
+    /// The key, the value and the map of each nonempty entry of the maps from texts to opaque values, by path.
+    opaque_entries: BTreeMap<u64, Vec<[&'a [u8]; 3]>>,
     /// The paths of the structs with a flattened field. They have the format of such a map, but are encoded without a length.
     flattened_paths: BTreeSet<u64>,
     /// The texts and integers within map keys and set elements, by path.
@@ -87,7 +88,10 @@ impl<'a> Collections<'a> {
                 if matches!([&format.nodes[*key_node], &format.nodes[*value_node]], [Node::Text, Node::Any]) {
                     self.flattened_paths.extend((item[0] == INDEFINITE_MAP).then_some(path));
                     let nonempty_entries = entries.iter().filter(|(_, value)| !EMPTY_ITEMS.contains(&value[0]));
-                    self.opaque_map_keys.entry(path).or_default().extend(nonempty_entries.map(|(key, _)| *key));
+                    self.opaque_entries
+                        .entry(path)
+                        .or_default()
+                        .extend(nonempty_entries.map(|&(key, value)| [key, value, item]));
                 }
                 for (key, value) in entries {
                     self.add_item(format, key, enter_child(*key_node, 0, true), budget)?;
@@ -217,24 +221,48 @@ pub fn has_dropped_entries<'a>(
     Ok(has_merged_keys)
 }
 
-/// Returns `value` with an unknown name for each key that a struct with a flattened field loses in `round_trip`, if it loses any.
-fn build_flattened_probe(format: &FieldSchema, value: &[u8], round_trip: &[u8], budget: &mut Budget) -> Option<Bytes> {
+/// Returns two probes for the keys that a struct with a flattened field loses in `round_trip`, if it loses any: `value` with an
+/// unknown name for each, and `value` with each of their entries twice.
+fn build_flattened_probes(
+    format: &FieldSchema,
+    value: &[u8],
+    round_trip: &[u8],
+    budget: &mut Budget,
+) -> Option<[Bytes; 2]> {
     (value != round_trip && format.nodes.contains(&Node::Any) && round_trip.contains(&INDEFINITE_MAP)).then_some(())?;
     let [stored, new] = [value, round_trip].map(|value| Collections::new(format, value, budget));
-    let mut probe = value.to_vec();
+    let get_offset = |part: &[u8]| part.as_ptr().addr() - value.as_ptr().addr();
+    // Each edit replaces a length at an offset. The flag puts the end of a map before the copy of the entry that follows it.
+    let mut edits: BTreeMap<(usize, bool), (usize, Vec<u8>)> = BTreeMap::new();
+    let (mut renamed, mut definite_maps) = (value.to_vec(), BTreeSet::new());
     for path in &new.flattened_paths {
         let has_fewer_keys = stored.entry_counts.get(path) > new.entry_counts.get(path);
-        let Some(keys) = stored.opaque_map_keys.get(path).filter(|_| has_fewer_keys) else { continue };
-        let new_keys = BTreeSet::from_iter(&new.opaque_map_keys[path]);
-        for key in keys.iter().filter(|key| key.len() > 1 && !new_keys.contains(key)) {
-            probe[key.as_ptr().addr() - value.as_ptr().addr()..][..key.len()].copy_from_slice(&build_unknown_name(key));
+        let Some(entries) = stored.opaque_entries.get(path).filter(|_| has_fewer_keys) else { continue };
+        let new_keys = BTreeSet::from_iter(new.opaque_entries[path].iter().map(|[key, ..]| key));
+        for &[key, item, map] in entries.iter().filter(|[key, ..]| key.len() > 1 && !new_keys.contains(key)) {
+            renamed[get_offset(key)..][..key.len()].copy_from_slice(&build_unknown_name(key));
+            edits.insert((get_offset(key), true), (0, [key, item].concat()));
+            if map[0] != INDEFINITE_MAP {
+                let head_length = 1 + (map[0] & 0x1f).checked_sub(24).map_or(0, |exponent| 1 << exponent);
+                edits.insert((get_offset(map), true), (head_length, vec![INDEFINITE_MAP]));
+                definite_maps.insert((get_offset(map), map.len()));
+            }
         }
     }
-    (probe != value).then(|| probe.into())
+    for (offset, length) in definite_maps {
+        edits.entry((offset + length, false)).or_default().1.push(BREAK);
+    }
+    let (mut repeated, mut end_offset) = (Vec::new(), 0);
+    for ((offset, _), (length, replacement)) in edits {
+        repeated.extend([&value[end_offset..offset], &replacement].concat());
+        end_offset = offset + length;
+    }
+    repeated.extend(&value[end_offset..]);
+    (renamed != value).then(|| [renamed.into(), repeated.into()])
 }
 
 /// Like [`has_dropped_entries`], for the structs with a flattened field. A flattened map keeps a dropped entry under another
-/// key, whereas a struct skips an unknown field under any name.
+/// key, whereas a struct skips an unknown field under any name, and refuses a second entry for a field that it only omits.
 fn has_merged_flattened_keys<'a>(
     reencode: &mut Reencode,
     formats: impl Iterator<Item = &'a FieldSchema> + Clone,
@@ -242,10 +270,14 @@ fn has_merged_flattened_keys<'a>(
     budget: &mut Budget,
 ) -> CommandResult<bool> {
     let formats = (0..values.len()).zip(formats);
-    let probes = formats.clone().filter_map(|(index, format)| {
-        Some((index, build_flattened_probe(format, &values[index], &new_values[index], budget)?))
-    });
-    let Some(probed_values) = reencode_probes(reencode, NEW_MODULE, values.len(), probes)? else { return Ok(false) };
+    let probes = Vec::from_iter(formats.clone().filter_map(|(index, format)| {
+        Some((index, build_flattened_probes(format, &values[index], &new_values[index], budget)?))
+    }));
+    let mut run_probes = |probe_index: usize| {
+        let probes = probes.iter().map(|(index, pair)| (*index, pair[probe_index].clone()));
+        reencode_probes(reencode, NEW_MODULE, values.len(), probes)
+    };
+    let Some(probed_values) = run_probes(0)? else { return Ok(false) };
     let mut has_more_keys = |other_values: &[Bytes], (index, format): (usize, &FieldSchema)| {
         !other_values[index].is_empty() && other_values[index] != new_values[index] && {
             let [other, new] =
@@ -253,7 +285,12 @@ fn has_merged_flattened_keys<'a>(
             new.flattened_paths.iter().any(|path| other.entry_counts.get(path) > new.entry_counts.get(path))
         }
     };
-    let merged = Vec::from_iter(formats.filter(|entry| has_more_keys(&probed_values, *entry)));
+    let mut merged = Vec::from_iter(formats.filter(|entry| has_more_keys(&probed_values, *entry)));
+    if !merged.is_empty()
+        && let Some(repeated_values) = run_probes(1)?
+    {
+        merged.retain(|(index, _)| !repeated_values[*index].is_empty());
+    }
     Ok(!merged.is_empty()
         && reencode(OLD_MODULE, values)?.is_none_or(|old| merged.into_iter().any(|entry| has_more_keys(&old, entry))))
 }
@@ -386,6 +423,25 @@ mod tests {
         assert!(!drops_entry::<Untyped, Untyped, Flattened<()>>(&value));
         assert!(!drops_entry::<Value, Value, Flattened<()>>(&value));
         assert!(!drops_entry::<Untyped, Untyped, Flattened<Value>>(&value));
+    }
+
+    #[test]
+    fn omitted_field_beside_a_flattened_map_is_no_merge() {
+        #[derive(Serialize, Deserialize)]
+        struct Payment {
+            #[serde(rename = "tip", default, skip_serializing)]
+            _tip: Value,
+            #[serde(flatten)]
+            others: Value,
+        }
+        for tip in [json!(0), json!(true), json!("Standard"), json!({"percent": 0})] {
+            for field_count in [0, 30, 300] {
+                let fields = (0..field_count).map(|index| (format!("field{index}"), json!(index)));
+                let value = fields.chain([("amount".into(), json!(1)), ("tip".into(), tip.clone())]).collect();
+                assert!(!drops_entry::<Value, Value, Payment>(&value), "{value}");
+                assert!(!drops_entry::<Flattened<Value>, Flattened<Value>, Payment>(&value), "{value}");
+            }
+        }
     }
 
     #[test]
