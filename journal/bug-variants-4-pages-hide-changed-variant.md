@@ -1,0 +1,12 @@
+# variants-4: a validated list hides a changed variant in another field
+
+**Status.** Open. No fix was attempted. The fix of recheck-6 caused it, and stays because that bug changed variants in much smaller lists.
+
+**Found by** a model, as the tester "variants".
+
+**Symptom.** `try_from` checks the numbers of three pages, and the last has 500 untagged entries. An upgrade that reads `Deposit` as `Refund` in another field is accepted.
+
+**Cause.** The probe of `compare_appended_elements` does not decode, so no collection in the element is truncated. Its comparison takes quadratic fuel, and uses up the optional budget.
+A separate budget for such probes may fix it.
+
+**Test.** `known-bugs/evolve/pages_hide_changed_variant.py`.
