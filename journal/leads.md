@@ -24,3 +24,6 @@ A model found these by reading. The confirmed ones are `bug-lead-*`.
 | An export failed with "snapshot has expired" during moves, and `ssc migrate` ran out of space with 130 MiB free | Seen once each |
 | `ssc sim --seeds 300465` times out with 22 unanswered operations | Confirmed and fixed: [seed-2](bug-seed-2-lagging-members-cover-stream-links.md) |
 | `ssc sim --seeds 302565` refuses a page of an import: "its index is 3; expected 0" | The simulator's client was wrong: [seed-3](bug-seed-3-simulated-import-continues-after-rejection.md) |
+| Since sequel-4, each unpin by the owner of a namespace stores a record for 24 hours, which no limit seems to count | Not reproduced. An unpin that races with a growth may also miss the new group |
+| With two full groups, a move may wait for a fence in the previous host. `SentNotice::has_creation` is never cleared | Not tested |
+| Correcting a backward clock step of about 50 s may count as a forward step; round trips above 800 ms between groups | Not tested |
