@@ -1,5 +1,17 @@
 //! The input and the output of executing one block.
 
+pub(crate) mod commit;
+pub(crate) mod context;
+pub(crate) mod executor;
+pub(crate) mod group_state;
+pub(crate) mod phases;
+pub(crate) mod prefetch;
+pub(crate) mod record_formats;
+pub(crate) mod speculation;
+pub(crate) mod transaction;
+pub(crate) mod turns;
+pub(crate) mod waves;
+
 use std::sync::Arc;
 
 use ssc_crypto::MerkleTree;

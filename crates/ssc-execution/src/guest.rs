@@ -1,13 +1,21 @@
 //! The boundary between the group and its guests: one transaction goes in, and its result and effects come out.
 
+pub(crate) mod error_reports;
+pub(crate) mod events;
+pub(crate) mod host;
+pub(crate) mod modules;
+pub(crate) mod preload;
+pub(crate) mod service_log;
+pub(crate) mod storage;
+
 use ssc_runtime::{End, Entry, Handle, Transaction};
 use ssc_types::{MethodName, StateError};
 
 use crate::ExecutionError;
-use crate::context::BlockContext;
-use crate::host::{BlockView, TransactionHost, TransactionState, TreeAccess};
-use crate::invocation::SlotState;
-use crate::service_log::LogBuffer;
+use crate::block::context::BlockContext;
+use crate::calls::invocation::SlotState;
+use crate::guest::host::{BlockView, TransactionHost, TransactionState, TreeAccess};
+use crate::guest::service_log::LogBuffer;
 
 impl BlockContext<'_> {
     /// Runs the transaction of the running task like [`Self::run_guest`], or adopts the result of a worker.

@@ -1,7 +1,14 @@
 //! The validation of requests, their records, and the leaves of the reply tree. Nothing here reaches other state.
 
+pub(crate) mod admission;
+pub(crate) mod authorization;
 pub mod delegated_updates;
+pub(crate) mod delegation;
+pub(crate) mod diagnostics;
+pub(crate) mod idempotency;
 pub mod ledger;
+pub(crate) mod query_cache;
+pub(crate) mod reads;
 pub mod record_table;
 mod replies;
 pub mod usage;
@@ -14,7 +21,7 @@ use ssc_types::{
 pub use self::ledger::RequestLedger;
 pub use self::replies::Replies;
 use crate::RequestError;
-use crate::delegation::check_delegation;
+use crate::requests::delegation::check_delegation;
 
 /// The size above which an outcome has its own key, so that deduplication never reads much.
 pub const MAX_INLINE_OUTCOME_BYTES: u64 = 1 << 10;

@@ -23,12 +23,17 @@
 //! A queue that is created and emptied within one block is never stored.
 
 mod holding;
+pub(crate) mod lane;
 mod lending;
 mod moving;
+pub(crate) mod postponement;
 mod removal;
 mod source_usage;
 mod stalls;
 mod start_share;
+pub(crate) mod task;
+pub(crate) mod timers;
+pub(crate) mod waits;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -43,10 +48,10 @@ use ssc_types::{ServiceName, StateError, StateRead, StateWrite, Timestamp, prefe
 pub use self::lending::LentTasks;
 use self::source_usage::SourceUsage;
 use self::start_share::StartShare;
-use crate::cost::{HEAVY_BUDGET_DIVISOR, HEAVY_QUEUE_DIVISOR, LONG_TASK_DIVISOR};
-use crate::keys::{Table, build_record_error, decode_record, read_record, scan_records};
-use crate::lane::{Lane, PREFETCH_DISTANCE, SegmentId, SpareBuffers};
-use crate::task::{LaneId, Task, compute_task_bytes};
+use crate::resources::cost::{HEAVY_BUDGET_DIVISOR, HEAVY_QUEUE_DIVISOR, LONG_TASK_DIVISOR};
+use crate::scheduler::lane::{Lane, PREFETCH_DISTANCE, SegmentId, SpareBuffers};
+use crate::scheduler::task::{LaneId, Task, compute_task_bytes};
+use crate::state::keys::{Table, build_record_error, decode_record, read_record, scan_records};
 
 /// A queue lags behind the clock by at most its share of this many blocks, which one wave cannot exceed.
 const MAX_LAG_BLOCK_COUNT: u64 = 2;

@@ -10,14 +10,14 @@ use ssc_store::{
 };
 use ssc_types::{Bytes, Digest, MemberIndex, ReplicaId, ServerMessage, codec};
 
-use crate::backup_pins::{BackupJob, BackupResult};
-use crate::in_flight_batches::{InFlightBatches, compute_ping_number};
-use crate::member_keys::MemberKeys;
-use crate::message::PeerMessage;
-use crate::own_batch::{OwnBatchJob, OwnBatchResult};
+use crate::admin::backup_pins::{BackupJob, BackupResult};
+use crate::dissemination::in_flight_batches::{InFlightBatches, compute_ping_number};
+use crate::dissemination::message::PeerMessage;
+use crate::dissemination::own_batch::{OwnBatchJob, OwnBatchResult};
+use crate::dissemination::unverified_batches::VerificationJob;
+use crate::ingress::reply_job::ReplyJob;
+use crate::membership::member_keys::MemberKeys;
 use crate::pipeline::{ExecutionJob, ExecutionResult};
-use crate::reply_job::ReplyJob;
-use crate::unverified_batches::VerificationJob;
 
 /// Work below this estimated CPU time gains less from another thread than the two thread switches cost.
 const MIN_THREADED_COST_US: u64 = 250;

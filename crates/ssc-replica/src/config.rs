@@ -7,7 +7,7 @@ use ssc_messaging::ExchangeSettings;
 use ssc_store::{LogSettings, SyncSettings, TreeSettings};
 use ssc_types::{Group, ReplicaId};
 
-use crate::member_keys::MemberKeys;
+use crate::membership::member_keys::MemberKeys;
 
 /// All that a replica needs beside its data directory.
 #[derive(Clone)]

@@ -5,7 +5,7 @@ use ssc_store::StoreError;
 use ssc_types::codec::DecodeError;
 use ssc_types::{ClusterId, Header, ReplicaId};
 
-use crate::batch::BatchError;
+use crate::dissemination::batch::BatchError;
 
 /// An error after which the replica must stop.
 #[derive(Debug, thiserror::Error)]

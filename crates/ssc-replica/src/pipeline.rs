@@ -5,8 +5,10 @@
 //! speculative block is discarded, the other blocks of its view wait for their lock. A faulty leader thus costs at most
 //! one execution and one rollback per view.
 
+pub(crate) mod block_window;
 mod handle;
 mod job;
+pub(crate) mod write_throttle;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,7 +19,7 @@ use ssc_types::{Digest, Epoch, GroupId, Header, Height, MonotonicTime, Now, View
 
 pub(crate) use self::handle::{Command, ExecutorHandle, ExecutorReport, SyncLease};
 pub(crate) use self::job::{ExecutionJob, ExecutionRequest, ExecutionResult};
-use crate::block_window::WindowBlock;
+use crate::pipeline::block_window::WindowBlock;
 
 /// The newest execution job.
 #[derive(Clone, Copy, Default)]

@@ -39,21 +39,21 @@ use ssc_store::FileSystem;
 use ssc_types::{JOINING_MEMBER_OFFSET, MonotonicTime, Now, ReplicaCounters, ReplicaDurations};
 
 use crate::action::{Action, Outbox};
-use crate::batch_pool::BatchPool;
-use crate::block_log::BlockLog;
-use crate::block_window::BlockWindow;
-use crate::catch_up::CatchUp;
-use crate::clients::Clients;
 use crate::config::ReplicaConfig;
+use crate::dissemination::batch_pool::BatchPool;
+use crate::dissemination::unverified_batches::UnverifiedBatches;
 use crate::error::ReplicaError;
-use crate::leader_monitor::LeaderMonitor;
-use crate::load_balancer::LoadBalancer;
-use crate::log_writer::LogWriter;
-use crate::pacer::Pacer;
+use crate::ingress::clients::Clients;
+use crate::log::block_log::BlockLog;
+use crate::log::log_writer::LogWriter;
+use crate::ordering::leader_monitor::LeaderMonitor;
+use crate::ordering::load_balancer::LoadBalancer;
+use crate::ordering::pacer::Pacer;
 use crate::pipeline::Pipeline;
-use crate::serve_budget::ServeBudget;
-use crate::unverified_batches::UnverifiedBatches;
-use crate::write_throttle::WriteThrottle;
+use crate::pipeline::block_window::BlockWindow;
+use crate::pipeline::write_throttle::WriteThrottle;
+use crate::sync::catch_up::CatchUp;
+use crate::sync::serve_budget::ServeBudget;
 pub use balancing::ControllerStatus;
 pub(crate) use forks::HistoryTip;
 use syncing::State;
@@ -70,7 +70,7 @@ pub struct Replica {
     fatal_error: Option<ReplicaError>,
     next_deadline: Option<MonotonicTime>,
     next_tick_time: MonotonicTime,
-    step_detector: crate::step_detector::StepDetector,
+    step_detector: crate::ordering::step_detector::StepDetector,
     /// The number of cores that the replica may keep busy.
     thread_count: usize,
     has_execution_thread: bool,
@@ -82,7 +82,7 @@ pub struct Replica {
     availability: availability::Availability,
     clients: Clients,
     exchange: StreamExchange,
-    approvals: crate::approvals::Approvals,
+    approvals: crate::admin::approvals::Approvals,
 
     unverified_batches: UnverifiedBatches,
     pool: BatchPool,
@@ -99,7 +99,7 @@ pub struct Replica {
     log_writer: LogWriter,
     state: State,
     disk_monitor: disk_space::DiskMonitor,
-    backup_pins: crate::backup_pins::BackupPins,
+    backup_pins: crate::admin::backup_pins::BackupPins,
     /// By member.
     serve_budgets: Vec<ServeBudget>,
 }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
 use ssc_types::{DelegationTerms, PublicKey, RequestId, ServiceName, StateError, StateWrite, Timestamp, codec};
 
-use crate::keys::{Key, Table, decode_record, read_record, scan_records};
-use crate::task::RequestOrigin;
+use crate::scheduler::task::RequestOrigin;
+use crate::state::keys::{Key, Table, decode_record, read_record, scan_records};
 
 /// Takes the place of the expiry in the key of a pending request.
 const PENDING_EXPIRY: Timestamp = Timestamp(u64::MAX);

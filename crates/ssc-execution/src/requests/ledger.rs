@@ -17,10 +17,10 @@ use super::delegated_updates::DelegatedUpdates;
 use super::record_table::{RecordTable, round_expiry};
 use super::usage::OutcomeUsage;
 use super::{MAX_INLINE_OUTCOME_BYTES, measure_outcome};
-use crate::authorization::build_request_outcome;
-use crate::clock::GroupClock;
-use crate::keys::{Table, decode_record, read_required};
-use crate::task::RequestOrigin;
+use crate::requests::authorization::build_request_outcome;
+use crate::scheduler::task::RequestOrigin;
+use crate::state::clock::GroupClock;
+use crate::state::keys::{Table, decode_record, read_required};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RequestRecord<Outcome = CallOutcome> {

@@ -22,7 +22,7 @@ use std::ops::{ControlFlow, Range};
 use serde::Serialize;
 use ssc_types::{Bytes, Direction, RequestId, StateError, StateRead, StateWrite, Timestamp, codec};
 
-use crate::keys::{Table, read_key_number, read_record, read_required, scan_records};
+use crate::state::keys::{Table, read_key_number, read_record, read_required, scan_records};
 
 const BUCKET_MS: u64 = 8;
 /// The size from which a chunk gets no further entry.

@@ -4,7 +4,7 @@ use ssc_crypto::HashBatch;
 use ssc_types::{Digest, Domain, RequestId, RequestOutcome};
 
 use super::measure_outcome;
-use crate::task::RequestOrigin;
+use crate::scheduler::task::RequestOrigin;
 
 #[derive(Default)]
 pub struct Replies {

@@ -8,8 +8,8 @@ use ssc_store::StateTree;
 use ssc_types::{Limits, MAX_PAYLOAD_BYTES, ServiceName, StateError, StateWrite, Timestamp, codec};
 
 use super::MAX_INLINE_OUTCOME_BYTES;
-use crate::expiring_usage::ExpiringUsage;
-use crate::keys::{Table, read_record};
+use crate::state::expiring_usage::ExpiringUsage;
+use crate::state::keys::{Table, read_record};
 
 /// What a record counts beside its outcome.
 const RECORD_OVERHEAD_BYTES: u64 = 64;

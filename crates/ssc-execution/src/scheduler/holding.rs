@@ -5,8 +5,8 @@
 use ssc_types::{ServiceName, StateError, StateRead, StateWrite};
 
 use super::{QueueRecord, Scheduler};
-use crate::lane::Lane;
-use crate::task::{LaneId, Origin, Task, compute_task_bytes};
+use crate::scheduler::lane::Lane;
+use crate::scheduler::task::{LaneId, Origin, Task, compute_task_bytes};
 
 impl QueueRecord {
     #[inline]

@@ -7,8 +7,8 @@ use smallvec::SmallVec;
 use ssc_types::{ServiceName, StateError, StateWrite, prefetch_value};
 
 use super::{QueueIndex, Scheduler};
-use crate::lane::{Lane, LaneCursor};
-use crate::task::{LaneId, QueuedCall, Task, compute_task_bytes};
+use crate::scheduler::lane::{Lane, LaneCursor};
+use crate::scheduler::task::{LaneId, QueuedCall, Task, compute_task_bytes};
 
 /// The tasks that the lanes of one queue had in memory.
 #[derive(Default)]

@@ -6,8 +6,8 @@ use std::hash::BuildHasher;
 use ssc_types::{ServiceName, StateError, StateWrite};
 
 use super::{Scheduler, Status};
-use crate::keys::Table;
-use crate::task::{LaneId, Task};
+use crate::scheduler::task::{LaneId, Task};
+use crate::state::keys::Table;
 
 impl Scheduler {
     /// Returns the size of the queued calls to `service`.

@@ -6,9 +6,9 @@
 use ssc_types::{ServiceName, StateError, StateRead, StateWrite, Timestamp};
 
 use super::{QueueIndex, QueueRecord, Scheduler};
-use crate::keys::{Table, decode_record, read_key_number, scan_records};
-use crate::lane::{Lane, SegmentId};
-use crate::task::{LaneId, QueuedCall, Task, compute_task_bytes};
+use crate::scheduler::lane::{Lane, SegmentId};
+use crate::scheduler::task::{LaneId, QueuedCall, Task, compute_task_bytes};
+use crate::state::keys::{Table, decode_record, read_key_number, scan_records};
 
 impl QueueRecord {
     pub(super) fn remove_call(&mut self, call: &QueuedCall) {

@@ -2,8 +2,8 @@
 
 use ssc_types::{GroupId, StateError, StateRead, StateWrite};
 
-use crate::keys::{Key, Table, read_record};
-use crate::task::{QueuedCall, compute_task_bytes};
+use crate::scheduler::task::{QueuedCall, compute_task_bytes};
+use crate::state::keys::{Key, Table, read_record};
 
 /// A lower bound of the size of the queued calls that each group has sent within its window.
 #[derive(Debug, Default)]

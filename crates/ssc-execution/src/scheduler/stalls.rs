@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::{QueueIndex, QueueRecord, Scheduler, Status};
-use crate::task::LaneId;
+use crate::scheduler::task::LaneId;
 
 impl Scheduler {
     /// Replaces the lanes that cannot run in this block, which name sealed lanes with rank 0. It must precede the first wave,

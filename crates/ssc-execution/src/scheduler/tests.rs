@@ -6,9 +6,11 @@ use rand_chacha::ChaCha8Rng;
 use ssc_types::{Bytes, Caller, GroupId, MemoryState};
 
 use super::*;
-use crate::cost::MIN_DEBT_DIVISOR;
-use crate::task::{CallOrigin, CallPayload, InvocationKey, Operation, QueuedCall, QueuedRequest, RequestOrigin};
-use crate::waits::TimerKey;
+use crate::resources::cost::MIN_DEBT_DIVISOR;
+use crate::scheduler::task::{
+    CallOrigin, CallPayload, InvocationKey, Operation, QueuedCall, QueuedRequest, RequestOrigin,
+};
+use crate::scheduler::waits::TimerKey;
 
 const MAX_BLOCK_FUEL: u64 = 1000 * HEAVY_QUEUE_DIVISOR;
 

@@ -6,8 +6,8 @@ use ssc_consensus::Block;
 use ssc_execution::{BlockInput, ExecutedBlock, ExecutionError, Executor, ExecutorStatus, Payload, TimeQuality};
 use ssc_types::Digest;
 
-use crate::batch::Batch;
-use crate::block_window::WindowBlock;
+use crate::dissemination::batch::Batch;
+use crate::pipeline::block_window::WindowBlock;
 
 /// A complete block.
 pub(crate) struct ExecutionRequest {

@@ -15,8 +15,8 @@ use ssc_types::{MonotonicTime, Now};
 
 use super::{Replica, TICK_INTERVAL};
 use crate::action::Action;
+use crate::dissemination::message::PeerMessage;
 use crate::error::ReplicaError;
-use crate::message::PeerMessage;
 
 impl Replica {
     /// Does all work that the inputs so far allow. Call it after each burst of inputs and at

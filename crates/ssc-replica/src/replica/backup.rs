@@ -8,7 +8,7 @@ use ssc_types::{
 
 use super::Replica;
 use crate::action::{ClientId, Work};
-use crate::backup_pins::{BackupJob, BackupResult, BackupTask, describe_error};
+use crate::admin::backup_pins::{BackupJob, BackupResult, BackupTask, describe_error};
 use crate::pipeline::Command;
 
 /// The maximum number of commands in progress.

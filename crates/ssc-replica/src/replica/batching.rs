@@ -10,12 +10,12 @@ use ssc_types::{Action, ClientMessage, DeclineReason, MonotonicTime, Now, Reques
 
 use super::Replica;
 use crate::action::{ClientId, Work};
-use crate::batch::{Batch, FULL_BATCH_BYTES, limit_request_cost_us};
-use crate::clients::{RETRY_AFTER_MS, get_shedding_reason};
-use crate::message::PeerMessage;
-use crate::own_batch::{CheckedRequest, OwnBatchJob, OwnBatchResult};
-use crate::request_queue::{FlowId, QueuedRequest};
-use crate::waiters::Waiter;
+use crate::dissemination::batch::{Batch, FULL_BATCH_BYTES, limit_request_cost_us};
+use crate::dissemination::message::PeerMessage;
+use crate::dissemination::own_batch::{CheckedRequest, OwnBatchJob, OwnBatchResult};
+use crate::ingress::clients::{RETRY_AFTER_MS, get_shedding_reason};
+use crate::ingress::request_queue::{FlowId, QueuedRequest};
+use crate::ingress::waiters::Waiter;
 
 /// The size of the uncertified own slices up to which slices share a batch with requests.
 const MAX_SHARED_SLICE_BYTES: usize = 128 << 10;

@@ -10,7 +10,7 @@ use ssc_types::{Height, MonotonicTime, Now};
 
 use super::Replica;
 use crate::action::Work;
-use crate::log_retention::LogRetention;
+use crate::log::log_retention::LogRetention;
 
 /// The interval between measurements, and what it grows by for their cost.
 const MIN_INTERVAL: Duration = Duration::from_millis(250);

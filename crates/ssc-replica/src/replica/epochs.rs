@@ -19,8 +19,8 @@ use super::key_generation::Participation;
 use super::share_recovery::LostShare;
 use crate::action::Action;
 use crate::config::ReplicaConfig;
+use crate::dissemination::message::PeerMessage;
 use crate::error::{PeerError, ReplicaError};
-use crate::message::PeerMessage;
 
 /// The epochs of the peers, and the ways in which this replica gets its key share.
 pub(super) struct Membership {

@@ -7,13 +7,13 @@ use ssc_consensus::Block;
 use ssc_types::{Certificate, Digest, Height, MemberIndex, Now};
 
 use super::Replica;
-use crate::batch::{Batch, MAX_BLOCK_BATCH_COUNT};
-use crate::block_log::BlockKey;
-use crate::block_window::{Fetch, FetchPolicy};
-use crate::catch_up::{LagMonitor, LagSample, WINDOW_BLOCK_COUNTS};
+use crate::dissemination::batch::{Batch, MAX_BLOCK_BATCH_COUNT};
+use crate::dissemination::message::PeerMessage;
 use crate::error::{PeerError, ReplicaError};
-use crate::message::PeerMessage;
+use crate::log::block_log::BlockKey;
 use crate::pipeline::SyncLease;
+use crate::pipeline::block_window::{Fetch, FetchPolicy};
+use crate::sync::catch_up::{LagMonitor, LagSample, WINDOW_BLOCK_COUNTS};
 
 /// An answer ends with the first certificate at or after this many blocks.
 const BLOCKS_PER_ANSWER: Height = WINDOW_BLOCK_COUNTS.1;

@@ -34,9 +34,9 @@ use ssc_types::{
 };
 
 use super::{Replica, State};
+use crate::dissemination::message::PeerMessage;
 use crate::error::{PeerError, ReplicaError};
-use crate::message::PeerMessage;
-use crate::serve_budget::ServeBudget;
+use crate::sync::serve_budget::ServeBudget;
 
 /// The cost of a repeated exchange of tips. It allows a burst of 16, and 64 per second.
 const TIP_EXCHANGE_COST_BYTES: usize = 1 << 20;

@@ -4,8 +4,8 @@ use ssc_types::Now;
 
 use super::Replica;
 use crate::action::{Action, Job, JobResult, Work, WorkResult};
+use crate::dissemination::message::PeerMessage;
 use crate::error::ReplicaError;
-use crate::message::PeerMessage;
 use crate::pipeline::Command;
 
 impl Replica {

@@ -16,8 +16,8 @@ use ssc_types::{Height, JOINING_MEMBER_OFFSET, MemberIndex, MonotonicTime, Now};
 
 use super::Replica;
 use crate::action::Action;
-use crate::member_keys::PendingSecret;
-use crate::message::PeerMessage;
+use crate::dissemination::message::PeerMessage;
+use crate::membership::member_keys::PendingSecret;
 
 /// The interval at which a message is sent again until the certified transcript has it.
 const RESEND_INTERVAL: Duration = Duration::from_millis(200);

@@ -8,12 +8,12 @@ use ssc_consensus::{Action, Block, Message, Recipient};
 use ssc_types::{Certificate, Digest, Height, MemberIndex, MonotonicTime, Now};
 
 use super::Replica;
-use crate::batch::{Batch, BatchList, MAX_BLOCK_COST_US};
-use crate::block_log::{BlockLog, get_block_key};
-use crate::block_window::WindowBlock;
-use crate::catch_up::WINDOW_BLOCK_COUNTS;
+use crate::dissemination::batch::{Batch, BatchList, MAX_BLOCK_COST_US};
+use crate::dissemination::message::PeerMessage;
 use crate::error::ReplicaError;
-use crate::message::PeerMessage;
+use crate::log::block_log::{BlockLog, get_block_key};
+use crate::pipeline::block_window::WindowBlock;
+use crate::sync::catch_up::WINDOW_BLOCK_COUNTS;
 
 /// How long a proposal may overtake one of its batches before the batch is fetched.
 const MIN_FETCH_DELAY: Duration = Duration::from_millis(5);

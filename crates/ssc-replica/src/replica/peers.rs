@@ -3,8 +3,8 @@
 use ssc_types::{Bytes, JOINING_MEMBER_OFFSET, Now, ReplicaId, codec};
 
 use super::Replica;
+use crate::dissemination::message::PeerMessage;
 use crate::error::PeerError;
-use crate::message::PeerMessage;
 
 impl Replica {
     /// Handles a new connection to `peer`. Messages between two replicas are lost only when a connection closes.

@@ -7,11 +7,11 @@ use ssc_types::{Certificate, ClockStatus, DeclineReason, Height, MIN_CLOCK_STEP_
 
 use super::Replica;
 use crate::action::Work;
-use crate::block_log::{BlockKey, get_block_key};
 use crate::error::ReplicaError;
+use crate::ingress::reply_job::ReplyJob;
+use crate::ingress::waiters::Waiter;
+use crate::log::block_log::{BlockKey, get_block_key};
 use crate::pipeline::{ExecutionResult, Pipeline};
-use crate::reply_job::ReplyJob;
-use crate::waiters::Waiter;
 
 impl Replica {
     pub(super) fn get_applied_height(&self) -> Option<Height> {

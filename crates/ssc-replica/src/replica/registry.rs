@@ -11,7 +11,7 @@ use ssc_execution::Payload;
 use ssc_types::{Certificate, Height, MonotonicTime, Now, Registry, RegistryRecord, SUPPORTED_PROTOCOL_VERSIONS};
 
 use super::Replica;
-use crate::batch::MAX_BATCH_RECORD_COUNT;
+use crate::dissemination::batch::MAX_BATCH_RECORD_COUNT;
 
 /// The interval at which records are submitted again while the certified state lacks them.
 const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(1);

@@ -14,8 +14,8 @@ use ssc_store::LogPosition;
 use ssc_types::{GroupId, MemberIndex, MonotonicTime, Now, Registry};
 
 use super::Replica;
+use crate::dissemination::message::PeerMessage;
 use crate::error::ReplicaError;
-use crate::message::PeerMessage;
 
 /// The interval between two attempts, each with random helpers.
 const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);

@@ -6,7 +6,7 @@
 use ssc_types::{CheckpointId, MemberIndex};
 
 use super::Replica;
-use crate::message::PeerMessage;
+use crate::dissemination::message::PeerMessage;
 
 impl Replica {
     /// Tells the newly connected `member` the checkpoint from which this replica starts, if no certificate follows it.

@@ -22,8 +22,8 @@ use ssc_types::{
 use super::{Replica, TICK_INTERVAL};
 use crate::action::Work;
 use crate::config::ReplicaConfig;
+use crate::dissemination::message::PeerMessage;
 use crate::error::ReplicaError;
-use crate::message::PeerMessage;
 use crate::pipeline::{Command, Pipeline, SyncLease};
 
 /// How long a repair may take before a newer checkpoint is fetched, because peers may have compacted the file away.

@@ -21,10 +21,10 @@ use ssc_types::{
 };
 
 use super::*;
-use crate::admission::Admission;
-use crate::batch::{Batch, BatchList, FULL_BATCH_BYTES, MAX_BLOCK_COST_US};
-use crate::message::PeerMessage;
-use crate::unverified_batches::VerificationJob;
+use crate::dissemination::batch::{Batch, BatchList, FULL_BATCH_BYTES, MAX_BLOCK_COST_US};
+use crate::dissemination::message::PeerMessage;
+use crate::dissemination::unverified_batches::VerificationJob;
+use crate::ingress::admission::Admission;
 use crate::{ClientId, Job, JobLane};
 
 const OPERATOR_KEYS: [ssc_types::PublicKey; 2] = [ssc_types::PublicKey([1; 32]), ssc_types::PublicKey([2; 32])];
@@ -291,7 +291,7 @@ fn verification_does_not_wait_for_the_batch_of_a_member_on_standby() {
         group.deliver_message(&PeerMessage::Batch(batch.encoded));
         let replica = &mut group.replicas[1];
         replica.set_cpu_contention(0.1);
-        replica.handle_load_report(2, crate::load_balancer::LoadReport { is_standby, ..Default::default() });
+        replica.handle_load_report(2, crate::ordering::load_balancer::LoadReport { is_standby, ..Default::default() });
         replica.advance(now).unwrap();
         let is_verification = |action| matches!(action, Action::RunJob(job) if job.get_lane() == JobLane::Verification);
         assert_eq!(std::iter::from_fn(|| replica.poll_action()).any(is_verification), is_standby);
@@ -330,10 +330,11 @@ fn the_sender_of_an_invalid_batch_is_ignored_for_a_while() {
 
 #[test]
 fn an_own_batch_of_the_smallest_slices_and_requests_is_valid() {
-    let slice_cost_us = crate::batch::estimate_cost_us(1, 0);
+    let slice_cost_us = crate::dissemination::batch::estimate_cost_us(1, 0);
     for slice_count in [0, 1000, 2000, FULL_BATCH_BYTES / 216] {
-        let request_cost_us = crate::batch::limit_request_cost_us(u64::MAX, slice_count);
-        let byte_cost_us = crate::batch::estimate_cost_us(2, crate::batch::MAX_BATCH_BYTES);
+        let request_cost_us = crate::dissemination::batch::limit_request_cost_us(u64::MAX, slice_count);
+        let byte_cost_us =
+            crate::dissemination::batch::estimate_cost_us(2, crate::dissemination::batch::MAX_BATCH_BYTES);
         assert!(slice_count as u64 * slice_cost_us + request_cost_us + byte_cost_us <= MAX_BLOCK_COST_US);
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ssc_types::Now;
 
 use super::Replica;
-use crate::block_log::BlockKey;
+use crate::log::block_log::BlockKey;
 
 /// How often a wait is added to the timeouts of consensus, and its estimate is renewed.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);

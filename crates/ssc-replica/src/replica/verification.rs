@@ -6,10 +6,10 @@ use ssc_types::{Bytes, Digest, MemberIndex, Now};
 
 use super::Replica;
 use crate::action::Work;
-use crate::batch::Batch;
+use crate::dissemination::batch::Batch;
+use crate::dissemination::message::PeerMessage;
+use crate::dissemination::unverified_batches::{ReceivedBatch, VerificationJob};
 use crate::error::PeerError;
-use crate::message::PeerMessage;
-use crate::unverified_batches::{ReceivedBatch, VerificationJob};
 
 impl Replica {
     /// Decodes a batch that a block lacks or that fits the quota of `sender`, and queues it for verification.

@@ -33,7 +33,8 @@ fn a_batch_is_sent_again_only_after_its_delivery_or_a_new_connection() {
     };
     assert_eq!(count_copies(&mut group), 0, "the broadcast is in flight");
 
-    let ping_number = crate::in_flight_batches::compute_ping_number(3, &batch.digest, batch.encoded.len());
+    let ping_number =
+        crate::dissemination::in_flight_batches::compute_ping_number(3, &batch.digest, batch.encoded.len());
     group.deliver_message(&PeerMessage::Pong(ping_number.unwrap()));
     assert_eq!(count_copies(&mut group), 1, "the peer has dropped the batch");
 

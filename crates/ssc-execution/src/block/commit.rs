@@ -1,0 +1,114 @@
+//! Applying or discarding the effects of a transaction.
+
+use ssc_messaging::CreditWaiter;
+use ssc_runtime::Handle;
+use ssc_types::{StateError, StateWrite};
+
+use crate::block::context::BlockContext;
+use crate::calls::invocation::{Invocation, SlotState, Slots};
+use crate::calls::invocation_table::{InvocationEntry, build_blob_key};
+use crate::guest::host::{NewCall, TransactionState};
+use crate::moves::dispatch_call;
+use crate::resources::cost::CALL_FUEL;
+use crate::scheduler::task::{CallOrigin, InvocationKey, QueuedCall, Task, compute_task_bytes};
+use crate::scheduler::waits::Timer;
+use crate::state::services::Service;
+
+impl BlockContext<'_> {
+    /// Writes the storage, sets the timers and sends the calls of `transaction`. Returns the updated service record.
+    pub fn commit_effects(&mut self, transaction: &mut TransactionState) -> Result<Service, StateError> {
+        let TransactionState { name, mut service, key, depth, ref mut effects, .. } = *transaction;
+        let (counters, growth_bytes) = (&mut self.state.counters, effects.get_growth_bytes());
+        counters.storage_bytes = counters.storage_bytes.strict_add_signed(growth_bytes);
+        service.storage_bytes = service.storage_bytes.strict_add_signed(growth_bytes);
+        service.timer_count = service.timer_count.strict_add_signed(effects.timers.get_count_change());
+        self.state.service_states.commit_writes(&effects.storage);
+        if effects.has_only_storage_effects() {
+            return Ok(service);
+        }
+        let effects = std::mem::take(effects);
+
+        let mut one_way_key = key;
+        if effects.one_way_slots.live_count > 0 {
+            one_way_key.invocation_id = counters.allocate_sequence();
+            let record = Invocation { service: name.clone(), suspension: None, slots: effects.one_way_slots };
+            self.state.invocations.put_entry(self.tree, one_way_key, InvocationEntry::new(record));
+        }
+        self.commit_events(name, &mut service, effects.events);
+        self.add_cancelled_tasks(service.id, effects.timers.count_cancelled_tasks() as i64)?;
+        self.commit_timers(name, service.id, effects.timers);
+        service.one_way_failure_count += effects.refusals.discarded_count;
+        self.report_refusals(name, service.id, &effects.refusals);
+        for NewCall { service: callee_name, callee, handle, is_one_way, payload } in effects.calls {
+            self.charge_fuel(CALL_FUEL);
+            #[cfg(feature = "injection")]
+            self.state
+                .injections
+                .iter()
+                .for_each(|injections| injections.assign_injection(&callee_name, &payload.method));
+            let invocation = if is_one_way { one_way_key } else { key };
+            let origin = CallOrigin { group: self.group, invocation, handle, is_one_way, generation: 0 };
+            let call = QueuedCall { origin, caller: name.clone(), depth: depth + 1, payload };
+            if self.state.moves.has_holds() {
+                dispatch_call(self, callee_name, call, Some(callee.group))?;
+            } else if callee.group == self.group {
+                self.state.scheduler.push_task(&callee_name, Task::Call(call));
+            } else {
+                self.state.outbox.push_call(&mut self.state.streams, callee.group, &callee_name, call);
+            }
+        }
+        Ok(service)
+    }
+
+    /// Returns the credits of `transaction`, and removes its slots, which are those after `last_old_handle`.
+    pub fn discard_effects(&mut self, transaction: TransactionState, last_old_handle: Handle) {
+        for call in transaction.effects.calls {
+            let bytes = compute_task_bytes(call.payload.argument.len());
+            self.state.credits.release_credit(call.callee, transaction.service.id, bytes);
+        }
+        transaction.slots.entries.retain(|slot| slot.handle <= last_old_handle);
+    }
+
+    /// Starts the waits after `last_old_handle` and releases the dropped slots, or all slots if `is_ended`. Open
+    /// calls stay until their responses arrive. Returns the change in the number of sleeps.
+    pub fn settle_slots(
+        &mut self,
+        key: InvocationKey,
+        slots: &mut Slots,
+        last_old_handle: Handle,
+        is_ended: bool,
+    ) -> i64 {
+        let mut sleep_change = 0;
+        slots.entries.retain_mut(|slot| {
+            slot.is_dropped |= is_ended;
+            let (handle, is_new) = (slot.handle, slot.handle > last_old_handle);
+            match (&slot.state, is_new, slot.is_dropped) {
+                (SlotState::Call { .. }, ..) => return true,
+                (&SlotState::Sleep(timer_key), true, false) => {
+                    self.insert_timer(timer_key, &Timer::Sleep(key, handle));
+                    sleep_change += 1;
+                }
+                (SlotState::Sleep(timer_key), false, true) => {
+                    self.tree.delete(&timer_key.build_key());
+                    self.state.counters.timer_count -= 1;
+                    sleep_change -= 1;
+                }
+                (&SlotState::CreditWait(wait), true, false) => {
+                    let (caller, invocation) = (key.service_id, key.invocation_id);
+                    self.state.waiters.insert_waiter(CreditWaiter { wait, caller, invocation, handle });
+                }
+                (SlotState::CreditWait(wait), false, true) => {
+                    self.state.waiters.remove_waiter(wait.callee, wait.sequence);
+                }
+                (&SlotState::Reservation { callee, bytes }, _, true) => {
+                    self.state.credits.release_credit(callee, key.service_id, bytes);
+                }
+                (SlotState::StoredOutcome { .. }, _, true) => self.tree.delete(&build_blob_key(key, handle)),
+                _ => {}
+            }
+            !slot.is_dropped
+        });
+        slots.live_count = slots.entries.len() as u32;
+        sleep_change
+    }
+}

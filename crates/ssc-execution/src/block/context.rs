@@ -1,0 +1,74 @@
+//! What the transactions of one block read and write. [`crate::block::phases`] drives them.
+
+use ssc_store::StateTree;
+use ssc_types::{CallOutcome, GroupId, Limits, PublicKey, Registry, RequestOutcome, Route, Timestamp, UnknownReason};
+
+use crate::block::group_state::GroupState;
+use crate::guest::modules::ModuleCache;
+use crate::requests::Replies;
+use crate::requests::authorization::build_request_outcome;
+use crate::resources::service_load::LoadSample;
+use crate::scheduler::task::RequestOrigin;
+use crate::{BlockStatistics, LogLine};
+
+pub struct BlockContext<'a> {
+    pub registry: &'a Registry,
+    pub limits: &'a Limits,
+    pub group: GroupId,
+    /// The block time, which can decrease. Timers and retention use the other times in `state.clock`.
+    pub time: Timestamp,
+    pub tree: &'a mut StateTree,
+    pub state: &'a mut GroupState,
+    pub modules: &'a mut ModuleCache,
+    pub output: &'a mut BlockOutput,
+}
+
+/// What a block produces beside its writes.
+#[derive(Default)]
+pub struct BlockOutput {
+    pub replies: Replies,
+    pub events: crate::guest::events::BlockEvents,
+    pub statistics: BlockStatistics,
+    pub logs: Vec<LogLine>,
+    pub errors: crate::guest::error_reports::ErrorReports,
+    pub load_sample: LoadSample,
+    /// The storage that the timer of the running task has freed by its start, or 0.
+    pub started_timer_bytes: u64,
+    /// The sequence of the timer that has started last.
+    pub started_timer_sequence: u64,
+    pub speculation_counts: crate::SpeculationCounts,
+}
+
+impl BlockContext<'_> {
+    /// Charges `fuel` to the block and to the running task.
+    pub fn charge_fuel(&mut self, fuel: u64) {
+        self.output.statistics.fuel_used += fuel;
+    }
+
+    pub fn owns_any_namespace(&self, key: &PublicKey) -> bool {
+        self.registry.namespaces.values().any(|owners| owners.contains(key))
+    }
+
+    pub fn answer_overloaded(&mut self, origin: &RequestOrigin) {
+        self.output.statistics.overloaded_request_count += 1;
+        self.output.replies.push_reply(origin, RequestOutcome::Unknown(UnknownReason::Overloaded));
+    }
+
+    /// Forgets an accepted request that has not run, and answers it as overloaded, so that it may be sent again.
+    pub fn withdraw_request(&mut self, origin: &RequestOrigin) {
+        self.state.requests.remove_request(origin);
+        self.answer_overloaded(origin);
+    }
+
+    /// Records that an accepted request will never run, because this group does not host its service, and adds its leaf.
+    pub fn complete_moved_request(&mut self, origin: &RequestOrigin, route: Route) {
+        self.state.requests.record_route(origin, route);
+        self.output.replies.push_reply(origin, RequestOutcome::Moved(route));
+    }
+
+    /// Records the outcome of an accepted request and adds its leaf.
+    pub fn complete_request(&mut self, origin: &RequestOrigin, outcome: CallOutcome) {
+        self.state.requests.record_outcome(self.tree, origin, &outcome);
+        self.output.replies.push_reply(origin, build_request_outcome(outcome));
+    }
+}

@@ -1,0 +1,266 @@
+//! The in-memory structures of a group. Between blocks they are a function of the state tree.
+
+mod open_calls;
+mod registry;
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use ssc_messaging::{CreditWaiters, Credits, Streams};
+use ssc_store::StateTree;
+use ssc_types::{
+    GroupId, Limits, Registry, RouteTable, SUPPORTED_PROTOCOL_VERSIONS, StateError, StateRead, StateWrite, Timestamp,
+};
+
+pub use self::open_calls::OpenCalls;
+use crate::calls::call_deadlines::CallDeadlines;
+use crate::calls::call_windows::CallWindows;
+use crate::calls::invocation_table::InvocationTable;
+use crate::calls::wire::Outbox;
+use crate::guest::host::CallLedgers;
+use crate::guest::modules::ResidentModules;
+use crate::lifecycle::PendingUpgrades;
+use crate::resources::cost::MIN_DEBT_DIVISOR;
+use crate::resources::disk_space::DiskState;
+use crate::resources::work_limits::EarlierLimits;
+use crate::scheduler::Scheduler;
+use crate::scheduler::postponement::TimerJumps;
+use crate::scheduler::task::LaneId;
+use crate::scheduler::waits::TimerKey;
+use crate::state::clock::GroupClock;
+use crate::state::keys::{Table, build_record_error, decode_record};
+use crate::state::service_state::ServiceStates;
+use crate::state::services::ServiceTable;
+
+/// The one record that every block rewrites.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub last_sequence: u64,
+    pub last_service_id: u64,
+    pub last_module_id: u64,
+    /// The size of all storage entries, timers and modules.
+    pub storage_bytes: u64,
+    /// Not after the first timer. `None` if there is no timer.
+    pub first_timer: Option<TimerKey>,
+    /// Sleeps that are not due, and timers whose method has not started.
+    pub timer_count: u64,
+    /// Deleted services that are not fully reclaimed.
+    pub deleted_service_count: u64,
+    /// Not after the first entry of [`Table::Retention`]. `None` if it has none.
+    pub first_retention_time: Option<Timestamp>,
+    /// The timer time of the last block that executed.
+    pub block_time: Timestamp,
+    /// The timer time of the last block that followed a gap in the blocks of this group.
+    pub gap_end_time: Timestamp,
+    /// The groups to which calls are refused.
+    pub unavailable_groups: BTreeSet<GroupId>,
+    pub resident_modules: ResidentModules,
+}
+
+impl Counters {
+    /// Returns a new number for an invocation, a timer or a wait.
+    pub fn allocate_sequence(&mut self) -> u64 {
+        self.allocate_sequences(1) + 1
+    }
+
+    /// Allocates `count` numbers, and returns the predecessor of the first.
+    pub fn allocate_sequences(&mut self, count: u64) -> u64 {
+        self.last_sequence += count;
+        self.last_sequence - count
+    }
+}
+
+/// Checks the version first, because another version may have another layout.
+fn decode_counters(key: &[u8], value: &[u8]) -> Result<Counters, StateError> {
+    match postcard::take_from_bytes(value).map_err(|error| build_record_error(key, error))? {
+        (version, content) if SUPPORTED_PROTOCOL_VERSIONS.contains(&version) => decode_record(key, content),
+        (version, _) => Err(StateError::Io(format!(
+            "it has protocol version {version}, but this build supports only versions {} to {}",
+            SUPPORTED_PROTOCOL_VERSIONS.start(),
+            SUPPORTED_PROTOCOL_VERSIONS.end()
+        ))),
+    }
+}
+
+pub struct GroupState {
+    pub history: ssc_crypto::RegistryHistory,
+    pub key_generations: crate::state::key_generation::KeyGenerations,
+    pub counters: Counters,
+    pub earlier_limits: EarlierLimits,
+    pub clock: GroupClock,
+    pub timer_jumps: TimerJumps,
+    pub disk: DiskState,
+    pub requests: crate::requests::RequestLedger,
+    pub services: ServiceTable,
+    pub scheduler: Scheduler,
+    pub upgrades: PendingUpgrades,
+    pub invocations: InvocationTable,
+    pub credits: Credits,
+    pub waiters: CreditWaiters,
+    pub streams: Streams,
+    pub outbox: Outbox,
+    pub call_windows: CallWindows,
+    pub call_deadlines: CallDeadlines,
+    pub moves: crate::moves::Moves,
+    /// All that guests write. The other fields are the ledgers of the group.
+    pub service_states: ServiceStates,
+    #[cfg(feature = "injection")]
+    pub injections: Option<crate::Injections>,
+}
+
+impl GroupState {
+    /// Rebuilds all structures, in time proportional to the number of backlogged services, and without `open_calls` to
+    /// that of the invocations.
+    pub fn load(
+        genesis: &ssc_crypto::Genesis,
+        group: GroupId,
+        tree: &StateTree,
+        open_calls: Option<OpenCalls>,
+    ) -> Result<Self, StateError> {
+        let key = Table::Counters.build_key(&[]);
+        let counters =
+            tree.get(&key)?.map_or_else(|| Ok(Counters::default()), |value| decode_counters(&key, &value))?;
+        let history = self::registry::load_history(genesis, tree)?;
+        let registry = &history.get_registry().clone();
+        let OpenCalls { invocations, credits, waiters } =
+            open_calls.map_or_else(|| OpenCalls::load(registry, tree), Ok)?;
+        Ok(Self {
+            history,
+            key_generations: crate::state::key_generation::KeyGenerations::load(tree)?,
+            clock: GroupClock::load(tree, counters.block_time)?,
+            timer_jumps: TimerJumps::load(tree)?,
+            counters,
+            earlier_limits: EarlierLimits::load(tree)?,
+            disk: DiskState::load(tree)?,
+            requests: crate::requests::RequestLedger::load(tree)?,
+            services: ServiceTable::default(),
+            scheduler: Scheduler::load(tree)?,
+            upgrades: PendingUpgrades::load(tree)?,
+            invocations,
+            credits,
+            waiters,
+            streams: Streams::load(registry, group, tree)?,
+            service_states: ServiceStates::new(tree.get_reserved_cache_bytes()),
+            #[cfg(feature = "injection")]
+            injections: None,
+            outbox: Outbox::new(registry.groups.len()),
+            call_windows: CallWindows::load(tree, registry.groups.len())?,
+            call_deadlines: CallDeadlines::load(tree)?,
+            moves: crate::moves::Moves::load(registry, tree)?,
+        })
+    }
+
+    /// Returns the parts that a running guest can reach.
+    pub fn split_for_guest(&mut self) -> (&mut ServiceStates, CallLedgers<'_>, &RouteTable) {
+        let ledgers = CallLedgers {
+            credits: &mut self.credits,
+            waiters: &self.waiters,
+            unavailable_groups: &self.counters.unavailable_groups,
+            #[cfg(feature = "injection")]
+            injections: self.injections.as_ref(),
+        };
+        (&mut self.service_states, ledgers, &self.moves.routes)
+    }
+
+    /// Writes everything that the block changed, except for the streams.
+    pub fn write_changes(&mut self, tree: &mut StateTree, limits: &Limits) {
+        self.outbox.finish_block(&mut self.streams);
+        self.scheduler.finish_block(tree, limits.max_block_fuel / MIN_DEBT_DIVISOR);
+        self.invocations.finish_block(tree);
+        self.services.finish_block(tree);
+        self.upgrades.finish_block(tree);
+        self.clock.write_record(tree);
+        self.timer_jumps.write_record(tree);
+        // It is the activated version, so that installing a newer build changes no write.
+        let version = self.history.get_registry().get_protocol_version();
+        tree.put_record(&Table::Counters.build_key(&[]), &(version, &self.counters), false);
+    }
+
+    /// Marks the groups that have left a message unacknowledged for too long, and clears the others.
+    ///
+    /// Acknowledgements cannot arrive while this group makes no blocks, so the timeout restarts after such a gap.
+    pub fn update_unavailable_groups(&mut self, registry: &Registry, time: Timestamp) {
+        let (counters, timeout_ms) = (&mut self.counters, registry.limits.acknowledgement_timeout_ms);
+        if time.get_ms_since(counters.block_time) > timeout_ms.div_ceil(2) {
+            counters.gap_end_time = time;
+        }
+        counters.block_time = time;
+        let streams = &self.streams;
+        let is_late = |group: &GroupId| {
+            streams.get_oldest_unacknowledged_time(*group).is_some_and(|oldest| time.get_ms_since(oldest) >= timeout_ms)
+        };
+        counters.unavailable_groups.retain(|group| is_late(group) || streams.get_fault(*group).is_some());
+        if time.get_ms_since(counters.gap_end_time) >= timeout_ms {
+            counters.unavailable_groups.extend(registry.iter_groups().map(|(group, _)| group).filter(is_late));
+        }
+    }
+
+    /// Returns the block time at which the timer `key` fires.
+    pub fn compute_due_block_time(&self, key: TimerKey) -> Timestamp {
+        self.clock.convert_to_block_time(self.timer_jumps.compute_due_time(&self.clock, key))
+    }
+
+    /// Returns the timer time at which a block without batches has work.
+    pub fn compute_next_work_time(&self, registry: &Registry, own_group: GroupId) -> Option<Timestamp> {
+        let (counters, limits) = (&self.counters, &registry.limits);
+        let is_blocked = |lane_id| {
+            lane_id == LaneId::Upgrade || is_lane_blocked(&self.streams, &self.disk, limits, own_group, lane_id)
+        };
+        if counters.deleted_service_count > 0
+            || self.moves.iter_uninformed_peers(registry, own_group).next().is_some()
+            || self.disk.has_runnable_resumption(&self.streams, limits)
+            || self.scheduler.has_runnable_task(is_blocked)
+        {
+            return Some(counters.block_time);
+        }
+        // While an acknowledgement is outstanding, blocks must follow without a gap for its timeout to run.
+        let awaits_acknowledgement = registry.iter_groups().any(|(group, _)| {
+            self.streams.get_oldest_unacknowledged_time(group).is_some()
+                && !counters.unavailable_groups.contains(&group)
+        });
+        let deadlines =
+            [self.scheduler.get_next_deadline(), self.call_deadlines.get_first_entry().map(|(time, _)| time)];
+        // A start deadline beyond the longest timer stands for none.
+        let expiry_time =
+            deadlines.into_iter().flatten().min().map(|time| self.clock.convert_to_timer_time(time.add_ms(1)));
+        [
+            awaits_acknowledgement.then(|| counters.block_time.add_ms(limits.acknowledgement_timeout_ms.div_ceil(3))),
+            self.timer_jumps.find_next_due_time(&self.clock, counters.first_timer.filter(|_| counters.timer_count > 0)),
+            self.waiters.get_next_deadline(),
+            self.upgrades.compute_next_work_time(&self.invocations, counters.block_time),
+            expiry_time.filter(|time| time.get_ms_since(counters.block_time) <= limits.max_timer_delay_ms),
+            self.streams.get_next_ack_deadline(),
+            self.moves.get_next_work_time(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+}
+
+/// Returns whether so many responses to the source of the lane `id` are unacknowledged that none of its calls may start.
+#[inline]
+pub fn is_lane_blocked(streams: &Streams, disk: &DiskState, limits: &Limits, own_group: GroupId, id: LaneId) -> bool {
+    let (group, max_bytes) = match id {
+        LaneId::Calls(group) => (group, limits.max_unacknowledged_response_bytes),
+        // The calls from all groups wait behind a sealed lane, so only the disks stop it.
+        LaneId::SealedGroupCalls(_, group) => (group, u64::MAX),
+        _ => return false,
+    };
+    group != own_group
+        && (streams.get_unacknowledged_response_bytes(group) >= max_bytes
+            || !disk.has_response_space(streams, limits, group))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn state_of_another_version_is_refused_by_name_whatever_its_layout() {
+        assert_eq!(
+            decode_counters(&[], &[5, 0xff]).unwrap_err().to_string(),
+            "cannot read the state: it has protocol version 5, but this build supports only versions 4 to 4"
+        );
+    }
+}

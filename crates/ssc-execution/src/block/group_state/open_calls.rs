@@ -1,0 +1,69 @@
+//! The invocations of a group, with the ledgers that follow from their slots.
+//!
+//! A start reads all invocations. A rollback reads only those that the discarded blocks changed, before and after it.
+
+use ssc_messaging::{CreditWaiter, CreditWaiters, Credits};
+use ssc_store::StateTree;
+use ssc_types::{Height, Registry, StateError};
+
+use crate::calls::invocation::{Invocation, SlotState};
+use crate::calls::invocation_table::InvocationTable;
+use crate::scheduler::task::InvocationKey;
+
+pub struct OpenCalls {
+    pub invocations: InvocationTable,
+    pub credits: Credits,
+    pub waiters: CreditWaiters,
+}
+
+fn add_slots(credits: &mut Credits, waiters: &mut CreditWaiters, key: InvocationKey, record: &Invocation) {
+    let InvocationKey { service_id: caller, invocation_id: invocation } = key;
+    for slot in &record.slots.entries {
+        match slot.state {
+            SlotState::Call { callee, bytes } | SlotState::Reservation { callee, bytes } => {
+                credits.acquire_credit(callee, caller, bytes);
+            }
+            SlotState::CreditWait(wait) => {
+                waiters.insert_waiter(CreditWaiter { wait, caller, invocation, handle: slot.handle });
+            }
+            _ => {}
+        }
+    }
+}
+
+impl OpenCalls {
+    pub fn load(registry: &Registry, tree: &StateTree) -> Result<Self, StateError> {
+        let (mut credits, mut waiters) = (Credits::new(registry), CreditWaiters::default());
+        let invocations =
+            InvocationTable::load(tree, |key, record| add_slots(&mut credits, &mut waiters, key, record))?;
+        Ok(Self { invocations, credits, waiters })
+    }
+
+    /// Forgets the invocations that the blocks after `height` changed, and returns their keys. `tree` still has those blocks.
+    pub fn unload_changes(&mut self, tree: &StateTree, height: Height) -> Result<Vec<InvocationKey>, StateError> {
+        let keys = self.invocations.take_keys_changed_after(height);
+        for &key in &keys {
+            let record = self.invocations.unload_invocation(tree, key)?;
+            for slot in record.iter().flat_map(|record| &record.slots.entries) {
+                match slot.state {
+                    SlotState::Call { callee, bytes } | SlotState::Reservation { callee, bytes } => {
+                        self.credits.release_credit(callee, key.service_id, bytes);
+                    }
+                    SlotState::CreditWait(wait) => _ = self.waiters.remove_waiter(wait.callee, wait.sequence),
+                    _ => {}
+                }
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Adds those of the unloaded invocations `keys` that `tree` has.
+    pub fn reload_invocations(&mut self, tree: &StateTree, keys: Vec<InvocationKey>) -> Result<(), StateError> {
+        for key in keys {
+            if let Some(record) = self.invocations.reload_invocation(tree, key)? {
+                add_slots(&mut self.credits, &mut self.waiters, key, &record);
+            }
+        }
+        Ok(())
+    }
+}

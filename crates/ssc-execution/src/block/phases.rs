@@ -1,0 +1,79 @@
+//! The order of the phases of a block. Each phase uses the [`BlockContext`], which uses none of them.
+
+use crate::block::context::BlockContext;
+use crate::block::prefetch::prefetch_state;
+use crate::block::speculation::Speculator;
+use crate::block::waves::run_tasks;
+use crate::calls::call_windows::{apply_received_grants, send_grants};
+use crate::calls::stream_repair::repair_streams;
+use crate::lifecycle::reclaim::reclaim_deleted_services;
+use crate::lifecycle::reclaim_unused;
+use crate::moves::{advance_moves, answer_move_peers, mirror_writes};
+use crate::requests::Replies;
+use crate::requests::admission::Admission;
+use crate::requests::diagnostics::answer_diagnostic_queries;
+use crate::requests::reads::{answer_reads, plan_reads};
+use crate::{BlockStatistics, ExecutionError, Payload};
+
+/// Without `needs_replies`, reads are skipped unless one can change the state. Whether that one is answered
+/// depends on the budget that the other reads leave.
+pub fn execute_payloads(
+    context: &mut BlockContext,
+    speculator: &mut Speculator,
+    payloads: &[&Payload],
+    needs_replies: bool,
+) -> Result<(), ExecutionError> {
+    context.output.replies = Replies::with_capacity(payloads.iter().map(|payload| payload.requests.len()).sum());
+    context.state.requests.begin_block(context.limits, context.state.clock);
+    context.apply_disk_reports(payloads);
+    let (capacity_bytes, allowance_bytes) = (context.get_disk_capacity_bytes(), context.find_outcome_allowance_bytes());
+    context.state.requests.usage.set_bounds(context.limits, capacity_bytes, allowance_bytes);
+    // The limits of the previous block are not stored, so they must not affect this one.
+    context.state.credits.set_disk_limits(None);
+    context.state.call_windows.copy_grants(&mut context.state.credits);
+    if !repair_streams(context, payloads)? {
+        advance_moves(context)?;
+    }
+    for payload in payloads {
+        context.induct_slices(&payload.slices)?;
+    }
+    context.state.update_unavailable_groups(context.registry, context.state.clock.timer_time);
+    apply_received_grants(context);
+    context.limit_outgoing_calls();
+    reclaim_deleted_services(context)?;
+    reclaim_unused(context)?;
+    context.grant_all_credits()?;
+    context.expire_credit_waits()?;
+    context.queue_deferred_resumptions()?;
+    context.expire_queued_calls()?;
+    context.update_stalled_lanes();
+    context.fire_timers()?;
+    let admission = Admission::admit_requests(context, payloads)?;
+    prefetch_state(context, admission.reads.iter().map(|(_, request)| *request).filter(|_| needs_replies));
+    run_tasks(context, speculator)?;
+    context.state.service_states.flush_writes(context.tree)?;
+    context.write_error_reports()?;
+    context.state.requests.write_changes(context.tree)?;
+    let read_plan = plan_reads(context, admission.reads)?;
+    let must_replay_reads = read_plan.can_change_state || !admission.diagnostic_queries.is_empty();
+    if must_replay_reads || needs_replies {
+        answer_reads(context, speculator, read_plan)?;
+    }
+    let BlockStatistics { fuel_used, query_fuel_used, .. } = context.output.statistics;
+    context.tree.add_replay_fuel(fuel_used + if must_replay_reads { query_fuel_used } else { 0 });
+    answer_move_peers(context, payloads.iter().find_map(|payload| payload.loaded_module_id));
+    send_grants(context);
+    context.state.write_changes(context.tree, context.limits);
+    mirror_writes(context)?;
+    answer_diagnostic_queries(context, admission.diagnostic_queries)?;
+    context.state.requests.write_changes(context.tree)?;
+    context.state.requests.usage.finish_block(context.tree);
+
+    let (statistics, state) = (&mut context.output.statistics, &context.state);
+    statistics.backlogged_service_count = state.scheduler.get_active_count();
+    statistics.queued_request_bytes = state.scheduler.get_request_bytes();
+    statistics.open_call_count = state.credits.count_open_calls();
+    statistics.suspended_bytes = state.invocations.get_total_suspended_bytes();
+    statistics.storage_bytes = state.counters.storage_bytes;
+    Ok(())
+}

@@ -1,0 +1,257 @@
+//! A speculative transaction: its inputs, its assumptions and its result.
+
+use ssc_runtime::{DevicePolicy, End, Entry, Method, Transaction};
+use ssc_types::{Bytes, Caller, EventIndex, MethodName, ServiceName, prefetch_value};
+
+use super::Worker;
+use crate::calls::invocation::{Frame, Slots};
+use crate::guest::host::{CallLedgers, Effects, TransactionHost, TransactionState};
+use crate::guest::storage::{StorageEffects, StorageView};
+use crate::requests::authorization::find_refusal;
+use crate::resources::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, SUSPENSION_FUEL, TASK_FUEL};
+use crate::scheduler::LentTasks;
+use crate::scheduler::task::{InvocationKey, LaneId, QueuedCall, Task};
+use crate::scheduler::timers::MethodTimer;
+use crate::state::row_cache::{RowCache, RowReader};
+use crate::state::services::Service;
+use crate::state::write_log::WriteLog;
+
+/// The state in which a suspended invocation resumes.
+pub(super) struct Resumption {
+    pub key: InvocationKey,
+    pub frame: Frame,
+    pub continuation: Bytes,
+    pub slots: Slots,
+}
+
+/// What a task runs. A queued task never changes, but an invocation can until it resumes.
+pub(super) enum Input {
+    Lent { lane_index: usize, task_index: usize },
+    Timer(Box<MethodTimer>),
+    Resume(Box<Resumption>),
+}
+
+enum EntryPoint {
+    Method(Method),
+    Resume(Box<Resumption>),
+}
+
+impl EntryPoint {
+    fn matches_transaction(&self, entry: Entry, transaction: &TransactionState) -> bool {
+        match (self, entry) {
+            (Self::Method(method), _) => entry == Entry::Method(*method),
+            (Self::Resume(resumption), Entry::Resume(continuation)) => {
+                resumption.key == transaction.key
+                    && (std::ptr::eq(&resumption.continuation[..], continuation)
+                        || resumption.continuation == continuation)
+                    && resumption.slots == *transaction.slots
+            }
+            (Self::Resume(_), _) => false,
+        }
+    }
+}
+
+/// The fields of a service record on which the answers of a host can depend.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct VisibleCounters {
+    timer_count: u64,
+    one_way_failure_count: u64,
+    next_event_index: EventIndex,
+    has_been_subscribed: bool,
+}
+
+impl VisibleCounters {
+    fn new(service: &Service) -> Self {
+        Self {
+            timer_count: service.timer_count,
+            one_way_failure_count: service.one_way_failure_count,
+            next_event_index: service.events.next_index,
+            has_been_subscribed: service.events.has_been_subscribed,
+        }
+    }
+}
+
+/// The transaction of one task, which a worker has run.
+pub struct Speculation {
+    pub lane_id: LaneId,
+    module_id: u64,
+    entry_point: EntryPoint,
+    /// For a request, the fuel with which the hook has admitted it.
+    admission_fuel: Option<u64>,
+    /// `None` if the guest has read none of them.
+    counters: Option<VisibleCounters>,
+    result: Transaction,
+    storage: StorageEffects,
+    /// Most transactions have no other effect, and each cache line of this record moves between cores.
+    other_effects: Option<Box<(Effects, Slots)>>,
+}
+
+impl Speculation {
+    pub fn get_first_write_index(&self) -> usize {
+        self.storage.write_range.start
+    }
+
+    /// Returns the fuel of the hook of the module `module_id`, if that has admitted the request of the task.
+    pub fn get_admission_fuel(&self, module_id: u64) -> Option<u64> {
+        self.admission_fuel.filter(|_| self.module_id == module_id)
+    }
+
+    /// Loads what this record points to into the CPU cache.
+    pub fn prefetch_parts(&self) {
+        self.other_effects.as_deref().inspect(|effects| prefetch_value(*effects));
+        if let EntryPoint::Resume(resumption) = &self.entry_point {
+            prefetch_value(&**resumption);
+        }
+        if let End::Replied { value, .. } = &self.result.end {
+            value.first().inspect(|byte| prefetch_value(*byte));
+        }
+    }
+
+    /// Leaves `transaction` and `ledgers` as an exact run would, or changes nothing and returns `None`.
+    #[inline]
+    pub fn adopt_result(
+        self,
+        module_id: u64,
+        entry: Entry,
+        transaction: &mut TransactionState,
+        ledgers: &mut CallLedgers,
+    ) -> Option<Transaction> {
+        if self.module_id != module_id
+            || !self.entry_point.matches_transaction(entry, transaction)
+            || self.counters.is_some_and(|counters| counters != VisibleCounters::new(&transaction.service))
+        {
+            return None;
+        }
+        if let Some(other_effects) = self.other_effects {
+            if !ledgers.acquire_all_credits(transaction.service.id, &other_effects.0) {
+                return None;
+            }
+            (transaction.effects, *transaction.slots) = *other_effects;
+        }
+        transaction.effects.storage = self.storage;
+        Some(self.result)
+    }
+}
+
+impl Worker<'_> {
+    /// Runs a guest on a speculative host. Returns `None` if only an exact run can give its result.
+    pub(super) fn run_guest(
+        &mut self,
+        (module_id, entry, fuel_limit): (u64, Entry, u64),
+        (rows, log): (&mut RowCache, &mut WriteLog),
+        transaction: &mut TransactionState,
+    ) -> Option<Transaction> {
+        let storage = StorageView::new(RowReader::new(&self.block.tree, &transaction.service, rows, self.budget), log);
+        let mut host = TransactionHost { block: self.block, storage, ledgers: None, transaction };
+        let result = host.run_entry(self.modules.find_module(module_id)?, entry, fuel_limit).ok()?;
+        self.fuel.charge_fuel(result.fuel_used);
+        (!transaction.effects.is_abandoned).then_some(result)
+    }
+
+    /// Runs the hook, if the module has one, for a request to `method`. Returns its fuel if it has admitted the request,
+    /// has not logged, and has not depended on the record of the service.
+    pub(super) fn admit_request<'a>(
+        &mut self,
+        (method, fuel_limit): (&'a MethodName, u64),
+        storage: (&mut RowCache, &mut WriteLog),
+        transaction: &mut TransactionState<'a>,
+    ) -> Option<u64> {
+        let module_id = transaction.service.module_id;
+        if self.modules.find_module(module_id)?.1.get_device_policy() != DevicePolicy::Hook {
+            return Some(0);
+        }
+        transaction.requested_method = Some(method);
+        let result = self.run_guest((module_id, Entry::Authorize, fuel_limit), storage, transaction)?;
+        let is_independent = transaction.effects.log.is_empty() && !transaction.effects.has_read_record.get();
+        (is_independent && find_refusal(transaction.name, &result.end).is_none()).then_some(result.fuel_used)
+    }
+
+    /// Runs one transaction, and changes `service` and `log` as its commit is expected to. Returns it with an estimate
+    /// of the fuel that the block will charge for its task.
+    pub(super) fn run_transaction(
+        &mut self,
+        (name, service): (&ServiceName, &mut Service),
+        (rows, log): (&mut RowCache, &mut WriteLog),
+        (lane_id, input): (LaneId, Input),
+        lent_tasks: &LentTasks,
+    ) -> Option<(Speculation, u64)> {
+        let task = match &input {
+            Input::Lent { lane_index, task_index } => {
+                lent_tasks.get_task(*lane_index, task_index + 1).inspect(|task| prefetch_value(*task));
+                lent_tasks.get_task(*lane_index, *task_index)
+            }
+            Input::Timer(_) | Input::Resume(_) => None,
+        };
+        let mut find_entry =
+            |name: &str| Some(Entry::Method(self.modules.find_module(service.module_id)?.1.find_method(name)?));
+        let (entry, caller, depth, argument): (_, _, _, &[u8]) = match (&input, task) {
+            (_, Some(Task::Request(request))) => {
+                (find_entry(request.operation.get_method()?.as_str())?, request.caller.clone(), 0, &request.argument)
+            }
+            // An upgrade can run several times, after which the later speculations would not match their tasks.
+            (_, Some(Task::Call(call))) if call.payload.method.as_str().starts_with("__") => return None,
+            (_, Some(Task::Call(QueuedCall { caller, depth, payload, .. }))) => {
+                (find_entry(payload.method.as_str())?, Caller::Service(caller.clone()), *depth, &payload.argument)
+            }
+            (Input::Timer(timer), _) => {
+                (find_entry(timer.method.as_str())?, Caller::Service(name.clone()), 0, &timer.argument)
+            }
+            (Input::Resume(resumption), _) => {
+                (Entry::Resume(&resumption.continuation), resumption.frame.caller.clone(), resumption.frame.depth, &[])
+            }
+            _ => unreachable!("the prediction resolves timers and resumptions"),
+        };
+        // A timer stops counting when it starts.
+        service.timer_count = service.timer_count.saturating_sub((lane_id == LaneId::Timers).into());
+        let resumption = if let Input::Resume(resumption) = &input { Some(resumption) } else { None };
+        let module_id = resumption.map_or(service.module_id, |resumption| resumption.frame.module_id);
+        let mut slots = resumption.map(|resumption| resumption.slots.clone()).unwrap_or_default();
+        let mut transaction = TransactionState::new(name, *service, &caller, argument, &mut slots);
+        transaction.depth = depth;
+        transaction.key = resumption.map_or(transaction.key, |resumption| resumption.key);
+        let admission_fuel = match task {
+            Some(Task::Request(request)) => {
+                let hook = (request.operation.get_method()?, self.block.registry.limits.max_query_fuel);
+                Some(self.admit_request(hook, (rows, log), &mut transaction)?)
+            }
+            _ => None,
+        };
+        let code = (module_id, entry, self.block.registry.limits.max_transaction_fuel);
+        let result = self.run_guest(code, (rows, log), &mut transaction)?;
+
+        let mut fuel = TASK_FUEL + result.fuel_used + argument.len() as u64 * DATA_BYTE_FUEL;
+        fuel += match &result.end {
+            End::Replied { value, .. } => value.len() as u64 * OUTCOME_BYTE_FUEL,
+            End::Suspended { .. } => SUSPENSION_FUEL,
+            End::Failed { .. } => 0,
+        };
+        self.fuel.charge_fuel(fuel - result.fuel_used);
+        let effects = &mut transaction.effects;
+        let counters = effects.has_read_record.get().then(|| VisibleCounters::new(service));
+        let is_committed = match result.end {
+            End::Replied { is_error, .. } => !is_error || resumption.is_some(),
+            End::Suspended { .. } => true,
+            End::Failed { .. } => false,
+        };
+        if is_committed {
+            service.events.next_index += effects.events.values.len() as u64;
+            service.timer_count = effects.count_timers(service);
+        } else {
+            effects.storage.write_range.end = effects.storage.write_range.start;
+            log.truncate_writes(effects.storage.write_range.start);
+        }
+        let storage = effects.storage.clone();
+        let has_other_effects = !effects.has_only_storage_effects() || *transaction.slots != Slots::default();
+        let other_effects =
+            has_other_effects.then(|| Box::new((std::mem::take(effects), std::mem::take(transaction.slots))));
+        let entry_point = if let Entry::Method(method) = entry {
+            EntryPoint::Method(method)
+        } else {
+            let Input::Resume(resumption) = input else { unreachable!("any other input runs a method") };
+            EntryPoint::Resume(resumption)
+        };
+        let speculation =
+            Speculation { lane_id, module_id, entry_point, admission_fuel, counters, result, storage, other_effects };
+        Some((speculation, fuel + admission_fuel.unwrap_or(0)))
+    }
+}

@@ -1,0 +1,242 @@
+//! Runs the turns of a wave on the workers, ahead of their serial execution.
+//!
+//! Usually the two overlap. The serial execution then writes the state tree, so a worker has only the row cache and
+//! stops at a miss, and a turn that no worker has started runs without a speculation. While misses are frequent, all
+//! threads instead speculate with the state tree, and the serial execution follows.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, MutexGuard};
+
+use ssc_types::ServiceName;
+
+use super::pool::PoolAccess;
+use super::record::Input;
+use super::{Speculator, Worker, share_tree};
+use crate::ExecutionError;
+use crate::block::context::BlockContext;
+use crate::block::group_state::GroupState;
+use crate::block::speculation::prediction::{has_turn_tasks, predict_turn};
+use crate::block::turns::{TaskBudget, has_budget, run_turn, run_turns};
+use crate::scheduler::task::LaneId;
+use crate::scheduler::{LentTasks, QueueIndex};
+use crate::state::service_state::{MAX_COMMITTED_WRITE_COUNT, ServiceState};
+use crate::state::services::Service;
+
+/// A longer wave is speculated in parts, which bounds the memory of the results.
+const MAX_JOB_COUNT: usize = 1024;
+/// The arguments and continuations that the predictions of one part read. The later turns run without a speculation.
+const MAX_PREDICTED_BYTES: u64 = 16 << 20;
+/// A prediction has as many tasks as a turn runs if each uses this much fuel.
+const SHORT_TASK_FUEL: u64 = 6_000;
+/// Workers get the state tree if more than one in this many turns has missed the row cache.
+const MISS_DIVISOR: usize = 3;
+/// The serial execution polls a running job this many times before it sleeps. Most jobs end sooner than it could wake.
+const POLL_COUNT: usize = 4096;
+
+/// A worker applies the submitted writes after each this much fuel of the serial execution.
+const APPLY_INTERVAL_FUEL: u64 = 2_000_000;
+
+/// Workers learn of this many prepared turns at once.
+const PREPARED_BATCH_COUNT: usize = 8;
+
+/// The turn of one service.
+#[derive(Default)]
+struct Turn {
+    /// `None` once a worker or the serial execution has started the turn.
+    service: Option<(ServiceName, Service)>,
+    /// The transactions that the turn is expected to run, until they have used `max_fuel`.
+    inputs: Vec<(LaneId, Input)>,
+    tasks: LentTasks,
+    max_fuel: u64,
+    state: ServiceState,
+    /// Whether a read has missed the row cache, if a worker has run the turn.
+    has_missed: Option<bool>,
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+pub struct TurnJob(Mutex<Turn>);
+
+impl TurnJob {
+    fn lock_turn(&self) -> MutexGuard<'_, Turn> {
+        let mut attempts = (0..POLL_COUNT).map(|_| self.0.try_lock().inspect_err(|_| std::hint::spin_loop()));
+        attempts.find_map(Result::ok).unwrap_or_else(|| self.0.lock().expect("no worker has panicked"))
+    }
+}
+
+impl Worker<'_> {
+    fn run_turn(&mut self, job: &TurnJob) {
+        let turn = &mut *job.lock_turn();
+        let Some((name, mut service)) = turn.service.take() else { return };
+        let (state, mut turn_fuel) = (&mut turn.state, 0);
+        self.budget.miss_count = 0;
+        turn.tasks.prefetch_tasks();
+        state.rows.prefetch_pages();
+        for input in turn.inputs.drain(..) {
+            if turn_fuel >= turn.max_fuel
+                || state.log.get_write_count() > MAX_COMMITTED_WRITE_COUNT
+                || self.fuel.is_exhausted()
+            {
+                break;
+            }
+            let write_count = state.log.get_write_count();
+            let Some((speculation, fuel)) =
+                self.run_transaction((&name, &mut service), (&mut state.rows, &mut state.log), input, &turn.tasks)
+            else {
+                state.log.truncate_writes(write_count);
+                break;
+            };
+            state.speculations.push_back(speculation);
+            turn_fuel += fuel;
+        }
+        state.prepare_flush(service.id, self.budget);
+        turn.has_missed = Some(self.budget.miss_count > 0);
+    }
+}
+
+/// Lets all workers continue when it is dropped, also after a panic.
+struct Preparation<'a>(&'a AtomicUsize);
+
+impl Drop for Preparation<'_> {
+    fn drop(&mut self) {
+        self.0.store(usize::MAX, Ordering::Release);
+    }
+}
+
+/// Moves the tasks and the rows of `queues` to their `jobs`, and reports the progress in `prepared_count`.
+fn prepare_turns(context: &mut BlockContext, queues: &[QueueIndex], jobs: &[TurnJob], prepared_count: &AtomicUsize) {
+    let (preparation, mut budget_bytes) = (Preparation(prepared_count), MAX_PREDICTED_BYTES);
+    for (index, (job, queue)) in jobs.iter().zip(queues).enumerate() {
+        if index.is_multiple_of(PREPARED_BATCH_COUNT) {
+            preparation.0.store(index, Ordering::Release);
+        }
+        jobs.get(index + 2).inspect(|job| ssc_types::prefetch_value(*job));
+        let turn = &mut *job.lock_turn();
+        turn.max_fuel = context.state.scheduler.get_turn_fuel(*queue);
+        let max_count = turn.max_fuel.div_ceil(SHORT_TASK_FUEL);
+        turn.service = predict_turn(context, *queue, max_count as usize, &mut budget_bytes, &mut turn.inputs);
+        turn.state.service_id = turn.service.as_ref().map(|(_, service)| service.id);
+        if let Some(id) = turn.state.service_id {
+            turn.state.rows = context.state.service_states.rows.take_rows(id);
+            context.state.scheduler.lend_tasks(*queue, &mut turn.tasks);
+        }
+    }
+}
+
+/// Runs the turns of `queues` in order, with what the workers have finished of their `jobs`. Returns whether the
+/// workers need the state tree.
+fn merge_turns(
+    context: &mut BlockContext,
+    queues: &[QueueIndex],
+    jobs: &[TurnJob],
+    budget: TaskBudget,
+    pool: &mut dyn PoolAccess,
+) -> Result<bool, ExecutionError> {
+    let (mut speculated_count, mut missed_count) = (0, 0);
+    let mut applied_fuel = context.output.statistics.fuel_used;
+    for (index, job) in jobs.iter().enumerate() {
+        if let Some(later_job) = jobs.get(index + 2) {
+            ssc_types::prefetch_value(later_job);
+            context.state.scheduler.prefetch_queue(queues[index + 2]);
+        }
+        if let Some(Ok(next_turn)) = jobs.get(index + 1).map(|job| job.0.try_lock()) {
+            next_turn.state.prefetch_results();
+            next_turn.tasks.prefetch_tasks();
+            context.state.services.prefetch_service(context.state.scheduler.get_service(queues[index + 1]));
+        }
+        // If the workers are the slower side, waiting for each turn would leave all guests to them.
+        while job.0.try_lock().is_err() && pool.run_waiting_job() {}
+        let mut turn = job.lock_turn();
+        turn.service = None;
+        turn.inputs.clear();
+        speculated_count += usize::from(turn.has_missed.is_some());
+        missed_count += usize::from(turn.has_missed.take() == Some(true));
+        context.state.service_states.activate_state(&mut turn.state);
+        context.state.scheduler.return_tasks(queues[index], &mut turn.tasks);
+        drop(turn);
+        run_turn(context, queues[index], budget)?;
+        if context.output.statistics.fuel_used - applied_fuel >= APPLY_INTERVAL_FUEL || index + 1 == jobs.len() {
+            applied_fuel = context.output.statistics.fuel_used;
+            let applier = context.tree.get_write_applier();
+            pool.offer_work(Box::new(move || _ = applier.apply_submitted()));
+        }
+    }
+    Ok(missed_count * MISS_DIVISOR > speculated_count)
+}
+
+impl Speculator {
+    /// Runs the turns of `wave`, with the workers if they save time.
+    pub fn run_wave(
+        &mut self,
+        context: &mut BlockContext,
+        wave: &[QueueIndex],
+        budget: TaskBudget,
+    ) -> Result<(), ExecutionError> {
+        wave.chunks(MAX_JOB_COUNT).try_for_each(|queues| {
+            if has_budget(context, budget) && self.should_speculate(context, queues) {
+                self.speculate_turns(context, queues, budget)
+            } else {
+                run_turns(context, queues, budget)
+            }
+        })
+    }
+
+    fn should_speculate(&self, context: &mut BlockContext, queues: &[QueueIndex]) -> bool {
+        #[cfg(feature = "injection")]
+        if context.state.injections.is_some() {
+            return false;
+        }
+        self.compute_min_transaction_count().is_some_and(|min_count| {
+            queues.len() >= self.get_min_service_count()
+                && self.task_fuel < context.limits.max_block_fuel
+                && has_turn_tasks(context, queues, min_count)
+        })
+    }
+
+    fn speculate_turns(
+        &mut self,
+        context: &mut BlockContext,
+        queues: &[QueueIndex],
+        budget: TaskBudget,
+    ) -> Result<(), ExecutionError> {
+        let mut spare_jobs = std::mem::take(&mut self.jobs);
+        spare_jobs.resize_with(spare_jobs.len().max(queues.len()), TurnJob::default);
+        let jobs = &spare_jobs[..queues.len()];
+        let GroupState { scheduler, services, .. } = &mut *context.state;
+        let keyed_jobs = Vec::from_iter(queues.iter().enumerate().filter_map(|(index, queue)| {
+            Some((services.find_service(context.tree, scheduler.get_service(*queue)).ok()??.id, index))
+        }));
+        let needs_tree = self.pool.draw_number().map_or(self.needs_tree, |number| number % 2 == 0);
+        // Threads wake and run the first turns while this one prepares the others.
+        let (prepares_first, prepared_count) = (needs_tree || self.pool.shuffle_seed.is_some(), &AtomicUsize::new(0));
+        if prepares_first {
+            prepare_turns(context, queues, jobs, prepared_count);
+        }
+        let run_job = |worker: &mut Worker, index: usize| {
+            while prepared_count.load(Ordering::Acquire) <= index {
+                std::thread::yield_now();
+            }
+            worker.run_turn(&jobs[index]);
+        };
+        let remaining_fuel = budget.max_fuel - context.output.statistics.fuel_used;
+        let (max_fuel, mut result) = (remaining_fuel.min(context.limits.max_block_fuel - self.task_fuel), Ok(true));
+        context.state.service_states.has_write_applier = true;
+        self.task_fuel += self.use_workers(context, max_fuel, |context, pool, workers| {
+            if needs_tree {
+                pool.run_jobs(share_tree(workers, context.tree), keyed_jobs.into_iter(), run_job, |_| ());
+                result = merge_turns(context, queues, jobs, budget, pool);
+            } else {
+                pool.run_jobs(workers, keyed_jobs.into_iter(), run_job, |access| {
+                    if !prepares_first {
+                        prepare_turns(context, queues, jobs, prepared_count);
+                    }
+                    result = merge_turns(context, queues, jobs, budget, access);
+                });
+            }
+        });
+        context.state.service_states.has_write_applier = false;
+        // After an error, the jobs still hold the states of services, so they are not reused.
+        (self.needs_tree, self.jobs) = (result?, spare_jobs);
+        Ok(())
+    }
+}

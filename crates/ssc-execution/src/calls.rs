@@ -1,0 +1,13 @@
+//! Calls between services: their encoding, windows and delivery, and the invocations that wait for them.
+
+pub(crate) mod abort;
+pub(crate) mod call_deadlines;
+pub(crate) mod call_windows;
+pub(crate) mod induction;
+#[cfg(feature = "injection")]
+pub(crate) mod injection;
+pub(crate) mod invocation;
+pub(crate) mod invocation_table;
+pub(crate) mod queued_calls;
+pub(crate) mod stream_repair;
+pub(crate) mod wire;

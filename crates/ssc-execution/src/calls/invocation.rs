@@ -1,0 +1,215 @@
+//! An invocation that is suspended or still has open calls.
+//!
+//! Each handle has a slot in its invocation, so an open call needs no key of its own. The record outlives the
+//! invocation until its last response has arrived, because that response releases a credit.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use ssc_messaging::{Callee, CreditWait};
+use ssc_runtime::{Handle, WaitMode};
+use ssc_types::{Bytes, CallOutcome, Caller, Refusal, ServiceName, Timestamp};
+
+use crate::requests::measure_outcome;
+use crate::resources::cost::SLOT_OVERHEAD_BYTES;
+use crate::scheduler::task::Origin;
+use crate::scheduler::waits::TimerKey;
+
+/// The handle that names the blob of a continuation. The handles of slots start after it.
+pub const CONTINUATION_HANDLE: Handle = 0;
+const MAX_SHORT_REPLY_BYTES: usize = 22;
+
+/// What a handle stands for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SlotState {
+    /// An open call, which holds a credit.
+    Call {
+        callee: Callee,
+        bytes: u32,
+    },
+    Sleep(TimerKey),
+    CreditWait(CreditWait),
+    /// A successful wait for credit, which holds the credit until the next transaction of the invocation.
+    Reservation {
+        callee: Callee,
+        bytes: u32,
+    },
+    Outcome(CallOutcome),
+    /// An outcome in a blob.
+    StoredOutcome {
+        bytes: u64,
+    },
+    Refused(Refusal),
+    Ready,
+    /// Nothing. The next transaction removes the slot.
+    Released,
+    /// A reply that needs no allocation.
+    ShortReply(SmallVec<[u8; MAX_SHORT_REPLY_BYTES]>),
+}
+
+impl From<CallOutcome> for SlotState {
+    fn from(outcome: CallOutcome) -> Self {
+        match outcome {
+            CallOutcome::Replied(value) if value.len() <= MAX_SHORT_REPLY_BYTES => {
+                Self::ShortReply(SmallVec::from_slice(&value))
+            }
+            outcome => Self::Outcome(outcome),
+        }
+    }
+}
+
+impl SlotState {
+    pub fn is_ready(&self) -> bool {
+        !matches!(self, Self::Call { .. } | Self::Sleep(_) | Self::CreditWait(_))
+    }
+
+    /// Returns the size of the outcome in this slot, wherever it is stored.
+    pub fn get_outcome_bytes(&self) -> u64 {
+        match self {
+            Self::Outcome(outcome) => measure_outcome(outcome),
+            Self::StoredOutcome { bytes } => *bytes,
+            Self::ShortReply(value) => value.len() as u64,
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HandleSlot {
+    pub handle: Handle,
+    /// Whether the suspended invocation waits for this slot.
+    pub is_awaited: bool,
+    /// Whether the guest has taken the result, dropped the handle or ended.
+    pub is_dropped: bool,
+    pub state: SlotState,
+}
+
+/// The facts about an invocation that all its transactions share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Frame {
+    pub origin: Origin,
+    pub caller: Caller,
+    /// The module on which the invocation started.
+    pub module_id: u64,
+    pub depth: u32,
+    /// The number of its committed transactions.
+    pub await_count: u32,
+}
+
+/// When and where an invocation started, for diagnostic queries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    pub time: Timestamp,
+    pub method_index: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspension {
+    pub frame: Frame,
+    pub start: Start,
+    /// `None` if it is in a blob.
+    pub continuation: Option<Bytes>,
+    /// How many more awaited slots must become ready. At 0, a resume task is queued.
+    pub missing_count: u32,
+    /// What the invocation counts against `max_suspended_bytes`. It grows with each outcome that arrives.
+    pub bytes: u64,
+}
+
+/// The slots of an invocation, sorted by handle.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slots {
+    pub entries: Vec<HandleSlot>,
+    /// The number of entries that are not [`SlotState::Released`].
+    pub live_count: u32,
+    pub last_handle: Handle,
+}
+
+impl Slots {
+    pub fn push_slot(&mut self, state: SlotState, is_dropped: bool) -> Handle {
+        self.last_handle += 1;
+        self.live_count += 1;
+        self.entries.push(HandleSlot { handle: self.last_handle, is_awaited: false, is_dropped, state });
+        self.last_handle
+    }
+
+    pub fn find_slot(&mut self, handle: Handle) -> Option<&mut HandleSlot> {
+        let offset = handle.checked_sub(self.entries.first()?.handle)? as usize;
+        let index = match self.entries.get(offset) {
+            Some(slot) if slot.handle == handle => offset,
+            _ => self.entries.binary_search_by_key(&handle, |slot| slot.handle).ok()?,
+        };
+        Some(&mut self.entries[index])
+    }
+
+    /// Returns what these slots count against `max_suspended_bytes` together with `continuation`.
+    pub fn compute_suspended_bytes(&self, continuation: &[u8]) -> u64 {
+        self.compute_bytes_without_outcomes(continuation) + self.measure_untaken_outcomes()
+    }
+
+    /// Returns the part of [`Self::compute_suspended_bytes`] that no arriving outcome increases.
+    pub fn compute_bytes_without_outcomes(&self, continuation: &[u8]) -> u64 {
+        continuation.len() as u64 + (1 + u64::from(self.live_count)) * SLOT_OVERHEAD_BYTES
+    }
+
+    /// Returns the size of the outcomes that the guest has not taken or dropped.
+    pub fn measure_untaken_outcomes(&self) -> u64 {
+        self.entries.iter().filter(|slot| !slot.is_dropped).map(|slot| slot.state.get_outcome_bytes()).sum()
+    }
+
+    /// Marks `handles` as awaited and returns how many must become ready, or the first handle that is not open.
+    pub fn await_handles(&mut self, handles: &[Handle], mode: WaitMode) -> Result<u32, Handle> {
+        let (mut missing_count, mut has_ready_slot) = (0, false);
+        for &handle in handles {
+            let slot = self.find_slot(handle).filter(|slot| !slot.is_dropped).ok_or(handle)?;
+            if slot.state.is_ready() {
+                has_ready_slot = true;
+            } else if !std::mem::replace(&mut slot.is_awaited, true) {
+                missing_count += 1;
+            }
+        }
+        Ok(match mode {
+            WaitMode::All => missing_count,
+            WaitMode::Any => missing_count.min((!has_ready_slot).into()),
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invocation {
+    pub service: ServiceName,
+    /// `None` once the invocation has ended.
+    pub suspension: Option<Suspension>,
+    pub slots: Slots,
+}
+
+impl Invocation {
+    /// Sets the ready `state` of the slot `handle`, and returns whether that makes the invocation runnable.
+    pub fn complete_slot(&mut self, handle: Handle, state: SlotState) -> bool {
+        let Some(slot) = self.slots.find_slot(handle) else { return false };
+        let is_awaited = std::mem::take(&mut slot.is_awaited);
+        slot.state = if slot.is_dropped { SlotState::Released } else { state };
+        let outcome_bytes = slot.state.get_outcome_bytes();
+        self.slots.live_count -= u32::from(slot.is_dropped);
+        let Some(suspension) = &mut self.suspension else { return false };
+        suspension.bytes += outcome_bytes;
+        if !is_awaited || suspension.missing_count == 0 {
+            return false;
+        }
+        suspension.missing_count -= 1;
+        suspension.missing_count == 0
+    }
+
+    /// Returns what the invocation counts against `max_suspended_bytes`.
+    pub fn get_suspended_bytes(&self) -> u64 {
+        self.suspension.as_ref().map_or(0, |suspension| suspension.bytes)
+    }
+
+    /// Returns whether the invocation has ended and most slots are released. No quota covers those slots.
+    pub fn needs_compaction(&self) -> bool {
+        self.suspension.is_none() && self.slots.entries.len() > 4 * self.slots.live_count as usize
+    }
+
+    /// Returns whether nothing refers to the record any more.
+    pub fn is_finished(&self) -> bool {
+        self.suspension.is_none() && self.slots.live_count == 0
+    }
+}

@@ -1,0 +1,409 @@
+//! The storage of invocations, behind a bounded write-back cache.
+//!
+//! A transaction rewrites the *base* record of its invocation. The responses of a later block are appended as one
+//! *delta*, so that a joined fan-out costs work linear in its size. Large continuations and outcomes are *blobs* under
+//! their own keys, so that handling a response never reads them.
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use ssc_runtime::Handle;
+use ssc_store::StateTree;
+use ssc_types::{Height, ServiceName, StateError, StateRead, StateWrite, codec, prefetch_value};
+
+use crate::calls::invocation::{CONTINUATION_HANDLE, Invocation, SlotState};
+use crate::scheduler::task::InvocationKey;
+use crate::state::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};
+
+const MAX_INLINE_CONTINUATION_BYTES: usize = 4 << 10;
+const MAX_INLINE_OUTCOME_BYTES: usize = 128;
+/// The number of deltas at which the base is rewritten instead.
+const MAX_DELTA_COUNT: u64 = 64;
+const MAX_CACHE_BYTES: usize = 16 << 20;
+const MAX_PREFETCHED_SLOT_COUNT: usize = 16;
+const MAX_PREFETCHED_CONTINUATION_BYTES: usize = 1 << 10;
+
+pub fn build_blob_key(key: InvocationKey, handle: Handle) -> Key {
+    Table::Blob.build_key(&[key.invocation_id, handle.into()])
+}
+
+fn build_base_key(key: InvocationKey) -> Key {
+    Table::Invocation.build_key(&[key.service_id, key.invocation_id])
+}
+
+/// Decodes the `base` record of an invocation and applies its deltas, without the cache.
+pub fn read_invocation(state: &impl StateRead, key: InvocationKey, base: &[u8]) -> Result<Invocation, StateError> {
+    Ok(InvocationEntry::read(state, key, base)?.invocation)
+}
+
+/// An invocation and the state of its records.
+#[derive(Debug)]
+pub struct InvocationEntry {
+    pub invocation: Invocation,
+    deltas: std::ops::Range<u64>,
+    is_stored: bool,
+    is_base_changed: bool,
+    changed_handles: SmallVec<[Handle; 4]>,
+    /// Its part of [`InvocationTable::cache_bytes`].
+    cache_bytes: usize,
+}
+
+impl InvocationEntry {
+    pub fn new(invocation: Invocation) -> Box<Self> {
+        let changed_handles = SmallVec::new();
+        Box::new(Self {
+            invocation,
+            deltas: 0..0,
+            is_stored: false,
+            is_base_changed: false,
+            changed_handles,
+            cache_bytes: 0,
+        })
+    }
+
+    fn read(state: &impl StateRead, key: InvocationKey, base: &[u8]) -> Result<Box<Self>, StateError> {
+        let (first_delta, invocation) = decode_record(&build_base_key(key), base)?;
+        let mut entry = Self::new(invocation);
+        entry.is_stored = true;
+        entry.deltas = first_delta..first_delta;
+        while let Some(delta) = read_record::<Vec<(Handle, SlotState)>>(
+            state,
+            &Table::Delta.build_key(&[key.invocation_id, entry.deltas.end]),
+        )? {
+            for (handle, slot_state) in delta {
+                entry.invocation.complete_slot(handle, slot_state);
+            }
+            entry.deltas.end += 1;
+        }
+        Ok(entry)
+    }
+
+    fn is_changed(&self) -> bool {
+        self.is_base_changed || !self.changed_handles.is_empty()
+    }
+
+    /// Returns an upper bound for the memory of the entry once its blobs are stored.
+    fn estimate_bytes(&self) -> usize {
+        let continuation = self.invocation.suspension.as_ref().and_then(|suspension| suspension.continuation.as_ref());
+        size_of::<Self>()
+            + continuation.map_or(0, |continuation| continuation.len())
+            + self.invocation.slots.entries.capacity() * (64 + MAX_INLINE_OUTCOME_BYTES)
+    }
+
+    fn delete_deltas(&mut self, state: &mut impl StateWrite, key: InvocationKey) {
+        for index in &mut self.deltas {
+            state.delete(&Table::Delta.build_key(&[key.invocation_id, index]));
+        }
+    }
+
+    fn write(&mut self, state: &mut impl StateWrite, key: InvocationKey) {
+        let mut delta = SmallVec::<[_; 4]>::new();
+        let needs_compaction = self.invocation.needs_compaction();
+        if needs_compaction {
+            self.invocation.slots.entries.retain(|slot| slot.state != SlotState::Released);
+            self.invocation.slots.entries.shrink_to_fit();
+        }
+        let writes_base =
+            self.is_base_changed || needs_compaction || self.deltas.end - self.deltas.start >= MAX_DELTA_COUNT;
+        for handle in std::mem::take(&mut self.changed_handles) {
+            let Some(slot) = self.invocation.slots.find_slot(handle) else { continue };
+            if let SlotState::Outcome(outcome) = &slot.state
+                && codec::compute_encoded_size(outcome) > MAX_INLINE_OUTCOME_BYTES
+            {
+                state.put_new(&build_blob_key(key, handle), codec::encode(outcome));
+                slot.state = SlotState::StoredOutcome { bytes: slot.state.get_outcome_bytes() };
+            }
+            if !writes_base {
+                delta.push((handle, slot.state.clone()));
+            }
+        }
+        if writes_base {
+            self.write_base(state, key);
+        } else {
+            state.put_record(&Table::Delta.build_key(&[key.invocation_id, self.deltas.end]), &delta, true);
+            self.deltas.end += 1;
+        }
+    }
+
+    fn write_base(&mut self, state: &mut impl StateWrite, key: InvocationKey) {
+        if let Some(suspension) = &mut self.invocation.suspension
+            && let Some(continuation) =
+                suspension.continuation.take_if(|bytes| bytes.len() > MAX_INLINE_CONTINUATION_BYTES)
+        {
+            state.put_new(&build_blob_key(key, CONTINUATION_HANDLE), continuation);
+        }
+        self.delete_deltas(state, key);
+        state.put_record(&build_base_key(key), &(self.deltas.end, &self.invocation), !self.is_stored);
+        self.is_stored = true;
+        self.is_base_changed = false;
+    }
+}
+
+/// The size of the suspended invocations. It is not stored: [`InvocationTable::load`] rebuilds it.
+#[derive(Debug, Default)]
+struct SuspendedBytes {
+    invocation_count: u64,
+    total: u64,
+    by_service: HashMap<u64, u64>,
+    /// The number of invocations by service ID and module ID.
+    counts_by_module: HashMap<(u64, u64), u64>,
+}
+
+impl SuspendedBytes {
+    fn add_invocation(&mut self, service_id: u64, invocation: &Invocation) {
+        if let Some(suspension) = &invocation.suspension {
+            self.invocation_count += 1;
+            *self.counts_by_module.entry((service_id, suspension.frame.module_id)).or_default() += 1;
+        }
+        self.add_bytes(service_id, invocation.get_suspended_bytes());
+    }
+
+    fn add_bytes(&mut self, service_id: u64, bytes: u64) {
+        if bytes > 0 {
+            self.total += bytes;
+            *self.by_service.entry(service_id).or_default() += bytes;
+        }
+    }
+
+    fn remove_invocation(&mut self, service_id: u64, module_id: u64, bytes: u64) {
+        self.invocation_count -= 1;
+        let count = self.counts_by_module.get_mut(&(service_id, module_id)).expect("the invocation is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.counts_by_module.remove(&(service_id, module_id));
+        }
+        let service_bytes = self.by_service.get_mut(&service_id).expect("the service has a suspended invocation");
+        *service_bytes -= bytes;
+        self.total -= bytes;
+        if *service_bytes == 0 {
+            self.by_service.remove(&service_id);
+        }
+    }
+}
+
+/// The invocations of a group.
+#[derive(Debug, Default)]
+pub struct InvocationTable {
+    suspended_bytes: SuspendedBytes,
+    cache: HashMap<InvocationKey, Box<InvocationEntry>>,
+    cache_bytes: usize,
+    changed_keys: Vec<InvocationKey>,
+    /// The `changed_keys` of each uncommitted block.
+    uncommitted_keys: Vec<(Height, Vec<InvocationKey>)>,
+}
+
+impl InvocationTable {
+    /// Opens the table, and visits every stored invocation.
+    pub fn load(state: &impl StateRead, mut visit: impl FnMut(InvocationKey, &Invocation)) -> Result<Self, StateError> {
+        let mut table = Self::default();
+        scan_records(state, &Table::Invocation.build_key(&[]), &Table::Invocation.get_end_key(), |key, base| {
+            let key = InvocationKey { service_id: read_key_number(key, 0), invocation_id: read_key_number(key, 1) };
+            let invocation = InvocationEntry::read(state, key, base)?.invocation;
+            table.suspended_bytes.add_invocation(key.service_id, &invocation);
+            visit(key, &invocation);
+            Ok(true)
+        })?;
+        Ok(table)
+    }
+
+    /// Returns the number and the size of all suspended invocations.
+    pub fn measure_suspended(&self) -> (u64, u64) {
+        (self.suspended_bytes.invocation_count, self.suspended_bytes.total)
+    }
+
+    /// Returns the size of all suspended invocations.
+    pub fn get_total_suspended_bytes(&self) -> u64 {
+        self.suspended_bytes.total
+    }
+
+    /// Returns the size of the suspended invocations of the service `service_id`.
+    pub fn get_suspended_bytes(&self, service_id: u64) -> u64 {
+        self.suspended_bytes.by_service.get(&service_id).copied().unwrap_or(0)
+    }
+
+    /// Returns the highest [`Self::get_suspended_bytes`] of all services.
+    pub fn find_max_suspended_bytes(&self) -> u64 {
+        self.suspended_bytes.by_service.values().copied().max().unwrap_or(0)
+    }
+
+    /// Returns whether an invocation of the service `service_id` is suspended on `module_id`.
+    pub fn has_suspended_module(&self, service_id: u64, module_id: u64) -> bool {
+        self.suspended_bytes.counts_by_module.contains_key(&(service_id, module_id))
+    }
+
+    /// Iterates over the modules on which invocations of the service `service_id` are suspended, in a local order.
+    pub fn iter_suspended_modules(&self, service_id: u64) -> impl Iterator<Item = u64> {
+        self.suspended_bytes.counts_by_module.keys().filter(move |key| key.0 == service_id).map(|key| key.1)
+    }
+
+    /// Loads the invocations `keys` into the CPU cache, so that their misses overlap. With a handle, it loads only that slot,
+    /// and otherwise all slots and the continuation.
+    pub fn prefetch_invocations(&self, keys: impl Iterator<Item = (InvocationKey, Option<Handle>)>) {
+        let entries: SmallVec<[_; 16]> =
+            keys.filter_map(|(key, handle)| Some((&**self.cache.get(&key)?, handle))).collect();
+        entries.iter().for_each(|(entry, _)| prefetch_value(*entry));
+        for (InvocationEntry { invocation: Invocation { slots, suspension, .. }, .. }, handle) in entries {
+            if let Some(handle) = handle {
+                let offset = slots.last_handle.wrapping_sub(handle) as usize;
+                slots.entries.iter().nth_back(offset).into_iter().for_each(prefetch_value);
+            } else if let Some(continuation) =
+                suspension.as_ref().and_then(|suspension| suspension.continuation.as_ref())
+            {
+                prefetch_value(&slots.entries[..slots.entries.len().min(MAX_PREFETCHED_SLOT_COUNT)]);
+                prefetch_value(&continuation[..continuation.len().min(MAX_PREFETCHED_CONTINUATION_BYTES)]);
+            }
+        }
+    }
+
+    /// Returns the name under which the service `service_id` has run its invocations, if it has any. It may be deleted.
+    pub fn find_service_name(
+        &self,
+        state: &impl StateRead,
+        service_id: u64,
+    ) -> Result<Option<ServiceName>, StateError> {
+        let [start, end] = [service_id, service_id + 1].map(|id| Table::Invocation.build_key(&[id]));
+        let mut name = None;
+        scan_records(state, &start, &end, |key, base| {
+            name = Some(decode_record::<(u64, Invocation)>(key, base)?.1.service);
+            Ok(false)
+        })?;
+        // The invocations of the current block are not stored yet.
+        let keys = self.changed_keys.iter().filter(|key| key.service_id == service_id);
+        Ok(name.or_else(|| {
+            keys.filter_map(|key| self.cache.get(key)).map(|entry| entry.invocation.service.clone()).next()
+        }))
+    }
+
+    /// Returns an invocation for inspection. Changes must go through the other methods.
+    pub fn find_invocation(
+        &mut self,
+        state: &impl StateRead,
+        key: InvocationKey,
+    ) -> Result<Option<&mut Invocation>, StateError> {
+        use std::collections::hash_map::Entry;
+        let entry = match self.cache.entry(key) {
+            Entry::Occupied(occupied) => occupied.into_mut(),
+            Entry::Vacant(vacant) => {
+                let Some(base) = state.get(&build_base_key(key))? else { return Ok(None) };
+                let mut entry = InvocationEntry::read(state, key, &base)?;
+                entry.cache_bytes = entry.estimate_bytes();
+                self.cache_bytes += entry.cache_bytes;
+                vacant.insert(entry)
+            }
+        };
+        Ok(Some(&mut entry.invocation))
+    }
+
+    /// Completes a slot of an invocation that [`Self::find_invocation`] has returned in this block. Returns the
+    /// invocation if it has become runnable.
+    pub fn complete_slot(
+        &mut self,
+        state: &mut impl StateWrite,
+        key: InvocationKey,
+        handle: Handle,
+        slot_state: SlotState,
+    ) -> Option<ServiceName> {
+        let entry = self.cache.get_mut(&key).expect("the invocation was found in this block");
+        let previous_bytes = entry.invocation.get_suspended_bytes();
+        let is_runnable = entry.invocation.complete_slot(handle, slot_state);
+        self.suspended_bytes.add_bytes(key.service_id, entry.invocation.get_suspended_bytes() - previous_bytes);
+        if entry.invocation.is_finished() {
+            let entry = self.cache.remove(&key).expect("the invocation is cached");
+            self.put_entry(state, key, entry);
+            return None;
+        }
+        if !entry.is_changed() {
+            self.changed_keys.push(key);
+        }
+        entry.changed_handles.push(handle);
+        is_runnable.then(|| entry.invocation.service.clone())
+    }
+
+    /// Removes a suspended invocation for the duration of a transaction. [`Self::put_entry`] must follow.
+    pub fn take_suspended(
+        &mut self,
+        state: &impl StateRead,
+        key: InvocationKey,
+    ) -> Result<Option<Box<InvocationEntry>>, StateError> {
+        let Some(Invocation { suspension: Some(suspension), .. }) = self.find_invocation(state, key)? else {
+            return Ok(None);
+        };
+        let (module_id, bytes) = (suspension.frame.module_id, suspension.bytes);
+        self.suspended_bytes.remove_invocation(key.service_id, module_id, bytes);
+        Ok(self.cache.remove(&key))
+    }
+
+    /// Deletes the base record and the deltas of an invocation, whatever its slots hold.
+    pub fn remove_invocation(&mut self, state: &mut impl StateWrite, key: InvocationKey) -> Result<(), StateError> {
+        if let Some(mut entry) = self.take_suspended(state, key)?.or_else(|| self.cache.remove(&key)) {
+            (entry.invocation.suspension, entry.invocation.slots) = Default::default();
+            self.put_entry(state, key, entry);
+        }
+        Ok(())
+    }
+
+    /// Inserts a new or changed invocation, or deletes its records if it is finished.
+    pub fn put_entry(&mut self, state: &mut impl StateWrite, key: InvocationKey, mut entry: Box<InvocationEntry>) {
+        if !entry.is_changed() {
+            self.changed_keys.push(key);
+        }
+        if entry.invocation.is_finished() {
+            self.cache_bytes -= entry.cache_bytes;
+            if entry.is_stored {
+                entry.delete_deltas(state, key);
+                state.delete(&build_base_key(key));
+            }
+            return;
+        }
+        entry.is_base_changed = true;
+        self.suspended_bytes.add_invocation(key.service_id, &entry.invocation);
+        self.cache.insert(key, entry);
+    }
+
+    /// Returns the distinct invocations that the blocks after `height` changed.
+    pub fn take_keys_changed_after(&mut self, height: Height) -> Vec<InvocationKey> {
+        let blocks = self.uncommitted_keys.extract_if(.., |(block_height, _)| *block_height > height);
+        let mut keys = Vec::from_iter(blocks.flat_map(|(_, keys)| keys));
+        keys.sort_unstable_by_key(|key| (key.service_id, key.invocation_id));
+        keys.dedup();
+        keys
+    }
+
+    /// Removes an invocation from the cache and the totals, but not from `state`.
+    pub fn unload_invocation(
+        &mut self,
+        state: &impl StateRead,
+        key: InvocationKey,
+    ) -> Result<Option<Invocation>, StateError> {
+        let entry = self.take_suspended(state, key)?.or_else(|| self.cache.remove(&key));
+        Ok(entry.inspect(|entry| self.cache_bytes -= entry.cache_bytes).map(|entry| entry.invocation))
+    }
+
+    /// Reverses [`Self::unload_invocation`], with the record that `state` has now.
+    pub fn reload_invocation(
+        &mut self,
+        state: &impl StateRead,
+        key: InvocationKey,
+    ) -> Result<Option<Invocation>, StateError> {
+        let invocation = state.get(&build_base_key(key))?.map(|base| read_invocation(state, key, &base)).transpose()?;
+        Ok(invocation.inspect(|invocation| self.suspended_bytes.add_invocation(key.service_id, invocation)))
+    }
+
+    pub fn commit_block(&mut self, height: Height) {
+        self.uncommitted_keys.retain(|(block_height, _)| *block_height > height);
+    }
+
+    pub fn finish_block(&mut self, state: &mut StateTree) {
+        for &key in &self.changed_keys {
+            let Some(entry) = self.cache.get_mut(&key).filter(|entry| entry.is_changed()) else { continue };
+            entry.write(state, key);
+            self.cache_bytes -= entry.cache_bytes;
+            entry.cache_bytes = entry.estimate_bytes();
+            self.cache_bytes += entry.cache_bytes;
+        }
+        self.uncommitted_keys.push((state.get_height(), self.changed_keys.split_off(0)));
+        if self.cache_bytes > MAX_CACHE_BYTES {
+            self.cache.clear();
+            self.cache_bytes = 0;
+        }
+    }
+}

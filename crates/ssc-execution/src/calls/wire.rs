@@ -1,0 +1,316 @@
+//! The encoding of calls and responses in stream messages.
+//!
+//! A stream message is a sequence of [`Item`]s: all calls, or all responses, of one block to one group, up to
+//! [`MESSAGE_BYTES`]. An item inherits from the items before it in the same message, so a fan-out carries its caller
+//! and its payload once, and each callee name only as far as it differs from the previous name.
+
+use serde::{Deserialize, Serialize};
+use ssc_messaging::{MAX_MESSAGE_BYTES, Streams};
+use ssc_runtime::Handle;
+use ssc_types::{
+    Bytes, CallOutcome, Digest, GroupId, MAX_PAYLOAD_BYTES, MAX_SERVICE_NAME_BYTES, MethodName, ServiceName, Timestamp,
+    codec,
+};
+
+use crate::requests::measure_outcome;
+use crate::scheduler::task::{CallOrigin, CallPayload, InvocationKey, QueuedCall};
+
+/// The size at which a message is closed. Repeated payloads count, which bounds the expansion at the receiver.
+const MESSAGE_BYTES: usize = 16 << 10;
+
+const _: () = assert!(MAX_PAYLOAD_BYTES + 1024 <= MAX_MESSAGE_BYTES && 3 * MESSAGE_BYTES <= MAX_MESSAGE_BYTES);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Item<'a> {
+    /// The sender of the following calls.
+    Caller {
+        invocation: InvocationKey,
+        name: NameDelta<'a>,
+        depth: u32,
+        is_one_way: bool,
+    },
+    /// The payload of the following calls.
+    Payload {
+        method: MethodName,
+        #[serde(serialize_with = "serialize_bytes")]
+        argument: &'a [u8],
+        start_deadline: Option<Timestamp>,
+    },
+    Call {
+        handle: Handle,
+        callee: NameDelta<'a>,
+    },
+    /// The receiver of the following responses.
+    Receiver(InvocationKey),
+    Response {
+        handle: Handle,
+        outcome: CallOutcome,
+    },
+    /// Starts each message of calls. A group that repeats a lost call after a rollback thereby forks its stream.
+    Block(BlockTag),
+}
+
+/// The first bytes of [`Item::Receiver`], [`Item::Response`], [`Item::Block`] and [`CallOutcome::Replied`].
+const RECEIVER_TAG: u8 = 3;
+const RESPONSE_TAG: u8 = 4;
+const BLOCK_TAG: u8 = 5;
+const REPLIED_TAG: u8 = 0;
+
+/// The prefix of the digest of a block.
+type BlockTag = [u8; 4];
+
+fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+/// A name, relative to the previous name in the message.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NameDelta<'a> {
+    shared_bytes: u8,
+    suffix: &'a str,
+}
+
+impl<'a> NameDelta<'a> {
+    fn encode(name: &'a ServiceName, previous: &mut String) -> Self {
+        let name = name.as_str();
+        let shared_bytes = name.bytes().zip(previous.bytes()).take_while(|(left, right)| left == right).count();
+        let suffix = &name[shared_bytes..];
+        previous.truncate(shared_bytes);
+        previous.push_str(suffix);
+        Self { shared_bytes: shared_bytes as u8, suffix }
+    }
+
+    fn decode(&self, previous: &mut String) -> Option<ServiceName> {
+        previous.truncate(self.shared_bytes.into());
+        previous.push_str(self.suffix);
+        previous.parse().ok()
+    }
+}
+
+/// An open message.
+#[derive(Debug, Default)]
+struct MessageBuffer {
+    bytes: Vec<u8>,
+    repeated_bytes: usize,
+    invocation: Option<InvocationKey>,
+    payload: Option<CallPayload>,
+    name: String,
+}
+
+impl MessageBuffer {
+    fn push_item(&mut self, item: &Item) {
+        codec::encode_into(item, &mut self.bytes);
+    }
+
+    fn is_full(&self) -> bool {
+        self.bytes.len() + self.repeated_bytes >= MESSAGE_BYTES
+    }
+
+    fn close_message(&mut self, streams: &mut Streams, destination: GroupId, is_response: bool) {
+        if !self.bytes.is_empty() {
+            streams.push_message(destination, &self.bytes, is_response);
+            self.bytes.clear();
+            self.bytes.shrink_to(2 * MESSAGE_BYTES);
+            self.name.clear();
+            (self.repeated_bytes, self.invocation, self.payload) = (0, None, None);
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+struct Destination {
+    calls: MessageBuffer,
+    responses: MessageBuffer,
+    is_used: bool,
+}
+
+/// The open messages of the current block.
+#[derive(Debug)]
+pub struct Outbox {
+    destinations: Vec<Destination>,
+    /// The destinations of the current block.
+    used_groups: Vec<GroupId>,
+    block_tag: BlockTag,
+}
+
+impl Outbox {
+    pub fn new(group_count: usize) -> Self {
+        Self {
+            destinations: (0..group_count).map(|_| Destination::default()).collect(),
+            used_groups: Vec::new(),
+            block_tag: BlockTag::default(),
+        }
+    }
+
+    pub fn set_group_count(&mut self, group_count: usize) {
+        self.destinations.resize_with(group_count, Destination::default);
+    }
+
+    pub fn begin_block(&mut self, block_digest: &Digest) {
+        self.block_tag = *block_digest.0.first_chunk().expect("a digest is longer than a BlockTag");
+    }
+
+    fn mark_used(&mut self, group: GroupId) {
+        if !std::mem::replace(&mut self.destinations[group.to_index()].is_used, true) {
+            self.used_groups.push(group);
+        }
+    }
+
+    pub fn push_call(&mut self, streams: &mut Streams, destination: GroupId, callee: &ServiceName, call: QueuedCall) {
+        self.mark_used(destination);
+        let buffer = &mut self.destinations[destination.to_index()].calls;
+        if call.payload.argument.len() >= MESSAGE_BYTES {
+            buffer.close_message(streams, destination, false);
+        }
+        if buffer.bytes.is_empty() {
+            buffer.push_item(&Item::Block(self.block_tag));
+        }
+        let CallOrigin { invocation, handle, is_one_way, .. } = call.origin;
+        if buffer.invocation.replace(invocation) != Some(invocation) {
+            let name = NameDelta::encode(&call.caller, &mut buffer.name);
+            buffer.push_item(&Item::Caller { invocation, name, depth: call.depth, is_one_way });
+        }
+        if buffer.payload.as_ref() == Some(&call.payload) {
+            buffer.repeated_bytes += call.payload.argument.len();
+        } else {
+            let CallPayload { method, argument, start_deadline } = &call.payload;
+            buffer.push_item(&Item::Payload { method: method.clone(), argument, start_deadline: *start_deadline });
+            buffer.payload = Some(call.payload);
+        }
+        let callee = NameDelta::encode(callee, &mut buffer.name);
+        buffer.push_item(&Item::Call { handle, callee });
+        if buffer.is_full() {
+            buffer.close_message(streams, destination, false);
+        }
+    }
+
+    pub fn push_response(&mut self, streams: &mut Streams, origin: CallOrigin, outcome: CallOutcome) {
+        self.mark_used(origin.group);
+        let buffer = &mut self.destinations[origin.group.to_index()].responses;
+        if measure_outcome(&outcome) >= MESSAGE_BYTES as u64 {
+            buffer.close_message(streams, origin.group, true);
+        }
+        if buffer.invocation.replace(origin.invocation) != Some(origin.invocation) {
+            buffer.push_item(&Item::Receiver(origin.invocation));
+        }
+        buffer.push_item(&Item::Response { handle: origin.handle, outcome });
+        if buffer.is_full() {
+            buffer.close_message(streams, origin.group, true);
+        }
+    }
+
+    /// Appends the open messages to `group` to its stream.
+    pub fn close_messages(&mut self, streams: &mut Streams, group: GroupId) {
+        let destination = &mut self.destinations[group.to_index()];
+        destination.responses.close_message(streams, group, true);
+        destination.calls.close_message(streams, group, false);
+    }
+
+    pub fn finish_block(&mut self, streams: &mut Streams) {
+        self.used_groups.sort_unstable();
+        for group in std::mem::take(&mut self.used_groups) {
+            self.destinations[group.to_index()].is_used = false;
+            self.close_messages(streams, group);
+        }
+    }
+}
+
+pub fn is_call_message(message: &[u8]) -> bool {
+    message.first() == Some(&BLOCK_TAG)
+}
+
+/// Iterates over the calls that the leading replies of `message` answer, without an allocation.
+pub fn iter_receivers(mut message: &[u8]) -> impl Iterator<Item = (InvocationKey, Handle)> {
+    let mut invocation = InvocationKey::default();
+    std::iter::from_fn(move || {
+        if let [RECEIVER_TAG, remainder @ ..] = message {
+            (invocation, message) = postcard::take_from_bytes(remainder).ok()?;
+        }
+        let ((RESPONSE_TAG, handle, REPLIED_TAG, _), remainder) =
+            postcard::take_from_bytes::<(u8, Handle, u8, &[u8])>(message).ok()?
+        else {
+            return None;
+        };
+        message = remainder;
+        Some((invocation, handle))
+    })
+}
+
+/// A decoded call or response.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Incoming {
+    Call { callee: ServiceName, call: QueuedCall },
+    Response { invocation: InvocationKey, handle: Handle, outcome: CallOutcome },
+}
+
+/// Iterates over the calls and responses of one message, up to its end or its first malformed item.
+pub struct MessageReader<'a> {
+    source: GroupId,
+    message: &'a Bytes,
+    remainder: &'a [u8],
+    name: String,
+    invocation: InvocationKey,
+    caller: Option<(ServiceName, u32, bool)>,
+    payload: Option<CallPayload>,
+}
+
+impl<'a> MessageReader<'a> {
+    pub fn new(source: GroupId, message: &'a Bytes) -> Self {
+        let (name, invocation) = (String::with_capacity(MAX_SERVICE_NAME_BYTES), InvocationKey::default());
+        Self { source, message, remainder: message, name, invocation, caller: None, payload: None }
+    }
+}
+
+impl Iterator for MessageReader<'_> {
+    type Item = Incoming;
+
+    fn next(&mut self) -> Option<Incoming> {
+        loop {
+            let (item, remainder) = postcard::take_from_bytes(std::mem::take(&mut self.remainder)).ok()?;
+            self.remainder = remainder;
+            match item {
+                Item::Caller { invocation, name, depth, is_one_way } => {
+                    self.invocation = invocation;
+                    self.caller = Some((name.decode(&mut self.name)?, depth, is_one_way));
+                }
+                Item::Payload { method, argument, start_deadline } => {
+                    self.payload =
+                        Some(CallPayload { method, argument: self.message.slice_ref(argument), start_deadline });
+                }
+                Item::Call { handle, callee } => {
+                    let (caller, depth, is_one_way) = self.caller.clone()?;
+                    let origin = CallOrigin {
+                        group: self.source,
+                        invocation: self.invocation,
+                        handle,
+                        is_one_way,
+                        generation: 0,
+                    };
+                    let call = QueuedCall { origin, caller, depth, payload: self.payload.clone()? };
+                    return Some(Incoming::Call { callee: callee.decode(&mut self.name)?, call });
+                }
+                Item::Block(_) => {}
+                Item::Receiver(invocation) => self.invocation = invocation,
+                Item::Response { handle, outcome } => {
+                    return Some(Incoming::Response { invocation: self.invocation, handle, outcome });
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn receivers_are_read_from_the_encoding_of_items() {
+        let (mut buffer, key) = (MessageBuffer::default(), InvocationKey { service_id: 300, invocation_id: 7 });
+        buffer.push_item(&Item::Receiver(key));
+        for handle in [1, 200] {
+            buffer.push_item(&Item::Response { handle, outcome: CallOutcome::Replied("reply".into()) });
+        }
+        assert_eq!(Vec::from_iter(iter_receivers(&buffer.bytes)), [(key, 1), (key, 200)]);
+        assert!(!is_call_message(&buffer.bytes) && is_call_message(&codec::encode(&Item::Block([0; 4]))));
+    }
+}

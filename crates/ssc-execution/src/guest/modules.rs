@@ -1,0 +1,335 @@
+//! The bounded cache of compiled modules, and the replicated model of it by which loads are charged.
+//!
+//! The cache survives rollbacks, and affects neither results nor fuel. [`ResidentModules`] has the same capacity and
+//! the same eviction order. So a replica loads a module without a charge only after a restart or a rollback. Its estimates
+//! exceed the size of most modules, and the difference holds the code of evicted ones, whose next load compiles nothing.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use ssc_runtime::{Module, Runtime};
+use ssc_types::{Bytes, Digest, StateRead};
+
+use crate::ExecutionError;
+use crate::block::context::BlockContext;
+use crate::guest::preload::{PreloadJob, Preloads};
+use crate::state::keys::{Table, decode_record, read_required};
+
+/// The total [`ssc_runtime::LoadCost::memory_bytes`] of the loaded modules. It is part of the protocol.
+const MAX_RESIDENT_BYTES: u64 = 512 << 20;
+
+/// The same total for the instances of all workers. No worker runs a module beyond it.
+const MAX_FORK_BYTES: u64 = 512 << 20;
+/// A module loses those instances once other modules have been used this many times since its last use.
+const MAX_FORK_IDLE_USE_COUNT: u64 = 1 << 20;
+/// The least size with which an evicted module counts. It bounds the number of their memory mappings.
+const MIN_EVICTED_BYTES: u64 = 1 << 20;
+
+/// The ID and the memory bytes of each module that runs without a charge for its load, least recently used first.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ResidentModules(Vec<(u64, u64)>);
+
+impl ResidentModules {
+    /// Makes module `id` the most recently used one, or returns `false` if it is not resident.
+    pub fn mark_used(&mut self, id: u64) -> bool {
+        self.0.iter().rposition(|entry| entry.0 == id).map(|index| self.0[index..].rotate_left(1)).is_some()
+    }
+
+    pub fn is_resident(&self, id: u64) -> bool {
+        self.0.iter().rev().any(|entry| entry.0 == id)
+    }
+
+    fn insert_module(&mut self, id: u64, memory_bytes: u64) {
+        self.0.push((id, memory_bytes));
+        while self.0.iter().map(|entry| entry.1).sum::<u64>() > MAX_RESIDENT_BYTES {
+            self.0.remove(0);
+        }
+    }
+}
+
+/// Sorts `items` stably by their `keys`, each of which is a module ID and an index. Modules are ordered by their first
+/// item, so none is favoured.
+pub fn sort_by_module<T>(items: &mut [T], keys: impl IntoIterator<Item = (Option<u64>, usize)>) {
+    let mut module_ids = Vec::new();
+    let mut order = Vec::from_iter(keys.into_iter().enumerate().map(|(position, (module_id, index))| {
+        let rank = module_ids.iter().position(|id| *id == module_id).unwrap_or_else(|| {
+            module_ids.push(module_id);
+            module_ids.len() - 1
+        });
+        (rank, index, position)
+    }));
+    order.sort_unstable();
+    for start in 0..items.len() {
+        // Each cycle of the permutation is applied once, and leaves its positions fixed.
+        let mut position = start;
+        loop {
+            let source = std::mem::replace(&mut order[position].2, position);
+            if source == start {
+                break;
+            }
+            items.swap(position, source);
+            position = source;
+        }
+    }
+}
+
+impl BlockContext<'_> {
+    /// Makes module `id` resident, and returns the fuel of its load, or 0 if it was resident.
+    pub fn make_module_resident(&mut self, id: u64) -> Result<u64, ExecutionError> {
+        let resident_modules = &mut self.state.counters.resident_modules;
+        if resident_modules.mark_used(id) {
+            return Ok(0);
+        }
+        let cost = self.modules.load_module(self.tree, id)?.1.get_load_cost();
+        resident_modules.insert_module(id, cost.memory_bytes);
+        Ok(cost.fuel)
+    }
+}
+
+/// The load of an uploaded module, or the optimizing compilation of a frequently used one. It may run on any thread,
+/// at any time or never.
+pub struct CompileJob(Compilation);
+
+enum Compilation {
+    Preload(PreloadJob),
+    Optimize(Digest, ssc_runtime::CompileJob),
+}
+
+/// The result of a [`CompileJob`]. That of a preload is empty.
+pub struct CompileResult(Option<(Digest, ssc_runtime::CompileResult)>);
+
+impl CompileJob {
+    /// Returns whether a deployment may wait for this job, which must then not run in idle time.
+    pub fn is_preload(&self) -> bool {
+        matches!(self.0, Compilation::Preload(_))
+    }
+
+    /// Compiles the module.
+    pub fn run(self) -> CompileResult {
+        match self.0 {
+            Compilation::Preload(job) => {
+                job.run();
+                CompileResult(None)
+            }
+            Compilation::Optimize(digest, job) => CompileResult(Some((digest, job.run()))),
+        }
+    }
+}
+
+struct CachedModule {
+    /// `None` after a rollback, which can give the ID to another module.
+    id: Option<u64>,
+    digest: Digest,
+    last_use: u64,
+    module: Box<Module>,
+    /// The module for each worker, or none.
+    #[expect(clippy::vec_box, reason = "each wave moves them to the workers and back")]
+    forks: Vec<Box<Module>>,
+}
+
+/// The loaded modules, with the instances of one worker.
+pub struct WorkerModules {
+    runtime: Runtime,
+    modules: Vec<(u64, Box<Module>)>,
+}
+
+impl WorkerModules {
+    pub fn find_module(&mut self, id: u64) -> Option<(&Runtime, &mut Module)> {
+        self.modules.iter_mut().find(|entry| entry.0 == id).map(|(_, module)| (&self.runtime, &mut **module))
+    }
+}
+
+/// The runtime and its loaded modules.
+pub struct ModuleCache {
+    runtime: Runtime,
+    modules: Vec<CachedModule>,
+    /// Modules without an instance, most recently evicted first.
+    evicted_modules: VecDeque<(Digest, Box<Module>)>,
+    use_count: u64,
+    /// A compilation cannot be cancelled, so no other one queues behind it.
+    is_compiling: bool,
+    preloads: Preloads,
+}
+
+impl ModuleCache {
+    /// Creates an empty cache.
+    pub fn new() -> Result<Self, ExecutionError> {
+        Ok(Self {
+            runtime: Runtime::new()?,
+            modules: Vec::new(),
+            evicted_modules: VecDeque::new(),
+            use_count: 0,
+            is_compiling: false,
+            preloads: Preloads::default(),
+        })
+    }
+
+    pub(crate) fn load_module(
+        &mut self,
+        state: &impl StateRead,
+        id: u64,
+    ) -> Result<(&Runtime, &mut Module), ExecutionError> {
+        let index = match self.modules.iter().position(|cached| cached.id == Some(id)) {
+            Some(index) => index,
+            None => self.read_module(state, id)?,
+        };
+        let cached = &mut self.modules[index];
+        self.use_count += 1;
+        cached.last_use = self.use_count;
+        Ok((&self.runtime, &mut cached.module))
+    }
+
+    /// Takes the modules for each of `worker_count` workers, until [`Self::return_forks`].
+    pub(crate) fn take_forks(&mut self, worker_count: usize) -> Vec<WorkerModules> {
+        let mut workers = Vec::from_iter(
+            (0..worker_count).map(|_| WorkerModules { runtime: self.runtime.clone(), modules: Vec::new() }),
+        );
+        let mut free_bytes = MAX_FORK_BYTES;
+        for CachedModule { id, last_use, module, forks, .. } in &mut self.modules {
+            let bytes = module.get_load_cost().memory_bytes * worker_count as u64;
+            if bytes > free_bytes || self.use_count - *last_use > MAX_FORK_IDLE_USE_COUNT {
+                forks.clear();
+                continue;
+            }
+            free_bytes -= bytes;
+            if let Some(id) = *id {
+                forks.resize_with(worker_count, || Box::new(module.fork_module()));
+                workers.iter_mut().zip(forks.drain(..)).for_each(|(worker, fork)| worker.modules.push((id, fork)));
+            }
+        }
+        workers
+    }
+
+    /// Returns the modules of each worker, in the order of [`Self::take_forks`] and in the same block.
+    pub(crate) fn return_forks(&mut self, workers: Vec<WorkerModules>) {
+        for (id, fork) in workers.into_iter().flat_map(|worker| worker.modules) {
+            if let Some(cached) = self.modules.iter_mut().find(|cached| cached.id == Some(id)) {
+                cached.forks.push(fork);
+            }
+        }
+    }
+
+    pub(crate) fn drop_forks(&mut self) {
+        self.modules.iter_mut().for_each(|cached| cached.forks = Vec::new());
+    }
+
+    pub(crate) fn clear_ids(&mut self) {
+        self.modules.iter_mut().for_each(|cached| cached.id = None);
+    }
+
+    pub(crate) fn preload_module(&mut self, digest: Digest, wasm: Bytes) {
+        if self.modules.iter().all(|cached| cached.digest != digest) && self.find_evicted_index(digest).is_none() {
+            self.preloads.add_module(&self.runtime, digest, wasm);
+        }
+    }
+
+    pub(crate) fn is_preloading(&self) -> bool {
+        self.preloads.is_busy()
+    }
+
+    pub(crate) fn poll_compile_job(&mut self) -> Option<CompileJob> {
+        if let Some(job) = self.preloads.poll_job() {
+            return Some(CompileJob(Compilation::Preload(job)));
+        }
+        if self.is_compiling {
+            return None;
+        }
+        self.modules
+            .iter_mut()
+            .find_map(|cached| {
+                Some(CompileJob(Compilation::Optimize(cached.digest, cached.module.take_compile_job()?)))
+            })
+            .inspect(|_| self.is_compiling = true)
+    }
+
+    pub(crate) fn handle_compile_result(&mut self, result: CompileResult) {
+        let Some((digest, result)) = result.0 else { return self.preloads.handle_job_finished() };
+        self.is_compiling = false;
+        if let Some(cached) = self.modules.iter_mut().find(|cached| cached.digest == digest) {
+            cached.module.install(result);
+            cached.forks.clear();
+        } else if let Some(index) = self.find_evicted_index(digest) {
+            self.evicted_modules[index].1.install(result);
+        }
+    }
+
+    fn find_evicted_index(&self, digest: Digest) -> Option<usize> {
+        self.evicted_modules.iter().position(|entry| entry.0 == digest)
+    }
+
+    fn read_module(&mut self, state: &impl StateRead, id: u64) -> Result<usize, ExecutionError> {
+        let digest_key = Table::ModuleDigest.build_key(&[id]);
+        let digest: Digest = decode_record(&digest_key, &read_required(state, &digest_key)?)?;
+        if let Some(index) = self.modules.iter().position(|cached| cached.digest == digest) {
+            self.modules[index].id = Some(id);
+            return Ok(index);
+        }
+        let module = match self.find_evicted_index(digest).and_then(|index| self.evicted_modules.remove(index)) {
+            Some((_, module)) => module,
+            None => Box::new(match self.preloads.take_module(digest) {
+                Some(result) => result?,
+                None => self.runtime.load_module(&read_required(state, &Table::ModuleCode.build_key(&[id]))?)?,
+            }),
+        };
+        self.modules.sort_unstable_by_key(|cached| std::cmp::Reverse(cached.last_use));
+        let mut total_bytes = module.get_load_cost().memory_bytes;
+        let evicted = self.modules.extract_if(.., |cached| {
+            total_bytes += cached.module.get_load_cost().memory_bytes;
+            total_bytes > MAX_RESIDENT_BYTES
+        });
+        for CachedModule { digest, mut module, .. } in evicted {
+            module.drop_instance();
+            self.evicted_modules.push_front((digest, module));
+        }
+        self.modules.push(CachedModule { id: Some(id), digest, last_use: 0, module, forks: Vec::new() });
+        self.trim_evicted_modules();
+        Ok(self.modules.len() - 1)
+    }
+
+    /// Drops the evicted modules that do not fit into [`MAX_RESIDENT_BYTES`] beside the resident ones and their instances.
+    fn trim_evicted_modules(&mut self) {
+        let measure_bytes = |module: &Module| module.measure_code_bytes() + module.estimate_instance_bytes();
+        let mut total_bytes: u64 = self.modules.iter().map(|cached| measure_bytes(&cached.module)).sum();
+        self.evicted_modules.retain(|(_, module)| {
+            total_bytes += module.measure_code_bytes().max(MIN_EVICTED_BYTES);
+            total_bytes <= MAX_RESIDENT_BYTES
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ssc_types::{MemoryState, StateWrite, codec};
+
+    use super::*;
+
+    /// Loads `module_count` modules of 16 MiB in turn, each with an image of `image_bytes`. Returns how many of them then
+    /// load without their code in the state.
+    fn count_cached_modules(module_count: u64, image_bytes: u64) -> usize {
+        let (mut cache, mut state) = (ModuleCache::new().unwrap(), MemoryState::default());
+        for id in 0..module_count {
+            let text = format!(r#"(module (memory (export "memory") 256) (data (i32.const {image_bytes}) "{id}"))"#);
+            state.put(&Table::ModuleDigest.build_key(&[id]), codec::encode(&Digest([id as u8; 32])));
+            state.put(&Table::ModuleCode.build_key(&[id]), wat::parse_str(text).unwrap().into());
+            cache.load_module(&state, id).unwrap();
+            state.delete(&Table::ModuleCode.build_key(&[id]));
+        }
+        (0..module_count).filter(|id| cache.load_module(&state, *id).is_ok()).count()
+    }
+
+    #[test]
+    fn evicted_modules_keep_their_code_within_the_memory_of_the_cache() {
+        // 28 modules are resident, and leave 4 MiB.
+        assert_eq!(count_cached_modules(31, 0), 31);
+        assert_eq!(count_cached_modules(60, 0), 32);
+        assert_eq!(count_cached_modules(20, 16_000_000), 15);
+    }
+
+    #[test]
+    fn modules_are_ordered_by_their_first_item() {
+        let mut items = *b"abcdefg";
+        let keys = [(9, 0), (2, 1), (9, 2), (5, 3), (9, 0), (2, 1), (5, 3)];
+        sort_by_module(&mut items, keys.map(|(module_id, index)| (Some(module_id), index)));
+        assert_eq!(&items, b"aecbfdg");
+    }
+}

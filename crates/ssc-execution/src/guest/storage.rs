@@ -1,0 +1,267 @@
+//! The view that one transaction has of its service's storage: the write log over the row cache and the state tree.
+
+use std::cell::RefCell;
+use std::ops::{ControlFlow, Range};
+
+use ssc_runtime::{HostError, StorageValue};
+use ssc_types::{Direction, FailureReason, ScanVisitor, StateError, StateRead, select_all};
+
+use crate::resources::cost::ENTRY_OVERHEAD_BYTES;
+use crate::state::keys::Key;
+use crate::state::row_cache::{KeyRange, RowHint, RowReader};
+use crate::state::write_log::{StoredEntry, WriteLog};
+
+/// How many of its own deletions the scans of one transaction may skip. Fuel covers only the entries they return.
+const MAX_SKIPPED_ENTRY_COUNT: u64 = 1 << 19;
+
+/// Returns what an entry counts against quotas, given its key in the state tree.
+pub fn compute_entry_bytes(key: &[u8], value: &[u8]) -> u64 {
+    (key.len() + value.len() + ENTRY_OVERHEAD_BYTES) as u64
+}
+
+/// The writes of one transaction.
+#[derive(Clone, Debug, Default)]
+pub struct StorageEffects {
+    /// Their indices in the write log of the service.
+    pub write_range: Range<usize>,
+    /// By how much they change the size of the storage.
+    pub growth_bytes: i64,
+    /// The size of the last value of each key.
+    pub written_bytes: u64,
+    /// The size of their entries without the values, which is also that of a tombstone.
+    pub key_bytes: u64,
+}
+
+impl StorageEffects {
+    pub fn has_writes(&self) -> bool {
+        !self.write_range.is_empty()
+    }
+}
+
+pub struct StorageView<'a, State> {
+    rows: RowReader<'a, State>,
+    log: &'a mut WriteLog,
+    pub effects: StorageEffects,
+    /// The last key that was read, other than from the writes of this transaction.
+    last_read_key: Key,
+    /// The length of its value and its row, which save a search before a write.
+    last_read: Option<(Option<usize>, RowHint)>,
+    skipped_count: u64,
+}
+
+impl<'a, State: StateRead> StorageView<'a, State> {
+    /// Begins a transaction after the writes in `log`.
+    #[inline]
+    pub fn new(rows: RowReader<'a, State>, log: &'a mut WriteLog) -> Self {
+        let write_count = log.get_write_count();
+        let effects = StorageEffects { write_range: write_count..write_count, ..StorageEffects::default() };
+        Self { rows, log, effects, last_read_key: Key::new(), last_read: None, skipped_count: 0 }
+    }
+
+    pub fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, StateError> {
+        let index = if self.effects.write_range.end == 0 { None } else { self.log.find_key(key).index };
+        let (value, hint) = match index {
+            Some(index) if index >= self.effects.write_range.start => return Ok(self.log.get_value(index)),
+            Some(index) => (self.log.get_value(index), RowHint::default()),
+            None => self.rows.get_value(key)?,
+        };
+        self.last_read_key.clear();
+        self.last_read_key.extend_from_slice(key);
+        self.last_read = Some((value.as_deref().map(<[u8]>::len), hint));
+        Ok(value)
+    }
+
+    /// Sets the value of `key`, or deletes it if `value` is `None`. Returns the size of the old value if this
+    /// transaction has neither written nor just read it, which depends on no cache.
+    pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<usize, StateError> {
+        let lookup = self.log.find_key(key);
+        let last_read = self.last_read.filter(|_| self.last_read_key[..] == *key);
+        let (old_length, stored) = match lookup.index {
+            Some(index) => (self.log.get_value(index).map(|value| value.len()), self.log.get_stored_entry(index)),
+            None => {
+                let (length, hint) = last_read.map_or_else(|| self.rows.get_value_length(key), Ok)?;
+                (length, StoredEntry { exists: length.is_some(), hint })
+            }
+        };
+        self.log.push_write(lookup, key, value, stored);
+
+        let (effects, new_length) = (&mut self.effects, value.map(<[u8]>::len));
+        let is_rewrite = lookup.index.is_some_and(|index| index >= effects.write_range.start);
+        let fixed_bytes = self.rows.get_prefix_length() + key.len() + ENTRY_OVERHEAD_BYTES;
+        let measure_entry = |length: Option<usize>| length.map_or(0, |length| fixed_bytes + length) as i64;
+        effects.write_range.end += 1;
+        effects.growth_bytes += measure_entry(new_length) - measure_entry(old_length);
+        effects.key_bytes += if is_rewrite { 0 } else { fixed_bytes as u64 };
+        effects.written_bytes += new_length.unwrap_or(0) as u64;
+        effects.written_bytes -= old_length.filter(|_| is_rewrite).unwrap_or(0) as u64;
+        Ok(old_length.filter(|_| !is_rewrite && last_read.is_none()).unwrap_or(0))
+    }
+
+    pub fn scan_values(&mut self, key_range: KeyRange, visit: &mut ScanVisitor) -> Result<(), HostError> {
+        if self.effects.write_range.end == 0 {
+            return Ok(self.rows.scan_values(key_range, &mut select_all, visit)?);
+        }
+        let (is_forward, mut range) = (key_range.direction == Direction::Forward, self.log.iter_range(key_range));
+        let mut writes = std::iter::from_fn(|| if is_forward { range.next() } else { range.next_back() }).peekable();
+        // The visitor, and whether it continues.
+        let visitor = RefCell::new((visit, ControlFlow::Continue(())));
+        let visit_entry = |key: &[u8], value: &[u8]| {
+            let (visit, flow) = &mut *visitor.borrow_mut();
+            *flow = visit(key, value);
+            *flow
+        };
+        // Visits the writes up to `stored_key`, and returns whether none hides it. No fuel would cover reading a hidden value.
+        let mut merge_writes = |stored_key: Option<&[u8]>| {
+            let is_next =
+                |key: &[u8]| stored_key.is_none_or(|stored| if is_forward { key <= stored } else { key >= stored });
+            while let Some((key, index, value)) = writes.next_if(|(key, ..)| is_next(key)) {
+                match value {
+                    Some(value) => visit_entry(key, &value)?,
+                    None => self.skipped_count += u64::from(index >= self.effects.write_range.start),
+                }
+                if stored_key == Some(key) {
+                    return ControlFlow::Continue(false);
+                }
+            }
+            ControlFlow::Continue(true)
+        };
+        self.rows.scan_values(key_range, &mut |key| merge_writes(Some(key)), &mut &visit_entry)?;
+        if visitor.borrow().1.is_continue() {
+            let _ = merge_writes(None);
+        }
+        if self.skipped_count > MAX_SKIPPED_ENTRY_COUNT {
+            let message =
+                format!("scans skipped more than {MAX_SKIPPED_ENTRY_COUNT} entries that the transaction deleted");
+            return Err(HostError::Trap(FailureReason::LimitExceeded, message));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+    use ssc_store::{BlockInfo, MemoryFileSystem, StateTree, TreeSettings};
+    use ssc_types::{Bytes, Limits, StateWrite, Timestamp};
+
+    use super::*;
+    use crate::state::keys::{build_storage_key, build_storage_prefix};
+    use crate::state::service_state::ServiceStates;
+    use crate::state::services::Service;
+
+    const DIRECTIONS: [Direction; 2] = [Direction::Forward, Direction::Reverse];
+
+    fn open_tree() -> StateTree {
+        let settings = TreeSettings { cache_bytes: 1 << 20, ..TreeSettings::default() };
+        let mut tree =
+            StateTree::open(std::sync::Arc::new(MemoryFileSystem::new()), settings, &Limits::default()).unwrap();
+        tree.begin_block(BlockInfo { height: 1, time: Timestamp(1), log_bytes: 0, executes_nothing: false });
+        tree
+    }
+
+    fn generate_key() -> impl Strategy<Value = Vec<u8>> {
+        prop::collection::vec(prop::sample::select(vec![0, 1, 0xff]), 0..3)
+    }
+
+    #[test]
+    fn scans_read_no_large_value_that_they_do_not_return() {
+        let limits = Limits { flush_bytes: 1 << 20, ..Limits::default() };
+        let settings = TreeSettings { cache_bytes: 0, ..TreeSettings::default() };
+        let mut tree = StateTree::open(std::sync::Arc::new(MemoryFileSystem::new()), settings, &limits).unwrap();
+        for height in 1..20 {
+            tree.begin_block(BlockInfo { height, time: Timestamp(height), log_bytes: 0, executes_nothing: false });
+            (1..=20).for_each(|key| tree.put(&build_storage_key(height, &[key]), vec![0; 100_000].into()));
+            tree.finish_block();
+            tree.commit_block(height, Bytes::new());
+            while let Some(job) = tree.poll_job() {
+                tree.handle_job_result(job.run()).unwrap();
+            }
+        }
+        for (cache_bytes, direction) in
+            [0, 1 << 20].into_iter().flat_map(|bytes| DIRECTIONS.map(|value| (bytes, value)))
+        {
+            let (mut states, service) = (ServiceStates::new(cache_bytes), Service { id: 1, ..Service::default() });
+            states.activate_service(&mut tree, service.id).unwrap();
+            let mut view = states.begin_transaction(&tree, &service).unwrap();
+            // These reads load the pages, if the row cache has space.
+            (0..1000).for_each(|index| assert!(view.get_value(&[(index % 22) as u8]).is_ok()));
+            // Only key 10 keeps its large value, and the scans end just before it.
+            for key in (1..=20).filter(|key| *key != 10) {
+                view.set_value(&[key], [9, 11].contains(&key).then_some(b"small")).unwrap();
+            }
+            let start_count = tree.get_statistics().block_read_count;
+            for _ in 0..100 {
+                let mut values = Vec::new();
+                let mut take_first = |_: &[u8], value: &[u8]| {
+                    values.push(value.to_vec());
+                    ControlFlow::Break(())
+                };
+                view.scan_values(KeyRange { start: &[], end: None, direction }, &mut take_first).unwrap();
+                assert_eq!(values, [b"small"]);
+            }
+            let read_count = tree.get_statistics().block_read_count - start_count;
+            assert!(start_count >= 900 && read_count < 10, "{start_count} and {read_count} reads, {direction:?}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn view_matches_an_ordered_map(
+            transactions in prop::collection::vec(
+                (prop::collection::vec((generate_key(), any::<Option<u8>>()), 0..12), 0..4u8),
+                1..8,
+            ),
+            (start, end) in (generate_key(), prop::option::of(generate_key())),
+            (is_forward, max_count) in (any::<bool>(), 1..14usize),
+        ) {
+            let (mut state, mut model, mut size_bytes) = (open_tree(), BTreeMap::new(), 0);
+            for other_service_id in [126, 128, 255, 127 + (1 << 14)] {
+                state.put(&build_storage_prefix(other_service_id), Bytes::new());
+            }
+            let (mut states, service) = (ServiceStates::new(20_000), Service { id: 127, ..Service::default() });
+            for (writes, ending) in transactions {
+                let committed_model = model.clone();
+                states.activate_service(&mut state, service.id)?;
+                let mut view = states.begin_transaction(&state, &service)?;
+                for (key, length) in writes {
+                    if length.is_some_and(|length| length % 2 == 0) {
+                        prop_assert_eq!(view.get_value(&key)?.map(StorageValue::into_bytes), model.get(&key).cloned());
+                    }
+                    let value = length.map(|length| Bytes::from(vec![length; usize::from(length) * 20]));
+                    view.set_value(&key, value.as_deref())?;
+                    match value {
+                        Some(value) => model.insert(key, value),
+                        None => model.remove(&key),
+                    };
+                }
+                let mut expected: Vec<_> = model.clone().into_iter().collect();
+                expected.retain(|(key, _)| *key >= start && end.as_ref().is_none_or(|end| key < end));
+                let direction = if is_forward { Direction::Forward } else { Direction::Reverse };
+                if !is_forward {
+                    expected.reverse();
+                }
+                expected.truncate(max_count);
+                let mut entries = Vec::new();
+                view.scan_values(KeyRange { start: &start, end: end.as_deref(), direction }, &mut |key, value| {
+                    entries.push((key.to_vec(), Bytes::copy_from_slice(value)));
+                    if entries.len() < max_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+                })?;
+                prop_assert_eq!(entries, expected);
+                let effects = view.effects;
+                let expected_bytes: u64 = model.iter().map(|(key, value)| compute_entry_bytes(key, value) + 2).sum();
+                prop_assert_eq!(size_bytes + effects.growth_bytes, expected_bytes as i64);
+                if ending == 0 {
+                    model = committed_model;
+                    continue;
+                }
+                size_bytes += effects.growth_bytes;
+                states.commit_writes(&effects);
+                if ending == 1 {
+                    states.flush_writes(&mut state)?;
+                }
+            }
+        }
+    }
+}

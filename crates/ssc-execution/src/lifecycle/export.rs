@@ -1,0 +1,280 @@
+//! Snapshots: the state of a service at one instant, read in pages while the service runs.
+//!
+//! The first write to a key after the snapshot saves the earlier value, its *preimage*. A page is the current state
+//! with the preimages laid over it. Preimages expire with the snapshot, so an abandoned export needs no cleanup.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use ssc_types::{
+    Bytes, EventIndex, Provenance, RejectionReason, ServiceHead, ServiceName, SnapshotDescription, SnapshotPage,
+    StateEntry, StateError, StateRead, StateWrite, Timestamp, codec,
+};
+
+use super::access::read_metadata;
+use super::module_store::read_module_digest;
+use super::{CommandResult, SUCCESS, build_command_error, build_reply, require_service};
+use crate::block::context::BlockContext;
+use crate::requests::idempotency::{KeyStore, open_key_store};
+use crate::resources::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
+use crate::resources::disk_space::DiskLevel;
+use crate::scheduler::timers::MethodTimer;
+use crate::scheduler::waits::TimerKey;
+use crate::state::keys::{
+    Key, Table, build_storage_end, build_storage_prefix, decode_record, join_key, read_key_number, read_record,
+    scan_records,
+};
+use crate::state::services::Service;
+
+/// A snapshot lasts this long, and 1 ms longer per [`BYTES_PER_LIFETIME_MS`] of state.
+const MIN_LIFETIME_MS: u64 = 600_000;
+const BYTES_PER_LIFETIME_MS: u64 = 1 << 10;
+/// The preimages may exceed twice the storage by this much. Beyond that the snapshot is dropped, never a write.
+const MIN_PREIMAGE_BYTES: u64 = 64 << 20;
+/// The preimages of one transaction. A deletion costs the same fuel for any size, so fuel does not bound them.
+const MAX_TRANSACTION_PREIMAGE_BYTES: u64 = 32 << 20;
+/// A page ends with the entry that reaches this size. With the largest entry it still fits a request.
+const PAGE_BYTES: usize = 768 << 10;
+/// What an entry counts beside its key and value, against both limits.
+const ENTRY_OVERHEAD_BYTES: usize = 64;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    expiry: Timestamp,
+    /// How many more bytes of preimages it may save.
+    free_bytes: u64,
+}
+
+/// Entries of the state tree. `None` is a key that was absent at the time of the snapshot.
+type Entries = BTreeMap<Key, Option<Bytes>>;
+
+fn measure_entry(key: &[u8], value: Option<&Bytes>) -> usize {
+    key.len() + value.map_or(0, Bytes::len) + ENTRY_OVERHEAD_BYTES
+}
+
+fn build_preimage_key(snapshot_id: u64, key: &[u8]) -> Key {
+    join_key(&Table::Preimage.build_key(&[snapshot_id]), key)
+}
+
+fn build_head_key(snapshot_id: u64) -> Key {
+    Table::Snapshot.build_key(&[snapshot_id, 0])
+}
+
+/// Returns the key of the total size of the preimages.
+fn build_usage_key(snapshot_id: u64) -> Key {
+    Table::Snapshot.build_key(&[snapshot_id, 1])
+}
+
+pub(super) fn start_export(context: &mut BlockContext, name: &ServiceName, allows_incomplete: bool) -> CommandResult {
+    let mut service = require_service(context, name)?;
+    let has_suspended_invocations = context.state.invocations.get_suspended_bytes(service.id) > 0;
+    if !allows_incomplete {
+        require_complete_snapshot(context, name, &service)?;
+    }
+    service.snapshot_id = context.state.counters.allocate_sequence();
+    context.state.services.set_service(name, Some(service));
+    let mutable_bytes = service.storage_bytes + service.events.usage.get_bytes();
+    let lifetime_ms = MIN_LIFETIME_MS
+        + (mutable_bytes + open_key_store(context).measure_service_keys(service.id)?) / BYTES_PER_LIFETIME_MS;
+    let expiry = context.state.clock.served_time.add_ms(lifetime_ms);
+    let snapshot = Snapshot { expiry, free_bytes: 2 * mutable_bytes + MIN_PREIMAGE_BYTES };
+    context.tree.put_expiring(&Table::Snapshot.build_key(&[service.snapshot_id]), codec::encode(&snapshot), expiry);
+    let head = ServiceHead {
+        provenance: Provenance { source: name.clone(), ..open_key_store(context).read_provenance(name, service.id)? },
+        next_event_index: service.events.next_index,
+        has_been_subscribed: service.events.has_been_subscribed,
+        one_way_failure_count: service.one_way_failure_count,
+    };
+    context.tree.put_expiring(&build_head_key(service.snapshot_id), codec::encode(&head), expiry);
+    Ok(build_reply(&SnapshotDescription {
+        id: service.snapshot_id,
+        time: context.time,
+        module: read_module_digest(context, service.module_id)?,
+        formats: read_metadata(context.tree, service.id)?.formats,
+        has_suspended_invocations,
+    }))
+}
+
+/// Refuses the export of a service that has something which no snapshot can hold.
+fn require_complete_snapshot(context: &mut BlockContext, name: &ServiceName, service: &Service) -> CommandResult<()> {
+    let cause = if context.state.invocations.get_suspended_bytes(service.id) > 0 {
+        "suspended invocations; pause it until they end".to_owned()
+    } else if let call_count @ 1.. = context.state.scheduler.get_call_count(name) {
+        format!("{call_count} queued calls; let them run, and pause its callers if more keep coming")
+    } else if open_key_store(context).has_unassigned_keys(name, service.id)? {
+        "idempotency keys from before the migration; wait until they expire".to_owned()
+    } else {
+        return Ok(());
+    };
+    let message = format!("service {name} has {cause}, or allow an incomplete export");
+    Err(build_command_error(RejectionReason::Conflict, message))
+}
+
+pub(super) fn finish_export(context: &mut BlockContext, name: &ServiceName, id: u64) -> CommandResult {
+    let service = require_service(context, name)?;
+    if service.snapshot_id == id {
+        context.state.services.set_service(name, Some(Service { snapshot_id: 0, ..service }));
+    }
+    Ok(SUCCESS)
+}
+
+/// Must precede a write to `keys` of the state tree while `service` has a snapshot. It may end that snapshot.
+#[cold]
+pub fn save_preimages(
+    context: &mut BlockContext,
+    service: &mut Service,
+    keys: impl Iterator<Item = Key>,
+) -> Result<(), StateError> {
+    let snapshot_key = Table::Snapshot.build_key(&[service.snapshot_id]);
+    let Some(mut snapshot) = read_record::<Snapshot>(context.tree, &snapshot_key)? else {
+        service.snapshot_id = 0;
+        return Ok(());
+    };
+    let min_free_bytes = snapshot.free_bytes.saturating_sub(MAX_TRANSACTION_PREIMAGE_BYTES);
+    let usage_key = build_usage_key(service.snapshot_id);
+    let mut saved_bytes: u64 = read_record(context.tree, &usage_key)?.unwrap_or(0);
+    for key in keys {
+        context.charge_fuel(STATE_ENTRY_FUEL);
+        let preimage_key = build_preimage_key(service.snapshot_id, &key);
+        if context.tree.get(&preimage_key)?.is_some() {
+            continue;
+        }
+        let value = context.tree.get(&key)?;
+        let bytes = measure_entry(&key, value.as_ref()) as u64;
+        context.charge_fuel(bytes * DATA_BYTE_FUEL);
+        if snapshot.free_bytes < min_free_bytes + bytes
+            || !context.has_temporary_space(saved_bytes, bytes)
+            || !context.has_disk_space(DiskLevel::Files, bytes)
+        {
+            service.snapshot_id = 0;
+            return Ok(());
+        }
+        snapshot.free_bytes -= bytes;
+        saved_bytes += bytes;
+        context.state.disk.add_written_bytes(bytes);
+        context.tree.put_expiring(&preimage_key, codec::encode(&value), snapshot.expiry);
+    }
+    context.tree.put_expiring(&snapshot_key, codec::encode(&snapshot), snapshot.expiry);
+    context.tree.put_expiring(&usage_key, codec::encode(&saved_bytes), snapshot.expiry);
+    Ok(())
+}
+
+/// Returns the page that starts at `cursor`, a key of the state tree, and the number of entries that it visited.
+pub(super) fn read_snapshot(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    id: u64,
+    cursor: &[u8],
+) -> CommandResult<(SnapshotPage, usize)> {
+    let service = require_service(context, name)?;
+    let Some(head) = read_record(context.tree, &build_head_key(id))?.filter(|_| service.snapshot_id == id) else {
+        let message = format!(
+            "snapshot {id} of {name} has expired, was outgrown by writes, was dropped on full disks or was replaced"
+        );
+        return Err(build_command_error(RejectionReason::Conflict, message));
+    };
+    let storage_prefix = build_storage_prefix(service.id);
+    let ranges = [
+        (Table::MethodTimer.build_key(&[service.id]), Table::MethodTimer.build_key(&[service.id + 1])),
+        (storage_prefix.clone(), build_storage_end(service.id)),
+        KeyStore::build_exported_key_range(service.id),
+    ];
+    let mut ranges = ranges.into_iter().filter(|(_, end)| cursor < &end[..]);
+    let (mut entries, mut next_key, mut visited_count) = (Vec::new(), None, 0);
+    if cursor < &Table::Event.get_end_key()[..] {
+        next_key = read_event_page(context, &service, head, cursor, &mut entries)?;
+        visited_count = entries.len();
+    } else if let Some((start, end)) = ranges.next() {
+        let merged;
+        (merged, next_key) = read_merged(context, id, cursor.max(&start), &end)?;
+        visited_count = merged.len();
+        for (key, value) in merged {
+            let Some(value) = value else { continue };
+            if let Some(key) = key.strip_prefix(&storage_prefix[..]) {
+                entries.push(StateEntry::Value { key: Bytes::copy_from_slice(key), value });
+            } else if key[0] == Table::Idempotency as u8 {
+                entries.extend(KeyStore::export_key_entry(id, &key, &value)?);
+            } else if read_key_number(&key, 2) < id {
+                // The snapshot ID and the sequence numbers of timers come from one counter.
+                let MethodTimer { method, argument, name } = MethodTimer::decode(&key, &value)?;
+                let (due_time, sequence) = (Timestamp(read_key_number(&key, 1)), read_key_number(&key, 2));
+                let due_time = context.state.compute_due_block_time(TimerKey { due_time, sequence });
+                entries.push(match name.is_empty() {
+                    true => StateEntry::Timer { due_time, method, argument },
+                    false => StateEntry::NamedTimer { due_time, method, argument, name },
+                });
+            }
+        }
+    }
+    let next = next_key.or(ranges.next().map(|(start, _)| start)).map(|key| Bytes::copy_from_slice(&key));
+    Ok((SnapshotPage { entries: codec::encode(&entries), next }, visited_count))
+}
+
+/// Appends the head, or else starts below the index in `cursor`, and appends events. Returns the next such cursor.
+///
+/// The newest event comes first, so that events which expire during the export leave no gap.
+fn read_event_page(
+    context: &BlockContext,
+    service: &Service,
+    head: ServiceHead,
+    cursor: &[u8],
+    entries: &mut Vec<StateEntry>,
+) -> Result<Option<Key>, StateError> {
+    let mut end_index = head.next_event_index;
+    let start_index = end_index.saturating_sub(context.limits.max_retained_event_count);
+    match cursor.last_chunk() {
+        Some(index) => end_index = end_index.min(EventIndex::from_be_bytes(*index)),
+        None => entries.push(StateEntry::Head(head)),
+    }
+    let mut bytes = 0;
+    for index in (start_index..end_index).rev() {
+        if bytes >= PAGE_BYTES {
+            return Ok(Some(Table::Event.build_key(&[index + 1])));
+        }
+        let key = context.build_event_key(service, index);
+        let preimage = read_record(context.tree, &build_preimage_key(service.snapshot_id, &key))?;
+        let Some(value) = preimage.map_or_else(|| context.tree.get(&key), Ok)? else { break };
+        bytes += measure_entry(&key, Some(&value));
+        entries.push(StateEntry::Event { index, event: decode_record(&key, &value)? });
+    }
+    Ok(None)
+}
+
+/// Returns the first entries of a key range at the time of the snapshot, and the key after them if it has more.
+fn read_merged(
+    context: &BlockContext,
+    snapshot_id: u64,
+    start: &[u8],
+    end: &[u8],
+) -> Result<(Entries, Option<Key>), StateError> {
+    let (mut entries, mut next_key) = (Entries::new(), None);
+    let mut scan_page = |prefix: &[u8], end: &[u8], next_key: &mut Option<Key>| {
+        let mut bytes = 0;
+        scan_records(context.tree, &join_key(prefix, start), &join_key(prefix, end), |full_key, value| {
+            let key = Key::from_slice(&full_key[prefix.len()..]);
+            if bytes >= PAGE_BYTES {
+                *next_key = Some(key);
+                return Ok(false);
+            }
+            let value =
+                if prefix.is_empty() { Some(Bytes::copy_from_slice(value)) } else { decode_record(full_key, value)? };
+            bytes += measure_entry(&key, value.as_ref());
+            entries.insert(key, value);
+            Ok(true)
+        })
+    };
+    scan_page(&[], end, &mut next_key)?;
+    let scanned_end = next_key.clone().unwrap_or_else(|| Key::from_slice(end));
+    scan_page(&Table::Preimage.build_key(&[snapshot_id]), &scanned_end, &mut next_key)?;
+    let mut bytes = 0;
+    let first_excess = entries.iter().find(|(key, value)| {
+        let is_full = bytes >= PAGE_BYTES;
+        bytes += measure_entry(key, value.as_ref());
+        is_full
+    });
+    let next_key = first_excess.map(|(key, _)| key.clone()).into_iter().chain(next_key).min();
+    if let Some(next_key) = &next_key {
+        entries.split_off(next_key);
+    }
+    Ok((entries, next_key))
+}

@@ -1,0 +1,266 @@
+//! What the group records about the types of a module and about the stored data of a service.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+use ssc_runtime::{End, Entry, MethodKind};
+use ssc_types::{
+    Bytes, Caller, Digest, FieldFormat, RejectionReason, ServiceName, StateError, StateRead, StateWrite, codec,
+};
+use ssc_value::cbor;
+use ssc_value::schema::{KeyLayout, SCHEMA_METHOD, Schema};
+
+use super::{CommandError, CommandResult, build_command_error};
+use crate::block::context::BlockContext;
+use crate::calls::invocation::Slots;
+use crate::guest::host::TransactionState;
+use crate::resources::cost::SCHEMA_STEP_FUEL;
+use crate::state::keys::{Table, build_record_error};
+use crate::state::services::Service;
+
+/// The fuel limit of the query that returns a schema.
+const SCHEMA_QUERY_FUEL: u64 = 500_000_000;
+/// The maximum size of the formats of a module, and of those of a service.
+const MAX_FORMAT_BYTES: usize = 128 << 10;
+const MAX_NAME_BYTES: usize = 256;
+const MAX_HIDDEN_NAME_COUNT: usize = 128;
+
+/// The key layouts of storage fields, by their prefix.
+pub type KeyLayouts = BTreeMap<String, KeyLayout>;
+
+/// What the schema query of a module returned. It is empty for a module without that query.
+#[derive(Clone, Debug, Default)]
+pub struct ModuleSchema {
+    pub service_type: String,
+    pub key_layouts: KeyLayouts,
+    /// `None` for an *undeclared* module.
+    pub declared: Option<Schema>,
+}
+
+/// The members that the slots of a service may hold, in its storage or in a suspended invocation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HiddenMembers {
+    /// The digest of the type of each name, or `None` if that type is unknown or not unique.
+    pub types: BTreeMap<String, Option<Digest>>,
+    /// Whether `types` lacks names.
+    pub is_incomplete: bool,
+}
+
+/// What is known about the stored data of a service beyond the schema of its module. Exports and moves carry it.
+#[derive(Clone, Debug, Default)]
+pub struct StorageFormats {
+    /// It includes each removed field that may have keys.
+    pub key_layouts: KeyLayouts,
+    pub hidden_members: HiddenMembers,
+}
+
+/// A [`KeyLayout`] within a [`FieldFormat`], and within the schema of an undeclared module.
+#[derive(Serialize, Deserialize)]
+struct EncodedKeyLayout {
+    key_layout: String,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    key_names: Vec<(String, usize)>,
+}
+
+#[derive(Deserialize)]
+struct UndeclaredSchema {
+    service_type: String,
+    fields: Vec<(String, EncodedKeyLayout)>,
+}
+
+impl From<EncodedKeyLayout> for KeyLayout {
+    fn from(encoded: EncodedKeyLayout) -> Self {
+        Self { parts: encoded.key_layout, names: encoded.key_names }
+    }
+}
+
+impl From<Schema> for ModuleSchema {
+    fn from(mut schema: Schema) -> Self {
+        schema.storage_fields.sort_by(|left, right| left.prefix.cmp(&right.prefix));
+        let key_layouts = schema.storage_fields.iter().map(|field| (field.prefix.clone(), field.key_layout.clone()));
+        Self { service_type: schema.service_type.clone(), key_layouts: key_layouts.collect(), declared: Some(schema) }
+    }
+}
+
+impl ModuleSchema {
+    /// Returns the declared type of the values of the field `prefix`.
+    pub fn find_value_type(&self, prefix: &str) -> Option<ssc_value::schema::Type<'_>> {
+        let schema = self.declared.as_ref()?;
+        let index = schema.storage_fields.binary_search_by_key(&prefix, |field| &field.prefix).ok()?;
+        Some(schema.get_type(schema.storage_fields[index].node))
+    }
+
+    /// Decodes a record of [`Table::ModuleSchema`]: the service type and the formats, followed by a declared schema.
+    fn decode(record: &[u8]) -> Result<Self, String> {
+        let ((service_type, formats), declared): ((String, Vec<FieldFormat>), _) =
+            postcard::take_from_bytes(record).map_err(|error| error.to_string())?;
+        if !declared.is_empty() {
+            return Schema::decode(declared).map(Self::from).map_err(|error| error.to_string());
+        }
+        Ok(Self { service_type, key_layouts: StorageFormats::decode(&formats)?.key_layouts, declared: None })
+    }
+}
+
+impl HiddenMembers {
+    pub fn is_empty(&self) -> bool {
+        self.types.is_empty() && !self.is_incomplete
+    }
+
+    pub fn insert_member(&mut self, name: &str, type_digest: Option<Digest>) {
+        if let Some(recorded) = self.types.get_mut(name) {
+            recorded.take_if(|recorded| Some(*recorded) != type_digest);
+        } else if self.types.len() < MAX_HIDDEN_NAME_COUNT && name.len() <= MAX_NAME_BYTES {
+            self.types.insert(name.into(), type_digest);
+        } else {
+            self.is_incomplete = true;
+        }
+    }
+}
+
+impl StorageFormats {
+    /// The entry with the empty prefix has the hidden members.
+    pub fn decode(formats: &[FieldFormat]) -> Result<Self, String> {
+        check_size(formats)?;
+        let (mut decoded, describe_error) = (Self::default(), |_| "a storage format is malformed");
+        for FieldFormat { prefix, schema } in formats {
+            if prefix.len() > MAX_NAME_BYTES {
+                return Err(format!("the prefix of a storage field exceeds {MAX_NAME_BYTES} bytes"));
+            } else if prefix.is_empty()
+                && let Ok(hidden_members) = cbor::decode(schema)
+            {
+                decoded.hidden_members = hidden_members;
+            } else {
+                let layout = cbor::decode::<EncodedKeyLayout>(schema).map_err(describe_error)?;
+                decoded.key_layouts.insert(prefix.clone(), layout.into());
+            }
+        }
+        Ok(decoded)
+    }
+
+    pub fn encode(self) -> Result<Vec<FieldFormat>, String> {
+        let encode_layout = |(prefix, KeyLayout { parts, names })| FieldFormat {
+            prefix,
+            schema: cbor::encode(&EncodedKeyLayout { key_layout: parts, key_names: names }).into(),
+        };
+        let mut formats = Vec::from_iter(self.key_layouts.into_iter().map(encode_layout));
+        if !self.hidden_members.is_empty() {
+            formats.push(FieldFormat { prefix: String::new(), schema: cbor::encode(&self.hidden_members).into() });
+        }
+        check_size(&formats).map(|()| formats)
+    }
+}
+
+impl From<KeyLayouts> for StorageFormats {
+    fn from(key_layouts: KeyLayouts) -> Self {
+        Self { key_layouts, hidden_members: HiddenMembers::default() }
+    }
+}
+
+/// Returns whether a field of `layouts` has some keys of the field `prefix`, but encodes them differently than `layout`.
+pub fn has_other_keys(layouts: &KeyLayouts, prefix: &str, layout: &KeyLayout) -> bool {
+    let contains_names = |left: &KeyLayout, right: &KeyLayout| {
+        std::collections::BTreeSet::from_iter(&left.names).is_superset(&right.names.iter().collect())
+    };
+    let previous = layouts.range::<str, _>((Bound::Unbounded, Bound::Excluded(prefix))).next_back();
+    let next = layouts.range::<str, _>((Bound::Excluded(prefix), Bound::Unbounded)).next();
+    previous.is_some_and(|(other, _)| prefix.starts_with(other))
+        || next.is_some_and(|(other, _)| other.starts_with(prefix))
+        || layouts.get(prefix).is_some_and(|other| {
+            other.parts != layout.parts || !(contains_names(other, layout) || contains_names(layout, other))
+        })
+}
+
+/// Returns the name of the storage field `prefix`, as the source and `--unchecked-field` write it.
+pub fn format_field_name(prefix: &str) -> String {
+    prefix.trim_end_matches('\0').escape_debug().to_string()
+}
+
+fn check_size(formats: &[FieldFormat]) -> Result<(), String> {
+    match codec::compute_encoded_size(formats) {
+        0..=MAX_FORMAT_BYTES => Ok(()),
+        bytes => Err(format!("the storage formats have {bytes} bytes; the maximum is {MAX_FORMAT_BYTES}")),
+    }
+}
+
+/// Returns the reply of the schema query, or `None` if the module lacks that. No authorization hook runs.
+fn query_schema(context: &mut BlockContext, name: &ServiceName, module_id: u64) -> CommandResult<Option<Bytes>> {
+    context.charge_module_load(module_id)?;
+    let method = context.modules.load_module(context.tree, module_id)?.1.find_method(SCHEMA_METHOD);
+    let Some(method) = method.filter(|method| method.kind == MethodKind::Query) else { return Ok(None) };
+    // No service has the ID 0, so the query sees no storage.
+    let (caller, service) = (Caller::Service(name.clone()), Service { module_id, ..Service::default() });
+    let mut first_cause = None;
+    // With the parameter `true`, the SDK of version 3 omits the samples on which a type may panic.
+    for argument in [&[0x80][..], &[0x81, 0xf5]] {
+        let mut slots = Slots::default();
+        let mut transaction = TransactionState::new(name, service, &caller, argument, &mut slots);
+        let result = context.run_guest(module_id, Entry::Method(method), SCHEMA_QUERY_FUEL, &mut transaction)?;
+        context.charge_fuel(result.fuel_used);
+        let is_constant = !transaction.effects.depends_on_block.get() && !transaction.effects.depends_on_service.get();
+        first_cause.get_or_insert(match result.end {
+            End::Replied { value, .. } if is_constant || !Schema::is_declared(&value) => return Ok(Some(value)),
+            End::Failed { message, .. } => message,
+            _ => "a default must be a constant, but one logs or reads the time, the caller or the service".into(),
+        });
+    }
+    Err(reject_schema(first_cause.expect("the query has run")))
+}
+
+fn reject_schema(cause: String) -> CommandError {
+    build_command_error(
+        RejectionReason::InvalidModule,
+        format!("the query {SCHEMA_METHOD} of the module failed: {cause}"),
+    )
+}
+
+/// Returns the record for the `reply` of the schema query.
+fn build_schema_record(reply: Option<Bytes>) -> Result<Bytes, String> {
+    let (service_type, key_layouts, declared) = match reply {
+        None => Default::default(),
+        Some(reply) if Schema::is_declared(&reply) => {
+            let schema = ModuleSchema::from(Schema::decode(&reply).map_err(|error| error.to_string())?);
+            (schema.service_type, schema.key_layouts, reply)
+        }
+        Some(reply) => {
+            let schema = cbor::decode::<UndeclaredSchema>(&reply).ok();
+            let schema = schema.filter(|schema| schema.service_type.len() <= MAX_NAME_BYTES);
+            let UndeclaredSchema { service_type, fields } = schema.ok_or("its reply is not a schema")?;
+            (service_type, fields.into_iter().map(|(prefix, layout)| (prefix, layout.into())).collect(), Bytes::new())
+        }
+    };
+    let formats = StorageFormats::from(key_layouts).encode()?;
+    StorageFormats::decode(&formats)?;
+    Ok([codec::encode(&(service_type, formats)), declared].concat().into())
+}
+
+/// Returns the schema of a module that has been deployed, and the fuel of decoding it.
+pub(super) fn read_schema(state: &impl StateRead, module_id: u64) -> Result<(ModuleSchema, u64), StateError> {
+    let key = Table::ModuleSchema.build_key(&[module_id]);
+    let Some(record) = state.get(&key)? else { return Ok(Default::default()) };
+    let schema = ModuleSchema::decode(&record).map_err(|cause| build_record_error(&key, cause))?;
+    Ok((schema, record.len() as u64 * SCHEMA_STEP_FUEL))
+}
+
+/// Returns the [`ModuleSchema::service_type`] of a module that has been deployed.
+pub(super) fn read_service_type(state: &impl StateRead, module_id: u64) -> Result<String, StateError> {
+    let key = Table::ModuleSchema.build_key(&[module_id]);
+    let Some(record) = state.get(&key)? else { return Ok(String::new()) };
+    Ok(postcard::take_from_bytes(&record).map_err(|error| build_record_error(&key, error))?.0)
+}
+
+/// Returns the schema of a module. Its first deployment in the group runs the query.
+pub(super) fn load_schema(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    module_id: u64,
+) -> CommandResult<ModuleSchema> {
+    let key = Table::ModuleSchema.build_key(&[module_id]);
+    if context.tree.get(&key)?.is_none() {
+        let record = build_schema_record(query_schema(context, name, module_id)?).map_err(reject_schema)?;
+        context.tree.put_new(&key, record);
+    }
+    let (schema, fuel) = read_schema(context.tree, module_id)?;
+    context.charge_fuel(fuel);
+    Ok(schema)
+}

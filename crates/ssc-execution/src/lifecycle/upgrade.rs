@@ -1,0 +1,287 @@
+//! Prepares the replacement of a service's module: [`plan`] decides, [`scan`] checks the data, and the *drain* waits for the
+//! invocations that cannot run beside the new module. None of that runs guest code or fails an invocation.
+
+mod checks;
+mod pending;
+mod plan;
+mod scan;
+
+use std::collections::BTreeSet;
+
+use serde::Deserialize;
+use ssc_types::{
+    CallOutcome, DEFAULT_DRAIN_TIMEOUT_MS, Digest, Domain, FieldFormat, MethodName, RejectionReason, ServiceName,
+    Upgrade,
+};
+use ssc_value::schema::StepBudget;
+
+use self::checks::ModulePair;
+use self::pending::PendingUpgrade;
+pub use self::pending::{
+    PendingUpgrades, check_transaction_during_upgrade, discard_pending_upgrade, end_pending_upgrade,
+    run_task_during_upgrade,
+};
+pub(super) use self::plan::{LiveModule, ModuleChange, UpgradePlan};
+use self::plan::{ScanFindings, plan_upgrade};
+use self::scan::{Scan, ScanFuel, build_field_range, find_last_key};
+use super::deployment::Deployment;
+use super::deployment_checks::{check_upgrade_options, list_methods, read_module_code};
+use super::schema::{ModuleSchema, StorageFormats, load_schema};
+use super::{CommandError, CommandResult, SUCCESS, acquire_module, build_command_error};
+use crate::block::context::BlockContext;
+use crate::requests::build_rejection;
+use crate::resources::cost::{SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL, SUSPENSION_FUEL};
+use crate::scheduler::task::InvocationKey;
+use crate::state::keys::{Table, read_key_number, scan_records};
+use crate::state::services::Service;
+
+/// One step of a scan uses `max_block_fuel` divided by this, plus one entry.
+const SCAN_FUEL_DIVISOR: u64 = 16;
+/// The refusal of a drain names this many invocations among the oldest [`MAX_SEARCHED_INVOCATION_COUNT`].
+const MAX_NAMED_INVOCATION_COUNT: usize = 4;
+const MAX_SEARCHED_INVOCATION_COUNT: usize = 256;
+
+/// An upgrade of `service` to the other module `module_id`.
+#[derive(Clone, Copy)]
+pub(super) struct UpgradeCommand<'a> {
+    pub deployment: &'a Deployment<'a>,
+    pub upgrade: &'a Upgrade,
+    pub service: Service,
+    pub module_id: u64,
+}
+
+impl UpgradeCommand<'_> {
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value(Domain::Module, &(self.upgrade, self.deployment.is_forced, self.deployment.is_undo))
+    }
+}
+
+/// Runs one step of `command`. Returns the new formats of the service if its module can be replaced now. Otherwise the upgrade is
+/// pending, and the caller must queue the command again.
+pub(super) fn prepare_upgrade(
+    context: &mut BlockContext,
+    command: UpgradeCommand,
+    formats: &[FieldFormat],
+) -> CommandResult<Option<Vec<FieldFormat>>> {
+    let (name, command_digest) = (command.deployment.name, command.compute_digest());
+    let earlier = context.state.upgrades.take_upgrade(name, command_digest);
+    let is_first_step = earlier.is_none();
+    let mut pending = earlier.unwrap_or_else(|| PendingUpgrade {
+        command_digest,
+        service_id: command.service.id,
+        module_id: command.module_id,
+        scan: Scan::default(),
+        drain_deadline: None,
+        awaited_module_ids: Vec::new(),
+        held_methods: BTreeSet::new(),
+        held_callers: Some(BTreeSet::new()),
+    });
+    let result = run_step(context, command, formats, &mut pending, is_first_step);
+    if is_first_step {
+        if !matches!(result, Ok(None)) {
+            return result;
+        }
+        end_pending_upgrade(context, name, reject_superseded_upgrade(name))?;
+        acquire_module(context, command.module_id)?;
+    }
+    if let ssc_types::Caller::Service(caller) = &command.deployment.caller {
+        pending.hold_caller(caller);
+    }
+    if !pending.held_methods.is_empty() {
+        context.state.scheduler.hold_released_tasks(name);
+    }
+    context.state.upgrades.put_upgrade(name, pending);
+    result
+}
+
+/// Ends the pending upgrade of `name` after the command with `command_digest` has taken effect.
+pub(super) fn finish_upgrade(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    command_digest: Digest,
+) -> CommandResult<()> {
+    let is_same = context.state.upgrades.has_command(name, command_digest);
+    Ok(end_pending_upgrade(context, name, if is_same { SUCCESS } else { reject_superseded_upgrade(name) })?)
+}
+
+pub(super) fn reject_superseded_upgrade(name: &ServiceName) -> CallOutcome {
+    let message = format!("a later command has deployed or deleted {name} while this upgrade was pending");
+    build_rejection(RejectionReason::Conflict, message)
+}
+
+fn refuse_schema(cause: impl ToString) -> CommandError {
+    build_command_error(RejectionReason::IncompatibleSchema, cause.to_string())
+}
+
+fn compute_plan(context: &mut BlockContext, change: ModuleChange) -> CommandResult<UpgradePlan> {
+    let mut budget = StepBudget::default();
+    let result = plan_upgrade(change, &mut budget);
+    context.charge_fuel(budget.get_step_count() * SCHEMA_STEP_FUEL);
+    result.map_err(|mismatch| refuse_schema(format_args!("the schema of the module {}", mismatch.problem)))
+}
+
+fn run_step(
+    context: &mut BlockContext,
+    command: UpgradeCommand,
+    formats: &[FieldFormat],
+    pending: &mut PendingUpgrade,
+    is_first_step: bool,
+) -> CommandResult<Option<Vec<FieldFormat>>> {
+    let UpgradeCommand { deployment: &Deployment { name, is_forced, is_undo, .. }, upgrade, service, .. } = command;
+    let (module_ids, live_modules) = load_live_modules(context, name, &service)?;
+    let (deployed, new) = (&live_modules[0].schema, &load_schema(context, name, command.module_id)?);
+    let mut formats = StorageFormats::decode(formats).map_err(refuse_schema)?;
+    formats.key_layouts.extend(deployed.key_layouts.clone());
+    let mut nonempty_prefixes = BTreeSet::new();
+    for prefix in BTreeSet::from_iter(formats.key_layouts.keys().chain(new.key_layouts.keys())) {
+        context.charge_fuel(STATE_ENTRY_FUEL);
+        nonempty_prefixes
+            .extend(find_last_key(context.tree, &build_field_range(service.id, prefix))?.map(|_| prefix.clone()));
+    }
+    let change = ModuleChange {
+        live_modules: &live_modules,
+        new,
+        formats: &formats,
+        nonempty_prefixes: &nonempty_prefixes,
+        unchecked_fields: &upgrade.unchecked_fields,
+        is_forced,
+        is_undo,
+        findings: &ScanFindings::default(),
+    };
+    let mut plan = None;
+    if is_first_step {
+        let plan = plan.insert(compute_plan(context, change)?);
+        check_upgrade_options(context, command, change, plan, true)?;
+        let checks_arguments =
+            new.declared.is_some() && (deployed.declared.is_none() || !plan.interface_changes.is_empty());
+        let methods = if checks_arguments { list_methods(context, service.module_id)? } else { BTreeSet::new() };
+        pending.scan = Scan::new(plan.field_scans.clone(), Vec::from_iter(methods), is_forced || is_undo);
+    }
+    pending.awaited_module_ids.clear();
+    if !advance_scan(context, name, ModulePair { deployed, new }, pending)? {
+        return Ok(None);
+    }
+    let plan = match plan.filter(|_| !pending.scan.findings.has_unknown_member) {
+        Some(plan) => plan,
+        None => {
+            let change = ModuleChange { findings: &pending.scan.findings, ..change };
+            let plan = compute_plan(context, change)?;
+            check_upgrade_options(context, command, change, &plan, false)?;
+            plan
+        }
+    };
+    let causes = module_ids.iter().zip(&live_modules).zip(&plan.drain_causes);
+    let causes =
+        causes.filter_map(|((id, module), cause)| Some((*id, cause.as_ref().filter(|_| module.is_suspended)?)));
+    let (awaited_ids, causes): (Vec<_>, Vec<_>) = causes.unzip();
+    let Some(cause) = causes.first() else { return plan.formats.encode().map(Some).map_err(refuse_schema) };
+
+    let (timer_time, timeout_ms) =
+        (context.state.clock.timer_time, upgrade.drain_timeout_ms.unwrap_or(DEFAULT_DRAIN_TIMEOUT_MS));
+    if timer_time >= *pending.drain_deadline.get_or_insert(timer_time.add_ms(timeout_ms)) {
+        let invocations = describe_invocations(context, service.id, &awaited_ids)?;
+        let message = format!(
+            "suspended invocations of {name} have not ended within {timeout_ms} ms{invocations}, and {cause}; repeat the upgrade once \
+             they have, or with a longer --drain-timeout-ms. To add a member without a drain, make its type open first, and extend it \
+             once the earlier invocations have ended"
+        );
+        return Err(build_command_error(RejectionReason::Conflict, message));
+    }
+    if plan.drain_causes[0].is_some() && pending.held_methods.is_empty() {
+        pending.held_methods = list_async_methods(context, service.module_id, deployed)?;
+    }
+    pending.awaited_module_ids = awaited_ids;
+    Ok(None)
+}
+
+/// Returns whether the scan is complete.
+fn advance_scan(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    modules: ModulePair,
+    pending: &mut PendingUpgrade,
+) -> CommandResult<bool> {
+    let mut fuel = ScanFuel { used_fuel: 0, max_fuel: context.limits.max_block_fuel.div_ceil(SCAN_FUEL_DIVISOR) };
+    let open_cursors = || context.state.scheduler.open_call_cursors(name);
+    let is_complete = pending.scan.run_step(context.tree, modules, pending.service_id, open_cursors, &mut fuel)?;
+    context.charge_fuel(fuel.used_fuel);
+    // The scan does not gain on the queue. Without further starts, the credits bound that.
+    if !is_complete && pending.scan.checked_call_count > 2 * context.state.scheduler.get_call_count(name) {
+        pending.held_callers = None;
+    }
+    pending.scan.refusal.clone().map_or(Ok(is_complete), |refusal| Err(CommandError::Outcome(refusal)))
+}
+
+/// Returns the IDs and the descriptions of the live modules of `service`, starting with the deployed one.
+fn load_live_modules(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    service: &Service,
+) -> CommandResult<(Vec<u64>, Vec<LiveModule>)> {
+    let suspended_ids = BTreeSet::from_iter(context.state.invocations.iter_suspended_modules(service.id));
+    let earlier_ids = suspended_ids.iter().copied().filter(|id| *id != service.module_id);
+    let load_module = |id| {
+        let can_set_timers = !suspended_ids.is_empty()
+            && ssc_runtime::iter_import_names(&read_module_code(context, id)?)
+                .any(|name| matches!(name, "set_timer" | "set_named_timer"));
+        let schema = load_schema(context, name, id)?;
+        Ok((id, LiveModule { schema, is_suspended: suspended_ids.contains(&id), can_set_timers }))
+    };
+    [service.module_id].into_iter().chain(earlier_ids).map(load_module).collect()
+}
+
+/// Returns the methods of a module that are not described as synchronous, by its schema or else by its interface section.
+fn list_async_methods(
+    context: &mut BlockContext,
+    module_id: u64,
+    schema: &ModuleSchema,
+) -> CommandResult<BTreeSet<MethodName>> {
+    #[derive(Default, Deserialize)]
+    struct Interface {
+        methods: Vec<InterfaceMethod>,
+    }
+    #[derive(Deserialize)]
+    struct InterfaceMethod {
+        name: String,
+        is_async: bool,
+    }
+    let synchronous_names: BTreeSet<String> = match &schema.declared {
+        Some(schema) => {
+            schema.methods.iter().filter(|method| !method.is_async).map(|method| method.name.clone()).collect()
+        }
+        None => {
+            context.charge_module_load(module_id)?;
+            let text = context.modules.load_module(context.tree, module_id)?.1.get_interface().unwrap_or_default();
+            let (interface, bytes) = (serde_json::from_str::<Interface>(text).unwrap_or_default(), text.len() as u64);
+            context.charge_fuel(bytes * SCHEMA_STEP_FUEL);
+            interface.methods.into_iter().filter(|method| !method.is_async).map(|method| method.name).collect()
+        }
+    };
+    let mut methods = list_methods(context, module_id)?;
+    methods.retain(|method| !synchronous_names.contains(method.as_str()));
+    Ok(methods)
+}
+
+/// Returns the IDs and the methods of the oldest invocations that are suspended on `module_ids`, in parentheses.
+fn describe_invocations(context: &mut BlockContext, service_id: u64, module_ids: &[u64]) -> CommandResult<String> {
+    let ([start, end], mut ids) =
+        ([0, 1].map(|offset| Table::Invocation.build_key(&[service_id + offset])), Vec::new());
+    scan_records(context.tree, &start, &end, |key, _| {
+        ids.push(read_key_number(key, 1));
+        Ok(ids.len() < MAX_SEARCHED_INVOCATION_COUNT)
+    })?;
+    context.charge_fuel(ids.len() as u64 * SUSPENSION_FUEL);
+    let mut descriptions = Vec::new();
+    for invocation_id in ids {
+        let invocation =
+            context.state.invocations.find_invocation(context.tree, InvocationKey { service_id, invocation_id })?;
+        let Some(suspension) = invocation.and_then(|invocation| invocation.suspension.as_ref()) else { continue };
+        let (module_id, method_index) = (suspension.frame.module_id, suspension.start.method_index);
+        if module_ids.contains(&module_id) && descriptions.len() < MAX_NAMED_INVOCATION_COUNT {
+            context.charge_module_load(module_id)?;
+            let method = context.modules.load_module(context.tree, module_id)?.1.find_method_name(method_index);
+            descriptions.push(format!("{invocation_id} in `{}`", method.unwrap_or_default()));
+        }
+    }
+    Ok(if descriptions.is_empty() { String::new() } else { format!(" (such as {})", descriptions.join(", ")) })
+}

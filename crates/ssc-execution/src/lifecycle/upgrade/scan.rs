@@ -1,0 +1,206 @@
+//! Checks all entries of the retyped fields and all pending arguments, over several blocks, while the service runs.
+//!
+//! Each transaction of the service passes its writes and timers to [`Scan::check_transaction`], so one pass over the keys that
+//! existed at the start suffices. Queued calls are read from bookmarks, and only a step that reaches their end completes the scan.
+
+use std::ops::ControlFlow;
+
+use serde::{Deserialize, Serialize};
+use ssc_types::{Bytes, CallOutcome, Direction, MethodName, StateError, StateRead};
+use ssc_value::schema::StepBudget;
+
+use super::checks::{CheckResult, ModulePair};
+use super::plan::{FieldScan, ScanFindings};
+use crate::resources::cost::{DATA_BYTE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
+use crate::scheduler::lane::{LaneBookmark, LaneCursor};
+use crate::scheduler::task::Task;
+use crate::scheduler::timers::MethodTimer;
+use crate::state::keys::{Key, Table, build_storage_prefix, join_key, scan_records};
+
+/// The progress and the result of a scan.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Scan {
+    fields: Vec<FieldScan>,
+    /// The sorted methods of the deployed module, or none if no argument needs a check.
+    methods: Vec<MethodName>,
+    may_hide: bool,
+    /// The index of the current field. The timers follow the last one.
+    range_index: usize,
+    /// The next key of the current range, and its exclusive end.
+    remaining_range: Option<(Bytes, Bytes)>,
+    /// The last checked call of each lane.
+    bookmarks: Vec<LaneBookmark>,
+    pub checked_call_count: u64,
+    pub findings: ScanFindings,
+    /// The outcome of the upgrade after the first mismatch.
+    pub refusal: Option<CallOutcome>,
+}
+
+/// The fuel of one step. It starts no check once `used_fuel` has reached `max_fuel`, which is not 0.
+pub struct ScanFuel {
+    pub used_fuel: u64,
+    pub max_fuel: u64,
+}
+
+impl ScanFuel {
+    fn has_fuel(&self) -> bool {
+        self.used_fuel < self.max_fuel
+    }
+
+    /// Runs and charges the `check` of an entry of `bytes`.
+    fn run_check(&mut self, bytes: usize, check: impl FnOnce(&mut StepBudget) -> CheckResult) -> Option<CallOutcome> {
+        let mut budget = StepBudget::default();
+        let refusal = check(&mut budget).err();
+        self.used_fuel += STATE_ENTRY_FUEL + bytes as u64 * DATA_BYTE_FUEL + budget.get_step_count() * SCHEMA_STEP_FUEL;
+        refusal
+    }
+}
+
+/// Returns the first key of the storage field `prefix` in the state tree, and the exclusive end of its keys.
+pub fn build_field_range(service_id: u64, prefix: &str) -> (Key, Key) {
+    let start = join_key(&build_storage_prefix(service_id), prefix.as_bytes());
+    let end = join_key(&start, &[0xff; ssc_runtime::MAX_KEY_BYTES + 1]);
+    (start, end)
+}
+
+pub fn find_last_key(state: &impl StateRead, (start, end): &(Key, Key)) -> Result<Option<Key>, StateError> {
+    let mut last_key = None;
+    state.scan(start, end, Direction::Reverse, &mut |key, _| {
+        last_key = Some(Key::from_slice(key));
+        ControlFlow::Break(())
+    })?;
+    Ok(last_key)
+}
+
+impl Scan {
+    pub fn new(fields: Vec<FieldScan>, methods: Vec<MethodName>, may_hide: bool) -> Self {
+        Self { fields, methods, may_hide, ..Self::default() }
+    }
+
+    /// Returns whether [`Self::check_transaction`] can have an effect.
+    pub fn checks_transactions(&self) -> bool {
+        self.refusal.is_none() && !(self.fields.is_empty() && self.methods.is_empty())
+    }
+
+    /// Checks further entries, timers and queued calls. Returns whether none remains or one has mismatched.
+    pub fn run_step(
+        &mut self,
+        state: &impl StateRead,
+        modules: ModulePair,
+        service_id: u64,
+        open_cursors: impl FnOnce() -> Vec<LaneCursor>,
+        fuel: &mut ScanFuel,
+    ) -> Result<bool, StateError> {
+        let range_count = self.fields.len() + usize::from(!self.methods.is_empty());
+        while self.refusal.is_none() && self.range_index < range_count {
+            if !fuel.has_fuel() {
+                return Ok(false);
+            }
+            self.check_range(state, modules, service_id, fuel)?;
+        }
+        Ok(self.refusal.is_some()
+            || self.methods.is_empty()
+            || self.check_calls(state, modules, open_cursors(), fuel)?)
+    }
+
+    fn check_range(
+        &mut self,
+        state: &impl StateRead,
+        modules: ModulePair,
+        service_id: u64,
+        fuel: &mut ScanFuel,
+    ) -> Result<(), StateError> {
+        let field = self.fields.get(self.range_index);
+        if self.remaining_range.is_none() {
+            let range = match field {
+                Some(field) => build_field_range(service_id, &field.prefix),
+                None => (Table::MethodTimer.build_key(&[service_id]), Table::MethodTimer.build_key(&[service_id + 1])),
+            };
+            fuel.used_fuel += STATE_ENTRY_FUEL;
+            // A fixed end lets the scan finish although the service appends faster.
+            self.remaining_range = find_last_key(state, &range)?
+                .map(|key| (range.0.to_vec().into(), join_key(&key, &[0]).to_vec().into()));
+        }
+        if let Some((start, end)) = self.remaining_range.take() {
+            let prefix_length = build_storage_prefix(service_id).len();
+            scan_records(state, &start, &end, |key, value| {
+                if !fuel.has_fuel() {
+                    self.remaining_range = Some((Bytes::copy_from_slice(key), end.clone()));
+                    return Ok(false);
+                }
+                self.refusal = match field {
+                    Some(field) => fuel.run_check(value.len(), |budget| {
+                        modules.check_entry(
+                            field,
+                            (&key[prefix_length..], value),
+                            self.may_hide,
+                            &mut self.findings,
+                            budget,
+                        )
+                    }),
+                    None => {
+                        let timer = MethodTimer::decode(key, value)?;
+                        fuel.run_check(value.len(), |budget| check_timer(modules, &self.methods, &timer, budget))
+                    }
+                };
+                Ok(self.refusal.is_none())
+            })?;
+        }
+        self.range_index += usize::from(self.remaining_range.is_none());
+        Ok(())
+    }
+
+    fn check_calls(
+        &mut self,
+        state: &impl StateRead,
+        modules: ModulePair,
+        cursors: Vec<LaneCursor>,
+        fuel: &mut ScanFuel,
+    ) -> Result<bool, StateError> {
+        let (previous_bookmarks, mut is_complete) = (std::mem::take(&mut self.bookmarks), true);
+        for mut cursor in cursors {
+            cursor.seek_bookmark(state, &previous_bookmarks)?;
+            // The lone call of a lane gets no bookmark, so a later step would not get further.
+            while self.refusal.is_none()
+                && (fuel.has_fuel() || cursor.has_one_task())
+                && let Some(Task::Call(call)) = cursor.read_task(state)?
+            {
+                self.checked_call_count += 1;
+                let payload = (&call.payload.method, &call.payload.argument[..]);
+                self.refusal = fuel.run_check(payload.1.len(), |budget| {
+                    modules.check_pending_argument(&self.methods, "queued call", payload, budget)
+                });
+            }
+            is_complete &= cursor.is_at_end();
+            self.bookmarks.extend(cursor.get_bookmark());
+        }
+        Ok(is_complete || self.refusal.is_some())
+    }
+
+    /// Checks the `writes` and the new `timers` of a transaction that commits. Returns the fuel of that.
+    pub fn check_transaction<'a>(
+        &mut self,
+        modules: ModulePair,
+        mut writes: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+        mut timers: impl Iterator<Item = &'a MethodTimer>,
+    ) -> u64 {
+        let budget = &mut StepBudget::default();
+        let result = writes.try_for_each(|entry @ (key, _)| {
+            let end_index = self.fields.partition_point(|field| field.prefix.as_bytes() <= key);
+            let field = self.fields[..end_index].last().filter(|field| key.starts_with(field.prefix.as_bytes()));
+            field.map_or(Ok(()), |field| modules.check_entry(field, entry, self.may_hide, &mut self.findings, budget))
+        });
+        self.refusal =
+            result.and_then(|()| timers.try_for_each(|timer| check_timer(modules, &self.methods, timer, budget))).err();
+        budget.get_step_count() * SCHEMA_STEP_FUEL
+    }
+}
+
+fn check_timer(
+    modules: ModulePair,
+    methods: &[MethodName],
+    timer: &MethodTimer,
+    budget: &mut StepBudget,
+) -> CheckResult {
+    modules.check_pending_argument(methods, "pending timer", (&timer.method, &timer.argument), budget)
+}

@@ -1,0 +1,171 @@
+//! The end of the calls that reach a new host within the windows of the previous one.
+//!
+//! A batch is *settled* once every group has confirmed that it has no call to its names on an earlier path or in a hold. Until
+//! then, its destination reserves disk space for all grants of its source, and does not offer those names to a third host.
+//! The queues that follow a handoff also have calls without a grant, so they keep the reservation of the offer until they arrive.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use ssc_store::StateTree;
+use ssc_types::{GroupId, HashRanges, StateError, StateWrite};
+
+use super::destination::IncomingBatch;
+use super::holds::refresh_routes;
+use super::messages::{DestinationMessage, MoveMessage, send_move_message};
+use super::trust::{may_host_names, may_speak_for};
+use super::{Moves, read_records};
+use crate::block::context::BlockContext;
+use crate::state::keys::{Key, Table, read_key_number};
+
+/// The first number of a key in [`Table::Settlement`]: that of an [`UnsettledBatch`], and that of a request.
+const BATCH_SECTION: u64 = 0;
+const REQUEST_SECTION: u64 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+struct UnsettledBatch {
+    source: GroupId,
+    batch_id: u64,
+    names: HashRanges,
+    grant_bytes: u64,
+    /// The space for the calls that were queued at the handoff and have yet to arrive.
+    arriving_bytes: u64,
+    /// Those that have not confirmed. This group is among them while the arrival holds calls.
+    awaited_groups: BTreeSet<GroupId>,
+}
+
+pub(super) struct Settlements {
+    /// By settlement ID.
+    batches: BTreeMap<u64, UnsettledBatch>,
+    /// The names of each request that this group has yet to confirm, by host and settlement ID.
+    requests: BTreeMap<(GroupId, u64), HashRanges>,
+}
+
+impl Settlements {
+    pub fn load(tree: &StateTree) -> Result<Self, StateError> {
+        let batches = read_records(tree, Table::Settlement, &[BATCH_SECTION])?.into_iter();
+        let requests = read_records(tree, Table::Settlement, &[REQUEST_SECTION])?.into_iter();
+        let parse_request_key = |key: Key| (GroupId(read_key_number(&key, 1) as u16), read_key_number(&key, 2));
+        Ok(Self {
+            batches: batches.map(|(key, batch)| (read_key_number(&key, 1), batch)).collect(),
+            requests: requests.map(|(key, names)| (parse_request_key(key), names)).collect(),
+        })
+    }
+
+    /// Iterates over the source of each unsettled batch, with the size of its grants.
+    pub fn iter_grants(&self) -> impl Iterator<Item = (GroupId, u64)> {
+        self.batches.values().map(|batch| (batch.source, batch.grant_bytes))
+    }
+
+    /// Iterates over the sizes of the queues that still follow their handoffs.
+    pub fn iter_arriving_sizes(&self) -> impl Iterator<Item = u64> {
+        self.batches.values().map(|batch| batch.arriving_bytes)
+    }
+
+    /// Returns a group for which the settlement of one of `names` in `own_group` waits.
+    pub fn find_awaited_group(&self, names: &HashRanges, own_group: GroupId) -> Option<GroupId> {
+        let batch = self.batches.values().find(|batch| batch.names.has_overlap(names))?;
+        // The fences of all groups pass the source.
+        let awaits_source = [own_group, batch.source].iter().any(|group| batch.awaited_groups.contains(group));
+        if awaits_source { Some(batch.source) } else { batch.awaited_groups.first().copied() }
+    }
+}
+
+impl Moves {
+    /// Returns the number of batches whose settlement waits for `peer`.
+    pub fn count_unsettled_batches(&self, peer: GroupId) -> u64 {
+        self.settlements.batches.values().filter(|batch| batch.awaited_groups.contains(&peer)).count() as u64
+    }
+}
+
+fn build_request_key((host, id): (GroupId, u64)) -> Key {
+    Table::Settlement.build_key(&[REQUEST_SECTION, host.0.into(), id])
+}
+
+fn store_batch(context: &mut BlockContext, id: u64, batch: UnsettledBatch) {
+    let key = Table::Settlement.build_key(&[BATCH_SECTION, id]);
+    if batch.awaited_groups.is_empty() {
+        return context.tree.delete(&key);
+    }
+    context.tree.put_record(&key, &batch, false);
+    context.state.moves.settlements.batches.insert(id, batch);
+}
+
+/// Asks all groups that can have sent a call to confirm `batch`, which a message of `handoff_bytes` has installed.
+pub(super) fn start_settlement(context: &mut BlockContext, batch: &IncomingBatch, handoff_bytes: u64) {
+    let (id, names, own_group) = (context.state.counters.allocate_sequence(), batch.offer.names.clone(), context.group);
+    let peers = context.registry.iter_groups().map(|(peer, _)| peer);
+    let mut awaited_groups =
+        BTreeSet::from_iter(peers.filter(|peer| *peer != own_group && may_host_names(context, *peer)));
+    let request = MoveMessage::SettlementRequest(id, names.clone());
+    awaited_groups.iter().for_each(|peer| _ = send_move_message(context, *peer, &request));
+    awaited_groups.insert(own_group);
+    let (source, batch_id, grant_bytes) = (batch.source, batch.id, batch.offer.grant_bytes);
+    let arriving_bytes = batch.offer.pending_bytes.saturating_sub(handoff_bytes);
+    store_batch(context, id, UnsettledBatch { source, batch_id, names, grant_bytes, arriving_bytes, awaited_groups });
+}
+
+/// Subtracts `bytes` of inducted calls from the reservations for the queues from `source`. A queue directly follows its handoff.
+pub fn count_arrived_bytes(context: &mut BlockContext, source: GroupId, bytes: u64) {
+    let batches = context.state.moves.settlements.batches.iter_mut();
+    for (id, batch) in batches.filter(|(_, batch)| batch.source == source && batch.arriving_bytes > 0 && bytes > 0) {
+        batch.arriving_bytes = batch.arriving_bytes.saturating_sub(bytes);
+        context.tree.put_record(&Table::Settlement.build_key(&[BATCH_SECTION, *id]), batch, false);
+    }
+}
+
+pub(super) fn handle_settlement_request(context: &mut BlockContext, host: GroupId, id: u64, names: HashRanges) {
+    if !may_speak_for(context, host, names.get_ranges()) {
+        send_move_message(context, host, &MoveMessage::SettlementConfirmation(id));
+        return;
+    }
+    // The redirect of the source may arrive later, and changes no route that leads to an earlier host.
+    for (peer, stale_names) in context.state.moves.routes.split_by_group(&names) {
+        if peer != host && peer != context.group {
+            refresh_routes(context, peer, &stale_names);
+        }
+    }
+    context.tree.put_record(&build_request_key((host, id)), &names, false);
+    context.state.moves.settlements.requests.insert((host, id), names);
+}
+
+pub(super) fn handle_settlement_confirmation(context: &mut BlockContext, peer: GroupId, id: u64) {
+    if let Some(mut batch) = context.state.moves.settlements.batches.remove(&id) {
+        batch.awaited_groups.remove(&peer);
+        if peer == context.group {
+            batch.arriving_bytes = 0;
+        }
+        store_batch(context, id, batch);
+    }
+}
+
+/// Confirms the requests and reports the arrivals whose holds have ended. Each confirmation follows the released calls.
+pub(super) fn confirm_settlements(context: &mut BlockContext) {
+    let (moves, own_group) = (&context.state.moves, context.group);
+    let requests = moves.settlements.requests.iter().filter(|(_, names)| !moves.holds_calls_to(names));
+    let request_keys = Vec::from_iter(requests.map(|(key, _)| *key));
+    let has_arrived =
+        |batch: &UnsettledBatch| batch.awaited_groups.contains(&own_group) && !moves.has_arrival(&batch.names);
+    let batches = moves.settlements.batches.iter().filter(|(_, batch)| has_arrived(batch));
+    for (id, source, batch_id) in Vec::from_iter(batches.map(|(id, batch)| (*id, batch.source, batch.batch_id))) {
+        send_move_message(context, source, &MoveMessage::Destination(batch_id, DestinationMessage::Arrived));
+        handle_settlement_confirmation(context, own_group, id);
+    }
+    for key @ (host, id) in request_keys {
+        context.tree.delete(&build_request_key(key));
+        context.state.moves.settlements.requests.remove(&key);
+        send_move_message(context, host, &MoveMessage::SettlementConfirmation(id));
+    }
+}
+
+/// Forgets the requests from `peer`, and repeats those to it in the repaired stream.
+pub(super) fn repair_settlements(context: &mut BlockContext, peer: GroupId) {
+    let Settlements { batches, requests } = &mut context.state.moves.settlements;
+    requests
+        .extract_if(.., |(host, _), _| *host == peer)
+        .for_each(|(key, _)| context.tree.delete(&build_request_key(key)));
+    let batches = batches.iter().filter(|(_, batch)| batch.awaited_groups.contains(&peer));
+    for request in Vec::from_iter(batches.map(|(id, batch)| MoveMessage::SettlementRequest(*id, batch.names.clone()))) {
+        send_move_message(context, peer, &request);
+    }
+}

@@ -1,0 +1,207 @@
+//! The phase that deduplicates the requests of a block, and queues the new ones that change state.
+
+use foldhash::{HashSet, HashSetExt};
+use ssc_types::{
+    Action, Bytes, Caller, PublicKey, RejectionReason, Request, RequestOutcome, StateError, UnknownReason, codec,
+};
+
+use crate::Payload;
+use crate::block::context::BlockContext;
+use crate::calls::abort::accept_abort;
+use crate::lifecycle::{list_owned_namespaces, may_manage, pin_module, reject_unauthorized, upload_module};
+use crate::moves::{find_foreign_route, run_move_action};
+use crate::requests::delegation::{build_caller, has_wrong_signer, reject_expired_delegation};
+use crate::requests::idempotency::qualify_expiry;
+use crate::requests::{build_rejection, validate_request};
+use crate::scheduler::task::{Operation, QueuedRequest, RequestOrigin, Task};
+
+/// The requests of a block that are answered after the tasks have run.
+#[derive(Default)]
+pub struct Admission<'a> {
+    /// Queries, lookups and duplicates of completed requests.
+    pub reads: Vec<(RequestOrigin, &'a Request)>,
+    pub diagnostic_queries: Vec<(RequestOrigin, &'a Request)>,
+}
+
+impl<'a> Admission<'a> {
+    pub fn admit_requests(context: &mut BlockContext, payloads: &[&'a Payload]) -> Result<Self, StateError> {
+        let mut seen_ids = HashSet::with_capacity(payloads.iter().map(|payload| payload.requests.len()).sum());
+        let mut admission = Self::default();
+        for (id, request) in payloads.iter().flat_map(|payload| &payload.requests) {
+            if !has_wrong_signer(request) && seen_ids.insert(id) {
+                let origin = RequestOrigin {
+                    id: *id,
+                    nonce: request.nonce,
+                    expiry: request.expiry,
+                    holds_idempotency_key: false,
+                };
+                admission.admit_request(context, origin, request)?;
+            }
+        }
+        Ok(admission)
+    }
+
+    fn admit_request(
+        &mut self,
+        context: &mut BlockContext,
+        origin: RequestOrigin,
+        request: &'a Request,
+    ) -> Result<(), StateError> {
+        // An invalid request is invalid in every block, and a read has no effect, so these rejections need no record.
+        let rejection = match validate_request(request) {
+            Err(error) => Some(build_rejection(RejectionReason::InvalidRequest, error.to_string())),
+            Ok(()) => reject_expired_delegation(context, request).filter(|_| request.action.is_read()),
+        };
+        if let Some(outcome) = rejection {
+            let outcome = match request.action {
+                // Any other outcome would be read as that of the request which the lookup names.
+                Action::Lookup(_) => RequestOutcome::Unknown(UnknownReason::NotReceived),
+                _ => RequestOutcome::Completed(outcome),
+            };
+            context.output.replies.push_reply(&origin, outcome);
+            return Ok(());
+        }
+        // Clients may or may not share a step of the replicas' clocks. A request from such a step keeps its outcome.
+        if origin.expiry.get_ms_since(context.time.max(context.state.clock.wall_time))
+            > context.limits.max_request_lifetime_ms
+            && (request.action.is_read() || context.state.requests.find_completion(context.tree, &origin)?.is_none())
+        {
+            context.output.replies.push_reply(&origin, RequestOutcome::Unknown(UnknownReason::ExpiryTooLate));
+            return Ok(());
+        }
+        if request.action.is_read()
+            && let Some(route) = find_foreign_route(context, &request.action)
+        {
+            context.output.replies.push_reply(&origin, RequestOutcome::Moved(route));
+            return Ok(());
+        }
+        if let Action::Diagnose(_) = request.action {
+            self.diagnostic_queries.push((origin, request));
+            return Ok(());
+        }
+        let (Some(sender), false) = (request.get_sender(), request.action.is_read()) else {
+            self.reads.push((origin, request));
+            return Ok(());
+        };
+        match context.state.requests.find_completion(context.tree, &origin)? {
+            Some(false) => {}
+            Some(true) => self.reads.push((origin, request)),
+            None if context.time > origin.expiry => {
+                let outcome = context.state.requests.record_absence(origin.expiry, &origin.id);
+                let outcome = qualify_expiry(context, request, outcome)?;
+                context.output.replies.push_reply(&origin, outcome);
+            }
+            None => accept_request(context, origin, sender, request)?,
+        }
+        Ok(())
+    }
+}
+
+/// Queues a new request, or answers it at once.
+fn accept_request(
+    context: &mut BlockContext,
+    origin: RequestOrigin,
+    sender: &PublicKey,
+    request: &Request,
+) -> Result<(), StateError> {
+    context.state.requests.insert_request(&origin);
+    // Owners can still delete and repair their services.
+    if !context
+        .state
+        .requests
+        .usage
+        .has_capacity(!matches!(request.action, Action::Update(_)) && context.owns_any_namespace(sender))
+    {
+        context.withdraw_request(&origin);
+        return Ok(());
+    }
+    if let Some(rejection) = reject_expired_delegation(context, request) {
+        context.complete_request(&origin, rejection);
+        return Ok(());
+    }
+    if let Some(route) = find_foreign_route(context, &request.action) {
+        context.complete_moved_request(&origin, route);
+        return Ok(());
+    }
+    let (service, operation, argument) = match &request.action {
+        Action::Update(call) => {
+            let operation = match request.get_idempotency_key() {
+                Some(key) => Operation::KeyedUpdate(call.method.clone(), Box::new(key.clone())),
+                None => Operation::Update(call.method.clone()),
+            };
+            (&call.service, operation, call.argument.clone())
+        }
+        Action::Deploy { service, module, argument } => (service, Operation::Deploy(*module), argument.clone()),
+        Action::Delete(service) => (service, Operation::Delete, Bytes::new()),
+        Action::UploadModule(wasm) => return accept_upload(context, &origin, sender, None, wasm),
+        Action::UploadNamespaceModule { namespace, wasm } => {
+            return accept_upload(context, &origin, sender, Some(namespace), wasm);
+        }
+        Action::Manage { service, command } => (service, Operation::Manage, codec::encode(command)),
+        Action::PinModule { module, namespace, is_pinned } => {
+            let outcome = pin_module(context, sender, module, namespace, *is_pinned)?;
+            context.complete_request(&origin, outcome);
+            return Ok(());
+        }
+        Action::PermitMove(_) | Action::StartMove(_) => {
+            let outcome = run_move_action(context, sender, &request.action)?;
+            context.complete_request(&origin, outcome);
+            return Ok(());
+        }
+        Action::Abort { service, invocation } => {
+            return accept_abort(context, &origin, sender, service, *invocation);
+        }
+        Action::Query(_)
+        | Action::Lookup(_)
+        | Action::Diagnose(_)
+        | Action::Subscribe(_)
+        | Action::SubscribeWithoutServiceId(_)
+        | Action::Inspect(_) => {
+            unreachable!("reads are not accepted")
+        }
+    };
+    let is_management = operation.get_method().is_none();
+    if is_management && !may_manage(context, &Caller::User(*sender), service)? {
+        context.complete_request(&origin, reject_unauthorized(&Caller::User(*sender), service));
+        return Ok(());
+    }
+    // A flood of updates must not keep out the command that pauses or repairs their service.
+    let max_bytes = context.limits.max_queued_request_bytes * if is_management { 2 } else { 1 };
+    if !context.state.scheduler.has_request_capacity(service, max_bytes) {
+        context.withdraw_request(&origin);
+        return Ok(());
+    }
+    let request =
+        QueuedRequest { origin, caller: build_caller(request), accepted_time: context.time, operation, argument };
+    if let Caller::Device { device, .. } = &request.caller {
+        context.state.requests.delegated_updates.insert_update(&origin, service, **device);
+    }
+    context.state.scheduler.push_task(service, Task::Request(request));
+    Ok(())
+}
+
+/// Completes an upload in this block, so that it precedes every deployment that is ordered after it. Without `namespace`,
+/// it is for all namespaces of `sender`.
+fn accept_upload(
+    context: &mut BlockContext,
+    origin: &RequestOrigin,
+    sender: &PublicKey,
+    namespace: Option<&String>,
+    wasm: &[u8],
+) -> Result<(), StateError> {
+    let mut namespaces = list_owned_namespaces(context, &Caller::User(*sender));
+    namespaces.retain(|owned| namespace.is_none_or(|namespace| namespace == owned));
+    if namespaces.is_empty() {
+        let message = match namespace {
+            Some(namespace) => format!("key {sender} does not own the namespace {namespace}"),
+            None => format!("key {sender} owns no namespace"),
+        };
+        context.complete_request(origin, build_rejection(RejectionReason::NotAuthorized, message));
+    } else if context.output.statistics.fuel_used >= context.limits.max_block_fuel {
+        context.withdraw_request(origin);
+    } else {
+        let outcome = upload_module(context, wasm, &namespaces)?;
+        context.complete_request(origin, outcome);
+    }
+    Ok(())
+}

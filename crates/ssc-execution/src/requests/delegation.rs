@@ -1,0 +1,117 @@
+//! What a device key may do for its account. Everything that is not listed here needs the account key.
+
+use ssc_types::{
+    Action, CallOutcome, Caller, Delegation, MAX_DELEGATION_LIFETIME_MS, PublicKey, RejectionReason, Request,
+    RequestId, RequestOutcome, ServiceName, StateError, Timestamp, UnknownReason,
+};
+
+use crate::block::context::BlockContext;
+use crate::requests::build_rejection;
+
+/// Why a delegation does not cover a request.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DelegationError {
+    /// Another key than the device has signed the request.
+    #[error("the delegation is for the device {device}, but {signer} has signed the request")]
+    WrongDevice {
+        /// The device of the delegation.
+        device: PublicKey,
+        /// The signer of the request.
+        signer: PublicKey,
+    },
+    /// The request could be accepted after the delegation has expired.
+    #[error("the delegation expires at {} ms, before the request", .0.0)]
+    Expired(Timestamp),
+    /// The delegation lasts too long.
+    #[error("the delegation expires at {} ms, more than {MAX_DELEGATION_LIFETIME_MS} ms after the request", .0.0)]
+    TooLong(Timestamp),
+    /// The service is outside the scope.
+    #[error("the scope {scope} of the delegation does not contain the service {service}")]
+    OutOfScope {
+        /// The scope of the delegation.
+        scope: ssc_types::ServicePrefix,
+        /// The service of the request.
+        service: ServiceName,
+    },
+    /// A read-only device has sent an update.
+    #[error("the delegation is read-only")]
+    ReadOnly,
+    /// The action is neither a call, a subscription nor a lookup.
+    #[error("a device key may only call methods, subscribe and look up requests; sign with the account key")]
+    NeedsAccountKey,
+}
+
+/// Returns whether another key than the device of its delegation has signed `request`.
+///
+/// The ID covers the device but not the signer, so anybody can make such a copy of a delegated request. An outcome for the
+/// copy would be certified as that of the original.
+pub fn has_wrong_signer(request: &Request) -> bool {
+    let signed_terms = request.authentication.as_ref().zip(request.get_delegation());
+    signed_terms.is_some_and(|(authentication, delegation)| authentication.signer != delegation.terms.device)
+}
+
+/// Checks all but the signatures. The request's own expiry then enforces that of the delegation.
+pub fn check_delegation(request: &Request, signer: PublicKey, delegation: &Delegation) -> Result<(), DelegationError> {
+    let terms = &delegation.terms;
+    if has_wrong_signer(request) {
+        return Err(DelegationError::WrongDevice { device: terms.device, signer });
+    }
+    if request.expiry > terms.expiry {
+        return Err(DelegationError::Expired(terms.expiry));
+    }
+    if terms.expiry.get_ms_since(request.expiry) > MAX_DELEGATION_LIFETIME_MS {
+        return Err(DelegationError::TooLong(terms.expiry));
+    }
+    match (&request.action, request.action.get_call()) {
+        (Action::Lookup(_), _) => Ok(()),
+        (_, None) => Err(DelegationError::NeedsAccountKey),
+        (Action::Update(_), _) if terms.is_read_only => Err(DelegationError::ReadOnly),
+        (_, Some(call)) if terms.scope.contains_service(&call.service) => Ok(()),
+        (_, Some(call)) => {
+            Err(DelegationError::OutOfScope { scope: terms.scope.clone(), service: call.service.clone() })
+        }
+    }
+}
+
+/// Returns the rejection of `request` if its delegation has expired by the wall clocks, whose steps block time ignores.
+pub fn reject_expired_delegation(context: &BlockContext, request: &Request) -> Option<CallOutcome> {
+    let (expiry, wall_time) = (request.get_delegation()?.terms.expiry, context.state.clock.wall_time);
+    (context.time <= request.expiry && expiry < wall_time).then(|| {
+        let message =
+            format!("the delegation expired at {} ms; the clocks of the replicas show {} ms", expiry.0, wall_time.0);
+        build_rejection(RejectionReason::NotAuthorized, message)
+    })
+}
+
+/// Returns what `lookup` may learn of the `outcome` of the request `id`, which expires at `expiry`. Every device may learn
+/// that the request was rejected, because a withheld outcome would tell that it has run.
+pub fn restrict_lookup(
+    context: &BlockContext,
+    lookup: &Request,
+    expiry: Timestamp,
+    id: &RequestId,
+    outcome: RequestOutcome,
+) -> Result<RequestOutcome, StateError> {
+    let (Some(delegation), RequestOutcome::Completed(completion)) = (lookup.get_delegation(), &outcome) else {
+        return Ok(outcome);
+    };
+    let may_look_up =
+        context.state.requests.delegated_updates.may_look_up(context.tree, expiry, id, &delegation.terms)?;
+    Ok(match completion {
+        _ if may_look_up => outcome,
+        CallOutcome::Rejected(rejection) => RequestOutcome::Completed(build_rejection(
+            rejection.reason,
+            format!("{:?}; the account key gets the message", rejection.reason),
+        )),
+        _ => RequestOutcome::Unknown(UnknownReason::OutcomeWithheld),
+    })
+}
+
+/// Returns who `request` starts an invocation as.
+pub fn build_caller(request: &Request) -> Caller {
+    match (request.get_sender(), request.get_delegation()) {
+        (None, _) => Caller::Anonymous,
+        (Some(&account), None) => Caller::User(account),
+        (Some(&account), Some(delegation)) => Caller::Device { account, device: Box::new(delegation.terms.device) },
+    }
+}

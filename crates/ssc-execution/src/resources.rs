@@ -1,0 +1,9 @@
+//! What work costs, and the bounds on fuel, storage and disk space.
+
+pub(crate) mod capacity;
+pub(crate) mod cost;
+pub(crate) mod disk_report;
+pub(crate) mod disk_space;
+pub(crate) mod service_load;
+pub(crate) mod suspension_limit;
+pub(crate) mod work_limits;

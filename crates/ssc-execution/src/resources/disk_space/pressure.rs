@@ -1,0 +1,87 @@
+//! Paces the writes that are never refused: small overwrites, and the tombstones of deletions.
+//!
+//! Each checkpoint advances the merges by one bounded step. So the tasks of a block have a budget that keeps flushes at their
+//! planned size. What the last task writes beyond it becomes a *debt*, and after the reserve all writes do. No task runs until
+//! enough blocks have repaid it, and those blocks take checkpoints, so the merges process a multiple of what was written.
+
+use serde::{Deserialize, Serialize};
+use ssc_store::StateTree;
+use ssc_types::StateWrite;
+
+use super::DiskLevel;
+use crate::block::context::BlockContext;
+use crate::state::keys::Table;
+
+/// A flush may exceed `flush_bytes` up to this fraction of the free space. Each of several merges writes a multiple of it.
+const FLUSH_SPACE_DIVISOR: u64 = 64;
+/// A block repays this fraction of its budget, before and after the reserve has run out.
+const REPAYMENT_DIVISORS: [u64; 2] = [3, 8];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskPressure {
+    /// The lowest size of the files since they have exceeded [`DiskLevel::Files`].
+    pub lowest_file_bytes: Option<u64>,
+    debt_bytes: u64,
+    /// Whether the open block runs no task, because it repays the debt.
+    is_repaying: bool,
+}
+
+impl BlockContext<'_> {
+    /// Must precede the writes of a block.
+    pub(super) fn update_disk_pressure(&mut self) {
+        let (previous, file_bytes) = (self.state.disk.pressure, self.state.disk.file_bytes);
+        let mut pressure = DiskPressure::default();
+        if !self.has_disk_space(DiskLevel::Files, 0) {
+            pressure.lowest_file_bytes = Some(file_bytes.min(previous.lowest_file_bytes.unwrap_or(u64::MAX)));
+            self.tree.report_exhausted_space();
+        }
+        // Without a merge, waiting frees no space.
+        if !self.tree.has_finished_merges() {
+            let flush_bytes = self.compute_flush_bytes();
+            let divisor = StateTree::MIN_CHECKPOINT_INTERVAL_BLOCKS
+                * REPAYMENT_DIVISORS[usize::from(self.state.disk.exhaustion.is_some())];
+            pressure.debt_bytes = previous.debt_bytes.saturating_sub(flush_bytes.div_ceil(divisor));
+            pressure.is_repaying = pressure.debt_bytes > flush_bytes;
+        }
+        if pressure.is_repaying {
+            self.tree.request_checkpoint();
+        }
+        self.set_disk_pressure(pressure);
+    }
+
+    fn set_disk_pressure(&mut self, pressure: DiskPressure) {
+        let key = Table::DiskPressure.build_key(&[]);
+        match std::mem::replace(&mut self.state.disk.pressure, pressure) {
+            previous if previous == pressure => {}
+            _ if pressure == DiskPressure::default() => self.tree.delete(&key),
+            _ => self.tree.put_record(&key, &pressure, false),
+        }
+    }
+
+    /// Returns the planned size of a flush.
+    fn compute_flush_bytes(&self) -> u64 {
+        let disk = &self.state.disk;
+        let free_bytes =
+            disk.capacity_bytes.saturating_sub(disk.compute_required_bytes(self.limits, DiskLevel::Files, 0));
+        disk.size_scale.scale_bytes(self.limits.flush_bytes).max(free_bytes / FLUSH_SPACE_DIVISOR)
+    }
+
+    /// Returns the size of the writes after which the open block starts no further task. It is 0 only while a checkpoint is due.
+    pub fn compute_write_budget_bytes(&self) -> u64 {
+        let flush_bytes = self.compute_flush_bytes();
+        if self.state.disk.pressure.is_repaying || self.tree.get_unflushed_bytes() >= 2 * flush_bytes {
+            return 0;
+        }
+        flush_bytes.div_ceil(StateTree::MIN_CHECKPOINT_INTERVAL_BLOCKS)
+    }
+
+    /// Accounts for `written_bytes` of work that had `budget_bytes`.
+    pub fn add_write_debt(&mut self, written_bytes: u64, budget_bytes: u64) {
+        let exempt_bytes = if self.has_disk_space(DiskLevel::Reserve, 0) { budget_bytes } else { 0 };
+        let pressure = self.state.disk.pressure;
+        self.set_disk_pressure(DiskPressure {
+            debt_bytes: pressure.debt_bytes + written_bytes.saturating_sub(exempt_bytes),
+            ..pressure
+        });
+    }
+}

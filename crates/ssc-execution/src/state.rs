@@ -1,0 +1,13 @@
+//! The layout of the state tree, and the tables and caches that all other layers use.
+
+pub(crate) mod clock;
+pub(crate) mod error;
+pub(crate) mod expiring_usage;
+pub(crate) mod key_generation;
+pub(crate) mod key_owner;
+pub(crate) mod keys;
+pub(crate) mod restoration;
+pub(crate) mod row_cache;
+pub(crate) mod service_state;
+pub(crate) mod services;
+pub(crate) mod write_log;

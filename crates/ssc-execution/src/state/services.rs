@@ -1,0 +1,131 @@
+//! Service records, behind a bounded cache that writes each changed record once per block.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use serde::{Deserialize, Serialize};
+use ssc_types::{ServiceName, StateError, StateRead, StateWrite, prefetch_value};
+
+use crate::state::keys::{Table, read_record};
+
+const MAX_CACHED_SERVICE_COUNT: usize = 50_000;
+
+/// A deployed service.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Service {
+    /// Never reused, so it tells a service from a later one of the same name.
+    pub id: u64,
+    pub module_id: u64,
+    /// The size of its storage entries and timers.
+    pub storage_bytes: u64,
+    /// Its sleeps, and its timers that have not started.
+    pub timer_count: u64,
+    /// Its one-way and dropped calls that were rejected or have failed.
+    pub one_way_failure_count: u64,
+    pub events: crate::guest::events::EventHead,
+    /// The snapshot for which its writes save preimages, or 0.
+    pub snapshot_id: u64,
+}
+
+#[derive(Debug)]
+struct CacheEntry {
+    name: ServiceName,
+    /// `None` if the service has been deleted.
+    service: Option<Service>,
+    is_changed: bool,
+}
+
+/// The services of a group.
+#[derive(Debug, Default)]
+pub struct ServiceTable {
+    entries: Vec<CacheEntry>,
+    indices: HashTable<u32>,
+    hasher: RandomState,
+    /// The entry of the last lookup. All lookups of a turn are usually for one service.
+    recent_index: usize,
+    changed_indices: Vec<usize>,
+}
+
+impl ServiceTable {
+    #[inline]
+    pub fn find_service(&mut self, state: &impl StateRead, name: &ServiceName) -> Result<Option<Service>, StateError> {
+        match self.find_index(name) {
+            Some(index) => {
+                self.recent_index = index;
+                Ok(self.entries[index].service)
+            }
+            None => self.read_service(state, name),
+        }
+    }
+
+    #[cold]
+    fn read_service(&mut self, state: &impl StateRead, name: &ServiceName) -> Result<Option<Service>, StateError> {
+        let service = read_record(state, &Table::Service.build_name_key(name))?;
+        if service.is_some() {
+            self.insert_entry(name, service);
+        }
+        Ok(service)
+    }
+
+    #[inline]
+    fn find_index(&self, name: &ServiceName) -> Option<usize> {
+        if self.entries.get(self.recent_index).is_some_and(|entry| entry.name == *name) {
+            return Some(self.recent_index);
+        }
+        let is_match = |&index: &u32| self.entries[index as usize].name == *name;
+        self.indices.find(self.hasher.hash_one(name), is_match).map(|&index| index as usize)
+    }
+
+    fn insert_entry(&mut self, name: &ServiceName, service: Option<Service>) -> usize {
+        self.recent_index = self.entries.len();
+        self.entries.push(CacheEntry { name: name.clone(), service, is_changed: false });
+        let compute_hash = |&index: &u32| self.hasher.hash_one(&self.entries[index as usize].name);
+        self.indices.insert_unique(self.hasher.hash_one(name), self.recent_index as u32, compute_hash);
+        self.recent_index
+    }
+
+    /// Starts to load the entry that is probably that of `name` into the CPU cache, and returns its record.
+    pub fn prefetch_service(&self, name: &ServiceName) -> &Option<Service> {
+        let Some(&index) = self.indices.find(self.hasher.hash_one(name), |_| true) else { return &None };
+        let entry = &self.entries[index as usize];
+        prefetch_value(entry);
+        &entry.service
+    }
+
+    /// Returns the service `name` unless it has been deleted since it had the ID `id`.
+    pub fn find_same_service(
+        &mut self,
+        state: &impl StateRead,
+        name: &ServiceName,
+        id: u64,
+    ) -> Result<Option<Service>, StateError> {
+        Ok(self.find_service(state, name)?.filter(|service| service.id == id))
+    }
+
+    /// Replaces the record of `name`, or deletes it if `service` is `None`.
+    pub fn set_service(&mut self, name: &ServiceName, service: Option<Service>) {
+        let index = self.find_index(name).unwrap_or_else(|| self.insert_entry(name, None));
+        let entry = &mut self.entries[index];
+        entry.service = service;
+        if !std::mem::replace(&mut entry.is_changed, true) {
+            self.changed_indices.push(index);
+        }
+    }
+
+    pub fn finish_block(&mut self, state: &mut impl StateWrite) {
+        for index in self.changed_indices.drain(..) {
+            let entry = &mut self.entries[index];
+            let key = Table::Service.build_name_key(&entry.name);
+            entry.is_changed = false;
+            match &entry.service {
+                Some(service) => state.put_record(&key, service, false),
+                None => state.delete(&key),
+            }
+        }
+        if self.entries.len() > MAX_CACHED_SERVICE_COUNT {
+            self.entries.clear();
+            self.indices.clear();
+        }
+    }
+}

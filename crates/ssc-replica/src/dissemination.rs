@@ -1,0 +1,9 @@
+//! Batches, from their creation to their verification by peers, and the messages between replicas.
+
+pub(crate) mod attestations;
+pub(crate) mod batch;
+pub(crate) mod batch_pool;
+pub(crate) mod in_flight_batches;
+pub(crate) mod message;
+pub(crate) mod own_batch;
+pub(crate) mod unverified_batches;

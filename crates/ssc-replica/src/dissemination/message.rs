@@ -1,0 +1,112 @@
+//! Messages between replicas.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use ssc_consensus::{Block, BlockId};
+use ssc_crypto::{KeyGenerationMessage, ShareContribution, ShareRequest};
+use ssc_messaging::StreamMessage;
+use ssc_store::{SyncRequest, SyncResponse};
+use ssc_types::{Bytes, Certificate, CheckpointId, Digest, Epoch, Height};
+
+use crate::action::Priority;
+use crate::ordering::load_balancer::LoadReport;
+use crate::replica::HistoryTip;
+
+/// A message between two replicas. All but [`Self::Stream`] stay within a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Ordering and certification.
+    Consensus(ssc_consensus::Message),
+    /// Subscriptions and slices between groups.
+    Stream(StreamMessage),
+    /// An encoded batch, broadcast by its origin or sent on request.
+    Batch(Bytes),
+    /// Tells the leader of a batch that has waited for long.
+    OfferBatch {
+        /// The batch.
+        digest: Digest,
+        /// The sender's certified height. No block that it has seen up to there contains the batch.
+        certified_height: Height,
+    },
+    /// Asks for batches.
+    GetBatches {
+        /// The height and digest of the block that names them, if one does.
+        block: Option<(Height, Digest)>,
+        /// The batches.
+        digests: Vec<Digest>,
+    },
+    /// Asks for certified blocks.
+    GetBlocks {
+        /// The first height.
+        start_height: Height,
+    },
+    /// Consecutive certified blocks without their batches.
+    Blocks {
+        /// The blocks.
+        blocks: Vec<Arc<Block>>,
+        /// The certificates of those that have one, by increasing height. The last block has one, or is a handover block.
+        certificates: Vec<Certificate>,
+    },
+    /// The sender's log no longer holds the requested block.
+    Trimmed {
+        /// The requested height.
+        height: Height,
+    },
+    /// Asks for a part of a checkpoint.
+    SyncRequest(SyncRequest),
+    /// A part of a checkpoint.
+    SyncResponse(SyncResponse),
+    /// Asks for a [`Self::Pong`] with the same number.
+    Ping(u64),
+    /// Answers a [`Self::Ping`].
+    Pong(u64),
+    /// The following consensus messages of this connection belong to this epoch.
+    Epoch(Epoch),
+    /// The newest certificate, for a peer that takes no part in consensus.
+    Certificate(Box<Certificate>),
+    /// A joining member asks a member to put its message into a batch.
+    KeyGeneration(Box<KeyGenerationMessage>),
+    /// The load of the sender.
+    Load(LoadReport),
+    /// Tells the leader that the sender has sent its batch, if it has one, for the block after this height.
+    Ready(Height),
+    /// Asks for a contribution to the key share that the sender has lost.
+    ShareRequest(Box<ShareRequest>),
+    /// Answers a [`Self::ShareRequest`].
+    ShareContribution(ShareContribution),
+    /// The sender has verified the batches with these digests.
+    Attestation(Vec<Digest>),
+    /// The first message of a connection within a group. It also answers a [`Self::TipRequest`], and is never answered itself.
+    HistoryTip(HistoryTip),
+    /// The [`Self::HistoryTip`] of the recipient is not on the certified chain of the sender.
+    Forked,
+    /// The sender has adopted this tip without the proposals that lead to it.
+    TipUpdate(HistoryTip),
+    /// The sender starts from this checkpoint of a restore or a migration, which no certificate names yet.
+    StartCheckpoint(CheckpointId),
+    /// Precedes a [`Self::HistoryTip`]: the newest certified block of the sender that is the first one of a view.
+    ViewStart(BlockId),
+    /// The recipient starts from another genesis than the sender.
+    OtherGenesis,
+    /// Starts the exchange of tips again on a connection that is open or forked. The tip of the sender follows.
+    TipRequest,
+}
+
+impl PeerMessage {
+    /// Returns whether a joining member needs the message to follow the group and to generate the next key.
+    pub(crate) fn is_open_to_joining_member(&self) -> bool {
+        matches!(self, Self::GetBatches { .. } | Self::GetBlocks { .. } | Self::SyncRequest(_) | Self::KeyGeneration(_))
+            || matches!(self, Self::HistoryTip(_) | Self::TipUpdate(_) | Self::TipRequest | Self::ViewStart(_))
+            || matches!(self, Self::Forked | Self::OtherGenesis)
+    }
+
+    /// Batches share the priority of consensus, because a vote waits for them, and a proposal that overtook the
+    /// leader's own batch would cause a fetch.
+    pub(crate) fn get_priority(&self) -> Priority {
+        match self {
+            Self::SyncResponse(_) | Self::Blocks { .. } => Priority::Bulk,
+            _ => Priority::High,
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! The requests of clients, from their admission to their replies and events.
+
+pub(crate) mod admission;
+pub(crate) mod clients;
+pub(crate) mod held_deployments;
+pub(crate) mod reply_job;
+pub(crate) mod request_queue;
+pub(crate) mod subscribers;
+pub(crate) mod waiters;

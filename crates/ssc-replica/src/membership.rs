@@ -1,0 +1,4 @@
+//! The keys of a member across epochs.
+
+pub(crate) mod key_fallback;
+pub(crate) mod member_keys;

@@ -1,0 +1,6 @@
+//! When blocks are proposed, and which members lead and carry load.
+
+pub(crate) mod leader_monitor;
+pub(crate) mod load_balancer;
+pub(crate) mod pacer;
+pub(crate) mod step_detector;

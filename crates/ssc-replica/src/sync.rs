@@ -1,0 +1,4 @@
+//! Catching up with the group, and serving the members that do.
+
+pub(crate) mod catch_up;
+pub(crate) mod serve_budget;
