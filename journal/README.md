@@ -2,7 +2,7 @@
 
 One file per design decision: the problem, the options with their measurements, and what failed. The files are history, and
 name commits and pages as they were. [The manual](../docs/README.md) describes the system as it is.
-Each file `bug-ID-TITLE.md` records one bug, and [measurements-version-3](measurements-version-3.md) what the fixes cost together.
+Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-version-3](measurements-version-3.md) what the fixes cost together.
 
 | Consensus and keys | Decision |
 |---|---|

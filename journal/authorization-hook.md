@@ -8,7 +8,7 @@ that have identical trials and opposite intentions. In a fault run of 39,507 upd
 
 | Option | Result |
 |---|---|
-| More evidence from trials | Cannot converge: see the tables of [devices-6](bug-devices-6-device-list-discloses-reply.md) and [relay-1](bug-relay-1-error-of-admitted-device-frees-key.md) |
+| More evidence from trials | Cannot converge: see the tables of [devices-6](bugs/devices-6-device-list-discloses-reply.md) and [relay-1](bugs/relay-1-error-of-admitted-device-frees-key.md) |
 | Only the first signer gets the outcome | A revoked phone keeps it, and a second device cannot finish a payment |
 | A list of revoked devices in the platform | Covers neither sessions, allow lists nor limits per device, and every group would need it |
 | A hook | Chosen. It replaces 823 lines of trials. [An earlier decision](identity.md) dismissed it because it leaves deployed services open; they now fail closed instead |
@@ -63,7 +63,7 @@ A model that did not write the hook read it against the rules, and ran it on two
 | Finding | Correction |
 |---|---|
 | `get_parameter` returned `None` for a misspelled or renamed parameter, so the manual's limit on `amount` would admit every amount | It panics if no method has the parameter, which refuses the request (`parameter_that_no_method_has_refuses_the_request`) |
-| Full disks failed the move of a service with idempotency keys | [Their rewrite is paced](bug-transit-2-retained-keys-expire.md) |
+| Full disks failed the move of a service with idempotency keys | [Their rewrite is paced](bugs/transit-2-retained-keys-expire.md) |
 | The model test had no resends and lookups, and the case of a stored `Failed` was lost with the trials | The model has both; `failure_keeps_its_key_and_is_withheld_from_a_refused_device` |
 
 The fault run took 240 s. It had 24 kills and pauses of leaders and 8 of whole groups, 4,109 revocations and readmissions, 209 deployments that could add, change or remove

@@ -39,7 +39,7 @@ and a restore applies those that a group lacks in a further block. Every cross-g
 |---|---|
 | The leases of state sync | Rejected. They keep 96 MiB plus a sixteenth of the tables, and a sync survives that only by running the merges on a local copy |
 | Hard links on the replica | Rejected. They outlive a crash, and need a new file system call |
-| Open file handles on one member | Chosen for version 2. They [failed](bug-tools-9-backup-fails-on-full-group.md) with few descriptors or little space |
+| Open file handles on one member | Chosen for version 2. They [failed](bugs/tools-9-backup-fails-on-full-group.md) with few descriptors or little space |
 | All members delay the deletion of files that are not copied yet | Chosen for version 3 |
 
 All members serve the files that they still have, so a slow one gets little of the work. Everything is verified on arrival. If

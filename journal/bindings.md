@@ -3,7 +3,7 @@
 ## Problem
 
 The generator parsed the text of Rust types, which `#[describe]` had copied into the module. It could not see generic types, a handwritten default, or a derive above
-that attribute ([wires-5](bug-wires-5-bindings-misdescribe-types.md)), and two types of one name became `CborValue`.
+that attribute ([wires-5](bugs/wires-5-bindings-misdescribe-types.md)), and two types of one name became `CborValue`.
 
 ## Choices
 

@@ -4,7 +4,7 @@
 
 Version 3 stored any serde type. Whether such a type reads what it writes, or what another version wrote, is undecidable. So the SDK
 decoded each write again, probed types with altered inputs, and merged unknown data by comparing encodings. Each of those guesses left or caused
-a bug, such as [records-7](bug-records-7-documented-writes-refused.md), and they were most of a module. This replaces [value-round-trips](value-round-trips.md).
+a bug, such as [records-7](bugs/records-7-documented-writes-refused.md), and they were most of a module. This replaces [value-round-trips](value-round-trips.md).
 
 ## Decision
 

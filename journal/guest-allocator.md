@@ -6,7 +6,7 @@ The allocator had one free list per power of two, and never merged or split a bl
 
 - An allocation of 19 MiB became 32 MiB and exceeded the memory limit. Thirty blocks of just over 1 MiB did too.
 - Memory that one size had freed was useless for any other.
-- Each free block kept a link, which added 10 bytes to a continuation ([evolve-7](bug-evolve-7-freed-memory-in-continuation.md)).
+- Each free block kept a link, which added 10 bytes to a continuation ([evolve-7](bugs/evolve-7-freed-memory-in-continuation.md)).
 
 ## Options
 
@@ -36,7 +36,7 @@ So merging costs about 50 fuel per free block more than storing its link did.
 
 ## Wrong guesses
 
-The guess was that coalescing with splitting could not repeat [heaps-1](bug-heaps-1-await-loop-exhausts-memory.md), in which a loop keeps 100 bytes per batch.
+The guess was that coalescing with splitting could not repeat [heaps-1](bugs/heaps-1-await-loop-exhausts-memory.md), in which a loop keeps 100 bytes per batch.
 It did, because each kept block divided a merged gap. Placement decides:
 
 | Placement | Heap of such a loop |

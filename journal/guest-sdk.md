@@ -41,7 +41,7 @@ in the usual case. The price is one read in `insert` of a struct, which `overwri
 
 Two cases needed more than the plain merge. A field renamed with `#[serde(alias)]` looks unknown, and copying it back
 makes a duplicate field, so a merge is checked by decoding it. An element of a `Vec` has no identity, so an ambiguous
-write fails instead of attaching fields to the wrong element. [services-2](bug-services-2-aliased-map-key.md) replaced this merge.
+write fails instead of attaching fields to the wrong element. [services-2](bugs/services-2-aliased-map-key.md) replaced this merge.
 
 ## CBOR
 

@@ -1,12 +1,12 @@
 # Leads without a fix
 
-A model found these by reading. The confirmed ones are `bug-lead-*`.
+A model found these by reading. The confirmed ones are `bugs/lead-*`.
 
 | Lead | State |
 |---|---|
 | lead-23: `reopen_state` discards `open_error` | Refuted. Unlike at a start, consensus keeps the restored block as its root, so the empty state executes nothing. In `a_restored_checkpoint_that_is_unreadable_after_a_repair_is_not_replaced_by_the_empty_state`, all four members are in that state, certify nothing, and continue once the checkpoint is readable |
 | A staged batch remains after a stream repair | Refuted for repairs by version 3: `no_batch_remains_after_a_rollback_during_a_copy_or_a_handoff` rolls either group back, and fails if the repair message discards nothing. By the code, one can remain if the source has applied the repair with version 2 and the destination applies it after the migration. Their next repair discards it |
-| The cache of `is_alias` is keyed by the depth and two names, not by the type | Refuted by reading. It is consulted only if the item under the other name equals the stored one, so a shared result loses no data of a struct. The cache of the fallback probes did hide a misread ([lead-33](bug-lead-33-shared-fallback-probe.md)), and so did [exhausted fuel](bug-lead-32-exhausted-check-passes.md) |
+| The cache of `is_alias` is keyed by the depth and two names, not by the type | Refuted by reading. It is consulted only if the item under the other name equals the stored one, so a shared result loses no data of a struct. The cache of the fallback probes did hide a misread ([lead-33](bugs/lead-33-shared-fallback-probe.md)), and so did [exhausted fuel](bugs/lead-32-exhausted-check-passes.md) |
 | `DiskCase::FullSender` with a sender's disk of one or two times `DISK_BYTES` instead of three | In seed 0, an update of the sender fails with `StorageFull` and commits nothing. With two, the deferred calls stop at 0.76 of 4.9 MB, so their share holds. The required space grows further with the updates, probably by their queued arguments before a merge |
 | A refused upgrade with many timers stalled a neighbour for 3.8 s, in one run | Not repeated. By reading, the scan ends at its first objection, and one block then decodes the remaining timers |
 | A scan of timers during a move, a restart or another upgrade | No violation in about 700 upgrades with 201 kills and 79 moves |
@@ -17,11 +17,11 @@ A model found these by reading. The confirmed ones are `bug-lead-*`.
 | `ssc cluster grow` exited with 1 beside single moves | Seen in 2 of 8 runs; the message was not recorded |
 | `prepare_update` in a new client checks no route; audit lines on nearly full disks; route pages after `cluster recover` | Not tested |
 | Two of 19 rollouts under faults exited with 1 and asked for a repetition | The cause was not examined |
-| Map keys that differ only in an absent and a null field may escape the check for colliding keys | Confirmed and fixed: [shapes-2](bug-shapes-2-converted-keys-collide.md) |
+| Map keys that differ only in an absent and a null field may escape the check for colliding keys | Confirmed and fixed: [shapes-2](bugs/shapes-2-converted-keys-collide.md) |
 | On disks of 60 and 84 MB, an invocation that awaits 24 calls in turn failed with `StorageFull` halfway | Seen in 2 of 4 runs. Each suspension counts in full against the [allowance](../docs/disks.md), after which further ones fail |
 | With a fast clock and a rejected second request, `ssc call` may print only the second reference | Not tested |
 | An export failed with "snapshot has expired" during moves, and `ssc migrate` ran out of space with 130 MiB free | Seen once each |
-| `ssc sim --seeds 300465` times out with 22 unanswered operations | Confirmed and fixed: [seed-2](bug-seed-2-lagging-members-cover-stream-links.md) |
-| `ssc sim --seeds 302565` refuses a page of an import: "its index is 3; expected 0" | The simulator's client was wrong: [seed-3](bug-seed-3-simulated-import-continues-after-rejection.md) |
+| `ssc sim --seeds 300465` times out with 22 unanswered operations | Confirmed and fixed: [seed-2](bugs/seed-2-lagging-members-cover-stream-links.md) |
+| `ssc sim --seeds 302565` refuses a page of an import: "its index is 3; expected 0" | The simulator's client was wrong: [seed-3](bugs/seed-3-simulated-import-continues-after-rejection.md) |
 | Since sequel-4, each unpin by the owner of a namespace stores a record for 24 hours, which no limit seems to count | Confirmed and fixed: without its module, that record now needs space for growth (`unpins_of_missing_modules_need_space_for_growth`). An unpin that races with a growth may also miss the new group |
 | Correcting a backward clock step of about 50 s may count as a forward step; round trips above 800 ms between groups | Not tested |

@@ -54,7 +54,7 @@ of a replica was 124 MiB, and commits resumed 1.8 s after the restart.
 three thirds were 114, 119 and 118 MiB of memory and 94, 96 and 99 descriptors for the largest replica, and 84, 93 and 94 MiB for the largest directory.
 
 At `05257259`, at a load average of 60 to 110, it had no violation but **failed** its check of trends. One of the three observed replicas had medians of
-92, 103 and 181 descriptors. The other two ended at 102 and 111. Memory and disk passed. See [soak-1](bug-soak-1-replaced-tables-stay-open.md).
+92, 103 and 181 descriptors. The other two ended at 102 and 111. Memory and disk passed. See [soak-1](bugs/soak-1-replaced-tables-stay-open.md).
 
 A repetition without that fix passed, with up to 404 descriptors. With the fix, the medians of the three replicas stayed between 87 and 97, and the maximum was 145.
 That run had no violation but **failed** the trend of its latencies: the p99 of reads was 180 to 350 ms for 15 rounds, and 930 to 1,260 ms in the last three.

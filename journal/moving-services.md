@@ -61,7 +61,7 @@ destination. Until then, the destination holds new calls of the moved services t
 
 **Lanes.** A host that answers a fence *seals* the lanes of the queues in its range. Sealed lanes run before all later calls.
 
-**Repeated moves.** Names do not move on while a hold has calls to them. A hold of their own calls [does not delay them](bug-flow-3-move-waits-for-paused-callee.md).
+**Repeated moves.** Names do not move on while a hold has calls to them. A hold of their own calls [does not delay them](bugs/flow-3-move-waits-for-paused-callee.md).
 
 **Requests.** A group answers a request for a name that it does not host with the certified outcome `Moved`, which has the route. For an update it
 records that outcome like any other, so the request cannot run even if the service returns before its expiry. Only on that outcome does a client
@@ -73,9 +73,9 @@ their indices and the service ID that subscribers know. The counters of the dest
 **Trust.** A group used to reject a call whose caller did not hash to the source, which confines a group with more than f Byzantine members.
 Now each group announces its *successors*, the groups to which it moves names, and waits until all groups have acknowledged a new one.
 A group may speak for a name if a chain of successors leads to it from the group of the slot. So the first move between two groups waits, with the service running, while any group lacks its quorum.
-The exception is an added group that [cannot host a name yet](bug-known-14-unstarted-group-blocks-backups.md).
+The exception is an added group that [cannot host a name yet](bugs/known-14-unstarted-group-blocks-backups.md).
 
-Clients trust less: only a group that the routes of a name lead to. Groups [keep each other's certified routes](bug-known-12-moved-service-needs-original-group.md) for outages.
+Clients trust less: only a group that the routes of a name lead to. Groups [keep each other's certified routes](bugs/known-12-moved-service-needs-original-group.md) for outages.
 
 The permit exists because a destination installs records that it cannot check. Without it, a corrupt group could halt any other with a malformed handoff.
 
@@ -86,7 +86,7 @@ A second model reviewed the design before its code existed.
 | Finding | Resolution |
 |---|---|
 | A stream repair drops pages, fences and forwarded calls | It fails the move and the relays. A hold repeats its fence after 5 s |
-| A repair can also drop the handoff after the source has erased its copy | The source [retains and repeats it](bug-tools-1-repair-drops-handoff.md) |
+| A repair can also drop the handoff after the source has erased its copy | The source [retains and repeats it](bugs/tools-1-repair-drops-handoff.md) |
 | Migrated idempotency keys without a service would stay behind | The move fails while the name has any |
 | `Moved` for a request whose record has expired would let it run twice | The record, the expiry and the space for a record are checked before the route |
 | Served time and timer time differ between groups | Expiries travel as durations, and timers keep their remaining delay. A [later review](review-operations.md) corrected both |

@@ -1,7 +1,7 @@
 # Review of time, recovery and host setups
 
-Model-reviewed, by a model that did not write [verify-1](bug-verify-1-correction-counts-as-forward-step.md), [encore-2](bug-encore-2-forced-member-counts-as-survivor.md),
-the [host setup](host-setup.md), the [client limit](client-limit.md) or [ci-19](bug-ci-19-growth-test-meets-unavailable-group.md).
+Model-reviewed, by a model that did not write [verify-1](bugs/verify-1-correction-counts-as-forward-step.md), [encore-2](bugs/encore-2-forced-member-counts-as-survivor.md),
+the [host setup](host-setup.md), the [client limit](client-limit.md) or [ci-19](bugs/ci-19-growth-test-meets-unavailable-group.md).
 
 ## Bugs
 
@@ -11,7 +11,7 @@ the [host setup](host-setup.md), the [client limit](client-limit.md) or [ci-19](
 | `ssc cluster recover` timed out on a group of one member, and panicked when repeated | A forced leader got its own rejoin only from a follower. The command assumed a recovering member | A forced leader orders its own rejoin | `a_group_of_one_member_restarts_after_the_loss_of_its_disk` |
 | A leader that reported no loaded module failed the move of a service that wrote 1.5 MB/s | The destination withheld all receipts for 60 s, and 64 MiB without one fail a move | Receipts continue, and carry the delay of the handoff | `leader_that_never_loads_the_module_cannot_fail_the_move_of_a_writing_service` |
 
-The review also closed [silent sockets](client-limit.md#silent-sockets), and [known-22](bug-known-22-restore-reuses-event-indices.md) for current clients.
+The review also closed [silent sockets](client-limit.md#silent-sockets), and [known-22](bugs/known-22-restore-reuses-event-indices.md) for current clients.
 
 **Wrong guess.** The first clock test also changed the error by less than 40 s between stepped blocks. Such a step is followed, as documented.
 

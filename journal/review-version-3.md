@@ -11,11 +11,11 @@ A model that wrote none of these changes compared each edited fault test with it
 | `an_unreadable_sector_changes_nothing_by_default` | As strict: the two pages that it omits hold no record, and another test requires an intact log for them. It accepted any error, and now requires the one on which the node asks its peers |
 | `repeated_repair_between_two_groups_signs_nothing_until_both_have_applied_the_first` | It was weaker: no step had a group that answers and has yet to apply the repair, which is the case of lead-24. It has one again, and fails if a second repair is signed there |
 | `DiskCase::CallBacklog` of the simulator | Alone it is weaker, because it waits for a deferral instead of a refusal. `DiskCase::FullSender` requires the refusal, so the two are as strict. The size of its disk is an [open lead](leads.md) |
-| The small-disk test of [ci-10](bug-ci-10-small-disk-stays-full.md) | As strict as the cause allows. It adds only the 16 MiB of the four prepared segments, and still requires all replicas to resume by themselves with their data |
-| The test of [ci-9](bug-ci-9-unacknowledged-response-before-outage.md) | It was weaker. The wait for idle streams is removed, and a longer acknowledgement timeout prevents the refusal instead |
-| The load of [ci-11](bug-ci-11-refused-transfers-are-counted.md) | As strict. It runs on the old binaries only. The balances must still be exact, so a transfer with an `Err` must have had no effect |
-| The test of [ci-12](bug-ci-12-stale-gauge.md) | As strict. It waits for the same values |
-| The simulator's checks of [ci-14](bug-ci-14-false-alarms-of-new-seeds.md) | As strict for honest replicas, and for the updates that start at the correction. A whole move now has 120 s instead of 30 s, but a stall of 30 s still fails |
+| The small-disk test of [ci-10](bugs/ci-10-small-disk-stays-full.md) | As strict as the cause allows. It adds only the 16 MiB of the four prepared segments, and still requires all replicas to resume by themselves with their data |
+| The test of [ci-9](bugs/ci-9-unacknowledged-response-before-outage.md) | It was weaker. The wait for idle streams is removed, and a longer acknowledgement timeout prevents the refusal instead |
+| The load of [ci-11](bugs/ci-11-refused-transfers-are-counted.md) | As strict. It runs on the old binaries only. The balances must still be exact, so a transfer with an `Err` must have had no effect |
+| The test of [ci-12](bugs/ci-12-stale-gauge.md) | As strict. It waits for the same values |
+| The simulator's checks of [ci-14](bugs/ci-14-false-alarms-of-new-seeds.md) | As strict for honest replicas, and for the updates that start at the correction. A whole move now has 120 s instead of 30 s, but a stall of 30 s still fails |
 
 ## The model check
 
@@ -34,8 +34,8 @@ Models that had not written these edits read them, and ran nothing.
 | The three tests that this review changed | As strict. `repeated_repair_between…` now also checks the exit code and the pending group of the command that waits |
 | `last_of_many_opaque_timers_is_decoded` | Stricter |
 | `arguments_beyond_the_fuel…` | The same assertions, but only for a request that expires, because others now scan all timers |
-| The tests that deployed one module twice ([evolve-2](bug-evolve-2-repeated-deploy-repeats-migration.md)) | They now force that or use another module. `ssc-test` is slightly weaker: it tests a failing `post_upgrade` only when forced |
+| The tests that deployed one module twice ([evolve-2](bugs/evolve-2-repeated-deploy-repeats-migration.md)) | They now force that or use another module. `ssc-test` is slightly weaker: it tests a failing `post_upgrade` only when forced |
 | `startProxy` of the TypeScript tests | It was weaker, because `/v1/routes` bypassed its faults. That route now has a test with four faults |
 | `refused_devices::generated` | As strict for refused devices and for the earlier kinds of method, which it now samples half as often. Its two tests of freed keys skip most methods that refuse the account key, and allow a withheld outcome after a deposit |
-| `fetchServiceId` in the audit ([detour-4](bug-detour-4-audit-fails-on-restored-cluster.md)) | As strict for the events: the start index and the checker are unchanged, and an error of the extra subscription fails the run. The audit no longer resumes by index alone |
-| The guard for seed 75 of the growth ([ci-14](bug-ci-14-false-alarms-of-new-seeds.md)) | As strict. It follows the random draw, so other seeds run as before, and it skips only a cluster with one permanent service |
+| `fetchServiceId` in the audit ([detour-4](bugs/detour-4-audit-fails-on-restored-cluster.md)) | As strict for the events: the start index and the checker are unchanged, and an error of the extra subscription fails the run. The audit no longer resumes by index alone |
+| The guard for seed 75 of the growth ([ci-14](bugs/ci-14-false-alarms-of-new-seeds.md)) | As strict. It follows the random draw, so other seeds run as before, and it skips only a cluster with one permanent service |

@@ -77,6 +77,6 @@ broke both. They now get timer time.
 | A lower bound per service that has read the time | Queries write nothing, and services pass times to each other |
 | **Runs 1/16 slower until block time reaches it** | Chosen. Timers are 7% late, and 48 h take 32 days |
 
-Timers that were set before the jump are [postponed](bug-known-13-restart-with-clocks-ahead.md) by the lead.
+Timers that were set before the jump are [postponed](bugs/known-13-restart-with-clocks-ahead.md) by the lead.
 A service that prefers the right time to a monotonic one calls `get_block_time_ms()`. Start deadlines are converted to block
 time at the caller, because the leads of two groups differ.

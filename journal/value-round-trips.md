@@ -1,6 +1,6 @@
 # Values that round-trip
 
-[services-10](bug-services-10-double-option.md), [known-5](bug-known-5-unchecked-send.md) and [known-26](bug-known-26-nested-variants.md) revise this design.
+[services-10](bugs/services-10-double-option.md), [known-5](bugs/known-5-unchecked-send.md) and [known-26](bugs/known-26-nested-variants.md) revise this design.
 [A derived codec](declared-codec.md) has replaced it.
 
 ## Problem

@@ -122,7 +122,7 @@ fn added_group_refreshes_its_routes_once_a_delayed_announcement_arrives() {
     cluster.finish_test();
 }
 
-/// See journal/bug-known-12b-caller-that-missed-a-move-needs-the-old-group.md.
+/// See journal/bugs/known-12b-caller-that-missed-a-move-needs-the-old-group.md.
 #[test]
 #[should_panic(expected = "the call waits for the original group")]
 fn caller_in_a_group_that_was_down_during_a_move_does_not_need_the_original_group() {

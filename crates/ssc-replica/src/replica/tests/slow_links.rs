@@ -118,7 +118,7 @@ fn large_requests_on_slow_links_get_their_replies() {
     measure_large_request_traffic();
 }
 
-/// The open part of journal/bug-notary-2-slow-links-stop-group.md.
+/// The open part of journal/bugs/notary-2-slow-links-stop-group.md.
 #[test]
 #[should_panic(expected = "9 MB of batches")]
 fn a_batch_in_flight_from_its_origin_is_not_fetched_from_other_members() {
