@@ -384,6 +384,7 @@ impl EventLoop {
         details.queues.extend(self.endpoint.list_queues());
         details.queues.push(QueueStatus::from_count("jobs", self.lanes.get_pending_job_count() as u64));
         details.durations.event_loop = self.round_durations;
+        details.traffic = self.endpoint.get_traffic();
         details.process = measure_process(&self.data_path);
     }
 

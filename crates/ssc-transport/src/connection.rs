@@ -12,7 +12,7 @@ use rustls::{ClientConfig, ClientConnection};
 use ssc_crypto::{RecordError, RegistryHistory};
 use ssc_types::{
     Epoch, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, MemberIndex, PublicKey, RegistryPosition, RegistryRecord, ReplicaId,
-    codec,
+    TrafficCounters, codec,
 };
 
 use crate::endpoint::Probe;
@@ -46,6 +46,18 @@ pub(crate) struct Context {
     pub(crate) server_configs: Option<ServerConfigs>,
     pub(crate) write_buffer: Vec<u8>,
     pub(crate) events: VecDeque<Event>,
+    pub(crate) traffic: TrafficCounters,
+}
+
+impl Context {
+    fn count_write(&mut self, remote: Remote, size: usize) {
+        let own_group = self.identity.map(|(id, _)| id.group);
+        match remote {
+            Remote::Client => self.traffic.to_clients.add_packet(size),
+            Remote::Replica(id) if Some(id.group) == own_group => self.traffic.to_members.add_packet(size),
+            Remote::Replica(_) => self.traffic.to_groups.add_packet(size),
+        }
+    }
 }
 
 /// The state of an outgoing connection until TCP is established.
@@ -189,6 +201,9 @@ impl Connection {
             }
         };
         self.received_bytes += length as u64;
+        if self.remote == Some(Remote::Client) {
+            context.traffic.from_clients.add_packet(length);
+        }
         let mut ciphertext = &buffer[..length];
         while !ciphertext.is_empty() {
             self.feed_session(&mut ciphertext, context)?;
@@ -347,13 +362,13 @@ impl Connection {
     ///
     /// Registry records are encoded only when the socket can take them, so a connection holds no copy of the history.
     pub(crate) fn write_socket(&mut self, context: &mut Context) -> Result<(), TransportError> {
-        let Context { write_buffer: buffer, history, .. } = context;
         let Session::Started(session) = &mut self.session else { return Ok(()) };
         if self.dial.is_some() {
             return Ok(());
         }
         loop {
             if !session.wants_write() {
+                let Context { write_buffer: buffer, history, .. } = context;
                 buffer.clear();
                 if let Some((_, cursor)) = &mut self.hello {
                     let next_record = || cursor.encode_next_record(history);
@@ -366,7 +381,12 @@ impl Connection {
             }
             match session.write_tls(&mut self.socket) {
                 Ok(0) => return Err(TransportError::ClosedByRemote),
-                Ok(_) => self.idle_ticks = 0,
+                Ok(size) => {
+                    self.idle_ticks = 0;
+                    if let Some(remote) = self.remote {
+                        context.count_write(remote, size);
+                    }
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.is_write_blocked = true;
                     return Ok(());

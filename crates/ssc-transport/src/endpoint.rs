@@ -18,7 +18,7 @@ use foldhash::HashMap;
 use mio::net::TcpListener;
 use mio::{Events, Poll, Token, Waker};
 use ssc_crypto::SigningKey;
-use ssc_types::{MAX_FRAME_BYTES, PublicKey, QueueStatus, Registry, ReplicaId};
+use ssc_types::{MAX_FRAME_BYTES, PublicKey, QueueStatus, Registry, ReplicaId, TrafficCounters};
 
 pub use self::partition::{Partition, PartitionSwitch};
 pub(crate) use self::registry::Probe;
@@ -107,6 +107,7 @@ impl Endpoint {
             server_configs: key.map(ServerConfigs::new).transpose()?,
             write_buffer: Vec::new(),
             events: VecDeque::new(),
+            traffic: TrafficCounters::default(),
         };
         Ok(Self {
             next_tick: Instant::now() + settings.tick_interval,
@@ -255,6 +256,11 @@ impl Endpoint {
     /// Returns the size of all that a connection has read from its socket.
     pub fn get_received_bytes(&self, id: ConnectionId) -> u64 {
         self.connections.get(&id).map_or(0, |connection| connection.received_bytes)
+    }
+
+    /// Returns the traffic of all authenticated connections so far.
+    pub fn get_traffic(&self) -> TrafficCounters {
+        self.context.traffic
     }
 
     /// Returns the numbers of connections, and the sizes of their queued and partly received messages.

@@ -28,6 +28,7 @@ mod state;
 mod status;
 mod stream;
 mod time;
+mod traffic;
 
 pub use admin::*;
 pub use backup::*;
@@ -56,3 +57,4 @@ pub use state::*;
 pub use status::*;
 pub use stream::*;
 pub use time::*;
+pub use traffic::*;

@@ -107,6 +107,8 @@ pub struct SyncRates {
 pub struct ReplicaCounters {
     /// Stream messages from other groups that certified blocks inducted.
     pub inducted_message_count: u64,
+    /// Slices that this replica sent to other groups.
+    pub sent_slice_count: u64,
     /// Calls that certified blocks refused at the sender.
     pub refused_call_count: u64,
     /// One-way calls whose response, in a certified block, was a rejection or a failure.
@@ -314,6 +316,8 @@ pub struct ReplicaDetails {
     pub hot_services: Vec<ServiceLoad>,
     /// Its process.
     pub process: ProcessUsage,
+    /// Its network traffic.
+    pub traffic: crate::TrafficCounters,
 }
 
 impl From<ReplicaStatus> for ReplicaDetails {
@@ -332,6 +336,7 @@ impl From<ReplicaStatus> for ReplicaDetails {
             streams: Vec::new(),
             hot_services: Vec::new(),
             process: ProcessUsage::default(),
+            traffic: crate::TrafficCounters::default(),
         }
     }
 }

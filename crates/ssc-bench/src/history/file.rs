@@ -12,7 +12,7 @@ use ssc_types::codec;
 
 use super::{Detail, History, HistoryHeader, Operation, OperationLog, UpdateAction};
 
-const MAGIC: &[u8] = b"ssc-history-2\n";
+const MAGIC: &[u8] = b"ssc-history-3\n";
 /// Bounds the tables that the report allocates per second.
 const MAX_TIME_US: u64 = 1 << 42;
 
@@ -40,7 +40,7 @@ impl History {
     fn read_frames(reader: &mut impl Read) -> Result<Self> {
         let mut magic = Vec::new();
         reader.take(MAGIC.len() as u64).read_to_end(&mut magic)?;
-        ensure!(magic == MAGIC, "it does not start with \"ssc-history-2\"; write one with `ssc bench --history FILE`");
+        ensure!(magic == MAGIC, "it does not start with \"ssc-history-3\"; write one with `ssc bench --history FILE`");
         let header: HistoryHeader = codec::decode(&read_frame(reader)?)?;
         header.validate()?;
         let mut operations = OperationLog::default();

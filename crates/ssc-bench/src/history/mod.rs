@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use ssc_types::{GroupId, QueueStatus, ReplicaId, codec};
+use ssc_types::{GroupId, QueueStatus, ReplicaId, TrafficCounters, codec};
 
 use crate::population::{ServiceIndex, UserIndex};
 use crate::workload::{CallKind, FaultKind, FaultScope, OperationKind, Population};
@@ -178,6 +178,10 @@ pub struct PhaseUsage {
     pub view_change_count: u64,
     /// The number of blocks that all groups certified.
     pub block_count: u64,
+    /// The number of slices that all replicas sent.
+    pub slice_count: u64,
+    /// The network traffic of all replicas.
+    pub traffic: TrafficCounters,
     /// The largest peak resident memory that a replica reported.
     pub max_rss_bytes: u64,
     /// The largest sampled size of a data directory, or 0 without a local cluster.

@@ -65,6 +65,9 @@ pub struct PhaseReport {
     pub reads_per_s: f64,
     pub cross_group_messages_per_s: f64,
     pub blocks_per_group_per_s: f64,
+    pub slices_per_block: f64,
+    pub packets_per_block: BTreeMap<&'static str, f64>,
+    pub bytes_per_block: BTreeMap<&'static str, f64>,
     pub replica_cpu_s: f64,
     pub replica_cpu_us_per_operation: f64,
     pub generator_cpu_s: f64,
@@ -187,6 +190,8 @@ impl PhaseReport {
         // Every generator observes all replicas, so their usage is not summed.
         let usages = histories.iter().map(|history| history.header.phase_usage[index]);
         let usage = usages.clone().max_by_key(|usage| usage.replica_cpu_us).unwrap_or_default();
+        let divide_by_blocks = |total: u64| total as f64 / usage.block_count.max(1) as f64;
+        let routes = usage.traffic.list_routes();
         Self {
             duration_s,
             offered_per_s: operations.iter().map(|class| class.offered).sum::<u64>() as f64 / duration_s,
@@ -194,6 +199,9 @@ impl PhaseReport {
             reads_per_s: phase.read_count as f64 / duration_s,
             cross_group_messages_per_s: phase.cross_group_message_count as f64 / duration_s,
             blocks_per_group_per_s: usage.block_count as f64 / run.group_sizes.len() as f64 / duration_s,
+            slices_per_block: divide_by_blocks(usage.slice_count),
+            packets_per_block: routes.map(|(route, total)| (route, divide_by_blocks(total.packet_count))).into(),
+            bytes_per_block: routes.map(|(route, total)| (route, divide_by_blocks(total.bytes))).into(),
             replica_cpu_s: usage.replica_cpu_us as f64 / 1e6,
             replica_cpu_us_per_operation: usage.replica_cpu_us as f64
                 / (phase.update_count + phase.read_count).max(1) as f64,

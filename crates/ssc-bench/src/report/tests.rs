@@ -55,6 +55,16 @@ fn refused_operations_count_as_infinite_latency() {
 }
 
 #[test]
+fn traffic_is_reported_per_block() {
+    let mut history = build_history(|_| {});
+    let usage = &mut history.header.phase_usage[0];
+    (usage.block_count, usage.slice_count) = (4, 10);
+    usage.traffic.to_groups = ssc_types::PacketCounters { packet_count: 12, bytes: 8000 };
+    let text = Report::build(&[history]).unwrap().to_string();
+    assert!(text.contains("per block: 2.5 slices;") && text.contains("to_groups 3.0 (2.0)"), "{text}");
+}
+
+#[test]
 fn invalid_run_also_names_its_missed_objective() {
     let history = build_history(|operation| (operation.send_lag_us, operation.latency_us) = (35_000, 900_000));
     let error = Report::build(&[history]).unwrap().check_objective().unwrap_err().to_string();

@@ -84,6 +84,11 @@ impl Display for PhaseReport {
             self.blocks_per_group_per_s,
             self.view_change_count
         )?;
+        write!(formatter, "  per block: {:.1} slices; packets (KB)", self.slices_per_block)?;
+        for (route, packet_count) in &self.packets_per_block {
+            write!(formatter, " {route} {packet_count:.1} ({:.1})", self.bytes_per_block[route] / 1e3)?;
+        }
+        writeln!(formatter)?;
         let (rss_mib, disk_mib) = (self.max_replica_rss_bytes >> 20, self.max_replica_disk_bytes >> 20);
         match disk_mib {
             0 => writeln!(formatter, "  largest replica: {rss_mib} MiB of memory")?,

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use ssc_client::Client;
-use ssc_types::{GroupId, Height, QueueStatus, ReplicaDetails, ReplicaId, View};
+use ssc_types::{GroupId, Height, QueueStatus, ReplicaDetails, ReplicaId, TrafficCounters, View};
 use tokio::task::JoinSet;
 
 use crate::history::PhaseUsage;
@@ -17,9 +17,31 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
 /// The number of data directories that one sample measures, in rotation.
 const DIRECTORIES_PER_SAMPLE: usize = 8;
 
+/// The counters of one replica since the start of its process.
+#[derive(Clone, Copy)]
+struct CounterSample {
+    cpu_time_us: u64,
+    slice_count: u64,
+    traffic: TrafficCounters,
+}
+
+impl CounterSample {
+    /// Adds the increase since `previous` to `usage`. A counter below its previous value is that of a restarted process.
+    fn add_increase(self, previous: Self, usage: &mut PhaseUsage) {
+        let compute_increase = |value: u64, previous_value| value.checked_sub(previous_value).unwrap_or(value);
+        usage.replica_cpu_us += compute_increase(self.cpu_time_us, previous.cpu_time_us);
+        usage.slice_count += compute_increase(self.slice_count, previous.slice_count);
+        let routes = self.traffic.list_routes().into_iter().zip(previous.traffic.list_routes());
+        for ((_, total), ((_, current), (_, previous))) in usage.traffic.list_routes_mut().into_iter().zip(routes) {
+            total.packet_count += compute_increase(current.packet_count, previous.packet_count);
+            total.bytes += compute_increase(current.bytes, previous.bytes);
+        }
+    }
+}
+
 #[derive(Default)]
 struct Totals {
-    cpu_times_us: BTreeMap<ReplicaId, u64>,
+    counter_samples: BTreeMap<ReplicaId, CounterSample>,
     positions: BTreeMap<GroupId, (View, Height)>,
     usage: PhaseUsage,
     max_rss_bytes: u64,
@@ -30,10 +52,14 @@ struct Totals {
 }
 
 impl Totals {
-    fn add_details(&mut self, ReplicaDetails { status, process, queues, .. }: &ReplicaDetails) {
-        // A CPU time below the previous one is that of a restarted process.
-        if let Some(previous_us) = self.cpu_times_us.insert(status.replica, process.cpu_time_us) {
-            self.usage.replica_cpu_us += process.cpu_time_us.checked_sub(previous_us).unwrap_or(process.cpu_time_us);
+    fn add_details(&mut self, ReplicaDetails { status, counters, process, traffic, queues, .. }: &ReplicaDetails) {
+        let sample = CounterSample {
+            cpu_time_us: process.cpu_time_us,
+            slice_count: counters.sent_slice_count,
+            traffic: *traffic,
+        };
+        if let Some(previous) = self.counter_samples.insert(status.replica, sample) {
+            sample.add_increase(previous, &mut self.usage);
         }
         let (view, height) = self.positions.entry(status.replica.group).or_insert((status.view, status.height));
         self.usage.view_change_count += status.view.saturating_sub(*view);

@@ -37,6 +37,7 @@ impl Collector for DetailsCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_gauges(&mut encoder)?;
         self.encode_counters(&mut encoder)?;
+        self.encode_traffic(&mut encoder)?;
         self.encode_histograms(&mut encoder)?;
         self.encode_families(&mut encoder)
     }
@@ -102,6 +103,7 @@ impl DetailsCollector {
             ("transactions", "Transactions in certified blocks, queries included", counters.transaction_count),
             ("fuel", "The fuel of certified blocks", counters.fuel_used),
             ("inducted_messages", "Calls and responses from other groups", counters.inducted_message_count),
+            ("sent_slices", "Slices that were sent to other groups", counters.sent_slice_count),
             ("refused_calls", "Calls that were refused at the sender", counters.refused_call_count),
             ("failed_one_way_calls", "Rejected or failed one-way calls", counters.failed_one_way_call_count),
             ("discarded_refusals", "Refused calls that were dropped unread", counters.discarded_refusal_count),
@@ -118,6 +120,20 @@ impl DetailsCollector {
         }
         let mut metric = encoder.encode_descriptor("cpu_seconds", "The CPU time", None, MetricType::Counter)?;
         metric.encode_counter::<NoLabelSet, _, u64>(&(process.cpu_time_us as f64 / 1e6), None)
+    }
+
+    fn encode_traffic(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let routes = self.details.traffic.list_routes();
+        for (name, help, series) in [
+            ("network_packets", "Socket writes or reads", routes.map(|(route, total)| (route, total.packet_count))),
+            ("network_bytes", "Their size", routes.map(|(route, total)| (route, total.bytes))),
+        ] {
+            let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+            for (route, value) in series {
+                metric.encode_family(&[("route", route)])?.encode_counter::<NoLabelSet, _, u64>(&value, None)?;
+            }
+        }
+        Ok(())
     }
 
     fn encode_histograms(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {

@@ -10,7 +10,7 @@
 //! 5. **Start jobs.** One log write covers all records of the steps above. The jobs of the state need the executor, so they
 //!    precede the execution, which takes it away. On one thread, a vote thus never waits for the execution of its block.
 
-use ssc_messaging::ExchangeAction;
+use ssc_messaging::{ExchangeAction, StreamMessage};
 use ssc_types::{MonotonicTime, Now};
 
 use super::{Replica, TICK_INTERVAL};
@@ -99,7 +99,10 @@ impl Replica {
             match action {
                 ExchangeAction::Connect(peer) => self.outbox.actions.push_back(Action::Connect(peer)),
                 ExchangeAction::Disconnect(peer) => self.outbox.actions.push_back(Action::Disconnect(peer)),
-                ExchangeAction::Send(peer, message) => self.outbox.send_replica(peer, &PeerMessage::Stream(message)),
+                ExchangeAction::Send(peer, message) => {
+                    self.counters.sent_slice_count += u64::from(matches!(message, StreamMessage::Slice { .. }));
+                    self.outbox.send_replica(peer, &PeerMessage::Stream(message));
+                }
             }
         }
         Ok(())
