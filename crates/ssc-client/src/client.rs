@@ -367,10 +367,15 @@ impl Client {
 
     /// With `fail_fast`, takes the permit of `request` or fails. Otherwise its I/O thread waits for that permit.
     fn acquire_caller_permit(&self, request: &PreparedRequest) -> Result<Option<OwnedSemaphorePermit>, ClientError> {
-        let capacity = &self.0.capacity;
-        let acquire_permit =
-            || capacity.try_acquire_permit(request).ok_or_else(|| capacity.build_exhaustion_error(request));
-        self.0.settings.fail_fast.then(acquire_permit).transpose()
+        let (capacity, group) = (&self.0.capacity, request.get_group());
+        if !self.0.settings.fail_fast {
+            return Ok(None);
+        }
+        if self.0.workers[self.get_worker_index(group)].is_saturated() {
+            let cause = "the I/O thread of the client is saturated".into();
+            return Err(ClientError::Unavailable { group, reference: request.get_reference(), cause });
+        }
+        capacity.try_acquire_permit(request).map(Some).ok_or_else(|| capacity.build_exhaustion_error(request))
     }
 
     fn send_command(&self, group: GroupId, command: Command) {

@@ -71,7 +71,17 @@ pub(crate) struct Submission {
     /// When the operation ends without an outcome.
     pub(crate) deadline: Instant,
     /// Its part of the client's capacity, which the I/O thread takes. With `fail_fast`, the caller holds it instead.
+    #[expect(dead_code, reason = "dropping it returns the capacity")]
     pub(crate) permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Submission {
+    /// Returns whether the operation has waited for the lifetime of its request or for half of its timeout. A queue whose oldest
+    /// entry is stale starts its newest one first, because in a lasting overload each would otherwise start too late.
+    pub(crate) fn is_stale(&self, now: Instant, settings: &ClientSettings) -> bool {
+        let age = settings.timeout.saturating_sub(self.deadline.saturating_duration_since(now));
+        age >= settings.request_lifetime.min(settings.timeout / 2)
+    }
 }
 
 /// Who gets further results of an operation, before its outcome is delivered.

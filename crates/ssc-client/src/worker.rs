@@ -4,6 +4,7 @@
 //! pauses between rounds for a small fraction of their latency, so that requests and replies share one wake-up. It then
 //! also keeps a longer interval between two writes to one group, so that its requests share one packet.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -51,10 +52,20 @@ struct Inbox {
     is_closed: bool,
 }
 
+struct ThreadWaker(Arc<Waker>);
+
+impl std::task::Wake for ThreadWaker {
+    fn wake(self: Arc<Self>) {
+        // If this fails, the thread finds its permit at the next sweep.
+        let _ = self.0.wake();
+    }
+}
+
 /// The client's side of an I/O thread. Dropping it stops the thread.
 pub(crate) struct WorkerHandle {
     inbox: Arc<Mutex<Inbox>>,
     waker: Arc<Waker>,
+    is_saturated: Arc<AtomicBool>,
 }
 
 impl WorkerHandle {
@@ -66,14 +77,19 @@ impl WorkerHandle {
         let registry = history.get_registry();
         let endpoint_settings = EndpointSettings { client_key: settings.admin_key.clone(), ..Default::default() };
         let endpoint = Endpoint::new(registry.clone(), None, endpoint_settings)?;
-        let handle = Self { inbox: Arc::default(), waker: endpoint.get_waker() };
+        let handle = Self { inbox: Arc::default(), waker: endpoint.get_waker(), is_saturated: Arc::default() };
         let (inbox, settings) = (handle.inbox.clone(), Arc::new(settings));
         let worker = Worker {
             registry,
             history,
             next_probe_time: Instant::now(),
+            admission: AdmissionQueue::new(
+                capacity,
+                settings.clone(),
+                Arc::new(ThreadWaker(endpoint.get_waker())).into(),
+            ),
+            is_saturated: handle.is_saturated.clone(),
             settings,
-            admission: AdmissionQueue::new(capacity, endpoint.get_waker()),
             endpoint,
             inbox,
             sessions: foldhash::HashMap::default(),
@@ -85,6 +101,11 @@ impl WorkerHandle {
             }
         })?;
         Ok(handle)
+    }
+
+    /// Returns whether submissions keep arriving faster than the thread completes them.
+    pub(crate) fn is_saturated(&self) -> bool {
+        self.is_saturated.load(Ordering::Relaxed)
     }
 
     /// Makes the thread read the shared history before its next command.
@@ -125,6 +146,7 @@ struct Worker {
     next_probe_time: Instant,
     settings: Arc<ClientSettings>,
     admission: AdmissionQueue,
+    is_saturated: Arc<AtomicBool>,
     endpoint: Endpoint,
     inbox: Arc<Mutex<Inbox>>,
     sessions: foldhash::HashMap<GroupId, Session>,
@@ -142,7 +164,12 @@ impl Worker {
                 !inbox.needs_wake
             };
             let timeout = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
-            self.endpoint.wait(if has_commands { Some(Duration::ZERO) } else { timeout })?;
+            let has_unread_input = self.endpoint.has_pending_work();
+            self.endpoint.wait(if has_commands || self.admission.has_backlog() {
+                Some(Duration::ZERO)
+            } else {
+                timeout
+            })?;
             let now = Instant::now();
             let has_new_history = {
                 let mut inbox = lock_inbox(&self.inbox);
@@ -173,9 +200,10 @@ impl Worker {
                 self.handle_command(now, command);
             }
             self.admission.remove_expired(now);
-            while let Some(submission) = self.admission.poll_admission() {
+            for submission in self.admission.admit_submissions(now, has_unread_input) {
                 self.get_session(now, submission.request.get_group()).push_submission(submission);
             }
+            self.is_saturated.store(self.admission.is_saturated(now), Ordering::Relaxed);
             let is_busy =
                 self.sessions.values().map(Session::get_operation_count).sum::<usize>() >= COALESCING_OPERATION_COUNT;
             let sessions = self.sessions.values_mut();
@@ -193,7 +221,7 @@ impl Worker {
                 .chain(self.admission.get_sweep_time())
                 .min();
             self.endpoint.flush();
-            if is_busy && !self.endpoint.has_pending_work() {
+            if is_busy && !self.endpoint.has_pending_work() && !self.admission.has_backlog() {
                 std::thread::sleep(self.compute_pause().saturating_sub(now.elapsed()));
             }
         }
@@ -229,16 +257,7 @@ impl Worker {
         }
         match command {
             Command::DropAt(time, responder) => self.sleepers.push((time, responder)),
-            Command::Submit(submission) => {
-                let admitted = if self.settings.fail_fast {
-                    Some(submission)
-                } else {
-                    self.admission.admit_submission(submission)
-                };
-                if let Some(submission) = admitted {
-                    self.get_session(now, submission.request.get_group()).push_submission(submission);
-                }
-            }
+            Command::Submit(submission) => self.admission.push_submission(submission),
             Command::GetStatus(replica, request) => {
                 self.get_session(now, replica.group);
                 let session = self.sessions.get_mut(&replica.group).expect("the session was just created");

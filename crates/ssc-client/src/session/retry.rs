@@ -169,11 +169,14 @@ impl Session {
             }
             self.retry_queue.pop_front();
         }
-        while let Some(&id) = self.unsent_queue.front() {
+        while let Some(oldest) = self.unsent_queue.front().map(|id| self.operations.get(id)) {
+            let is_stale = oldest.is_some_and(|operation| operation.submission.is_stale(now, &self.settings));
+            let index = if is_stale { self.unsent_queue.len() - 1 } else { 0 };
+            let id = self.unsent_queue[index];
             if self.operations.get(&id).is_some() && !self.try_first_attempt(now, endpoint, id) {
                 break;
             }
-            self.unsent_queue.pop_front();
+            self.unsent_queue.remove(index);
         }
     }
 
