@@ -9,18 +9,18 @@ pub(crate) mod signing;
 pub(crate) mod subscription;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use ssc_crypto::{RegistryHistory, SigningKey};
 use ssc_types::{
     Action, AdminCommand, AdminReply, Bytes, CertifiedReplies, ClientMessage, Delegation, Digest, Domain, FlowIndex,
-    GroupId, MAX_GROUP_COUNT, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Registry, ReplicaDetails, ReplicaId,
-    ReplicaStatus, RequestOutcome, RequestReference, RouteTable, ServerMessage, ServiceName, UnknownReason,
+    GroupId, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Registry, ReplicaDetails, ReplicaId, ReplicaStatus,
+    RequestOutcome, RequestReference, RouteTable, ServerMessage, ServiceName, UnknownReason,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::capacity::Capacity;
+use crate::group_health::{GroupHealth, HealthTable};
 use crate::request::compute_nonce_prefix;
 use crate::responder::{Responder, build_stop_error};
 use crate::session::{OperationResult, Responders, StatusRequest, Submission};
@@ -45,10 +45,7 @@ struct Shared {
     capacity: Capacity,
     clock: clock::ClientClock,
     routes: std::sync::RwLock<RouteTable>,
-    /// By group index: whether the last request to the group has ended without an answer.
-    failed_groups: Box<[AtomicBool]>,
-    /// By group index: whether the group has certified an outcome since a caller last dropped one of its requests.
-    answered_groups: Box<[AtomicBool]>,
+    health: HealthTable,
     route_pages: route_certificates::RoutePageCache,
     /// The last search for an unknown group, unless it found that. It is locked during a search.
     failed_search: tokio::sync::Mutex<Option<groups::FailedSearch>>,
@@ -61,15 +58,14 @@ impl Client {
         let history = SharedHistory::new(registry.clone().into());
         let settings = ClientSettings { timeout: settings.timeout.min(MAX_TIMEOUT), ..settings };
         let capacity = Capacity::new(settings.max_pending_bytes);
+        let health = GroupHealth::create_table();
         let workers = (0..settings.max_thread_count.clamp(1, registry.groups.len()))
-            .map(|_| WorkerHandle::spawn(history.clone(), settings.clone(), capacity.clone()))
+            .map(|_| WorkerHandle::spawn(history.clone(), settings.clone(), capacity.clone(), health.clone()))
             .collect::<Result<_, _>>()
             .map_err(|error| ClientError::Internal(format!("cannot start an I/O thread: {error}")))?;
         let clock = clock::ClientClock::new(settings.clock_offset_ms);
         let routes = RouteTable::from_registry(&registry).into();
         let failed_search = Default::default();
-        let [failed_groups, answered_groups] =
-            [(); 2].map(|()| (0..MAX_GROUP_COUNT).map(|_| AtomicBool::new(false)).collect());
         let shared = Shared {
             registry,
             history,
@@ -78,8 +74,7 @@ impl Client {
             capacity,
             clock,
             routes,
-            failed_groups,
-            answered_groups,
+            health,
             route_pages: Default::default(),
             failed_search,
         };
@@ -305,10 +300,10 @@ impl Client {
     /// Runs `request` in its group. If that group has failed, it also checks the route for the caller's next request.
     async fn run_prepared(&self, request: PreparedRequest, deadline: Instant) -> OperationResult {
         let group = request.get_group();
-        let service = self.find_service_to_reroute(&request.get_request().action, group).cloned();
+        let check = self.start_route_check(&request.get_request().action, group);
         let operation = self.run_operation(request, None, Responders::default(), deadline);
-        match service {
-            Some(service) => {
+        match check {
+            Some((service, _permit)) => {
                 Box::pin(futures_util::future::join(operation, self.check_route(&service, group, deadline))).await.0
             }
             None => operation.await,
@@ -358,7 +353,6 @@ impl Client {
         self.send_command(group, Command::Submit(submission));
         let result = self.wait_for_answer(group, response).await.map_err(build_worker_error)?;
         drop(caller_permit);
-        self.record_result(group, &result);
         if let Ok(CertifiedOutcome { outcome: RequestOutcome::Moved(route), .. }) = result {
             Box::pin(self.discover_route(group, route, deadline)).await;
         }

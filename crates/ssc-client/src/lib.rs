@@ -28,6 +28,7 @@ mod error;
 mod export;
 mod export_file;
 mod files;
+mod group_health;
 mod history_file;
 mod management;
 mod moves;

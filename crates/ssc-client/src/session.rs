@@ -27,6 +27,7 @@ use self::events::{EventLease, EventStreams};
 use self::member::Member;
 use self::pacing::{LatencyEstimate, RetryBudget};
 use self::sequence_map::SequenceMap;
+use crate::group_health::HealthTable;
 use crate::responder::{Responder, WakeOnDrop};
 use crate::{CertifiedOutcome, ClientError, ClientSettings, PreparedRequest};
 
@@ -140,6 +141,9 @@ struct Rotation {
 pub(crate) struct Session {
     registry: Arc<Registry>,
     settings: Arc<ClientSettings>,
+    health: HealthTable,
+    /// Until this time, a request that fails shows an overload and not a failed group.
+    overloaded_until: Instant,
     group: GroupId,
     members: Vec<Member>,
     rotation: Rotation,
@@ -168,11 +172,19 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub(crate) fn new(registry: Arc<Registry>, settings: Arc<ClientSettings>, group: GroupId, now: Instant) -> Self {
+    pub(crate) fn new(
+        registry: Arc<Registry>,
+        settings: Arc<ClientSettings>,
+        health: HealthTable,
+        group: GroupId,
+        now: Instant,
+    ) -> Self {
         let member_count = registry.groups[group.to_index()].members.len();
         Self {
             registry,
             settings,
+            health,
+            overloaded_until: now,
             group,
             members: (0..member_count as u8).map(|member| Member::new(ReplicaId { group, member }, now)).collect(),
             rotation: Rotation { member: rand::random_range(0..member_count), start_time: now, sent_bytes: 0 },
@@ -370,6 +382,9 @@ impl Session {
 
     fn finish_operation(&mut self, id: OperationId, result: OperationResult) {
         if let Some(operation) = self.operations.remove(&id) {
+            let has_failed = matches!(result, Err(ClientError::Unknown { .. } | ClientError::Unavailable { .. }))
+                && Instant::now() >= self.overloaded_until;
+            self.health[self.group.to_index()].record_result(result.is_ok(), has_failed);
             self.queue_wakers.extend(operation.submission.responder.send_result(result));
         }
     }

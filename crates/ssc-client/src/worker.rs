@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::ClientSettings;
 use crate::capacity::{AdmissionQueue, Capacity};
+use crate::group_health::HealthTable;
 use crate::session::{Session, StatusRequest, Submission};
 use crate::shared_history::SharedHistory;
 
@@ -73,6 +74,7 @@ impl WorkerHandle {
         history: SharedHistory,
         settings: ClientSettings,
         capacity: Capacity,
+        health: HealthTable,
     ) -> Result<Self, TransportError> {
         let registry = history.get_registry();
         let endpoint_settings = EndpointSettings { client_key: settings.admin_key.clone(), ..Default::default() };
@@ -82,6 +84,7 @@ impl WorkerHandle {
         let worker = Worker {
             registry,
             history,
+            health,
             next_probe_time: Instant::now(),
             admission: AdmissionQueue::new(
                 capacity,
@@ -143,6 +146,7 @@ struct Worker {
     /// The current registry of the endpoint.
     registry: Arc<Registry>,
     history: SharedHistory,
+    health: HealthTable,
     next_probe_time: Instant,
     settings: Arc<ClientSettings>,
     admission: AdmissionQueue,
@@ -236,9 +240,9 @@ impl Worker {
     }
 
     fn get_session(&mut self, now: Instant, group: GroupId) -> &mut Session {
-        self.sessions
-            .entry(group)
-            .or_insert_with(|| Session::new(self.registry.clone(), self.settings.clone(), group, now))
+        self.sessions.entry(group).or_insert_with(|| {
+            Session::new(self.registry.clone(), self.settings.clone(), self.health.clone(), group, now)
+        })
     }
 
     fn follow_registry(&mut self, now: Instant) {

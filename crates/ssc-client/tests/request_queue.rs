@@ -3,11 +3,13 @@
 #[allow(dead_code, reason = "other tests use the other behaviours")]
 mod mock;
 
+use std::collections::BTreeSet;
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use mock::{Behaviour, start_cluster};
 use ssc_client::{Client, ClientError, ClientSettings, PreparedRequest, RequestQueue, build_call};
-use ssc_types::{Action, GroupId, MAX_PAYLOAD_BYTES, MethodCall};
+use ssc_types::{Action, DeclineReason, GroupId, MAX_PAYLOAD_BYTES, MethodCall};
 
 fn build_echo(value: u32) -> MethodCall {
     build_call(&format!("dev/{value}"), "echo", &value).unwrap()
@@ -63,4 +65,36 @@ async fn requests_hold_capacity_until_they_end_or_their_queue_is_dropped() {
     assert!(matches!(client.submit(prepare_echo(&client, 2)).await, Err(ClientError::Unavailable { .. })));
     drop(queue);
     assert_eq!(client.submit(prepare_echo(&client, 3)).await.unwrap().decode_reply(), Ok(3));
+}
+
+/// Returns the route probes that accompany 500 requests after a group has answered one request and declined the next.
+async fn count_probes_after_decline(reason: DeclineReason) -> usize {
+    let (registry, groups) = start_cluster(&[1, 1], Duration::from_millis(1));
+    let client = Client::new(registry.into(), ClientSettings { fail_fast: true, ..Default::default() }).unwrap();
+    let (mut queue, group) =
+        (RequestQueue::new(client.clone()), &groups[prepare_echo(&client, 0).get_group().to_index()]);
+    client.submit(prepare_echo(&client, 0)).await.unwrap();
+    group.lock_script().next_behaviours.push(Behaviour::Decline(reason));
+    client.submit(prepare_echo(&client, 0)).await.unwrap_err();
+    // The client avoids a member for up to 10 ms after its first decline.
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    (0..500).for_each(|_| queue.push_request(prepare_echo(&client, 0), ()));
+    {
+        // The lock stops the group until all requests have started.
+        let _script = group.lock_script();
+        assert!(queue.poll_completion(&mut Context::from_waker(Waker::noop())).is_pending());
+    }
+    while let Some(completion) = queue.wait_for_completion().await {
+        completion.result.unwrap();
+    }
+    let attempts = group.lock_script().attempts.take().unwrap();
+    let probes = attempts.iter().filter(|(_, request)| request.expiry.0 == 0);
+    BTreeSet::from_iter(probes.map(|(_, request)| request.nonce.0)).len()
+}
+
+#[tokio::test]
+async fn overload_causes_no_route_check_and_a_failure_only_a_few() {
+    assert_eq!(count_probes_after_decline(DeclineReason::Overloaded { retry_after_ms: 0 }).await, 0);
+    let probe_count = count_probes_after_decline(DeclineReason::Unavailable).await;
+    assert!((1..=16).contains(&probe_count), "{probe_count}");
 }

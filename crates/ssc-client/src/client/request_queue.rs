@@ -78,10 +78,15 @@ impl<T> RequestQueue<T> {
             let (request, group) = (entry.request.clone(), entry.request.get_group());
             if validate_request(&request).is_ok()
                 && client.knows_group(group)
-                && client.find_service_to_reroute(&request.get_request().action, group).is_none()
-                && let Ok(permit) = client.acquire_caller_permit(&request)
+                && client.start_route_check(&request.get_request().action, group).is_none()
             {
-                entry.permit = permit;
+                match client.acquire_caller_permit(&request) {
+                    Ok(permit) => entry.permit = permit,
+                    Err(error) => {
+                        self.results.push_back((key, Err(error)));
+                        continue;
+                    }
+                }
                 let responder = Responder::for_mailbox(self.mailbox.clone(), key);
                 let responders = Responders::default();
                 let submission = Submission { request, signer: None, responder, responders, deadline, permit: None };
@@ -135,10 +140,8 @@ impl<T> RequestQueue<T> {
 
     fn receive_results(&mut self, context: &Context<'_>) {
         self.mailbox.take_results(&mut self.results, context.waker());
-        for (key, result) in &self.results {
-            let entry = &mut self.entries[*key];
-            entry.permit = None;
-            self.client.record_result(entry.request.get_group(), result);
+        for (key, _) in &self.results {
+            self.entries[*key].permit = None;
         }
     }
 

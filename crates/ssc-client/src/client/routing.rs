@@ -11,13 +11,13 @@ use futures_util::FutureExt;
 use ssc_types::{
     AUTHORIZATION_METHOD, Action, Bytes, GroupId, HashRange, MethodCall, RequestOutcome, Route, ServiceName, Timestamp,
 };
-use tokio::sync::oneshot;
+use tokio::sync::{SemaphorePermit, oneshot};
 
 use super::Client;
 use crate::request::generate_nonce;
 use crate::session::{OperationResult, Responders};
 use crate::worker::Command;
-use crate::{CertifiedRoutePage, ClientError, PreparedRequest};
+use crate::{CertifiedRoutePage, PreparedRequest};
 
 /// An outdated route costs a few hops. More occur only while a handoff travels and each group names the other.
 const IMMEDIATE_HOP_COUNT: u32 = 3;
@@ -81,35 +81,29 @@ impl Client {
     /// Returns the output of `answer`. Dropping the future may be the timeout of the caller, so the next operation for `group` then
     /// checks its route, like the first one.
     pub(super) async fn wait_for_answer<T>(&self, group: GroupId, answer: impl Future<Output = T>) -> T {
-        let mut guard = ClearOnDrop(self.0.answered_groups.get(group.to_index()));
+        let mut guard = ClearOnDrop(self.0.health.get(group.to_index()).map(|health| &health.has_answered));
         let output = answer.await;
         guard.0.take();
         output
     }
 
-    /// Records whether `group` has answered the request that has ended with `result`.
-    pub(super) fn record_result(&self, group: GroupId, result: &OperationResult) {
-        let has_failed = matches!(result, Err(ClientError::Unknown { .. } | ClientError::Unavailable { .. }));
-        let flag = &self.0.failed_groups[group.to_index()];
-        if flag.load(Relaxed) != has_failed {
-            flag.store(has_failed, Relaxed);
-        }
-        if result.is_ok() && !self.has_answered(group) {
-            self.0.answered_groups[group.to_index()].store(true, Relaxed);
-        }
-    }
-
     fn has_failed(&self, group: GroupId) -> bool {
-        self.0.failed_groups.get(group.to_index()).is_some_and(|flag| flag.load(Relaxed))
+        self.0.health.get(group.to_index()).is_some_and(|health| health.has_failed.load(Relaxed))
     }
 
     pub(super) fn has_answered(&self, group: GroupId) -> bool {
-        self.0.answered_groups.get(group.to_index()).is_some_and(|flag| flag.load(Relaxed))
+        self.0.health.get(group.to_index()).is_some_and(|health| health.has_answered.load(Relaxed))
     }
 
-    /// Returns the service of `action` if `group` has not answered its last request.
-    pub(super) fn find_service_to_reroute<'a>(&self, action: &'a Action, group: GroupId) -> Option<&'a ServiceName> {
-        action.get_service().filter(|_| self.has_failed(group))
+    /// Returns the service of `action` and a permit to check its route, if `group` has failed and has such a permit left.
+    pub(super) fn start_route_check(
+        &self,
+        action: &Action,
+        group: GroupId,
+    ) -> Option<(ServiceName, SemaphorePermit<'_>)> {
+        let service = action.get_service().filter(|_| self.has_failed(group))?;
+        let permit = self.0.health[group.to_index()].route_checks.try_acquire().ok()?;
+        Some((service.clone(), permit))
     }
 
     /// Returns the service of `action` if its route must be checked before the client signs `action` for `group`.

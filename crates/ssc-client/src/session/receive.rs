@@ -18,6 +18,8 @@ use crate::{CertifiedOutcome, VerificationError, compute_certified_statement};
 const MAX_ORPHANED_ATTEMPT_COUNT: usize = 8192;
 /// A reply is slow if it takes this much more than twice the latency of most members.
 const SLOW_MARGIN: Duration = Duration::from_millis(50);
+/// A decline proves nothing, so it shows an overload only for this long after a certified reply of its group.
+const OVERLOAD_EVIDENCE_DURATION: Duration = Duration::from_secs(2);
 /// The most characters of a replica's own text that reach an error message.
 const MAX_CAUSE_LENGTH: usize = 300;
 
@@ -232,6 +234,11 @@ impl Session {
             other => other.to_string(),
         };
         self.last_failure = format!("replica {}: {cause}", self.members[member].id);
+        if matches!(reason, DeclineReason::Overloaded { .. } | DeclineReason::ServiceOverloaded)
+            && let Some(reply_time) = self.members.iter().filter_map(|member| member.last_reply_time).max()
+        {
+            self.overloaded_until = reply_time + OVERLOAD_EVIDENCE_DURATION;
+        }
         match reason {
             DeclineReason::Overloaded { .. } | DeclineReason::ServiceOverloaded if tag >> FLOW_INDEX_SHIFT != 0 => {}
             DeclineReason::Overloaded { retry_after_ms } => {
