@@ -44,7 +44,7 @@ export function decodeHex(text: string, expectedLength?: number): Uint8Array {
   if (text.length !== 2 * length || /[^0-9a-f]/i.test(text)) {
     throw new DecodeError(`expected ${2 * length} hexadecimal digits`);
   }
-  return Uint8Array.from({ length }, (_, index) => parseInt(text.slice(2 * index, 2 * index + 2), 16));
+  return new Uint8Array(length).map((_, index) => parseInt(text.slice(2 * index, 2 * index + 2), 16));
 }
 
 export function joinBytes(parts: readonly ArrayLike<number>[]): Uint8Array<ArrayBuffer> {

@@ -1,5 +1,7 @@
 /** Names, hashes and signed statements (docs/protocol.md). */
 
+import { computeSha256 } from "#sha256";
+
 import { decodeHex, encodeText, joinBytes } from "./bytes.js";
 import type { ClusterKeys } from "./keys.js";
 
@@ -30,8 +32,8 @@ export function isServicePrefix(text: string): boolean {
   return text.length <= MAX_SERVICE_NAME_BYTES && text.split("/").every(isSegment);
 }
 
-export async function computeHash(domain: number, ...parts: ArrayLike<number>[]): Promise<Uint8Array> {
-  return new Uint8Array(await crypto.subtle.digest("SHA-256", joinBytes([[domain], ...parts])));
+export function computeHash(domain: number, ...parts: ArrayLike<number>[]): Promise<Uint8Array> {
+  return computeSha256(joinBytes([[domain], ...parts]));
 }
 
 /** Returns the 60 bytes that a signature covers. */

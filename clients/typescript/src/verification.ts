@@ -1,10 +1,11 @@
 /** The verification of a gateway's response (docs/protocol.md, "Verifying replies"). */
 
-import { DecodeError, Reader, decodeHex, encodeUint, joinBytes } from "./bytes.js";
+import { DecodeError, Reader, encodeUint } from "./bytes.js";
 import { EpochError, VerificationError } from "./errors.js";
 import type { ClusterKeys } from "./keys.js";
 import { type CertifiedOutcome, readOutcome } from "./outcome.js";
 import type { PreparedRequest } from "./request.js";
+import { verifySignature } from "./signature.js";
 import { Domain, Purpose, buildStatement, computeHash } from "./statement.js";
 
 /** The fields with which a `Replies` and an `Events` message start. */
@@ -93,8 +94,7 @@ export async function verifyHeaderParts(
   if (epoch !== trusted.epoch) throw new EpochError(epoch, trusted.epoch);
   const header = await computeHash(Domain.Header, await bodyDigest, streamRoot);
   const statement = buildStatement(keys, Purpose.Header, group, epoch, header);
-  const key = await crypto.subtle.importKey("raw", joinBytes([decodeHex(trusted.key)]), "Ed25519", false, ["verify"]);
-  if (!(await crypto.subtle.verify("Ed25519", key, joinBytes([signature]), statement))) {
+  if (!(await verifySignature(trusted.key, signature, statement))) {
     throw new VerificationError(`the signature of group ${group} does not cover the response`);
   }
 }

@@ -92,6 +92,9 @@ test("no change of a response yields another outcome", async () => {
   await assertRefused(ssc.verifyResponse(keys, { ...update, id: fillBytes(32, 0) }, response));
   await assertRefused(ssc.verifyResponse(keys, { ...update, group: 0 }, response));
   await assertRefused(ssc.verifyResponse({ ...keys, cluster: "12".repeat(16) }, update, response));
+  const otherKey = ssc.encodeHex((await ssc.SigningKey.generateKey()).publicKey);
+  const groups = keys.groups.map((group) => ({ ...group, key: otherKey }));
+  await assertRefused(ssc.verifyResponse({ ...keys, groups }, update, response));
 });
 
 test("a chain of handovers leads to the current key, and no change of it to another", async () => {

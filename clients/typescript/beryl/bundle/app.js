@@ -37,7 +37,7 @@ function decodeHex(text2, expectedLength) {
   if (text2.length !== 2 * length || /[^0-9a-f]/i.test(text2)) {
     throw new DecodeError(`expected ${2 * length} hexadecimal digits`);
   }
-  return Uint8Array.from({ length }, (_, index) => parseInt(text2.slice(2 * index, 2 * index + 2), 16));
+  return new Uint8Array(length).map((_, index) => parseInt(text2.slice(2 * index, 2 * index + 2), 16));
 }
 function joinBytes(parts) {
   const bytes2 = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
@@ -531,6 +531,11 @@ function checkOptions(functionName, options, types) {
   }
 }
 
+// src/sha256_web.ts
+async function computeSha256(input) {
+  return new Uint8Array(await crypto.subtle.digest("SHA-256", input));
+}
+
 // src/statement.ts
 var Domain = {
   MerkleNode: 1,
@@ -554,8 +559,8 @@ function isServicePrefix(text2) {
   const isSegment = (segment) => /^[a-z0-9_.-]+$/.test(segment) && segment !== "." && segment !== "..";
   return text2.length <= MAX_SERVICE_NAME_BYTES && text2.split("/").every(isSegment);
 }
-async function computeHash(domain, ...parts) {
-  return new Uint8Array(await crypto.subtle.digest("SHA-256", joinBytes([[domain], ...parts])));
+function computeHash(domain, ...parts) {
+  return computeSha256(joinBytes([[domain], ...parts]));
 }
 function buildStatement(keys, purpose, group, epoch, digest) {
   const scope = new DataView(new ArrayBuffer(6));
@@ -702,8 +707,8 @@ var AddedGroups = class {
     if (request.group < this.exportedCount) return true;
     const service = readService(request);
     const certifiers = service === void 0 ? [...Array(this.exportedCount).keys()] : [await routeService(this.keys, service)];
-    const results = certifiers.map((certifier) => this.learnGroup(request.group, certifier, limits));
-    return (await Promise.all(results)).every(Boolean);
+    const results2 = certifiers.map((certifier) => this.learnGroup(request.group, certifier, limits));
+    return (await Promise.all(results2)).every(Boolean);
   }
   async fetchFirstKey(group, certifier, limits) {
     const signer = await SigningKey.generateKey();
@@ -763,6 +768,7 @@ var Exchange = class {
   reader;
   chunks = [];
   bufferedBytes = 0;
+  isBodyConsumed = false;
   forwardAbort = () => this.close(this.signal?.reason);
   /** Replaces the signal that closes the exchange. */
   setSignal(signal) {
@@ -782,6 +788,7 @@ var Exchange = class {
   close(reason = "closed") {
     clearTimeout(this.timer);
     this.signal?.removeEventListener("abort", this.forwardAbort);
+    if (this.isBodyConsumed) return;
     this.controller.abort(reason);
     this.reader?.cancel().catch(() => void 0);
   }
@@ -806,6 +813,7 @@ var Exchange = class {
     if (await this.fillBuffer(MAX_MESSAGE_BYTES + 1)) {
       throw new VerificationError(`the response exceeds ${MAX_MESSAGE_BYTES} bytes`);
     }
+    this.isBodyConsumed = true;
     return this.takeBytes(this.bufferedBytes);
   }
   /** Returns the bytes after the next 4-byte little-endian length, or `undefined` at the end of the body. */
@@ -894,6 +902,28 @@ function readCallOutcome(reader) {
   }
 }
 
+// src/signature.ts
+var MAX_CACHE_ENTRY_COUNT = 1024;
+var importedKeys = /* @__PURE__ */ new Map();
+var results = /* @__PURE__ */ new Map();
+function computeOnce(cache, cacheKey, compute) {
+  let result = cache.get(cacheKey);
+  if (!result) {
+    if (cache.size === MAX_CACHE_ENTRY_COUNT) cache.delete(cache.keys().next().value);
+    cache.set(cacheKey, result = compute());
+    result.catch(() => cache.delete(cacheKey));
+  }
+  return result;
+}
+function verifySignature(key, signature, statement) {
+  const [bytes2, length] = [joinBytes([signature, statement]), signature.length];
+  return computeOnce(results, `${key} ${length} ${String.fromCharCode(...bytes2)}`, async () => {
+    const importKey = () => crypto.subtle.importKey("raw", joinBytes([decodeHex(key)]), "Ed25519", false, ["verify"]);
+    const importedKey = await computeOnce(importedKeys, key, importKey);
+    return crypto.subtle.verify("Ed25519", importedKey, bytes2.subarray(0, length), bytes2.subarray(length));
+  });
+}
+
 // src/verification.ts
 function readHeader(reader) {
   const [epoch, height, timeMs] = [reader.readUint(), reader.readUint(), reader.readUint()];
@@ -934,8 +964,7 @@ async function verifyHeaderParts(keys, group, { epoch, streamRoot, signature }, 
   if (epoch !== trusted.epoch) throw new EpochError(epoch, trusted.epoch);
   const header = await computeHash(Domain.Header, await bodyDigest, streamRoot);
   const statement = buildStatement(keys, Purpose.Header, group, epoch, header);
-  const key = await crypto.subtle.importKey("raw", joinBytes([decodeHex(trusted.key)]), "Ed25519", false, ["verify"]);
-  if (!await crypto.subtle.verify("Ed25519", key, joinBytes([signature]), statement)) {
+  if (!await verifySignature(trusted.key, signature, statement)) {
     throw new VerificationError(`the signature of group ${group} does not cover the response`);
   }
 }
@@ -2527,9 +2556,9 @@ var Beryl = class {
         );
       });
     });
-    const results = await Promise.allSettled((await this.storage.listTransfers()).map(resumeTransfer));
-    const text2 = results.map((result) => "value" in result ? result.value : describeError(result.reason)).join(" ");
-    if (results.some(({ status }) => status === "rejected")) throw new UserError(text2);
+    const results2 = await Promise.allSettled((await this.storage.listTransfers()).map(resumeTransfer));
+    const text2 = results2.map((result) => "value" in result ? result.value : describeError(result.reason)).join(" ");
+    if (results2.some(({ status }) => status === "rejected")) throw new UserError(text2);
     return text2;
   }
   async listPendingTransfers() {
