@@ -35,6 +35,8 @@ pub struct PlannedOperation {
     pub recipient: UserIndex,
     /// The amount of a transfer.
     pub amount: u32,
+    /// Whether the payments service forwards a transfer with a tail call.
+    pub uses_tail_call: bool,
     /// The size of the payload.
     pub payload_bytes: u32,
 }
@@ -155,6 +157,7 @@ impl Schedule {
             page: PageKey { user, page: random.random_range(0..self.page_count) },
             recipient,
             amount,
+            uses_tail_call: sampler.class.tail_call.unwrap_or(true),
             payload_bytes: if kind.is_read() { 0 } else { sample_log_uniform(payload_range, random) },
         })
     }

@@ -122,6 +122,8 @@ pub struct OperationClass {
     /// Restricts the services to which skew applies.
     #[serde(default)]
     pub placement: Placement,
+    /// Whether the payments service forwards a transfer with a tail call, which is the default, or awaits its credit.
+    pub tail_call: Option<bool>,
     /// Names the class in the report.
     pub name: Option<String>,
 }

@@ -130,6 +130,7 @@ async fn users_and_foreign_services_cannot_call_internal_or_administrative_metho
         build(profile, "credit_transfer", encode_cbor(&(0, transfer, &text))),
         build(profile, "cancel_transfer", encode_cbor(&(1,))),
         build(payments, "forward_transfer", encode_cbor(&(transfer, &text))),
+        build(payments, "forward_without_tail_call", encode_cbor(&(transfer, &text))),
         build(room, "append_message", encode_cbor(&(1, user, &text))),
         build(room, "import_entries", encode_cbor(&([(1, &text)],))),
         build(feed, "deliver_post", encode_cbor(&(entry,))),

@@ -8,6 +8,7 @@ pub(crate) mod phases;
 pub(crate) mod prefetch;
 pub(crate) mod record_formats;
 pub(crate) mod speculation;
+mod tail_calls;
 pub(crate) mod transaction;
 pub(crate) mod turns;
 pub(crate) mod waves;
@@ -84,6 +85,10 @@ pub struct BlockStatistics {
     pub discarded_error_count: u64,
     /// Timers that could not start, failed or returned an error.
     pub failed_timer_count: u64,
+    /// Invocations that left their reply to a tail call.
+    pub tail_call_count: u64,
+    /// Replies that arrived through the shortcut of a tail call, before their response.
+    pub shortcut_reply_count: u64,
     /// Requests that were answered as overloaded.
     pub overloaded_request_count: u64,
     /// Transactions, queries included.

@@ -9,5 +9,6 @@ pub(crate) mod injection;
 pub(crate) mod invocation;
 pub(crate) mod invocation_table;
 pub(crate) mod queued_calls;
+pub mod shortcut;
 pub(crate) mod stream_repair;
 pub(crate) mod wire;

@@ -7,6 +7,7 @@ pub(crate) mod modules;
 pub(crate) mod preload;
 pub(crate) mod service_log;
 pub(crate) mod storage;
+pub mod tail_reply;
 
 use ssc_runtime::{End, Entry, Handle, Transaction};
 use ssc_types::{MethodName, StateError};

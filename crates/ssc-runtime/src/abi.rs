@@ -47,6 +47,7 @@ pub const IMPORTS: &[(&str, &[ValType], &[ValType])] = &[
     ("drop_handle", &[I32], &[]),
     ("suspend", &[I32; 3], &[]),
     ("reply", &[I32; 3], &[]),
+    ("reply_with_call", &[I32; 3], &[]),
     ("log", &[I32; 2], &[]),
     ("abort", &[I32; 2], &[]),
 ];

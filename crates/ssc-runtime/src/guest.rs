@@ -51,6 +51,7 @@ fn describe_excess(subject: &str, actual: usize, limit: usize) -> Interruption {
 pub enum RequestedEnd {
     Reply { is_error: bool },
     Suspend { mode: WaitMode },
+    TailCall { handle: crate::Handle },
 }
 
 /// The newest value that did not fit into the guest's buffer.

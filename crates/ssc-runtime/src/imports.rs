@@ -13,8 +13,8 @@ use crate::guest::{
     Guest, Interruption, PendingResult, RequestedEnd, Span, StoreState, check_limit, create_trap, run_import,
 };
 use crate::{
-    Handle, HandleResult, MAX_KEY_BYTES, MAX_MEMORY_BYTES, MAX_MESSAGE_BYTES, MAX_SCAN_BYTES, MAX_TIMER_NAME_BYTES,
-    MAX_VALUE_BYTES, MAX_WAIT_HANDLES, OutgoingCall, PAGE_BYTES, WaitMode, abi, fuel,
+    Handle, HandleResult, MAX_KEY_BYTES, MAX_MEMORY_BYTES, MAX_MESSAGE_BYTES, MAX_REPLY_PREFIX_BYTES, MAX_SCAN_BYTES,
+    MAX_TIMER_NAME_BYTES, MAX_VALUE_BYTES, MAX_WAIT_HANDLES, OutgoingCall, PAGE_BYTES, WaitMode, abi, fuel,
 };
 
 type ImportResult<T> = Result<T, Interruption>;
@@ -70,6 +70,7 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
         drop_handle(; handle: u32);
         suspend(; handles: u32, handle_count: u32, mode: u32);
         reply([value, value_length]; is_error: u32);
+        reply_with_call([prefix, prefix_length]; handle: u32);
         log([message, message_length];);
         abort([message, message_length];);
         grow_memory(; added_pages: u32);
@@ -419,6 +420,17 @@ fn reply(guest: &mut Guest, value: Span, is_error: u32) -> ImportResult<()> {
     guest.fuel.charge_cost(fuel::compute_store_cost(value.length as usize))?;
     guest.instance.reply = Bytes::copy_from_slice(value.read_from(&guest.instance.memory)?);
     request_end(guest, RequestedEnd::Reply { is_error: is_error != 0 })
+}
+
+fn reply_with_call(guest: &mut Guest, prefix: Span, handle: Handle) -> ImportResult<()> {
+    guest.require_update("reply_with_call")?;
+    check_limit("the size in bytes of the value of a tail call", prefix.length as usize, MAX_REPLY_PREFIX_BYTES)?;
+    if prefix.length == 0 {
+        return Err(create_trap("reply_with_call got an empty prefix, so an error of the call would be the reply"));
+    }
+    guest.fuel.charge_cost(fuel::compute_store_cost(prefix.length as usize))?;
+    guest.instance.reply = Bytes::copy_from_slice(prefix.read_from(&guest.instance.memory)?);
+    request_end(guest, RequestedEnd::TailCall { handle })
 }
 
 /// Returns the text in `span` with invalid UTF-8 replaced, truncated to [`MAX_MESSAGE_BYTES`].

@@ -265,6 +265,9 @@ impl Instance {
             RequestedEnd::Reply { is_error } => {
                 return Ok(End::Replied { value: take(&mut self.get_state().reply), is_error });
             }
+            RequestedEnd::TailCall { handle } => {
+                return Ok(End::TailCall { prefix: take(&mut self.get_state().reply), handle });
+            }
             RequestedEnd::Suspend { mode } => (take(&mut self.get_state().handles), mode),
         };
         self.read_globals();

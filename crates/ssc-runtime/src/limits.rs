@@ -12,6 +12,8 @@ pub const MAX_INITIAL_MEMORY_BYTES: usize = 16 << 20;
 pub const MAX_STACK_BYTES: usize = 512 << 10;
 /// The maximum size of a continuation.
 pub const MAX_CONTINUATION_BYTES: usize = 4 << 20;
+/// The maximum size of the part of a reply that precedes the result of its tail call.
+pub const MAX_REPLY_PREFIX_BYTES: usize = MAX_PAYLOAD_BYTES / 2;
 /// The maximum size of a storage key.
 pub const MAX_KEY_BYTES: usize = 512;
 /// The maximum size of the name of a timer.

@@ -65,6 +65,13 @@ pub enum End {
         /// When to resume.
         mode: WaitMode,
     },
+    /// The guest is finished, and the host replies once it has the outcome of a call.
+    TailCall {
+        /// The CBOR reply without its last item, which is that outcome.
+        prefix: Bytes,
+        /// The handle of the call, which may be unknown to the host.
+        handle: Handle,
+    },
     /// The guest trapped or exceeded a limit. The host must discard the effects of the transaction.
     Failed {
         /// The cause.

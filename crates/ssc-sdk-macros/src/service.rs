@@ -183,6 +183,11 @@ fn generate_export(service: &Ident, method: &Method) -> TokenStream {
     let run_method = quote! {
         let mut service = <#service as #support::Storage>::open();
         let reply = service.#identifier(#(#values),*) #await_suffix;
+        if #support::ReplyProbe(&reply).send_tail_call() {
+            // Dropping the reply would release the handle of its call.
+            let _ = ::core::mem::ManuallyDrop::new(reply);
+            return;
+        }
         let is_error = #support::ReplyProbe(&reply).is_error();
         #send_reply(reply, is_error);
     };

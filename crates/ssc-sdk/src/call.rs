@@ -32,6 +32,10 @@ impl<T> Call<T> {
         Self { handle: Handle::from_status(status), reply_type: PhantomData }
     }
 
+    pub(crate) fn get_handle_id(&self) -> Option<u32> {
+        self.handle.get_id()
+    }
+
     /// Returns why the call was refused, or `None` if it was accepted. This is known without an await.
     pub fn get_refusal(&self) -> Option<Refusal> {
         self.handle.get_refusal()

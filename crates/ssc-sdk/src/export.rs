@@ -51,11 +51,15 @@ fn lengthen_key_head(encoded: &mut Vec<u8>) {
     encoded.insert(1, 0x78);
 }
 
+#[inline]
+pub(crate) fn encode_reply(value: &impl Encode) -> Vec<u8> {
+    codec::encode(value, Destination::Reply).unwrap_or_else(|error| refuse_value("cannot send the reply", error))
+}
+
 /// Ends the invocation with the encoding of `value`. The host resets the memory, so nothing is freed.
 #[inline]
 pub fn send_reply<T: Encode>(value: T, is_error: bool) {
-    let mut encoded =
-        codec::encode(&value, Destination::Reply).unwrap_or_else(|error| refuse_value("cannot send the reply", error));
+    let mut encoded = encode_reply(&value);
     if !is_error && encoded.starts_with(b"\xa1\x63Err") {
         lengthen_key_head(&mut encoded);
     }
@@ -63,7 +67,7 @@ pub fn send_reply<T: Encode>(value: T, is_error: bool) {
     std::mem::forget((value, encoded));
 }
 
-/// Tells whether a reply is an `Err`, also behind a type alias: the inherent method has priority over [`OtherReply`].
+/// Tells whether a reply is an `Err` or a tail call, also behind a type alias: an inherent method has priority over [`OtherReply`].
 pub struct ReplyProbe<'a, T>(pub &'a T);
 
 impl<T, E> ReplyProbe<'_, Result<T, E>> {
@@ -73,10 +77,15 @@ impl<T, E> ReplyProbe<'_, Result<T, E>> {
     }
 }
 
-/// The fallback of [`ReplyProbe`] for replies that are not a `Result`.
+/// The fallback of [`ReplyProbe`] for replies of other types.
 pub trait OtherReply {
     /// Returns `false`.
     fn is_error(&self) -> bool {
+        false
+    }
+
+    /// Returns `false`.
+    fn send_tail_call(&self) -> bool {
         false
     }
 }

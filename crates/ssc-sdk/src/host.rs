@@ -76,6 +76,7 @@ declare_imports! {
     fn drop_handle(handle: u32);
     fn suspend(handles: *const u32, count: usize, mode: u32);
     fn reply(value: Source, length: usize, is_error: u32);
+    fn reply_with_call(prefix: Source, length: usize, handle: u32);
     fn log(message: Source, length: usize);
     fn abort(message: Source, length: usize);
 }
@@ -321,6 +322,11 @@ pub fn suspend(handles: &[u32], mode: ResumeMode) {
 pub fn reply(value: &[u8], is_error: bool) {
     // SAFETY: the import only reads `value`.
     unsafe { import::reply(value.as_ptr(), value.len(), is_error.into()) }
+}
+
+pub fn reply_with_call(prefix: &[u8], handle: u32) {
+    // SAFETY: the import only reads `prefix`.
+    unsafe { import::reply_with_call(prefix.as_ptr(), prefix.len(), handle) }
 }
 
 pub fn write_log(message: &str) {

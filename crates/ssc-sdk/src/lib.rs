@@ -59,6 +59,7 @@ mod export;
 mod handle;
 mod host;
 mod lifecycle;
+mod tail_call;
 mod timer;
 mod types;
 
@@ -79,6 +80,7 @@ pub use ssc_value::{
     codec,
 };
 pub use storage::{Cell, Key, Log, Map};
+pub use tail_call::TailCall;
 pub use timer::{Wait, cancel_timer, set_named_timer, set_timer, sleep};
 pub use types::{Bytes, Caller, PublicKey, ServiceName};
 

@@ -48,6 +48,8 @@ pub enum Domain {
     ConsensusStatement = 15,
     /// The frontier of a stream's Merkle mountain range.
     StreamAccumulator = 16,
+    /// A tail call with its block.
+    TailCall = 17,
     /// The terms of a delegation.
     Delegation = 40,
     /// An idempotency key with its account and service.

@@ -119,6 +119,10 @@ pub struct ReplicaCounters {
     pub discarded_error_count: u64,
     /// Timers that could not start, failed or returned an error.
     pub failed_timer_count: u64,
+    /// Invocations that left their reply to a tail call.
+    pub tail_call_count: u64,
+    /// Replies that arrived through the shortcut of a tail call, before their response.
+    pub shortcut_reply_count: u64,
     /// Requests that certified blocks answered as overloaded.
     pub overloaded_request_count: u64,
     /// The fuel that certified blocks used, that of queries included.

@@ -10,7 +10,8 @@ use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
 use ssc_sdk::storage::Field;
 use ssc_sdk::{
-    Bytes, CallError, Caller, Cell, Key, Log, Map, Refusal, ServiceName, UnknownFields, Value, join, join_all, sleep,
+    Bytes, CallError, Caller, Cell, Dynamic, Key, Log, Map, Refusal, ServiceName, TailCall, UnknownFields, Value, join,
+    join_all, sleep,
 };
 
 /// The methods that instances call on each other.
@@ -308,6 +309,50 @@ impl TestService {
         arguments: (String, bool, bool),
     ) -> Result<TextResult<()>, CallError> {
         ssc_sdk::call(peer, &method, arguments).await
+    }
+
+    /// Returns the result of any call.
+    #[update]
+    async fn await_call(&self, peer: ServiceName, method: String, arguments: Dynamic) -> Result<Dynamic, CallError> {
+        ssc_sdk::call(peer, &method, arguments).await
+    }
+
+    /// Appends `text`, and returns it with the result of any call.
+    #[update]
+    fn make_tail_call(
+        &mut self,
+        text: String,
+        peer: ServiceName,
+        method: String,
+        arguments: Dynamic,
+    ) -> TailCall<String, Dynamic> {
+        self.lines.append(&text);
+        TailCall::new(text, ssc_sdk::call(peer, &method, arguments))
+    }
+
+    /// Sends a one-way call to `peer`, or without one sets a timer.
+    #[update]
+    fn start_unobserved(&self, peer: Option<ServiceName>, method: String, arguments: Dynamic) {
+        let result = match peer {
+            Some(peer) => ssc_sdk::send(peer, &method, arguments),
+            None => ssc_sdk::set_timer(&method, arguments, 0),
+        };
+        result.expect("the call or the timer is accepted");
+    }
+
+    /// Sends a call, sleeps, and returns that call as a tail call. Another call and a sleep are still open then.
+    #[update]
+    async fn make_late_tail_call(
+        &self,
+        sleep_ms: u64,
+        peer: ServiceName,
+        method: String,
+        arguments: Dynamic,
+    ) -> Result<TailCall<(), Dynamic>, Refusal> {
+        let call = ssc_sdk::call(&peer, &method, arguments);
+        sleep(sleep_ms).await?;
+        std::mem::forget((PeerClient::new(peer).get_context(), sleep(60_000)));
+        Ok(TailCall::new((), call))
     }
 
     #[update]

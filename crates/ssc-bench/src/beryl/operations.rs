@@ -30,7 +30,8 @@ impl Deployment {
             }
             OperationKind::Transfer => {
                 let recipient = self.get_user_id(operation.recipient);
-                build_call(service, "transfer", &(id, get_rank(1), get_rank(2), recipient, operation.amount, payload))
+                let method = if operation.uses_tail_call { "transfer" } else { "transfer_without_tail_call" };
+                build_call(service, method, &(id, get_rank(1), get_rank(2), recipient, operation.amount, payload))
             }
             OperationKind::ReadProfile => build_call(service, "get_profile", &(self.get_user_id(page.user), page.page)),
             OperationKind::ReadFeed | OperationKind::ReadRoom => build_call(service, "get_latest", &[0u8; 0]),

@@ -69,5 +69,15 @@ fn sample_written_pages(history: &History) -> impl Iterator<Item = PlannedOperat
 
 fn plan_read(kind: OperationKind, service: ServiceIndex, page: PageKey) -> PlannedOperation {
     let path = smallvec![service];
-    PlannedOperation { intended_us: 0, class: 0, kind, path, page, recipient: 0, amount: 0, payload_bytes: 0 }
+    PlannedOperation {
+        intended_us: 0,
+        class: 0,
+        kind,
+        path,
+        page,
+        recipient: 0,
+        amount: 0,
+        uses_tail_call: false,
+        payload_bytes: 0,
+    }
 }

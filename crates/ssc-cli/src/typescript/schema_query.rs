@@ -19,7 +19,7 @@ pub fn query_schema(wasm: &[u8]) -> Result<Schema> {
             Ok(Schema::decode(&value)?)
         }
         End::Failed { message, .. } => bail!("its query {SCHEMA_METHOD} failed: {message}"),
-        End::Suspended { .. } => bail!("its method {SCHEMA_METHOD} is not a query"),
+        End::Suspended { .. } | End::TailCall { .. } => bail!("its method {SCHEMA_METHOD} is not a query"),
     }
 }
 

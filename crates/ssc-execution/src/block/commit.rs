@@ -7,6 +7,7 @@ use ssc_types::{StateError, StateWrite};
 use crate::block::context::BlockContext;
 use crate::calls::invocation::{Invocation, SlotState, Slots};
 use crate::calls::invocation_table::{InvocationEntry, build_blob_key};
+use crate::calls::shortcut::ShortcutTarget;
 use crate::guest::host::{NewCall, TransactionState};
 use crate::moves::dispatch_call;
 use crate::resources::cost::CALL_FUEL;
@@ -16,7 +17,12 @@ use crate::state::services::Service;
 
 impl BlockContext<'_> {
     /// Writes the storage, sets the timers and sends the calls of `transaction`. Returns the updated service record.
-    pub fn commit_effects(&mut self, transaction: &mut TransactionState) -> Result<Service, StateError> {
+    /// `shortcut` has the handle of its tail call and the target of that call, to which no hold applies.
+    pub fn commit_effects(
+        &mut self,
+        transaction: &mut TransactionState,
+        shortcut: Option<(Handle, ShortcutTarget)>,
+    ) -> Result<Service, StateError> {
         let TransactionState { name, mut service, key, depth, ref mut effects, .. } = *transaction;
         let (counters, growth_bytes) = (&mut self.state.counters, effects.get_growth_bytes());
         counters.storage_bytes = counters.storage_bytes.strict_add_signed(growth_bytes);
@@ -49,12 +55,13 @@ impl BlockContext<'_> {
             let invocation = if is_one_way { one_way_key } else { key };
             let origin = CallOrigin { group: self.group, invocation, handle, is_one_way, generation: 0 };
             let call = QueuedCall { origin, caller: name.clone(), depth: depth + 1, payload };
-            if self.state.moves.has_holds() {
+            let target = shortcut.filter(|(tail_handle, _)| *tail_handle == handle && !is_one_way).unzip().1;
+            if self.state.moves.has_holds() && target.is_none() {
                 dispatch_call(self, callee_name, call, Some(callee.group))?;
             } else if callee.group == self.group {
                 self.state.scheduler.push_task(&callee_name, Task::Call(call));
             } else {
-                self.state.outbox.push_call(&mut self.state.streams, callee.group, &callee_name, call);
+                self.state.outbox.push_call(&mut self.state.streams, callee.group, &callee_name, call, target);
             }
         }
         Ok(service)
@@ -84,6 +91,10 @@ impl BlockContext<'_> {
             let (handle, is_new) = (slot.handle, slot.handle > last_old_handle);
             match (&slot.state, is_new, slot.is_dropped) {
                 (SlotState::Call { .. }, ..) => return true,
+                (SlotState::ShortcutCall { .. }, _, true) => {
+                    slot.state.clear_shortcut();
+                    return true;
+                }
                 (&SlotState::Sleep(timer_key), true, false) => {
                     self.insert_timer(timer_key, &Timer::Sleep(key, handle));
                     sleep_change += 1;

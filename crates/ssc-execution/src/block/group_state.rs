@@ -16,6 +16,7 @@ pub use self::open_calls::OpenCalls;
 use crate::calls::call_deadlines::CallDeadlines;
 use crate::calls::call_windows::CallWindows;
 use crate::calls::invocation_table::InvocationTable;
+use crate::calls::shortcut::ShortcutTargets;
 use crate::calls::wire::Outbox;
 use crate::guest::host::CallLedgers;
 use crate::guest::modules::ResidentModules;
@@ -99,6 +100,7 @@ pub struct GroupState {
     pub waiters: CreditWaiters,
     pub streams: Streams,
     pub outbox: Outbox,
+    pub shortcut_targets: ShortcutTargets,
     pub call_windows: CallWindows,
     pub call_deadlines: CallDeadlines,
     pub moves: crate::moves::Moves,
@@ -144,6 +146,7 @@ impl GroupState {
             #[cfg(feature = "injection")]
             injections: None,
             outbox: Outbox::new(registry.groups.len()),
+            shortcut_targets: ShortcutTargets::load(tree)?,
             call_windows: CallWindows::load(tree, registry.groups.len())?,
             call_deadlines: CallDeadlines::load(tree)?,
             moves: crate::moves::Moves::load(registry, tree)?,
@@ -167,6 +170,7 @@ impl GroupState {
         self.outbox.finish_block(&mut self.streams);
         self.scheduler.finish_block(tree, limits.max_block_fuel / MIN_DEBT_DIVISOR);
         self.invocations.finish_block(tree);
+        self.shortcut_targets.finish_block(tree);
         self.services.finish_block(tree);
         self.upgrades.finish_block(tree);
         self.clock.write_record(tree);

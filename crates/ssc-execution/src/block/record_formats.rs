@@ -8,6 +8,7 @@ use ssc_types::{
 };
 
 use crate::calls::invocation::{Invocation, SlotState};
+use crate::calls::shortcut;
 use crate::calls::wire;
 use crate::guest::{error_reports, service_log};
 use crate::lifecycle::reused_indices;
@@ -41,7 +42,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
     visit_enumerations!(
         ssc_types::Caller, ssc_types::RejectionReason, ssc_types::FailureReason, CallOutcome, ssc_types::Refusal,
         ssc_types::RegistryChange, ssc_types::MovePhase, ssc_types::StreamFault, ssc_types::KeyBinding, ssc_crypto::KeyGenerationPhase,
-        task::Origin, task::Operation, task::LaneId, Task, SlotState, idempotency::KeyState, requests::delegated_updates::Readers,
+        task::Origin, task::Operation, task::LaneId, Task, shortcut::Shortcut, SlotState, idempotency::KeyState, requests::delegated_updates::Readers,
     );
     visit_tables! {
         Counters => Single, (u32, group_state::Counters);
@@ -119,6 +120,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         RemovedPin => Single, ();
         Route => Single, GroupId;
         Relay => Single, moves::relays::RelayTarget;
+        ShortcutTarget => Single, (CallOrigin, shortcut::ShortcutTarget);
         ForeignRequest => Single, (RequestId, CallOrigin);
         Trust => Single, moves::trust::Trust;
         Fragment => Single, Bytes;

@@ -5,14 +5,14 @@
 //! | Reply | committed | `Replied` |
 //! | Error reply before the first suspension | discarded | `Replied` |
 //! | Error reply after a suspension | committed | `Replied` |
-//! | Suspension | committed | later |
+//! | Suspension or tail call | committed | later |
 //! | Trap, or an exceeded limit or quota | discarded | `Failed` |
 
 mod space;
 
 use std::collections::BTreeMap;
 
-use ssc_runtime::{End, Entry, Transaction};
+use ssc_runtime::{End, Entry, Handle, Transaction, WaitMode};
 use ssc_types::{
     Bytes, CallOutcome, Caller, Failure, FailureReason, MethodCall, MethodName, RejectionReason, ServiceName,
     StateWrite, codec,
@@ -251,8 +251,7 @@ impl BlockContext<'_> {
         transaction.effects.events.revokes_subscriptions |= entry == Entry::PostUpgrade;
         let earlier_sequence = self.find_earlier_sequence(frame.origin, *key)?;
         let limits = self.compute_work_limits(earlier_sequence);
-        let mut verdict =
-            self.compute_verdict(&limits, &mut transaction, entry, frame.await_count, previous_bytes, end);
+        let mut verdict = self.compute_verdict(&limits, &mut transaction, entry, &frame, previous_bytes, end);
         if let Origin::Request(origin @ RequestOrigin { holds_idempotency_key: true, .. }) = &frame.origin {
             let has_effects = match verdict {
                 Verdict::Commit(_) => !transaction.effects.is_empty(),
@@ -294,7 +293,11 @@ impl BlockContext<'_> {
                     storage_keys.into_iter().chain(event_keys).chain(timer_keys),
                 )?;
             }
-            new_service = self.commit_effects(&mut transaction)?;
+            let shortcut = match &verdict {
+                Verdict::Suspend { continuation, .. } => self.send_notice(&transaction, frame.origin, continuation),
+                _ => None,
+            };
+            new_service = self.commit_effects(&mut transaction, shortcut)?;
         } else {
             self.discard_effects(transaction, last_old_handle);
         }
@@ -359,13 +362,27 @@ impl BlockContext<'_> {
         limits: &WorkLimits,
         transaction: &mut TransactionState,
         entry: Entry,
-        await_count: u32,
+        &Frame { origin, await_count, .. }: &Frame,
         previous_bytes: Option<u64>,
         end: End,
     ) -> Verdict {
         let has_committed = await_count > 0;
         let discard = |reason, message| Verdict::Discard(build_failure(reason, has_committed, message));
         let is_deployment = matches!(entry, Entry::Init | Entry::PostUpgrade);
+        let suspend = |transaction: &mut TransactionState, continuation: Bytes, handles: &[Handle], mode| {
+            let missing_count = match transaction.slots.await_handles(handles, mode) {
+                Ok(missing_count) => missing_count,
+                Err(handle) => return discard(FailureReason::Trapped, format!("handle {handle} is not open")),
+            };
+            let bytes = transaction.slots.compute_suspended_bytes(&continuation);
+            // An outcome is counted when it arrives, so keeping it is no growth.
+            let outcome_bytes = bytes - transaction.slots.compute_bytes_without_outcomes(&continuation);
+            let previous_bytes = previous_bytes.map(|previous_bytes| previous_bytes + outcome_bytes);
+            match self.check_suspension(limits, transaction.service.id, bytes, previous_bytes) {
+                Ok(()) => Verdict::Suspend { continuation, missing_count, bytes },
+                Err(message) => discard(FailureReason::LimitExceeded, message),
+            }
+        };
         let verdict = match end {
             End::Failed { reason, message } => return discard(reason, message),
             End::Replied { value, is_error: true } if is_deployment => {
@@ -376,26 +393,26 @@ impl BlockContext<'_> {
                 return Verdict::Discard(CallOutcome::Replied(value));
             }
             End::Replied { value, .. } => Verdict::Commit(CallOutcome::Replied(value)),
-            End::Suspended { .. } if is_deployment => {
+            End::Suspended { .. } | End::TailCall { .. } if is_deployment => {
                 return discard(FailureReason::LimitExceeded, "init and post_upgrade must not await".into());
             }
             End::Suspended { .. } if u64::from(await_count) >= limits.max_await_count => {
                 return discard(FailureReason::LimitExceeded, format!("the invocation exceeds {await_count} awaits"));
             }
-            End::Suspended { continuation, handles, mode } => match transaction.slots.await_handles(&handles, mode) {
-                Ok(missing_count) => {
-                    let bytes = transaction.slots.compute_suspended_bytes(&continuation);
-                    // An outcome is counted when it arrives, so keeping it is no growth.
-                    let outcome_bytes = bytes - transaction.slots.compute_bytes_without_outcomes(&continuation);
-                    let previous_bytes = previous_bytes.map(|previous_bytes| previous_bytes + outcome_bytes);
-                    if let Err(message) = self.check_suspension(limits, transaction.service.id, bytes, previous_bytes) {
-                        return discard(FailureReason::LimitExceeded, message);
-                    }
-                    Verdict::Suspend { continuation, missing_count, bytes }
-                }
-                Err(handle) => return discard(FailureReason::Trapped, format!("handle {handle} is not open")),
-            },
+            End::Suspended { continuation, handles, mode } => suspend(transaction, continuation, &handles, mode),
+            End::TailCall { handle, .. } if !transaction.slots.has_untaken_call(handle) => {
+                return discard(FailureReason::Trapped, format!("handle {handle} is not an open call"));
+            }
+            // The call is dropped, so the group reports its error.
+            End::TailCall { .. } if !origin.receives_reply() => Verdict::Commit(CallOutcome::Replied(Bytes::new())),
+            End::TailCall { prefix, handle } => {
+                transaction.slots.set_tail_call(handle);
+                suspend(transaction, prefix, &[handle], WaitMode::All)
+            }
         };
+        if let Verdict::Discard(_) = verdict {
+            return verdict;
+        }
         let TransactionState { service, effects, .. } = transaction;
         let event_bytes =
             self.compute_event_usage(service, &effects.events).compute_growth_bytes(&service.events.usage);

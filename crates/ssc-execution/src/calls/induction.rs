@@ -64,13 +64,20 @@ impl BlockContext<'_> {
             }
             let mut call_bytes = 0;
             for incoming in MessageReader::new(source, &message) {
-                self.output.statistics.inducted_message_count += 1;
+                self.output.statistics.inducted_message_count +=
+                    u64::from(!matches!(incoming, Incoming::ReplyPart { .. }));
                 match incoming {
                     Incoming::Response { invocation, handle, outcome } => {
                         self.deliver_response(source, invocation, handle, outcome)?;
                     }
-                    Incoming::Call { callee, mut call } => {
+                    Incoming::ReplyPart { invocation, handle, part } => {
+                        self.induct_reply_part(source, invocation, handle, part)?
+                    }
+                    Incoming::Call { callee, mut call, target } => {
                         call.origin.generation = slice.head.continuity.generation;
+                        if let Some(target) = target {
+                            self.state.shortcut_targets.insert_target(call.origin, target);
+                        }
                         if verified_caller.as_ref() != Some(&call.caller) {
                             if self.state.moves.routes.route_service(&call.caller) == source {
                                 verified_caller = Some(call.caller.clone());
@@ -138,6 +145,7 @@ impl BlockContext<'_> {
             truncate_outcome(&mut outcome);
         }
         if origin.group != self.group {
+            self.send_copy(origin, &outcome)?;
             // A repair has ended the calls of earlier generations, and a new call may have the ID of one.
             if origin.generation == self.state.streams.get_generation(origin.group) {
                 let stored_bytes = self.state.streams.get_unacknowledged_response_bytes(origin.group);
@@ -162,14 +170,17 @@ impl BlockContext<'_> {
             return relay_response(self, source, key, handle, outcome).map(|()| None);
         };
         let Some(slot) = invocation.slots.find_slot(handle) else { return Ok(None) };
-        let SlotState::Call { callee, bytes } = slot.state else { return Ok(None) };
+        let Some((callee, bytes)) = slot.state.get_open_call() else { return Ok(None) };
         if callee.group != source {
             return Ok(None);
         }
         let is_unknown =
             matches!(&outcome, CallOutcome::Failed(failure) if failure.reason == FailureReason::OutcomeUnknown);
         let ended_caller = is_unknown.then(|| invocation.service.clone());
-        if !slot.is_dropped {
+        if let Some(reply) = slot.state.get_shortcut_reply() {
+            // The first response wins.
+            outcome = CallOutcome::Replied(reply.clone());
+        } else if !slot.is_dropped {
             outcome = self.limit_response(outcome, self.state.invocations.get_suspended_bytes(key.service_id));
         } else if let Some(cause) = describe_error(&outcome) {
             let name = invocation.service.clone();

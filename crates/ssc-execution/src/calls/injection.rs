@@ -105,6 +105,10 @@ impl Injections {
         None
     }
 
+    pub(crate) fn replaces_response(&self, origin: CallOrigin) -> bool {
+        self.lock_pending().responses.iter().any(|(replaced, _)| *replaced == origin)
+    }
+
     pub(crate) fn replace_response(&self, origin: CallOrigin, outcome: &mut CallOutcome) {
         let responses = &mut self.lock_pending().responses;
         if let Some(index) = responses.iter().position(|(replaced, _)| *replaced == origin) {

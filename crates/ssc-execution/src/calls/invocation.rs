@@ -2,6 +2,8 @@
 //!
 //! Each handle has a slot in its invocation, so an open call needs no key of its own. The record outlives the
 //! invocation until its last response has arrived, because that response releases a credit.
+//!
+//! An invocation that has ended with a tail call stays suspended on that call. Its continuation is the prefix of its reply.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -9,6 +11,7 @@ use ssc_messaging::{Callee, CreditWait};
 use ssc_runtime::{Handle, WaitMode};
 use ssc_types::{Bytes, CallOutcome, Caller, Refusal, ServiceName, Timestamp};
 
+use crate::calls::shortcut::Shortcut;
 use crate::requests::measure_outcome;
 use crate::resources::cost::SLOT_OVERHEAD_BYTES;
 use crate::scheduler::task::Origin;
@@ -44,6 +47,14 @@ pub enum SlotState {
     Released,
     /// A reply that needs no allocation.
     ShortReply(SmallVec<[u8; MAX_SHORT_REPLY_BYTES]>),
+    /// A [`Self::Call`] whose callee has made a tail call. With a joined reply it is ready, and still holds its credit.
+    ShortcutCall {
+        callee: Callee,
+        bytes: u32,
+        shortcut: Box<Shortcut>,
+    },
+    /// The last slot of an invocation that has ended with the tail call of this handle.
+    TailCall(Handle),
 }
 
 impl From<CallOutcome> for SlotState {
@@ -59,7 +70,47 @@ impl From<CallOutcome> for SlotState {
 
 impl SlotState {
     pub fn is_ready(&self) -> bool {
-        !matches!(self, Self::Call { .. } | Self::Sleep(_) | Self::CreditWait(_))
+        match self {
+            Self::Call { .. } | Self::Sleep(_) | Self::CreditWait(_) => false,
+            Self::ShortcutCall { .. } => self.get_shortcut_reply().is_some(),
+            _ => true,
+        }
+    }
+
+    /// Returns the callee and the size of a call whose response has not arrived.
+    #[inline]
+    pub fn get_open_call(&self) -> Option<(Callee, u32)> {
+        let (Self::Call { callee, bytes } | Self::ShortcutCall { callee, bytes, .. }) = *self else { return None };
+        Some((callee, bytes))
+    }
+
+    /// Returns the callee and the size of the credit that this slot holds.
+    pub fn get_credit(&self) -> Option<(Callee, u32)> {
+        if let Self::Reservation { callee, bytes } = *self { Some((callee, bytes)) } else { self.get_open_call() }
+    }
+
+    #[inline]
+    pub fn get_shortcut(&self) -> Option<&Shortcut> {
+        if let Self::ShortcutCall { shortcut, .. } = self { Some(shortcut) } else { None }
+    }
+
+    #[inline]
+    pub fn get_shortcut_reply(&self) -> Option<&Bytes> {
+        if let Shortcut::Reply(reply) = self.get_shortcut()? { Some(reply) } else { None }
+    }
+
+    /// Frees the data of the shortcut of a dropped slot.
+    pub fn clear_shortcut(&mut self) {
+        let Self::ShortcutCall { callee, bytes, ref mut shortcut } = *self else { return };
+        match &mut **shortcut {
+            Shortcut::Reply(reply) => *reply = Bytes::new(),
+            Shortcut::Notice(_) | Shortcut::Copy(_) => *self = Self::Call { callee, bytes },
+        }
+    }
+
+    fn is_call(&self) -> bool {
+        self.get_open_call().is_some()
+            || matches!(self, Self::Outcome(_) | Self::StoredOutcome { .. } | Self::ShortReply(_))
     }
 
     /// Returns the size of the outcome in this slot, wherever it is stored.
@@ -68,6 +119,7 @@ impl SlotState {
             Self::Outcome(outcome) => measure_outcome(outcome),
             Self::StoredOutcome { bytes } => *bytes,
             Self::ShortReply(value) => value.len() as u64,
+            Self::ShortcutCall { shortcut, .. } => shortcut.get_bytes().len() as u64,
             _ => 0,
         }
     }
@@ -155,6 +207,26 @@ impl Slots {
         self.entries.iter().filter(|slot| !slot.is_dropped).map(|slot| slot.state.get_outcome_bytes()).sum()
     }
 
+    /// Returns the handle of the tail call with which the invocation has ended.
+    #[inline]
+    pub fn get_tail_call(&self) -> Option<Handle> {
+        if let SlotState::TailCall(handle) = self.entries.last()?.state { Some(handle) } else { None }
+    }
+
+    /// Returns whether `handle` is a call whose outcome the guest has not taken or dropped.
+    pub fn has_untaken_call(&mut self, handle: Handle) -> bool {
+        self.find_slot(handle).is_some_and(|slot| !slot.is_dropped && slot.state.is_call())
+    }
+
+    /// Makes `handle` the tail call, and drops all other slots.
+    pub fn set_tail_call(&mut self, handle: Handle) {
+        for slot in self.entries.iter_mut().filter(|slot| slot.handle != handle && !slot.is_dropped) {
+            slot.is_dropped = true;
+            self.live_count -= u32::from(slot.state.get_open_call().is_none());
+        }
+        self.push_slot(SlotState::TailCall(handle), false);
+    }
+
     /// Marks `handles` as awaited and returns how many must become ready, or the first handle that is not open.
     pub fn await_handles(&mut self, handles: &[Handle], mode: WaitMode) -> Result<u32, Handle> {
         let (mut missing_count, mut has_ready_slot) = (0, false);
@@ -182,20 +254,26 @@ pub struct Invocation {
 }
 
 impl Invocation {
-    /// Sets the ready `state` of the slot `handle`, and returns whether that makes the invocation runnable.
+    /// Sets the `state` of the slot `handle`, and returns whether that makes the invocation runnable.
     pub fn complete_slot(&mut self, handle: Handle, state: SlotState) -> bool {
         let Some(slot) = self.slots.find_slot(handle) else { return false };
-        let is_awaited = std::mem::take(&mut slot.is_awaited);
+        let is_awaited = state.is_ready() && std::mem::take(&mut slot.is_awaited);
+        let previous_bytes = slot.state.get_outcome_bytes();
         slot.state = if slot.is_dropped { SlotState::Released } else { state };
         let outcome_bytes = slot.state.get_outcome_bytes();
         self.slots.live_count -= u32::from(slot.is_dropped);
         let Some(suspension) = &mut self.suspension else { return false };
-        suspension.bytes += outcome_bytes;
+        suspension.bytes = suspension.bytes + outcome_bytes - previous_bytes;
         if !is_awaited || suspension.missing_count == 0 {
             return false;
         }
         suspension.missing_count -= 1;
         suspension.missing_count == 0
+    }
+
+    /// Returns the module on which the invocation will resume. No code runs after a tail call.
+    pub fn get_resumed_module(&self) -> Option<u64> {
+        Some(self.suspension.as_ref()?.frame.module_id).filter(|_| self.slots.get_tail_call().is_none())
     }
 
     /// Returns what the invocation counts against `max_suspended_bytes`.

@@ -84,9 +84,11 @@ impl InvocationEntry {
     /// Returns an upper bound for the memory of the entry once its blobs are stored.
     fn estimate_bytes(&self) -> usize {
         let continuation = self.invocation.suspension.as_ref().and_then(|suspension| suspension.continuation.as_ref());
+        let shortcuts = self.invocation.slots.entries.iter().filter_map(|slot| slot.state.get_shortcut());
         size_of::<Self>()
             + continuation.map_or(0, |continuation| continuation.len())
             + self.invocation.slots.entries.capacity() * (64 + MAX_INLINE_OUTCOME_BYTES)
+            + shortcuts.map(|shortcut| shortcut.get_bytes().len()).sum::<usize>()
     }
 
     fn delete_deltas(&mut self, state: &mut impl StateWrite, key: InvocationKey) {
@@ -150,9 +152,9 @@ struct SuspendedBytes {
 
 impl SuspendedBytes {
     fn add_invocation(&mut self, service_id: u64, invocation: &Invocation) {
-        if let Some(suspension) = &invocation.suspension {
-            self.invocation_count += 1;
-            *self.counts_by_module.entry((service_id, suspension.frame.module_id)).or_default() += 1;
+        self.invocation_count += u64::from(invocation.suspension.is_some());
+        if let Some(module_id) = invocation.get_resumed_module() {
+            *self.counts_by_module.entry((service_id, module_id)).or_default() += 1;
         }
         self.add_bytes(service_id, invocation.get_suspended_bytes());
     }
@@ -164,13 +166,19 @@ impl SuspendedBytes {
         }
     }
 
-    fn remove_invocation(&mut self, service_id: u64, module_id: u64, bytes: u64) {
+    fn remove_invocation(&mut self, service_id: u64, module_id: Option<u64>, bytes: u64) {
         self.invocation_count -= 1;
-        let count = self.counts_by_module.get_mut(&(service_id, module_id)).expect("the invocation is counted");
-        *count -= 1;
-        if *count == 0 {
-            self.counts_by_module.remove(&(service_id, module_id));
+        if let Some(module_id) = module_id {
+            let count = self.counts_by_module.get_mut(&(service_id, module_id)).expect("the invocation is counted");
+            *count -= 1;
+            if *count == 0 {
+                self.counts_by_module.remove(&(service_id, module_id));
+            }
         }
+        self.subtract_bytes(service_id, bytes);
+    }
+
+    fn subtract_bytes(&mut self, service_id: u64, bytes: u64) {
         let service_bytes = self.by_service.get_mut(&service_id).expect("the service has a suspended invocation");
         *service_bytes -= bytes;
         self.total -= bytes;
@@ -305,7 +313,13 @@ impl InvocationTable {
         let entry = self.cache.get_mut(&key).expect("the invocation was found in this block");
         let previous_bytes = entry.invocation.get_suspended_bytes();
         let is_runnable = entry.invocation.complete_slot(handle, slot_state);
-        self.suspended_bytes.add_bytes(key.service_id, entry.invocation.get_suspended_bytes() - previous_bytes);
+        match entry.invocation.get_suspended_bytes() {
+            // A response has replaced a larger part of a shortcut.
+            bytes if bytes < previous_bytes => {
+                self.suspended_bytes.subtract_bytes(key.service_id, previous_bytes - bytes)
+            }
+            bytes => self.suspended_bytes.add_bytes(key.service_id, bytes - previous_bytes),
+        }
         if entry.invocation.is_finished() {
             let entry = self.cache.remove(&key).expect("the invocation is cached");
             self.put_entry(state, key, entry);
@@ -314,7 +328,9 @@ impl InvocationTable {
         if !entry.is_changed() {
             self.changed_keys.push(key);
         }
-        entry.changed_handles.push(handle);
+        if entry.changed_handles.last() != Some(&handle) {
+            entry.changed_handles.push(handle);
+        }
         is_runnable.then(|| entry.invocation.service.clone())
     }
 
@@ -324,10 +340,10 @@ impl InvocationTable {
         state: &impl StateRead,
         key: InvocationKey,
     ) -> Result<Option<Box<InvocationEntry>>, StateError> {
-        let Some(Invocation { suspension: Some(suspension), .. }) = self.find_invocation(state, key)? else {
+        let Some(invocation @ Invocation { suspension: Some(_), .. }) = self.find_invocation(state, key)? else {
             return Ok(None);
         };
-        let (module_id, bytes) = (suspension.frame.module_id, suspension.bytes);
+        let (module_id, bytes) = (invocation.get_resumed_module(), invocation.get_suspended_bytes());
         self.suspended_bytes.remove_invocation(key.service_id, module_id, bytes);
         Ok(self.cache.remove(&key))
     }

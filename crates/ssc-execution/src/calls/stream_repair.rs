@@ -11,7 +11,6 @@ use crate::Payload;
 use crate::block::context::BlockContext;
 use crate::block::transaction::build_failure;
 use crate::calls::call_windows::repeat_grant;
-use crate::calls::invocation::SlotState;
 use crate::calls::invocation_table::InvocationTable;
 use crate::guest::service_log::LogBuffer;
 use crate::moves::repair_moves;
@@ -56,9 +55,9 @@ fn collect_generations(context: &BlockContext) -> BTreeMap<GroupId, StreamGenera
 fn end_open_calls(context: &mut BlockContext, peers: &BTreeSet<GroupId>) -> Result<(), StateError> {
     let mut callers = Vec::new();
     InvocationTable::load(context.tree, |key, invocation| {
-        let calls = Vec::from_iter(invocation.slots.entries.iter().filter_map(|slot| match slot.state {
-            SlotState::Call { callee, .. } if peers.contains(&callee.group) => Some((slot.handle, callee.group)),
-            _ => None,
+        let calls = Vec::from_iter(invocation.slots.entries.iter().filter_map(|slot| {
+            let (callee, _) = slot.state.get_open_call()?;
+            peers.contains(&callee.group).then_some((slot.handle, callee.group))
         }));
         if !calls.is_empty() {
             callers.push((key, invocation.service.clone(), calls));

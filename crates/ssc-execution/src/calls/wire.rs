@@ -12,6 +12,7 @@ use ssc_types::{
     codec,
 };
 
+use crate::calls::shortcut::{Shortcut, ShortcutTarget, TailCallDigest};
 use crate::requests::measure_outcome;
 use crate::scheduler::task::{CallOrigin, CallPayload, InvocationKey, QueuedCall};
 
@@ -48,12 +49,20 @@ pub enum Item<'a> {
     },
     /// Starts each message of calls. A group that repeats a lost call after a rollback thereby forks its stream.
     Block(BlockTag),
+    /// The next call is a tail call, and the copy of its outcome goes here.
+    Target(ShortcutTarget),
+    /// A notice or a copy for the receiver.
+    ReplyPart {
+        handle: Handle,
+        part: Shortcut,
+    },
 }
 
-/// The first bytes of [`Item::Receiver`], [`Item::Response`], [`Item::Block`] and [`CallOutcome::Replied`].
+/// The first bytes of [`Item::Receiver`], [`Item::Response`], [`Item::Block`], [`Item::ReplyPart`] and [`CallOutcome::Replied`].
 const RECEIVER_TAG: u8 = 3;
 const RESPONSE_TAG: u8 = 4;
 const BLOCK_TAG: u8 = 5;
+const REPLY_PART_TAG: u8 = 7;
 const REPLIED_TAG: u8 = 0;
 
 /// The prefix of the digest of a block.
@@ -130,6 +139,7 @@ pub struct Outbox {
     destinations: Vec<Destination>,
     /// The destinations of the current block.
     used_groups: Vec<GroupId>,
+    block_digest: Digest,
     block_tag: BlockTag,
 }
 
@@ -138,6 +148,7 @@ impl Outbox {
         Self {
             destinations: (0..group_count).map(|_| Destination::default()).collect(),
             used_groups: Vec::new(),
+            block_digest: Digest::default(),
             block_tag: BlockTag::default(),
         }
     }
@@ -148,6 +159,11 @@ impl Outbox {
 
     pub fn begin_block(&mut self, block_digest: &Digest) {
         self.block_tag = *block_digest.0.first_chunk().expect("a digest is longer than a BlockTag");
+        self.block_digest = *block_digest;
+    }
+
+    pub fn get_block_digest(&self) -> &Digest {
+        &self.block_digest
     }
 
     fn mark_used(&mut self, group: GroupId) {
@@ -156,7 +172,14 @@ impl Outbox {
         }
     }
 
-    pub fn push_call(&mut self, streams: &mut Streams, destination: GroupId, callee: &ServiceName, call: QueuedCall) {
+    pub fn push_call(
+        &mut self,
+        streams: &mut Streams,
+        destination: GroupId,
+        callee: &ServiceName,
+        call: QueuedCall,
+        target: Option<ShortcutTarget>,
+    ) {
         self.mark_used(destination);
         let buffer = &mut self.destinations[destination.to_index()].calls;
         if call.payload.argument.len() >= MESSAGE_BYTES {
@@ -177,6 +200,9 @@ impl Outbox {
             buffer.push_item(&Item::Payload { method: method.clone(), argument, start_deadline: *start_deadline });
             buffer.payload = Some(call.payload);
         }
+        if let Some(target) = target {
+            buffer.push_item(&Item::Target(target));
+        }
         let callee = NameDelta::encode(callee, &mut buffer.name);
         buffer.push_item(&Item::Call { handle, callee });
         if buffer.is_full() {
@@ -185,17 +211,36 @@ impl Outbox {
     }
 
     pub fn push_response(&mut self, streams: &mut Streams, origin: CallOrigin, outcome: CallOutcome) {
-        self.mark_used(origin.group);
-        let buffer = &mut self.destinations[origin.group.to_index()].responses;
-        if measure_outcome(&outcome) >= MESSAGE_BYTES as u64 {
-            buffer.close_message(streams, origin.group, true);
+        let is_large = measure_outcome(&outcome) >= MESSAGE_BYTES as u64;
+        let item = Item::Response { handle: origin.handle, outcome };
+        self.push_response_item(streams, (origin.group, origin.invocation), &item, is_large);
+    }
+
+    pub fn push_reply_part(&mut self, streams: &mut Streams, target: ShortcutTarget, part: Shortcut) {
+        let item = Item::ReplyPart { handle: target.handle, part };
+        self.push_response_item(streams, (target.group, target.invocation), &item, false);
+    }
+
+    /// If `is_large`, `item` starts a message.
+    #[inline]
+    fn push_response_item(
+        &mut self,
+        streams: &mut Streams,
+        (group, receiver): (GroupId, InvocationKey),
+        item: &Item,
+        is_large: bool,
+    ) {
+        self.mark_used(group);
+        let buffer = &mut self.destinations[group.to_index()].responses;
+        if is_large {
+            buffer.close_message(streams, group, true);
         }
-        if buffer.invocation.replace(origin.invocation) != Some(origin.invocation) {
-            buffer.push_item(&Item::Receiver(origin.invocation));
+        if buffer.invocation.replace(receiver) != Some(receiver) {
+            buffer.push_item(&Item::Receiver(receiver));
         }
-        buffer.push_item(&Item::Response { handle: origin.handle, outcome });
+        buffer.push_item(item);
         if buffer.is_full() {
-            buffer.close_message(streams, origin.group, true);
+            buffer.close_message(streams, group, true);
         }
     }
 
@@ -219,12 +264,18 @@ pub fn is_call_message(message: &[u8]) -> bool {
     message.first() == Some(&BLOCK_TAG)
 }
 
-/// Iterates over the calls that the leading replies of `message` answer, without an allocation.
+/// Iterates over the calls that the leading replies and reply parts of `message` answer, without an allocation.
 pub fn iter_receivers(mut message: &[u8]) -> impl Iterator<Item = (InvocationKey, Handle)> {
     let mut invocation = InvocationKey::default();
     std::iter::from_fn(move || {
         if let [RECEIVER_TAG, remainder @ ..] = message {
             (invocation, message) = postcard::take_from_bytes(remainder).ok()?;
+        }
+        if let [REPLY_PART_TAG, remainder @ ..] = message {
+            let handle;
+            ((handle, ..), message) =
+                postcard::take_from_bytes::<(Handle, u8, GroupId, TailCallDigest, &[u8])>(remainder).ok()?;
+            return Some((invocation, handle));
         }
         let ((RESPONSE_TAG, handle, REPLIED_TAG, _), remainder) =
             postcard::take_from_bytes::<(u8, Handle, u8, &[u8])>(message).ok()?
@@ -239,7 +290,8 @@ pub fn iter_receivers(mut message: &[u8]) -> impl Iterator<Item = (InvocationKey
 /// A decoded call or response.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Incoming {
-    Call { callee: ServiceName, call: QueuedCall },
+    Call { callee: ServiceName, call: QueuedCall, target: Option<ShortcutTarget> },
+    ReplyPart { invocation: InvocationKey, handle: Handle, part: Shortcut },
     Response { invocation: InvocationKey, handle: Handle, outcome: CallOutcome },
 }
 
@@ -265,6 +317,7 @@ impl Iterator for MessageReader<'_> {
     type Item = Incoming;
 
     fn next(&mut self) -> Option<Incoming> {
+        let mut target = None;
         loop {
             let (item, remainder) = postcard::take_from_bytes(std::mem::take(&mut self.remainder)).ok()?;
             self.remainder = remainder;
@@ -287,9 +340,13 @@ impl Iterator for MessageReader<'_> {
                         generation: 0,
                     };
                     let call = QueuedCall { origin, caller, depth, payload: self.payload.clone()? };
-                    return Some(Incoming::Call { callee: callee.decode(&mut self.name)?, call });
+                    return Some(Incoming::Call { callee: callee.decode(&mut self.name)?, call, target });
                 }
                 Item::Block(_) => {}
+                Item::Target(next_target) => target = Some(next_target),
+                Item::ReplyPart { handle, part } => {
+                    return Some(Incoming::ReplyPart { invocation: self.invocation, handle, part });
+                }
                 Item::Receiver(invocation) => self.invocation = invocation,
                 Item::Response { handle, outcome } => {
                     return Some(Incoming::Response { invocation: self.invocation, handle, outcome });
@@ -307,10 +364,13 @@ mod tests {
     fn receivers_are_read_from_the_encoding_of_items() {
         let (mut buffer, key) = (MessageBuffer::default(), InvocationKey { service_id: 300, invocation_id: 7 });
         buffer.push_item(&Item::Receiver(key));
+        let part =
+            crate::calls::shortcut::ReplyPart { callee_group: GroupId(300), digest: [200; 16], bytes: "part".into() };
+        buffer.push_item(&Item::ReplyPart { handle: 2, part: Shortcut::Copy(part) });
         for handle in [1, 200] {
             buffer.push_item(&Item::Response { handle, outcome: CallOutcome::Replied("reply".into()) });
         }
-        assert_eq!(Vec::from_iter(iter_receivers(&buffer.bytes)), [(key, 1), (key, 200)]);
+        assert_eq!(Vec::from_iter(iter_receivers(&buffer.bytes)), [(key, 2), (key, 1), (key, 200)]);
         assert!(!is_call_message(&buffer.bytes) && is_call_message(&codec::encode(&Item::Block([0; 4]))));
     }
 }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ssc_messaging::{Callee, CreditWait, CreditWaiters, Credits};
 use ssc_runtime::{
-    Entry, Handle, HandleResult, Host, HostError, Module, OutgoingCall, Runtime, RuntimeError, StorageValue,
+    End, Entry, Handle, HandleResult, Host, HostError, Module, OutgoingCall, Runtime, RuntimeError, StorageValue,
     Transaction,
 };
 use ssc_store::StateTree;
@@ -27,6 +27,7 @@ use crate::guest::error_reports::Refusals;
 use crate::guest::events::EventEffects;
 use crate::guest::service_log::LogBuffer;
 use crate::guest::storage::{StorageEffects, StorageView};
+use crate::guest::tail_reply::build_tail_reply;
 use crate::scheduler::task::{CallPayload, InvocationKey, compute_task_bytes};
 use crate::scheduler::timers::{MethodTimer, TimerEffects};
 use crate::scheduler::waits::TimerKey;
@@ -247,10 +248,28 @@ impl TransactionHost<'_, '_> {
         entry: Entry,
         fuel_limit: u64,
     ) -> Result<Transaction, RuntimeError> {
-        let result = runtime.run(module, entry, fuel_limit, self);
+        let result = match (entry, self.transaction.slots.get_tail_call()) {
+            (Entry::Resume(prefix), Some(handle)) => self.finish_tail_call(prefix, handle),
+            _ => runtime.run(module, entry, fuel_limit, self),
+        };
         self.transaction.effects.storage = self.storage.effects.clone();
         self.transaction.requested_method = None;
         result
+    }
+
+    /// Replies with `prefix` and the outcome of the call `handle`, instead of the guest.
+    fn finish_tail_call(&mut self, prefix: &[u8], handle: Handle) -> Result<Transaction, RuntimeError> {
+        let end = match self.take_result(handle) {
+            Ok(Some(HandleResult::Outcome(outcome))) => {
+                End::Replied { value: build_tail_reply(prefix, &outcome), is_error: false }
+            }
+            Ok(_) => {
+                End::Failed { reason: FailureReason::Trapped, message: format!("tail call {handle} has no outcome") }
+            }
+            Err(HostError::Trap(reason, message)) => End::Failed { reason, message },
+            Err(HostError::State(error)) => return Err(error.into()),
+        };
+        Ok(Transaction { fuel_used: 0, end })
     }
 
     /// Lets a speculative transaction continue with `answer`, which may be wrong.
@@ -535,6 +554,10 @@ impl Host for TransactionHost<'_, '_> {
             return Ok(None);
         }
         slot.is_dropped = true;
+        if let Some(reply) = slot.state.get_shortcut_reply() {
+            // The slot stays until its response.
+            return Ok(Some(HandleResult::Outcome(ssc_types::CallOutcome::Replied(reply.clone()))));
+        }
         let result = match std::mem::replace(&mut slot.state, SlotState::Released) {
             SlotState::Outcome(outcome) => HandleResult::Outcome(outcome),
             SlotState::ShortReply(value) => {
@@ -558,7 +581,7 @@ impl Host for TransactionHost<'_, '_> {
     fn drop_handle(&mut self, handle: Handle) -> Result<(), HostError> {
         let slot = find_open_slot(self.transaction.slots, handle)?;
         slot.is_dropped = true;
-        if !matches!(slot.state, SlotState::Call { .. }) {
+        if slot.state.get_open_call().is_none() {
             self.transaction.slots.live_count -= 1;
         }
         Ok(())

@@ -275,6 +275,7 @@ fn describe_invocations(context: &mut BlockContext, service_id: u64, module_ids:
     for invocation_id in ids {
         let invocation =
             context.state.invocations.find_invocation(context.tree, InvocationKey { service_id, invocation_id })?;
+        let invocation = invocation.filter(|invocation| invocation.get_resumed_module().is_some());
         let Some(suspension) = invocation.and_then(|invocation| invocation.suspension.as_ref()) else { continue };
         let (module_id, method_index) = (suspension.frame.module_id, suspension.start.method_index);
         if module_ids.contains(&module_id) && descriptions.len() < MAX_NAMED_INVOCATION_COUNT {

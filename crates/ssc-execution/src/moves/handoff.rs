@@ -273,7 +273,7 @@ fn detach_slots(
     moved.blobs.iter().for_each(|(handle, _)| context.tree.delete(&build_blob_key(key, *handle)));
     let generation = context.state.streams.get_generation(destination);
     for slot in &slots.entries {
-        if let SlotState::Call { callee, bytes } = &slot.state {
+        if let Some((callee, bytes)) = &slot.state.get_open_call() {
             context.state.credits.release_credit(*callee, key.service_id, *bytes);
             let (invocation, handle) = (build_moved_caller_key(key.invocation_id), slot.handle);
             let origin = CallOrigin { group: destination, invocation, handle, is_one_way: false, generation };

@@ -131,6 +131,11 @@ impl Moves {
         self.iter_arrivals().any(|hold| hold.callees.has_overlap(names))
     }
 
+    /// Returns whether a hold may apply to a call to the name with `callee_hash`.
+    pub fn may_hold_call(&self, callee_hash: u64) -> bool {
+        self.holds.values().any(|hold| hold.callees.contains_hash(callee_hash))
+    }
+
     pub(super) fn holds_calls_to(&self, names: &HashRanges) -> bool {
         self.holds.values().any(|hold| hold.callees.has_overlap(names))
     }

@@ -119,18 +119,20 @@ fn install_invocation(
     let reroute = |callee: &mut Callee| callee.group = routes.route_hash(callee.name_hash);
     for slot in &mut invocation.slots.entries {
         // Its size stays in the window of the stream that has carried it.
-        if let SlotState::Call { bytes, .. } = &mut slot.state {
+        if let SlotState::Call { bytes, .. } | SlotState::ShortcutCall { bytes, .. } = &mut slot.state {
             *bytes = 0;
         }
         match &mut slot.state {
-            SlotState::Call { callee, bytes } | SlotState::Reservation { callee, bytes } => {
+            SlotState::Call { callee, bytes }
+            | SlotState::ShortcutCall { callee, bytes, .. }
+            | SlotState::Reservation { callee, bytes } => {
                 reroute(callee);
                 context.state.credits.acquire_credit(*callee, service_id, *bytes);
             }
             SlotState::CreditWait(wait) => reroute(&mut wait.callee),
             _ => {}
         }
-        if let SlotState::Call { callee, .. } = slot.state {
+        if let Some((callee, _)) = slot.state.get_open_call() {
             open_callees.push(HashRange::from_hash(callee.name_hash));
             let target = RelayTarget::Slot { source: callee.group, invocation: key, handle: slot.handle };
             write_relay(context, batch.source, build_moved_caller_key(previous_id), slot.handle, &target);

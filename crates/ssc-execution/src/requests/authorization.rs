@@ -52,7 +52,7 @@ pub fn find_refusal(name: &ServiceName, end: &End) -> Option<CallOutcome> {
         End::Replied { value, is_error: false } if value == ADMITTING_REPLY => return None,
         End::Replied { value, is_error: true } => String::from_utf8_lossy(value),
         End::Failed { message, .. } => format!("its authorization hook failed: {message}").into(),
-        End::Replied { .. } | End::Suspended { .. } => "".into(),
+        End::Replied { .. } | End::Suspended { .. } | End::TailCall { .. } => "".into(),
     };
     let mut message = format!("service {name} does not admit the request{}", if reason.is_empty() { "" } else { ": " });
     message.extend(reason.chars().take(MAX_REASON_CHAR_COUNT));

@@ -300,7 +300,7 @@ fn name_unacknowledged_calls(context: &BlockContext, reports: &mut [InvocationRe
             visited_bytes += message.len();
             let message = if send_time < min_time { Bytes::new() } else { Bytes::copy_from_slice(message) };
             for incoming in MessageReader::new(context.group, &message) {
-                if let Incoming::Call { callee: service, call } = incoming
+                if let Incoming::Call { callee: service, call, .. } = incoming
                     && let Some(target) = calls.remove(&(call.origin.invocation.invocation_id, call.origin.handle))
                 {
                     let send_time = context.state.clock.convert_to_block_time(send_time);
@@ -315,7 +315,7 @@ fn name_unacknowledged_calls(context: &BlockContext, reports: &mut [InvocationRe
 
 fn describe_wait(slot: &HandleSlot, state: &GroupState) -> Option<InvocationWait> {
     match slot.state {
-        SlotState::Call { callee, .. } => {
+        SlotState::Call { callee, .. } | SlotState::ShortcutCall { callee, .. } => {
             Some(InvocationWait::Call { handle: slot.handle, group: callee.group, unacknowledged: None })
         }
         SlotState::Sleep(timer) => Some(InvocationWait::Sleep { due_time: state.compute_due_block_time(timer) }),

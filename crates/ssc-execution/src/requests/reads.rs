@@ -364,7 +364,9 @@ fn run_resident_query(
     let outcome = refusal.filter(|_| !is_deferred).unwrap_or_else(|| match end {
         End::Replied { value, .. } => CallOutcome::Replied(value),
         End::Failed { reason, message } => build_failure(reason, false, message),
-        End::Suspended { .. } => build_failure(FailureReason::Trapped, false, "a query must not await".into()),
+        End::Suspended { .. } | End::TailCall { .. } => {
+            build_failure(FailureReason::Trapped, false, "a query must not await".into())
+        }
     });
     let result = QueryResult::new(outcome, fuel);
     if is_public && !transaction.effects.depends_on_block.get() {

@@ -15,7 +15,7 @@ pub struct InvocationKey {
 }
 
 /// Identifies an open call in the cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "EncodedCallOrigin", into = "EncodedCallOrigin")]
 pub struct CallOrigin {
     pub group: GroupId,
@@ -70,6 +70,13 @@ pub enum Origin {
     Call(CallOrigin),
     /// A timer's outcome is only reported, if it is an error.
     Timer,
+}
+
+impl Origin {
+    /// Returns whether a client or a service can receive the value of a reply.
+    pub fn receives_reply(&self) -> bool {
+        !matches!(self, Self::Timer | Self::Call(CallOrigin { is_one_way: true, .. }))
+    }
 }
 
 /// An accepted call that has not started.

@@ -76,6 +76,8 @@ pub enum Table {
     CallWindow = 0x43,
     /// 0, settlement ID → a batch that has moved here and is not settled. 1, host, settlement ID → the names to confirm.
     Settlement = 0x44,
+    /// The origin of an inducted tail call → that origin, and where the copy of its outcome goes.
+    ShortcutTarget = 0x42,
     /// Name → that name, while the first queued call of that service waits for the end of an arrival.
     WaitingQueue = 0x45,
     /// Group, invocation ID → the service and the key of an invocation that resumes once the stream to that group has space.

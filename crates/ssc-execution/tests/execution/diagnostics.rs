@@ -53,7 +53,7 @@ fn collect_pages(
     (reports, page_count)
 }
 
-fn list_invocations(cluster: &mut Cluster, name: &str) -> Vec<InvocationReport> {
+pub fn list_invocations(cluster: &mut Cluster, name: &str) -> Vec<InvocationReport> {
     let build_query = |cursor| DiagnosticQuery::Invocations { service: name.parse().unwrap(), cursor };
     collect_pages(cluster, cluster.route_name(name), build_query).0
 }
@@ -68,7 +68,7 @@ fn get_suspension(report: &InvocationReport) -> (u64, &[InvocationWait]) {
     (*id, waits)
 }
 
-fn run_abort(cluster: &mut Cluster, sender: PublicKey, name: &str, invocation: u64) -> RequestOutcome {
+pub fn run_abort(cluster: &mut Cluster, sender: PublicKey, name: &str, invocation: u64) -> RequestOutcome {
     let request = cluster.build_request(Some(sender), Action::Abort { service: name.parse().unwrap(), invocation });
     cluster.run_request(cluster.route_name(name), &request)
 }

@@ -9,7 +9,7 @@ use ssc_types::*;
 use crate::harness::*;
 
 /// Returns a slice in which group 2 sends `messages` to group 0.
-fn build_slice(registry: &Registry, messages: &[Bytes]) -> Slice {
+pub fn build_slice(registry: &Registry, messages: &[Bytes]) -> Slice {
     let mut state = MemoryState::default();
     let mut streams = Streams::load(registry, GroupId(2), &state).unwrap();
     messages.iter().for_each(|message| streams.push_message(GroupId(0), message, false));

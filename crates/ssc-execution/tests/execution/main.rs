@@ -27,4 +27,5 @@ mod registry;
 mod requests;
 mod rollback;
 mod scheduling;
+mod tail_calls;
 mod threads;

@@ -109,6 +109,8 @@ impl DetailsCollector {
             ("discarded_refusals", "Refused calls that were dropped unread", counters.discarded_refusal_count),
             ("discarded_errors", "Errors of one-way and dropped calls", counters.discarded_error_count),
             ("failed_timers", "Timers that could not start or did not succeed", counters.failed_timer_count),
+            ("tail_calls", "Invocations that left their reply to a tail call", counters.tail_call_count),
+            ("shortcut_replies", "Replies that took the shortcut of a tail call", counters.shortcut_reply_count),
             ("declined_requests", "Requests that this replica declined", counters.declined_request_count),
             ("shed_requests", "Those that it declined for lack of capacity", counters.shed_request_count),
             ("overloaded_requests", "Requests that blocks answered as overloaded", counters.overloaded_request_count),

@@ -181,6 +181,8 @@ impl Replica {
             self.counters.failed_one_way_call_count += block.statistics.failed_one_way_call_count;
             self.counters.discarded_refusal_count += block.statistics.discarded_refusal_count;
             self.counters.discarded_error_count += block.statistics.discarded_error_count;
+            self.counters.tail_call_count += block.statistics.tail_call_count;
+            self.counters.shortcut_reply_count += block.statistics.shortcut_reply_count;
             self.counters.failed_timer_count += block.statistics.failed_timer_count;
             self.counters.overloaded_request_count += block.statistics.overloaded_request_count;
             self.counters.fuel_used += fuel;

@@ -152,6 +152,7 @@ fn run_to_completion(guest: &mut TestGuest, method: &str) -> Result<Vec<u8>, Str
             End::Suspended { continuation, .. } => end = guest.run_entry(Entry::Resume(&continuation)).end,
             End::Replied { value, .. } => return Ok(value.into()),
             End::Failed { message, .. } => return Err(message),
+            End::TailCall { .. } => unreachable!("no generated module imports reply_with_call"),
         }
     }
 }

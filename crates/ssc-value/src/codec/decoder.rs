@@ -178,6 +178,31 @@ impl<'a> Decoder<'a> {
         }
     }
 
+    /// Runs `decode`. If that fails in a message, it skips the item, or all input if that is malformed, and returns the cause.
+    #[inline(always)]
+    pub fn decode_or_skip_item<T>(
+        &mut self,
+        depth: u32,
+        decode: impl FnOnce(&mut Self, u32) -> Decoded<T>,
+    ) -> Decoded<Result<T, String>> {
+        let start = self.position;
+        match decode(self, depth) {
+            Err(_) if !self.is_stored() => Ok(Err(self.skip_invalid_item(start, depth))),
+            result => result.map(Ok),
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn skip_invalid_item(&mut self, start: *const u8, depth: u32) -> String {
+        let cause = self.take_failure().cause;
+        self.position = start;
+        if self.read_any_item(depth).is_err() {
+            (self.position, *self.failure) = (self.end, None);
+        }
+        cause
+    }
+
     /// Returns the levels that remain within a container.
     #[inline(always)]
     pub fn enter_container(&mut self, depth: u32) -> Decoded<u32> {

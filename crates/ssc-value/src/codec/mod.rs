@@ -2,7 +2,7 @@
 //!
 //! It writes the same CBOR as [`cbor`](crate::cbor), and accepts exactly what [`check_value`](crate::schema::check_value)
 //! accepts for the schema of the type. A group relies on that, so the traits have no handwritten implementations outside
-//! this crate, and their items are not a stable interface.
+//! this crate and the SDK, and their items are not a stable interface.
 
 mod collections;
 mod decoder;

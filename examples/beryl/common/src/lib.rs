@@ -4,7 +4,7 @@ mod access;
 mod timeline;
 
 pub use access::*;
-use ssc_sdk::{Bytes, CallError, PublicKey, Value};
+use ssc_sdk::{Bytes, CallError, PublicKey, TailCall, Value};
 pub use timeline::*;
 
 /// Why a method changed nothing.
@@ -97,6 +97,9 @@ pub struct Transfer {
     pub amount: u64,
 }
 
+/// The number of the record in the payments service, and the result of `credit_transfer`.
+pub type ForwardedTransfer = TailCall<u64, Result<u64, Error>>;
+
 /// What other services call on a room.
 #[ssc_sdk::interface]
 pub trait RoomApi {
@@ -108,9 +111,13 @@ pub trait RoomApi {
 /// What other services call on a payments service.
 #[ssc_sdk::interface]
 pub trait PaymentsApi {
-    /// Records a debited transfer and credits it. Returns the number of the record and the result of the credit.
+    /// Records a debited transfer and credits it.
     #[update]
-    fn forward_transfer(transfer: Transfer, memo: Bytes) -> Result<(u64, Delivery), Error>;
+    fn forward_transfer(transfer: Transfer, memo: Bytes) -> Result<ForwardedTransfer, Error>;
+
+    /// Like `forward_transfer`, but awaits the credit. The benchmark compares the two.
+    #[update]
+    fn forward_without_tail_call(transfer: Transfer, memo: Bytes) -> Result<ForwardedTransfer, Error>;
 
     /// Returns whether `profile` is missing after all earlier credits of this service have reached its name.
     #[update]

@@ -54,6 +54,7 @@ impl Profile {
         payments: u32,
         transfer: Transfer,
         memo: Bytes,
+        uses_tail_call: bool,
     ) -> Result<TransferReceipt, Error> {
         let Transfer { sequence, sender, recipient_profile, amount, .. } = transfer;
         if amount == 0 {
@@ -63,10 +64,19 @@ impl Profile {
         self.balances.overwrite(&sender, &balance);
         self.unsettled.overwrite(&sequence, &transfer);
         self.unsettled_payments.overwrite(&sequence, &payments);
-        let call = PaymentsApiClient::new(Directory::open().build_name(Role::Payments, payments))
-            .forward_transfer(transfer, memo);
+        let call = {
+            let client = PaymentsApiClient::new(Directory::open().build_name(Role::Payments, payments));
+            if uses_tail_call {
+                client.forward_transfer(transfer, memo)
+            } else {
+                client.forward_without_tail_call(transfer, memo)
+            }
+        };
         let (payments, mut recipient) = match call.await {
-            Ok(Ok((payments_sequence, recipient))) => (Delivery::Applied(payments_sequence), recipient),
+            Ok(Ok(forwarded)) => {
+                let (payments_sequence, credit) = forwarded.into_parts();
+                (Delivery::Applied(payments_sequence), credit.into())
+            }
             Ok(Err(_)) => (Delivery::Denied, Delivery::NotSent),
             Err(error) if error.may_have_committed() => (Delivery::Unknown, Delivery::Unknown),
             Err(error) => (error.into(), Delivery::NotSent),

@@ -81,8 +81,25 @@ impl Profile {
     ) -> Result<TransferReceipt, Error> {
         let sender = authorize_user()?;
         let sequence = self.head.update(|head| head.add_update(id));
-        self.send_transfer(payments, Transfer { id, sequence, sender, recipient_profile, recipient, amount }, memo)
-            .await
+        let transfer = Transfer { id, sequence, sender, recipient_profile, recipient, amount };
+        self.send_transfer(payments, transfer, memo, true).await
+    }
+
+    /// Like `transfer`, but the payments service awaits the credit, which takes one more block.
+    #[update]
+    async fn transfer_without_tail_call(
+        &mut self,
+        id: u64,
+        payments: u32,
+        recipient_profile: u32,
+        recipient: PublicKey,
+        amount: u64,
+        memo: Bytes,
+    ) -> Result<TransferReceipt, Error> {
+        let sender = authorize_user()?;
+        let sequence = self.head.update(|head| head.add_update(id));
+        let transfer = Transfer { id, sequence, sender, recipient_profile, recipient, amount };
+        self.send_transfer(payments, transfer, memo, false).await
     }
 
     /// Completes or refunds an unsettled transfer of the calling user.

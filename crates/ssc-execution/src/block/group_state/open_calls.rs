@@ -19,14 +19,10 @@ pub struct OpenCalls {
 fn add_slots(credits: &mut Credits, waiters: &mut CreditWaiters, key: InvocationKey, record: &Invocation) {
     let InvocationKey { service_id: caller, invocation_id: invocation } = key;
     for slot in &record.slots.entries {
-        match slot.state {
-            SlotState::Call { callee, bytes } | SlotState::Reservation { callee, bytes } => {
-                credits.acquire_credit(callee, caller, bytes);
-            }
-            SlotState::CreditWait(wait) => {
-                waiters.insert_waiter(CreditWaiter { wait, caller, invocation, handle: slot.handle });
-            }
-            _ => {}
+        if let Some((callee, bytes)) = slot.state.get_credit() {
+            credits.acquire_credit(callee, caller, bytes);
+        } else if let SlotState::CreditWait(wait) = slot.state {
+            waiters.insert_waiter(CreditWaiter { wait, caller, invocation, handle: slot.handle });
         }
     }
 }
@@ -45,12 +41,10 @@ impl OpenCalls {
         for &key in &keys {
             let record = self.invocations.unload_invocation(tree, key)?;
             for slot in record.iter().flat_map(|record| &record.slots.entries) {
-                match slot.state {
-                    SlotState::Call { callee, bytes } | SlotState::Reservation { callee, bytes } => {
-                        self.credits.release_credit(callee, key.service_id, bytes);
-                    }
-                    SlotState::CreditWait(wait) => _ = self.waiters.remove_waiter(wait.callee, wait.sequence),
-                    _ => {}
+                if let Some((callee, bytes)) = slot.state.get_credit() {
+                    self.credits.release_credit(callee, key.service_id, bytes);
+                } else if let SlotState::CreditWait(wait) = slot.state {
+                    self.waiters.remove_waiter(wait.callee, wait.sequence);
                 }
             }
         }

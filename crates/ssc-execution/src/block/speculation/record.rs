@@ -222,7 +222,7 @@ impl Worker<'_> {
         let mut fuel = TASK_FUEL + result.fuel_used + argument.len() as u64 * DATA_BYTE_FUEL;
         fuel += match &result.end {
             End::Replied { value, .. } => value.len() as u64 * OUTCOME_BYTE_FUEL,
-            End::Suspended { .. } => SUSPENSION_FUEL,
+            End::Suspended { .. } | End::TailCall { .. } => SUSPENSION_FUEL,
             End::Failed { .. } => 0,
         };
         self.fuel.charge_fuel(fuel - result.fuel_used);
@@ -230,7 +230,7 @@ impl Worker<'_> {
         let counters = effects.has_read_record.get().then(|| VisibleCounters::new(service));
         let is_committed = match result.end {
             End::Replied { is_error, .. } => !is_error || resumption.is_some(),
-            End::Suspended { .. } => true,
+            End::Suspended { .. } | End::TailCall { .. } => true,
             End::Failed { .. } => false,
         };
         if is_committed {

@@ -1,0 +1,65 @@
+//! The reply of an invocation that has ended with a tail call.
+//!
+//! The guest supplies a *prefix*: a CBOR value without its last item. The group appends the *result*, which is the outcome of
+//! the call in the encoding of the SDK's `Result<T, CallError>`. So every outcome of the callee arrives within a reply.
+
+use serde::Serialize;
+use ssc_runtime::MAX_REPLY_PREFIX_BYTES;
+use ssc_types::{Bytes, CallOutcome, Failure, FailureReason, MAX_PAYLOAD_BYTES, Rejection, RejectionReason};
+use ssc_value::cbor;
+
+/// The start of the CBOR map `{"Ok": value}`.
+const OK_PREFIX: &[u8] = b"\xa1\x62Ok";
+
+// An error fits behind every prefix.
+const _: () = assert!(2 * MAX_REPLY_PREFIX_BYTES <= MAX_PAYLOAD_BYTES);
+
+/// The enums of the SDK are closed, so each later reason is a number.
+#[derive(Serialize)]
+enum Reason<T> {
+    Other(u8),
+    #[serde(untagged)]
+    Named(T),
+}
+
+impl<T> Reason<T> {
+    fn new(reason: T, code: u8, last_named_code: u8) -> Self {
+        if code <= last_named_code { Self::Named(reason) } else { Self::Other(code) }
+    }
+}
+
+#[derive(Serialize)]
+enum CallError<'a> {
+    Rejected { reason: Reason<RejectionReason>, message: &'a str },
+    Failed { reason: Reason<FailureReason>, has_committed: bool, message: &'a str },
+}
+
+/// Returns `prefix` followed by the result for `outcome`.
+pub fn append_result(prefix: &[u8], outcome: &CallOutcome) -> Vec<u8> {
+    let error = match *outcome {
+        CallOutcome::Replied(ref value) => return [prefix, OK_PREFIX, value].concat(),
+        CallOutcome::Rejected(Rejection { reason, ref message }) => {
+            let reason = Reason::new(reason, reason as u8, RejectionReason::DeadlinePassed as u8);
+            CallError::Rejected { reason, message }
+        }
+        CallOutcome::Failed(Failure { reason, has_committed, ref message }) => {
+            let reason = Reason::new(reason, reason as u8, FailureReason::Aborted as u8);
+            CallError::Failed { reason, has_committed, message }
+        }
+    };
+    [prefix, &cbor::encode(&Err::<(), _>(error))].concat()
+}
+
+/// Like [`append_result`], but a failure replaces an `outcome` with which the reply would exceed [`MAX_PAYLOAD_BYTES`].
+pub fn build_tail_reply(prefix: &[u8], outcome: &CallOutcome) -> Bytes {
+    let reply = append_result(prefix, outcome);
+    if reply.len() <= MAX_PAYLOAD_BYTES {
+        return reply.into();
+    }
+    let message = format!(
+        "the tail call ran, but the reply with its result has {} bytes; the limit is {MAX_PAYLOAD_BYTES}",
+        reply.len()
+    );
+    let failure = Failure { reason: FailureReason::LimitExceeded, has_committed: true, message };
+    append_result(prefix, &CallOutcome::Failed(failure)).into()
+}
