@@ -221,7 +221,7 @@ fn sample_home_user(population: &Population, rank: u32, service_count: u32, rand
 }
 
 /// Rounds a continuous log-uniform sample. A range that starts at 0 is sampled one higher and shifted down.
-fn sample_log_uniform(range: Range, random: &mut ChaCha8Rng) -> u32 {
+pub(crate) fn sample_log_uniform(range: Range, random: &mut ChaCha8Rng) -> u32 {
     let shift = if range.min == 0 { 1.0 } else { 0.0 };
     let (min, max) = (f64::from(range.min) + shift, f64::from(range.max) + shift);
     ((min * (max / min).powf(random.random()) - shift).round() as u32).clamp(range.min, range.max)

@@ -217,6 +217,13 @@ pub struct Fault {
     /// Which groups are affected.
     #[serde(default)]
     pub groups: FaultGroups,
+    /// The fraction of the packets or of the CPU time that is lost.
+    pub fraction: Option<f64>,
+    /// Which packets are lost.
+    #[serde(default)]
+    pub direction: LossDirection,
+    /// The log-uniform range of the duration of one stall of a slow CPU.
+    pub stall_ms: Option<Range>,
 }
 
 /// What happens to a replica.
@@ -233,9 +240,31 @@ pub enum FaultKind {
     Partition,
     /// Its process is killed and its data and keys are deleted. The repair replaces it by a new member.
     Replace,
+    /// It loses a fraction of its packets. All packets of one direction make a one-way cut.
+    PacketLoss,
+    /// Its process is suspended at random times, for a fraction of all time.
+    SlowCpu,
+}
+
+/// The packets that a replica loses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LossDirection {
+    /// Inbound and outbound ones.
+    #[default]
+    Both,
+    /// Those from replicas and clients.
+    Inbound,
+    /// Those to replicas.
+    Outbound,
 }
 
 impl FaultKind {
+    /// Returns whether the replica keeps running with a part of its resources.
+    pub fn is_partial(self) -> bool {
+        matches!(self, Self::PacketLoss | Self::SlowCpu)
+    }
+
     /// Returns whether the replica counts as one of the f faults until it serves again.
     pub fn loses_disk(self) -> bool {
         matches!(self, Self::Wipe | Self::Replace)
@@ -254,13 +283,17 @@ pub enum FaultScope {
     Quorum,
     /// All replicas.
     Group,
+    /// The follower that would lead last.
+    Follower,
+    /// One replica, chosen by the seed.
+    AnyReplica,
 }
 
 impl FaultScope {
     /// Returns the number of replicas that fail in a group that tolerates `fault_tolerance` faults.
     pub fn get_replica_count(self, fault_tolerance: usize) -> usize {
         match self {
-            Self::Leader => 1,
+            Self::Leader | Self::Follower | Self::AnyReplica => 1,
             Self::FReplicas => fault_tolerance,
             Self::Quorum => fault_tolerance + 1,
             Self::Group => 3 * fault_tolerance + 1,
@@ -392,6 +425,11 @@ impl OperationClass {
 impl Fault {
     fn validate(&self, workload_duration_s: f64) -> Result<()> {
         ensure_in_range("at_s", self.at_s, workload_duration_s)?;
+        match self.fraction {
+            Some(fraction) => ensure_in_range("fraction", fraction, 1.0)?,
+            None => ensure!(!self.kind.is_partial(), "kind = \"{}\" needs a fraction from 0 to 1", self.kind),
+        }
+        ensure!(self.stall_ms.is_none_or(|range| range.min > 0), "stall_ms starts at 0; expected at least 1");
         ensure_in_range("duration_s", self.duration_s, MAX_DURATION_S)
     }
 }
@@ -456,6 +494,8 @@ mod tests {
             ("rate = 50.5", "rate = -1", "in [[phase]] 1: rate = -1"),
             ("= 1000", "= 1048576", "in [[phase.calls]] 1 (echo): payload_bytes = 1048576"),
             ("users = 100", "users = 0", "in [population]: users = 0"),
+            ("\"kill\"", "\"slow_cpu\"", "kind = \"slow_cpu\" needs a fraction"),
+            ("at_s = 5", "at_s = 5\nfraction = 5", "fraction = 5; expected a number from 0 to 1"),
             ("at_s = 5", "at_s = 11", "in [[fault]] 1: at_s = 11; expected a number from 0 to 10"),
         ] {
             let error = format!("{:#}", Workload::parse_text(&SAMPLE.replace(original, replacement)).unwrap_err());

@@ -201,6 +201,21 @@ fn faults_of_every_kind_cause_no_violation() {
 }
 
 #[test]
+fn leaders_with_a_slow_cpu_or_a_one_way_cut_are_replaced() {
+    let faults = [
+        (0.05, "kind = 'slow_cpu'\nfraction = 0.9\nstall_ms = 90"),
+        (0.3, "kind = 'packet_loss'\nfraction = 1\ndirection = 'inbound'"),
+        (0.55, "kind = 'packet_loss'\nfraction = 1\ndirection = 'outbound'"),
+        (0.8, "kind = 'packet_loss'\nfraction = 0.1"),
+    ];
+    let format_fault =
+        |(at_s, keys)| format!("[[fault]]\nat_s = {at_s}\nduration_s = 0.15\nscope = 'leader'\n{keys}\n");
+    let fixture = Fixture::new(&faults.map(format_fault).concat());
+    let report = expect_clean_run(fixture.build_bench("--groups 2 --replicas 4 --duration-scale 20").output().unwrap());
+    assert!(report["phases"][0]["view_change_count"].as_u64().unwrap() >= 3, "{report}");
+}
+
+#[test]
 fn replacing_the_leaders_twice_loses_and_duplicates_nothing() {
     let format_fault = |at_s| {
         format!(

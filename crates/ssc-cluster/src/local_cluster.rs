@@ -42,7 +42,7 @@ pub struct LocalClusterOptions {
     pub cache_bytes: Option<usize>,
     /// The highest rate at which a replica fetches state files.
     pub sync_bytes_per_s: Option<NonZeroU64>,
-    /// Allows [`LocalCluster::partition`]. Only fault tests turn it on, because it costs a thread and a descriptor per
+    /// Allows partitions and packet loss. Only fault tests turn it on, because it costs a thread and a descriptor per
     /// replica; see `journal/recovery.md`.
     pub enable_partitions: bool,
 }
@@ -245,6 +245,21 @@ impl LocalCluster {
         self.set_partition(replica, Partition::None)
     }
 
+    /// Makes `replica` lose `fraction` of the packets that it receives, until the next call or [`Self::restart`].
+    pub fn set_inbound_loss(&self, replica: ReplicaId, fraction: f64) -> Result<(), ClusterError> {
+        self.control_network(replica, |control| control.set_packet_loss(None, fraction))
+    }
+
+    /// Makes the other replicas that are running lose `fraction` of the packets from `replica`.
+    pub fn set_outbound_loss(&self, replica: ReplicaId, fraction: f64) -> Result<(), ClusterError> {
+        self.processes.keys().try_for_each(|&peer| {
+            match self.control_network(peer, |control| control.set_packet_loss(Some(replica), fraction)) {
+                Err(ClusterError::NotRunning(_)) => Ok(()),
+                result => result,
+            }
+        })
+    }
+
     /// Ends all replicas with SIGTERM, or with SIGKILL after 5 s, and waits until the processes are gone.
     pub fn stop(&self) {
         let slots = self.processes.values();
@@ -278,11 +293,18 @@ impl LocalCluster {
     }
 
     fn set_partition(&self, replica: ReplicaId, partition: Partition) -> Result<(), ClusterError> {
+        self.control_network(replica, |control| control.set_partition(partition))
+    }
+
+    fn control_network(
+        &self,
+        replica: ReplicaId,
+        send_request: impl FnOnce(&mut PartitionControl) -> std::io::Result<()>,
+    ) -> Result<(), ClusterError> {
         let mut slot = self.lock_process(replica)?;
         let process = slot.as_mut().filter(|process| !process.is_paused).ok_or(ClusterError::NotRunning(replica))?;
-        let result =
-            process.partition_control.as_mut().ok_or(ClusterError::PartitionsDisabled)?.set_partition(partition);
-        result.map_err(|cause| ClusterError::from_system(format!("partition replica {replica}"), cause))
+        let result = send_request(process.partition_control.as_mut().ok_or(ClusterError::PartitionsDisabled)?);
+        result.map_err(|cause| ClusterError::from_system(format!("change the network of replica {replica}"), cause))
     }
 
     fn build_command(&self, replica: ReplicaId) -> Result<Command, FileError> {

@@ -4,6 +4,7 @@ mod client_limit;
 mod establishment;
 mod handshake_limit;
 mod keep_alive;
+mod packet_loss;
 mod partition;
 mod registry;
 
@@ -20,6 +21,7 @@ use mio::{Events, Poll, Token, Waker};
 use ssc_crypto::SigningKey;
 use ssc_types::{MAX_FRAME_BYTES, PublicKey, QueueStatus, Registry, ReplicaId, TrafficCounters};
 
+use self::packet_loss::PacketLoss;
 pub use self::partition::{Partition, PartitionSwitch};
 pub(crate) use self::registry::Probe;
 use crate::connection::{Connection, Context};
@@ -78,6 +80,7 @@ pub struct Endpoint {
     next_tick: Instant,
     /// Limits the warnings that unauthenticated connections can cause to one per tick.
     has_warned: bool,
+    packet_loss: PacketLoss,
     partition: Partition,
     requested_partition: Arc<AtomicU8>,
     /// The sockets of connections that ended during the partition. Closing them would notify the remote side.
@@ -139,6 +142,7 @@ impl Endpoint {
             client_bytes: 0,
             replica_bytes: 0,
             has_warned: false,
+            packet_loss: PacketLoss::default(),
             partition: Partition::None,
             requested_partition: Arc::default(),
             cut_sockets: Vec::new(),
@@ -181,6 +185,7 @@ impl Endpoint {
         }
         self.readiness = readiness;
         self.apply_requested_partition();
+        self.packet_loss.update_filters(&self.connections);
         self.client_read_budget = TOTAL_CLIENT_READ_BYTES;
         self.accept_connections();
         self.handle_tick(Instant::now());

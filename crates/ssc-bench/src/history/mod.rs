@@ -226,7 +226,7 @@ impl HistoryHeader {
     /// Returns, per group, the periods in which more than f replicas had failed through one or several faults.
     pub fn list_quorum_losses_us(&self) -> Vec<Vec<Range<u64>>> {
         let mut failures = vec![Vec::new(); self.run.group_sizes.len()];
-        for fault in &self.faults {
+        for fault in self.faults.iter().filter(|fault| !fault.kind.is_partial()) {
             for replica in &fault.replicas {
                 failures[replica.group.to_index()]
                     .extend([(fault.injected_us, 1), (fault.repair_us.max(fault.injected_us), -1)]);

@@ -17,7 +17,7 @@ use crate::BenchArguments;
 use crate::beryl::NAMESPACE;
 use crate::population::ServiceType;
 use crate::tasks::start_progress;
-use crate::workload::{FaultKind, Workload};
+use crate::workload::{Fault, FaultKind, LossDirection, Workload};
 
 const DEFAULT_GROUP_COUNT: usize = 3;
 const DEFAULT_GROUP_SIZE: usize = 7;
@@ -80,11 +80,15 @@ impl Cluster {
     }
 
     /// A wipe or a replacement only kills the replicas here, and [`Self::delete_data`] completes it.
-    pub async fn inject_fault(&self, kind: FaultKind, replicas: &[ReplicaId]) -> Result<()> {
-        let change = match kind {
+    pub async fn inject_fault(&self, fault: &Fault, replicas: &[ReplicaId]) -> Result<()> {
+        let change = match fault.kind {
             FaultKind::Kill | FaultKind::Wipe | FaultKind::Replace => LocalCluster::kill,
             FaultKind::Pause => LocalCluster::pause,
             FaultKind::Partition => LocalCluster::partition,
+            FaultKind::PacketLoss => {
+                return self.set_loss(fault.direction, fault.fraction.unwrap_or(0.0), replicas).await;
+            }
+            FaultKind::SlowCpu => return Ok(()),
         };
         self.change_replicas(change, replicas.to_vec()).await
     }
@@ -93,12 +97,25 @@ impl Cluster {
         self.change_replicas(LocalCluster::wipe, replicas.to_vec()).await
     }
 
-    pub async fn repair_fault(&self, kind: FaultKind, replicas: &[ReplicaId]) -> Result<()> {
-        let change = match kind {
+    pub async fn repair_fault(&self, fault: &Fault, replicas: &[ReplicaId]) -> Result<()> {
+        let change = match fault.kind {
             FaultKind::Kill | FaultKind::Wipe => LocalCluster::restart,
             FaultKind::Pause => LocalCluster::resume,
             FaultKind::Partition => LocalCluster::heal,
+            FaultKind::PacketLoss => return self.set_loss(fault.direction, 0.0, replicas).await,
+            FaultKind::SlowCpu => return Ok(()),
             FaultKind::Replace => return self.replace_members(replicas.to_vec()).await,
+        };
+        self.change_replicas(change, replicas.to_vec()).await
+    }
+
+    async fn set_loss(&self, direction: LossDirection, fraction: f64, replicas: &[ReplicaId]) -> Result<()> {
+        let change = move |cluster: &LocalCluster, replica| match direction {
+            LossDirection::Inbound => cluster.set_inbound_loss(replica, fraction),
+            LossDirection::Outbound => cluster.set_outbound_loss(replica, fraction),
+            LossDirection::Both => {
+                cluster.set_inbound_loss(replica, fraction).and(cluster.set_outbound_loss(replica, fraction))
+            }
         };
         self.change_replicas(change, replicas.to_vec()).await
     }
@@ -108,13 +125,13 @@ impl Cluster {
         Ok(tokio::task::spawn_blocking(move || cluster.replace_members(&replicas)).await??)
     }
 
-    fn get_local_cluster(&self) -> Result<&Arc<LocalCluster>> {
+    pub fn get_local_cluster(&self) -> Result<&Arc<LocalCluster>> {
         Ok(&self.local.as_ref().context("faults need a local cluster")?.0)
     }
 
     async fn change_replicas(
         &self,
-        change: fn(&LocalCluster, ReplicaId) -> Result<(), ClusterError>,
+        change: impl Fn(&LocalCluster, ReplicaId) -> Result<(), ClusterError> + Copy + Send + 'static,
         replicas: Vec<ReplicaId>,
     ) -> Result<()> {
         let cluster = self.get_local_cluster()?;
@@ -179,7 +196,10 @@ fn start_local_cluster(arguments: &BenchArguments, workload: &Workload) -> Resul
         cores: arguments.replica_cores.clone().map_or_else(Vec::new, |cores| cores.0),
         cache_bytes: arguments.cache_bytes,
         sync_bytes_per_s: arguments.sync_bytes_per_s,
-        enable_partitions: workload.faults.iter().any(|fault| fault.kind == FaultKind::Partition),
+        enable_partitions: workload
+            .faults
+            .iter()
+            .any(|fault| matches!(fault.kind, FaultKind::Partition | FaultKind::PacketLoss)),
         ..LocalClusterOptions::default()
     };
     let mut reserved_cores = options.cores.clone();

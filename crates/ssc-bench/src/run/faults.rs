@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
-use rand::SeedableRng;
 use rand::seq::index;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ssc_types::{GroupId, Registry, ReplicaCounters, ReplicaDetails, ReplicaId, ReplicaPhase, ReplicaStatus};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::cluster::Cluster;
 use super::monitor::Monitor;
+use super::stalls::inject_stalls;
 use crate::beryl::Deployment;
 use crate::history::{FaultRecord, SyncRecord};
 use crate::schedule::Schedule;
@@ -26,6 +27,7 @@ const SERVING_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct PlannedFault {
     fault: Fault,
     groups: Vec<GroupId>,
+    seed: u64,
 }
 
 /// Fails if one fault of `workload` wipes more than f replicas of a group of `group_size`.
@@ -49,7 +51,7 @@ pub fn plan_faults(workload: &Workload, deployment: &Deployment, registry: &Regi
     // All faults share one order, so that `one` names the same group each time.
     let shuffled_groups = index::sample(&mut ChaCha8Rng::seed_from_u64(workload.seed), group_count, group_count);
     let take_groups = |count| shuffled_groups.iter().take(count).map(|group| GroupId(group as u16)).collect();
-    let plan_fault = |fault: &Fault| {
+    let plan_fault = |(fault, index): (&Fault, u64)| {
         let groups = match fault.groups {
             FaultGroups::One => take_groups(1),
             FaultGroups::Third => take_groups(group_count.div_ceil(3)),
@@ -59,9 +61,9 @@ pub fn plan_faults(workload: &Workload, deployment: &Deployment, registry: &Regi
                 vec![schedule.find_hottest_group((fault.at_s * 1e6) as u64, &deployment.service_groups)]
             }
         };
-        Ok(PlannedFault { fault: *fault, groups })
+        Ok(PlannedFault { fault: *fault, groups, seed: workload.seed.rotate_left(32) ^ index })
     };
-    workload.faults.iter().map(plan_fault).collect()
+    workload.faults.iter().zip(0..).map(plan_fault).collect()
 }
 
 /// Runs `faults` during the phases, which span `period`. A fault that outlasts them is repaired at their end. It
@@ -95,32 +97,42 @@ impl Injector<'_> {
         self.period.start.elapsed().as_micros() as u64
     }
 
-    async fn sleep_until_s(&self, time_s: f64) {
-        tokio::time::sleep_until((self.period.start + Duration::from_secs_f64(time_s)).min(self.period.end).into())
-            .await;
+    fn get_instant(&self, time_s: f64) -> Instant {
+        (self.period.start + Duration::from_secs_f64(time_s)).min(self.period.end)
     }
 
-    async fn run_fault(&self, PlannedFault { fault, groups }: &PlannedFault) -> Result<FaultRecord> {
+    async fn sleep_until_s(&self, time_s: f64) {
+        tokio::time::sleep_until(self.get_instant(time_s).into()).await;
+    }
+
+    async fn run_fault(&self, PlannedFault { fault, groups, seed }: &PlannedFault) -> Result<FaultRecord> {
         let Fault { kind, scope, .. } = *fault;
         self.sleep_until_s(fault.at_s).await;
         let wipe_permits = self.acquire_wipe_permits(fault, groups).await;
         let delay_s = if kind.loses_disk() { (self.get_time_us() as f64 / 1e6 - fault.at_s).max(0.0) } else { 0.0 };
-        let replicas = if wipe_permits.is_some() { self.choose_replicas(groups, scope).await } else { Vec::new() };
+        let mut random = ChaCha8Rng::seed_from_u64(*seed);
+        let replicas =
+            if wipe_permits.is_some() { self.choose_replicas(groups, scope, &mut random).await } else { Vec::new() };
         // The counters of a process that is restarted begin at zero.
-        let keeps_process = matches!(kind, FaultKind::Pause | FaultKind::Partition);
+        let keeps_process = matches!(kind, FaultKind::Pause | FaultKind::Partition) || kind.is_partial();
         let initial_counters = self.fetch_counters(replicas.iter().copied().filter(|_| keeps_process)).await;
         let start_us = self.get_time_us();
-        self.cluster.inject_fault(kind, &replicas).await.with_context(|| format!("cannot inject the {kind} fault"))?;
+        self.cluster.inject_fault(fault, &replicas).await.with_context(|| format!("cannot inject the {kind} fault"))?;
         let injected_us = self.get_time_us();
         if kind.loses_disk() {
             self.cluster.delete_data(&replicas).await.with_context(|| format!("cannot inject the {kind} fault"))?;
         }
 
+        if kind == FaultKind::SlowCpu {
+            let (cluster, end_time) =
+                (self.cluster.get_local_cluster()?, self.get_instant(fault.at_s + fault.duration_s));
+            inject_stalls(cluster, &replicas, fault, end_time, &mut random).await?;
+        }
         self.sleep_until_s(fault.at_s + delay_s + fault.duration_s).await;
         let repair_us = self.get_time_us();
         // The cluster applies changes in order, so a fault that starts now finds these replicas repaired.
         self.failed_replicas.lock().expect("no holder panics").retain(|replica| !replicas.contains(replica));
-        self.cluster.repair_fault(kind, &replicas).await.with_context(|| format!("cannot repair the {kind} fault"))?;
+        self.cluster.repair_fault(fault, &replicas).await.with_context(|| format!("cannot repair the {kind} fault"))?;
         let (serving_us, sync) = self.observe_recovery(&replicas, initial_counters).await;
         if serving_us.is_none() {
             wipe_permits.into_iter().flatten().for_each(SemaphorePermit::forget);
@@ -159,8 +171,8 @@ impl Injector<'_> {
         samples.into_iter().map(|details| (details.status.replica, details.counters)).collect()
     }
 
-    /// Returns the leader of each group and as many of the following members as `scope` needs.
-    async fn choose_replicas(&self, groups: &[GroupId], scope: FaultScope) -> Vec<ReplicaId> {
+    /// Returns as many consecutive members of each group as `scope` needs.
+    async fn choose_replicas(&self, groups: &[GroupId], scope: FaultScope, random: &mut ChaCha8Rng) -> Vec<ReplicaId> {
         let registry = &self.cluster.registry;
         let mut running_replicas: Vec<_> = registry.iter_replicas().map(|(replica, _)| replica).collect();
         running_replicas.retain(|replica| groups.contains(&replica.group) && !self.is_failed(replica));
@@ -173,7 +185,13 @@ impl Injector<'_> {
             let newest_status =
                 statuses.iter().filter(|status| status.replica.group == id).max_by_key(|status| status.view);
             let (leader, size) = (newest_status.map_or(0, |status| usize::from(status.leader)), group.members.len());
-            let members = (0..size).map(|offset| ReplicaId { group: id, member: ((leader + offset) % size) as u8 });
+            let (first, stride) = match scope {
+                FaultScope::Follower => (leader + size - 1, size - 1),
+                FaultScope::AnyReplica => (random.random_range(0..size), 1),
+                _ => (leader, 1),
+            };
+            let members =
+                (0..size).map(|index| ReplicaId { group: id, member: ((first + index * stride) % size) as u8 });
             let count = scope.get_replica_count(group.get_fault_tolerance());
             replicas.extend(members.filter(|replica| !failed_replicas.contains(replica)).take(count));
         }

@@ -10,6 +10,7 @@ mod monitor;
 mod pacing;
 mod read_back;
 mod session;
+mod stalls;
 
 use std::fs::File;
 

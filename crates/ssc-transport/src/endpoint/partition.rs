@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use mio::Waker;
+use ssc_types::ReplicaId;
 
+use super::packet_loss::LossFractions;
 use super::{Endpoint, schedule_flush};
 use crate::Remote;
 
@@ -35,9 +37,10 @@ impl Partition {
     }
 }
 
-/// Sets the partition of an [`Endpoint`] from another thread.
+/// Sets the partition and the packet loss of an [`Endpoint`] from another thread.
 pub struct PartitionSwitch {
     code: Arc<AtomicU8>,
+    loss_fractions: LossFractions,
     waker: Arc<Waker>,
 }
 
@@ -47,12 +50,19 @@ impl PartitionSwitch {
         self.code.store(partition as u8, Ordering::SeqCst);
         self.waker.wake()
     }
+
+    /// Drops `fraction` of the packets from `sender`, or from all replicas and clients if it is `None`.
+    pub fn set_packet_loss(&self, sender: Option<ReplicaId>, fraction: f64) -> std::io::Result<()> {
+        self.loss_fractions.lock().expect("no holder panics").insert(sender, fraction);
+        self.waker.wake()
+    }
 }
 
 impl Endpoint {
     /// Returns the handle with which a fault test cuts the connections of this endpoint.
     pub fn get_partition_switch(&self) -> PartitionSwitch {
-        PartitionSwitch { code: self.requested_partition.clone(), waker: self.waker.clone() }
+        let loss_fractions = self.packet_loss.requested_fractions.clone();
+        PartitionSwitch { code: self.requested_partition.clone(), loss_fractions, waker: self.waker.clone() }
     }
 
     pub(super) fn apply_requested_partition(&mut self) {
