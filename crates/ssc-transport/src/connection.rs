@@ -141,6 +141,8 @@ impl Connection {
         socket.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_notsent_lowat(WRITE_CHUNK_BYTES as u32)?;
+        #[cfg(target_os = "linux")]
+        shorten_retransmission_timeout(&socket);
         let session = match dialed_replica {
             Some(_) => {
                 let unused_name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
@@ -424,6 +426,24 @@ impl Connection {
             buffered_bytes: self.get_buffered_bytes(),
             message_count: self.queue.get_frame_count(),
         }
+    }
+}
+
+/// Most packets are the last ones of their burst, so only a timeout detects their loss, by default after 200 ms.
+///
+/// Linux before 6.15 refuses `TCP_RTO_MIN_US`, and keeps that default.
+#[cfg(target_os = "linux")]
+fn shorten_retransmission_timeout(socket: &TcpStream) {
+    use std::os::fd::AsRawFd;
+
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    /// It also limits the delay of acknowledgements. Below the interval of blocks, they would need packets of their own.
+    const MIN_TIMEOUT_US: libc::c_int = 28_000;
+
+    for (option, value) in [(TCP_RTO_MIN_US, MIN_TIMEOUT_US), (libc::TCP_THIN_LINEAR_TIMEOUTS, 1)] {
+        let length = size_of_val(&value) as libc::socklen_t;
+        // SAFETY: The socket is open, and the pointer is valid for `length` bytes during the call.
+        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, (&raw const value).cast(), length) };
     }
 }
 
