@@ -4,6 +4,9 @@
 //! attempt until it answers, so faulty signers that stay silent stall at most f attempts in a row. A faulty signer
 //! may also answer late or decline. It is then penalized: it is chosen only after a timeout, and after all others.
 //! The timeout doubles per attempt, so eventually all honest signers are free at once and form an attempt.
+//!
+//! A signer that stalls would hold up the group for a whole timeout. So a block gets one earlier *backup* attempt without
+//! the missing signers, once their shares trail the median one. It penalizes nobody.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,6 +24,8 @@ const MAX_DEBT_COUNT: usize = 4 * COMMITMENT_BATCH_SIZE;
 /// The share timeout is at least this multiple of the mean time to the median share of an attempt. Faulty signers
 /// cannot delay the median share, but could raise a timeout that follows the last share without limit.
 const SHARE_TIME_MULTIPLE: u32 = 4;
+/// A backup attempt follows the median share by the mean time to that share, and at least by this.
+const MIN_BACKUP_DELAY: Duration = Duration::from_millis(3);
 /// A penalty lasts this many share timeouts, which bounds the share of time that a faulty signer can waste.
 const PENALTY_MULTIPLE: u32 = 100;
 
@@ -53,6 +58,8 @@ struct Target {
     attempts: Vec<Attempt>,
     attempt_count: u32,
     retry_time: MonotonicTime,
+    /// Set between the median share of the first attempt and the start of the second.
+    backup_time: Option<MonotonicTime>,
 }
 
 pub(crate) struct Coordinator {
@@ -93,6 +100,7 @@ impl Coordinator {
             attempts: Vec::new(),
             attempt_count: 0,
             retry_time,
+            backup_time: None,
         });
     }
 
@@ -148,7 +156,10 @@ impl Coordinator {
     }
 
     pub fn iter_deadlines(&self) -> impl Iterator<Item = MonotonicTime> {
-        self.targets.iter().filter(|target| target.is_prepared).map(|target| target.retry_time)
+        self.targets
+            .iter()
+            .filter(|target| target.is_prepared)
+            .flat_map(|target| target.backup_time.into_iter().chain([target.retry_time]))
     }
 
     pub fn cache_package(&mut self, attempt_id: u64, package: SigningPackage) {
@@ -206,6 +217,8 @@ impl Coordinator {
                     attempt.set_share(member, share);
                     if attempt.shares.iter().flatten().count() == self.quorum_size / 2 + 1 {
                         self.mean_share_time.add_sample(now.saturating_sub(attempt.start));
+                        let backup_time = now + self.mean_share_time.get_mean().max(MIN_BACKUP_DELAY);
+                        target.backup_time = (target.attempt_count == 1).then_some(backup_time);
                     }
                 }
                 (Some(index), None) => {
@@ -230,7 +243,7 @@ impl Coordinator {
         self.next_attempt_id += 1;
         let timeout = share_timeout * (1 << target.attempt_count.min(10));
         target.retry_time = if target.is_prepared { now + timeout } else { NO_DEADLINE };
-        target.attempt_count += 1;
+        (target.attempt_count, target.backup_time) = (target.attempt_count + 1, None);
         let take_commitment = |member: MemberIndex| {
             let signer = &mut self.signers[usize::from(member)];
             signer.debts.push((attempt_id, target.retry_time));
@@ -285,17 +298,19 @@ impl Coordinator {
     /// Prefers signers without a penalty, then the leader, which has to execute the block anyway, then early voters.
     fn choose_signers(&self, now: MonotonicTime, target: &Target) -> Option<Vec<MemberIndex>> {
         let is_due = target.retry_time <= now;
-        if (!is_due && (!target.is_prepared || !target.attempts.is_empty()))
+        let is_backup = !is_due && target.backup_time.is_some_and(|time| time <= now);
+        if (!is_due && !is_backup && (!target.is_prepared || !target.attempts.is_empty()))
             || target.attempts.iter().any(Attempt::is_complete)
         {
             return None;
         }
-        let candidates = (0..).zip(&self.signers).filter(|(_, signer)| {
+        let candidates = (0..).zip(&self.signers).filter(|&(member, signer)| {
             let is_overdue = signer.debts.len() >= MAX_DEBT_COUNT || signer.debts.iter().any(|debt| debt.1 <= now);
             !signer.is_excluded
                 && !signer.commitments.is_empty()
                 && !is_overdue
-                && (is_due || signer.penalty_end <= now)
+                && (is_due || is_backup || signer.penalty_end <= now)
+                && !(is_backup && target.attempts.iter().any(|attempt| attempt.awaits_share(member)))
         });
         let mut members: Vec<MemberIndex> = candidates.map(|(member, _)| member).collect();
         if members.len() < self.quorum_size {
