@@ -121,14 +121,17 @@ impl PeerGroup {
             StreamMessage::Slice { .. } => {}
             StreamMessage::Redirect(target) => self.puller.handle_redirect(context, member, target),
             StreamMessage::Probe { head, ack_index } => {
-                self.handle_announcement(context, own_group, member, &head)?;
+                self.handle_announcement(context, own_group, member, &head, false)?;
                 if let Some(streams) = own_group.get_current_streams(context.peer)
                     && streams.snapshot.get_head(context.peer).ack_index > ack_index
                 {
                     context.send_message(member, StreamMessage::ProbeReply(streams.build_head_slice(context.peer)));
                 }
             }
-            StreamMessage::ProbeReply(head) => self.handle_announcement(context, own_group, member, &head)?,
+            StreamMessage::ProbeReply(head) => {
+                let is_from_carrier = self.server.get_subscribers().contains(member);
+                self.handle_announcement(context, own_group, member, &head, is_from_carrier)?;
+            }
         }
         Ok(())
     }
@@ -175,6 +178,7 @@ impl PeerGroup {
         own_group: &OwnGroup,
         member: MemberIndex,
         slice: &Slice,
+        is_from_carrier: bool,
     ) -> Result<(), ExchangeError> {
         let signed = own_group.check_slice(context.peer, slice)?;
         if own_group.is_conflicting(context.peer, slice) {
@@ -185,7 +189,7 @@ impl PeerGroup {
             if !verify_signature(&signed) {
                 return Err(ExchangeError::InvalidSignature);
             }
-            self.puller.handle_announcement(context, member, progress);
+            self.puller.handle_announcement(context, member, progress, is_from_carrier);
         }
         Ok(())
     }
@@ -196,12 +200,22 @@ impl PeerGroup {
         own_group: &OwnGroup,
         state: &impl StateRead,
     ) -> Result<(), StateError> {
+        let previous_subscription = self.puller.get_subscription();
         self.puller.advance(context);
         self.server.send_redirects(context);
         let mut required_members: MemberSet =
             self.puller.get_server().into_iter().chain(self.puller.get_next_server()).collect();
         let mut result = Ok(());
         if let Some(streams) = own_group.get_current_streams(context.peer) {
+            if let Some(server) =
+                self.puller.get_server().filter(|_| self.puller.get_subscription() != previous_subscription)
+                && !self.server.get_subscribers().contains(server)
+                && context.find_carrier(None) == context.assignment.get_own_member()
+                && streams.snapshot.get_acknowledged_index(context.peer)
+                    < streams.snapshot.get_head(context.peer).end_index
+            {
+                context.send_message(server, StreamMessage::ProbeReply(streams.build_head_slice(context.peer)));
+            }
             required_members = required_members.union(self.server.send_probes(context, streams));
             result = self.server.send_slices(context, streams, state);
         }

@@ -51,7 +51,7 @@ pub enum StreamMessage {
         ack_index: StreamIndex,
     },
     /// Answers a probe with a certified head that carries a higher acknowledgement, or a subscription to messages that
-    /// are acknowledged with the head that says so.
+    /// are acknowledged with the head that says so. A new carrier also sends its head after its subscription.
     ProbeReply(Slice),
     /// Names the member of the sender's group that carries the pair of streams. The sender keeps serving meanwhile.
     Redirect(MemberIndex),

@@ -5,6 +5,9 @@
 //! Silent faults are found by the source, whose probes announce the certified head on every link: a replica that does
 //! not see an announced head arrive in time subscribes to the announcer. Links of higher rank wait longer, so usually
 //! one takes over, and it stops when it sees a member of lower rank pull.
+//!
+//! A paused server sends no redirect. The member that replaces it therefore announces the head along with its own
+//! subscription, which counts as a redirect if the old server is silent and has not delivered that head.
 
 use std::time::Duration;
 
@@ -45,6 +48,8 @@ struct Upstream {
 struct Announcement {
     server: MemberIndex,
     takeover_delay: Duration,
+    /// Whether the server says that it has started to carry the pair of streams.
+    is_from_carrier: bool,
     progress: Progress,
     time: MonotonicTime,
     /// The size of the inducted messages at `time`.
@@ -68,6 +73,7 @@ pub(super) struct Puller {
     redirect_target: Option<MemberIndex>,
     /// From when the redirect is followed, unless that has happened.
     pending_redirect_time: Option<MonotonicTime>,
+    next_redirect_time: MonotonicTime,
     has_used_preferred_server: bool,
     preferred_server_penalty_end: MonotonicTime,
     next_yield_time: MonotonicTime,
@@ -84,6 +90,10 @@ fn precedes_own_member(context: &Context, member: MemberIndex) -> bool {
 impl Puller {
     pub fn get_server(&self) -> Option<MemberIndex> {
         self.upstream.map(|upstream| upstream.server)
+    }
+
+    pub fn get_subscription(&self) -> SubscriptionId {
+        self.subscription
     }
 
     /// Returns the server to connect to before the puller leaves its current one.
@@ -173,12 +183,12 @@ impl Puller {
 
     /// Handles the advice of `server` to pull from `target`. After a penalty, the target may be the faulty server.
     pub fn handle_redirect(&mut self, context: &Context, server: MemberIndex, target: MemberIndex) {
-        let Some(upstream) = self.upstream.filter(|upstream| upstream.server == server) else { return };
-        if context.now >= self.preferred_server_penalty_end
+        if self.get_server() == Some(server)
+            && context.now >= self.preferred_server_penalty_end
             && context.assignment.peer_order.iter_members().contains(&target)
         {
             self.redirect_target = Some(target);
-            self.pending_redirect_time = (target != server).then_some(upstream.start_time + REDIRECT_INTERVAL);
+            self.pending_redirect_time = (target != server).then_some(self.next_redirect_time);
         }
     }
 
@@ -265,12 +275,25 @@ impl Puller {
             && self.announcements.iter().all(|announcement| announcement.server != server)
     }
 
-    pub fn handle_announcement(&mut self, context: &Context, server: MemberIndex, progress: Progress) {
+    pub fn handle_announcement(
+        &mut self,
+        context: &Context,
+        server: MemberIndex,
+        progress: Progress,
+        is_from_carrier: bool,
+    ) {
         let inducted_bytes = self.inbox.get_inducted_bytes();
         let link = context.assignment.iter_links().find(|&(_, remote)| remote == server);
         let takeover_delay =
             link.map_or(FALLBACK_TAKEOVER_DELAY, |(rank, _)| context.settings.takeover_stagger * (rank as u32 + 1));
-        self.announcements.push(Announcement { server, takeover_delay, progress, time: context.now, inducted_bytes });
+        self.announcements.push(Announcement {
+            server,
+            takeover_delay,
+            is_from_carrier,
+            progress,
+            time: context.now,
+            inducted_bytes,
+        });
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -281,15 +304,33 @@ impl Puller {
         if self.upstream.is_none() && self.is_responsible(context) {
             self.select_server(context, self.get_preferred_server(context), Duration::ZERO);
         }
+        self.follow_new_carrier(context);
         if let (Some(target), Some(time)) = (self.redirect_target, self.pending_redirect_time)
             && context.connected_peers.contains(target)
             && context.poll_deadline(time)
         {
+            self.next_redirect_time = context.now + REDIRECT_INTERVAL;
             self.select_server(context, target, Duration::ZERO);
         }
         self.check_announcements(context);
         self.check_induction_timeout(context);
         self.maintain_subscription(context);
+    }
+
+    /// Takes the announcement of a new carrier as a redirect, if the current server is silent and has not delivered it.
+    fn follow_new_carrier(&mut self, context: &mut Context) {
+        let (Some(server), received) = (self.get_server(), self.inbox.get_received_progress()) else { return };
+        let silence_end_time = self.last_activity_time + context.settings.takeover_timeout / 2;
+        if let Some(announcement) = self.announcements.iter_mut().find(|announcement| {
+            announcement.is_from_carrier
+                && announcement.server != server
+                && !received.covers(announcement.progress)
+                && context.poll_deadline(silence_end_time.max(announcement.time + context.settings.takeover_stagger))
+        }) {
+            announcement.is_from_carrier = false;
+            let target = announcement.server;
+            self.handle_redirect(context, server, target);
+        }
     }
 
     /// Subscribes to the link with the oldest overdue announcement. The other announcements stay, so that a faulty link

@@ -194,6 +194,24 @@ fn streams_leave_standby_members_without_a_stall_and_return() {
 }
 
 #[test]
+fn streams_leave_a_silent_member_on_standby_before_the_probe_timeout() {
+    for silent_counts in [[1, 0], [2, 0], [1, 1]] {
+        let mut network = Network::new(&[7, 7], ExchangeSettings::default());
+        let list_silent_members =
+            |group: GroupId| (0..silent_counts[group.to_index()]).map(move |rank| get_ranked_member(group.0, 7, rank));
+        (0..2).map(GroupId).flat_map(list_silent_members).for_each(|replica| network.set_fault(replica, Fault::Silent));
+        network.push_message(0, 1, b"call");
+        network.push_message(1, 0, b"response");
+        network.run_for(400);
+        for (id, exchange) in &mut network.exchanges {
+            exchange.set_standby_members(list_silent_members(id.group).map(|replica| replica.member));
+        }
+        network.run_for(250);
+        assert_eq!((network.count_inducted(0, 1), network.count_inducted(1, 0)), (1, 1), "{silent_counts:?}");
+    }
+}
+
+#[test]
 fn redirect_to_a_silent_member_stalls_a_stream_only_once() {
     let mut network = Network::new(&[7, 7], ExchangeSettings::default());
     let healthy_ms = measure_delivery_ms(&mut network);
