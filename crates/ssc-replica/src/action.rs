@@ -1,14 +1,15 @@
 //! The effects that a replica asks its driver to perform.
 
 use std::cell::LazyCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ssc_execution::{CompileJob, CompileResult};
 use ssc_store::{
     DiskSpace, FileSystem, LogJob, LogJobResult, ServeJob, SyncJob, SyncJobResult, SyncResponse, TreeJob, TreeJobResult,
 };
-use ssc_types::{Bytes, Digest, MemberIndex, ReplicaId, ServerMessage, codec};
+use ssc_types::{Bytes, Digest, MemberIndex, MonotonicTime, ReplicaId, ServerMessage, codec};
 
 use crate::admin::backup_pins::{BackupJob, BackupResult};
 use crate::dissemination::in_flight_batches::{InFlightBatches, compute_ping_number};
@@ -209,17 +210,28 @@ impl Job {
     }
 }
 
+/// The least time between two timestamps for one member.
+const TIMESTAMP_INTERVAL: Duration = Duration::from_millis(4);
+
 /// The actions that the driver has not polled yet, and the members that messages can reach.
 pub(crate) struct Outbox {
     own_id: ReplicaId,
     connected_peers: Vec<MemberIndex>,
+    /// By member, when it may get the next [`PeerMessage::SendTime`].
+    next_timestamp_times: BTreeMap<MemberIndex, MonotonicTime>,
     pub in_flight_batches: InFlightBatches,
     pub actions: VecDeque<Action>,
 }
 
 impl Outbox {
     pub fn new(own_id: ReplicaId) -> Self {
-        Self { own_id, connected_peers: Vec::new(), in_flight_batches: Default::default(), actions: VecDeque::new() }
+        Self {
+            own_id,
+            connected_peers: Vec::new(),
+            next_timestamp_times: BTreeMap::new(),
+            in_flight_batches: Default::default(),
+            actions: VecDeque::new(),
+        }
     }
 
     /// Returns the connected members of the own group other than this replica, in increasing order.
@@ -271,6 +283,20 @@ impl Outbox {
             }
             if let Some(number) = ping_number {
                 self.send_replica(peer, &PeerMessage::Ping(number));
+            }
+        }
+    }
+
+    /// Sends `now` to the members for which a message is queued, so that it needs no packet of its own.
+    pub fn append_send_times(&mut self, now: MonotonicTime) {
+        for index in 0..self.actions.len() {
+            if let Action::SendPeer { peer, .. } = self.actions[index]
+                && peer.group == self.own_id.group
+                && let next_time = self.next_timestamp_times.entry(peer.member).or_default()
+                && *next_time <= now
+            {
+                *next_time = now + TIMESTAMP_INTERVAL;
+                self.send_replica(peer, &PeerMessage::SendTime(now.as_micros() as u64));
             }
         }
     }

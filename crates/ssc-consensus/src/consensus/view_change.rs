@@ -29,6 +29,11 @@ impl Consensus {
         self.advance();
     }
 
+    /// Returns whether this replica leads the current view, and neither drains nor has resigned.
+    pub fn is_leading(&self) -> bool {
+        self.is_leader() && !self.is_stepping_down()
+    }
+
     pub(super) fn is_stepping_down(&self) -> bool {
         self.is_draining || self.view_state.has_resigned
     }

@@ -91,6 +91,8 @@ pub enum PeerMessage {
     OtherGenesis,
     /// Starts the exchange of tips again on a connection that is open or forked. The tip of the sender follows.
     TipRequest,
+    /// The monotonic time of the sender, in microseconds, when it sent the messages before this one.
+    SendTime(u64),
 }
 
 impl PeerMessage {

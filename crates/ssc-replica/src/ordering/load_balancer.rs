@@ -1,67 +1,85 @@
-//! Which members of a group carry its streams and clients.
+//! Which members of a group carry its streams and clients, and which should not lead.
 //!
-//! A quorum does not wait for a slow member, but a stream or a request passes through one member only. Each member
-//! therefore measures its *response delay*, the mean wait of a message for the end of the current round of its event
-//! loop, and reports it to its peers. All members execute the same blocks, so load raises their delays alike.
+//! A quorum does not wait for a slow member, but a stream or a request passes through one member only, and every block
+//! through the leader. Each member therefore reports how long a message waits for the end of a round of its event loop,
+//! and on the [link](super::link_delay) from each peer. All members execute the same blocks, so load raises those delays
+//! alike. A member is *slow* if its rounds, or most links to it or from it, take much longer than the others.
 //!
-//! A member is on *standby* while it leads, lags, drains, has stopped reporting, or has a much longer delay than the median. It
-//! still votes and signs. Reports are hints: a member that lies about itself is no worse than one that drops slices.
+//! A member is on *standby* while it leads, lags, drains, has stopped reporting or is slow. It still votes and signs.
+//! Each member judges only itself, by medians that f peers cannot move beyond the honest reports. So they cannot make a
+//! correct leader resign, and a member that lies about itself is no worse than one that drops slices.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{MemberIndex, MonotonicTime};
 
+use super::link_delay::{LinkDelay, MeanWait};
+
 /// The least time between two measurements. They are taken at commits, so an idle group sends no reports.
-const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A member that has not reported during this many own measurements is on standby.
-const MAX_MISSED_REPORT_COUNT: u32 = 3;
-/// A delay is slow above this margin plus a multiple of the median of the peers.
-const SLOW_MARGIN_US: f64 = 150.0;
-const STANDBY_MULTIPLE: f64 = 2.5;
-/// It is lower because the leader delays every block, and has less work than its peers.
-const RESIGNATION_MULTIPLE: f64 = 1.5;
-/// How many of the last 8 measurements must be slow.
-const MIN_SLOW_COUNT: u32 = 6;
-/// How many consecutive measurements end a standby for slowness.
-const RECOVERY_COUNT: u32 = 64;
+const MAX_MISSED_REPORT_COUNT: u32 = 4;
+/// For how many report intervals a lag keeps a member on standby. They span at least two measurements.
+const LAG_STANDBY_COUNT: u32 = 10;
+/// A delay is excessive if it exceeds the others by this margin plus a multiple of the typical one.
+const EXCESS_MARGIN_US: f64 = 300.0;
+const EXCESS_MULTIPLE: f64 = 1.5;
+/// A member stays slow until its excess is below that threshold divided by this.
+const RECOVERY_DIVISOR: f64 = 4.0;
+/// In how many of the last 64 measurements an excessive delay must not have fallen, so that one stall changes no view.
+const MIN_EXCESS_COUNT: u32 = 3;
+/// The least time between two measurements of the disk.
+const DISK_INTERVAL: Duration = Duration::from_millis(500);
+/// In how many of the last 8 of those the disk must have been the limit.
+const MIN_DISK_BOUND_COUNT: u32 = 6;
 
 /// What a member tells its peers about itself.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoadReport {
-    /// Its smoothed response delay.
+    /// The mean wait of a message for the end of a round of its event loop.
     pub response_delay_us: u32,
-    /// Whether it lags or is slow.
-    pub is_standby: bool,
+    /// By sender, the mean delay of the messages that it receives, beyond the shortest one.
+    pub link_delays_us: Vec<u32>,
+    /// Whether it lags or drains.
+    pub is_lagging: bool,
+    /// Whether it responds much slower than its peers.
+    pub is_slow: bool,
     /// The pause between blocks that it uses as the leader.
     pub pause_us: u32,
     /// Whether its disk has recently limited its batches.
     pub is_disk_slow: bool,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct PeerLoad {
     report: Option<LoadReport>,
     missed_report_count: u32,
+    link: LinkDelay,
 }
 
+#[derive(Default)]
 pub(crate) struct LoadBalancer {
     /// By member. The own entry stays empty.
     peers: Vec<PeerLoad>,
     own_member: MemberIndex,
     interval_start_time: MonotonicTime,
-    /// The sum of the squared durations of the rounds since then, in square microseconds.
-    squared_duration_sum: u128,
+    round_wait: MeanWait,
     response_delay_us: u32,
-    /// One bit per measurement, the newest lowest, for each of the two thresholds.
-    standby_history: u8,
-    resignation_history: u8,
-    /// The time since the last measurement in which a block waited for the slow own disk.
+    link_delays_us: Vec<u32>,
+    excess_us: u32,
+    /// One bit per measurement, the newest lowest: whether the delay was excessive and has not fallen.
+    excess_history: u64,
+    is_slow: bool,
+    /// The number of report intervals until the standby for a lag ends.
+    lag_count: u32,
+    /// Only a commit sets it, so a member resigns at most once while its group certifies nothing.
+    may_resign: bool,
+    disk_interval_start_time: MonotonicTime,
+    /// The time since then in which a block waited for the slow own disk.
     disk_wait: Duration,
-    /// One bit per measurement: whether that took half of the interval, while a quorum of peers had fast disks.
+    /// One bit per interval: whether that took half of it, while a quorum of peers had fast disks.
     disk_history: u8,
-    /// The number of measurements until the own standby ends.
-    standby_count: u32,
     pub resignation_count: u64,
 }
 
@@ -71,19 +89,28 @@ impl LoadBalancer {
             peers: vec![PeerLoad::default(); member_count],
             own_member,
             interval_start_time: now,
-            squared_duration_sum: 0,
-            response_delay_us: 0,
-            standby_history: 0,
-            resignation_history: 0,
-            disk_wait: Duration::ZERO,
-            disk_history: 0,
-            standby_count: 0,
-            resignation_count: 0,
+            link_delays_us: vec![0; member_count],
+            disk_interval_start_time: now,
+            ..Self::default()
         }
     }
 
+    fn get_fault_tolerance(&self) -> usize {
+        (self.peers.len() - 1) / 3
+    }
+
     pub fn observe_round(&mut self, duration: Duration) {
-        self.squared_duration_sum += duration.as_micros().pow(2);
+        self.round_wait.observe_stall(duration, Duration::ZERO);
+    }
+
+    /// Records the arrival of a packet that `member` sent at `send_time_us` of its own clock.
+    pub fn observe_arrival(&mut self, now: MonotonicTime, member: MemberIndex, send_time_us: u64) {
+        self.peers[usize::from(member)].link.observe_arrival(now, send_time_us);
+    }
+
+    /// Forgets the clock of `member`, which may have restarted.
+    pub fn reset_link(&mut self, member: MemberIndex) {
+        self.peers[usize::from(member)].link = LinkDelay::default();
     }
 
     /// Records a log write or a wait for a checkpoint, on a disk that limits the own batches.
@@ -91,152 +118,277 @@ impl LoadBalancer {
         self.disk_wait += duration;
     }
 
-    /// Records that this replica lags or drains. Returns whether that starts a standby, which lasts at least one whole interval.
+    /// Records that this replica lags or drains. Returns whether that starts a standby.
     pub fn observe_lag(&mut self) -> bool {
-        let is_new = self.standby_count == 0;
-        self.standby_count = self.standby_count.max(2);
-        is_new
+        std::mem::replace(&mut self.lag_count, LAG_STANDBY_COUNT) == 0
     }
 
     pub fn handle_report(&mut self, member: MemberIndex, report: LoadReport) {
-        self.peers[usize::from(member)] = PeerLoad { report: Some(report), missed_report_count: 0 };
+        if report.link_delays_us.len() == self.peers.len() {
+            let peer = &mut self.peers[usize::from(member)];
+            (peer.report, peer.missed_report_count) = (Some(report), 0);
+        }
     }
 
-    /// Takes a measurement if one is due, and returns whether it did.
-    pub fn measure_delay(&mut self, now: MonotonicTime) -> bool {
+    /// Takes a measurement if one is due, and returns whether it did. If `is_host_saturated`, delays vary with the queues
+    /// of shared cores and disks more than with the machine, and the threshold doubles.
+    pub fn measure_delays(&mut self, now: MonotonicTime, leader: MemberIndex, is_host_saturated: bool) -> bool {
         let elapsed = now.saturating_sub(self.interval_start_time);
         if elapsed < REPORT_INTERVAL {
             return false;
         }
         self.interval_start_time = now;
-        let sample_us = std::mem::take(&mut self.squared_duration_sum) / (2 * elapsed.as_micros());
-        let sample_us = sample_us.min(REPORT_INTERVAL.as_micros()) as u32;
-        self.response_delay_us = (self.response_delay_us + sample_us) / 2;
+        self.response_delay_us = self.round_wait.update_mean_us(elapsed);
+        self.link_delays_us = self.peers.iter_mut().map(|peer| peer.link.wait.update_mean_us(elapsed)).collect();
 
-        let median_us = self.compute_median_delay_us();
-        let exceeds = |multiple: f64| {
-            median_us.is_some_and(|median_us| {
-                f64::from(self.response_delay_us) > multiple * f64::from(median_us) + SLOW_MARGIN_US
-            })
-        };
-        let [needs_standby, needs_resignation] = [STANDBY_MULTIPLE, RESIGNATION_MULTIPLE].map(exceeds);
-        self.standby_history = self.standby_history << 1 | u8::from(needs_standby);
-        self.resignation_history = self.resignation_history << 1 | u8::from(needs_resignation);
-        let is_disk_bound = 2 * std::mem::take(&mut self.disk_wait) > elapsed;
-        let fast_disk_count = self.iter_current_reports().filter(|report| !report.is_disk_slow).count();
-        let quorum_size = 2 * ((self.peers.len() - 1) / 3) + 1;
-        self.disk_history = self.disk_history << 1 | u8::from(is_disk_bound && fast_disk_count >= quorum_size);
-        self.standby_count = if self.is_slow() { RECOVERY_COUNT } else { self.standby_count.saturating_sub(1) };
+        let (excess_us, typical_us) = self.compare_delays_us(leader).unwrap_or_default();
+        let threshold_us =
+            (EXCESS_MULTIPLE * f64::from(typical_us) + EXCESS_MARGIN_US) * if is_host_saturated { 2.0 } else { 1.0 };
+        let has_fallen = excess_us < std::mem::replace(&mut self.excess_us, excess_us);
+        self.excess_history = self.excess_history << 1 | u64::from(f64::from(excess_us) > threshold_us && !has_fallen);
+        self.is_slow = f64::from(excess_us) > threshold_us / if self.is_slow { RECOVERY_DIVISOR } else { 1.0 };
+
+        self.may_resign = true;
+        let interval_count = elapsed.div_duration_f64(REPORT_INTERVAL) as u32;
+        self.lag_count = self.lag_count.saturating_sub(interval_count.min(LAG_STANDBY_COUNT / 2));
         for peer in &mut self.peers {
             peer.missed_report_count = peer.missed_report_count.saturating_add(1);
+        }
+        // A member that is cut off from its leader gets the certificates late, from other members.
+        if leader != self.own_member && self.peers[usize::from(leader)].missed_report_count >= MAX_MISSED_REPORT_COUNT {
+            self.observe_lag();
         }
         true
     }
 
-    fn iter_current_reports(&self) -> impl Iterator<Item = LoadReport> {
-        self.peers
-            .iter()
-            .filter(|peer| peer.missed_report_count < MAX_MISSED_REPORT_COUNT)
-            .filter_map(|peer| peer.report)
+    /// Takes a measurement of the disk if one is due, and returns whether it did.
+    pub fn measure_disk_wait(&mut self, now: MonotonicTime) -> bool {
+        let elapsed = now.saturating_sub(self.disk_interval_start_time);
+        if elapsed < DISK_INTERVAL {
+            return false;
+        }
+        self.disk_interval_start_time = now;
+        let is_disk_bound = 2 * std::mem::take(&mut self.disk_wait) > elapsed;
+        let fast_disk_count = self.iter_current_reports().filter(|(_, report)| !report.is_disk_slow).count();
+        self.disk_history =
+            self.disk_history << 1 | u8::from(is_disk_bound && fast_disk_count > 2 * self.get_fault_tolerance());
+        true
     }
 
-    /// Returns the median of the current reports, if they are so many that it is not below all honest ones.
-    fn compute_median_delay_us(&self) -> Option<u32> {
-        let mut delays: Vec<_> = self.iter_current_reports().map(|report| report.response_delay_us).collect();
-        delays.sort_unstable();
-        delays.get((delays.len() / 2).max((self.peers.len() - 1) / 3)).copied()
+    fn iter_current_reports(&self) -> impl Iterator<Item = (usize, &LoadReport)> {
+        let peers =
+            self.peers.iter().enumerate().filter(|(_, peer)| peer.missed_report_count < MAX_MISSED_REPORT_COUNT);
+        peers.filter_map(|(member, peer)| Some((member, peer.report.as_ref()?)))
+    }
+
+    /// Returns the values of the peers with a current report, in increasing order.
+    fn collect_values(&self, compute_value: impl Fn(usize, &LoadReport) -> Option<u32>) -> Vec<u32> {
+        let mut values =
+            Vec::from_iter(self.iter_current_reports().filter_map(|(peer, report)| compute_value(peer, report)));
+        values.sort_unstable();
+        values
+    }
+
+    /// Returns the median of the values of the peers, if they are so many that it is not below all honest ones.
+    fn compute_upper_median(&self, compute_value: impl Fn(usize, &LoadReport) -> Option<u32>) -> Option<u32> {
+        let values = self.collect_values(compute_value);
+        values.get((values.len() / 2).max(self.get_fault_tolerance())).copied()
+    }
+
+    /// Returns the median of the values of the peers, if they are so many that it is not above all honest ones.
+    fn compute_lower_median(&self, compute_value: impl Fn(usize, &LoadReport) -> Option<u32>) -> Option<u32> {
+        let values = self.collect_values(compute_value);
+        values.iter().rev().nth((values.len() / 2).max(self.get_fault_tolerance())).copied()
+    }
+
+    /// Returns by how much the own delay exceeds that of the peers, and their typical delay.
+    fn compare_delays_us(&self, leader: MemberIndex) -> Option<(u32, u32)> {
+        let compute_delay_from = |sender: usize| {
+            self.compute_upper_median(|peer, report| (peer != sender).then_some(report.link_delays_us[sender]))
+        };
+        let compute_delay_to = |receiver: usize, report: &LoadReport| {
+            self.compute_upper_median(|peer, _| (peer != receiver).then_some(report.link_delays_us[peer]))
+        };
+        let inbound_us = self
+            .compute_lower_median(|peer, _| Some(self.link_delays_us[peer].saturating_sub(compute_delay_from(peer)?)));
+        let outbound_us = self.compute_lower_median(|peer, report| {
+            Some(report.link_delays_us[usize::from(self.own_member)].saturating_sub(compute_delay_to(peer, report)?))
+        });
+        // The links of the leader carry more packets, so they lose more.
+        let link_excess_us = inbound_us.max(outbound_us).unwrap_or(0) / if leader == self.own_member { 2 } else { 1 };
+        let response_delay_us = self.compute_upper_median(|_, report| Some(report.response_delay_us))?;
+        let excess_us = link_excess_us.max(self.response_delay_us.saturating_sub(response_delay_us));
+        Some((excess_us, response_delay_us.max(self.compute_upper_median(compute_delay_to).unwrap_or(0))))
     }
 
     /// Returns whether this replica is so slow that it should carry no streams and clients.
     pub fn is_slow(&self) -> bool {
-        self.standby_history.count_ones() >= MIN_SLOW_COUNT
+        self.is_slow
     }
 
-    /// Returns whether this replica is so slow that it should not lead.
-    pub fn should_resign(&self) -> bool {
-        self.resignation_history.count_ones() >= MIN_SLOW_COUNT
-    }
-
-    /// Returns whether the own disk would pace the group under this replica, although a quorum of peers has fast ones.
-    pub fn is_disk_bound(&self) -> bool {
-        self.disk_history.count_ones() >= MIN_SLOW_COUNT
+    /// Returns whether this replica, which leads, resigns now: it is repeatedly slow and an honest peer is not, or its disk would pace
+    /// the group. Each certificate needs the header of the leader, so a quorum cannot leave that disk behind.
+    pub fn poll_resignation(&mut self) -> bool {
+        let successor_count =
+            self.iter_current_reports().filter(|(_, report)| !report.is_slow && !report.is_lagging).count();
+        let is_due = self.may_resign
+            && (self.is_slow
+                && self.excess_history.count_ones() >= MIN_EXCESS_COUNT
+                && successor_count > self.get_fault_tolerance()
+                || self.disk_history.count_ones() >= MIN_DISK_BOUND_COUNT);
+        if is_due {
+            let (excess_us, response_delay_us) = (self.excess_us, self.response_delay_us);
+            tracing::info!(
+                excess_us,
+                response_delay_us,
+                "resigning, because this replica responds much slower than its peers"
+            );
+            self.may_resign = false;
+            self.resignation_count += 1;
+        }
+        is_due
     }
 
     pub fn build_report(&self, pause: Duration, is_disk_slow: bool) -> LoadReport {
         LoadReport {
             is_disk_slow,
             response_delay_us: self.response_delay_us,
-            is_standby: self.standby_count > 0,
+            link_delays_us: self.link_delays_us.clone(),
+            is_lagging: self.lag_count > 0,
+            is_slow: self.is_slow,
             pause_us: pause.as_micros() as u32,
         }
     }
 
     pub fn count_slow_disks(&self) -> usize {
-        self.peers.iter().filter(|peer| peer.report.is_some_and(|report| report.is_disk_slow)).count()
+        self.peers.iter().flat_map(|peer| &peer.report).filter(|report| report.is_disk_slow).count()
     }
 
     pub fn iter_standby_members(&self, leader: MemberIndex) -> impl Iterator<Item = MemberIndex> {
         (0..self.peers.len() as MemberIndex).filter(move |&member| self.is_standby(member, leader))
     }
 
+    /// Returns whether `peer` lags, drains or has stopped reporting.
+    pub fn is_lagging(&self, peer: MemberIndex) -> bool {
+        let PeerLoad { report, missed_report_count, .. } = &self.peers[usize::from(peer)];
+        *missed_report_count >= MAX_MISSED_REPORT_COUNT || report.as_ref().is_some_and(|report| report.is_lagging)
+    }
+
     /// Returns whether `member` is on standby while `leader` leads.
     pub fn is_standby(&self, member: MemberIndex, leader: MemberIndex) -> bool {
-        let PeerLoad { report, missed_report_count } = self.peers[usize::from(member)];
         if member == leader {
             self.peers.len() > 1
         } else if member == self.own_member {
-            self.standby_count > 0
+            self.lag_count > 0 || self.is_slow
         } else {
-            missed_report_count >= MAX_MISSED_REPORT_COUNT || report.is_some_and(|report| report.is_standby)
+            self.is_lagging(member)
+                || self.peers[usize::from(member)].report.as_ref().is_some_and(|report| report.is_slow)
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
-    /// Runs `count` intervals in which the peers report `peer_delays_us`, and the own rounds take `round_ms` each.
-    fn run_intervals(balancer: &mut LoadBalancer, count: u32, round_ms: u32, peer_delays_us: &[u32]) {
+    /// Runs `count` intervals of member 0 under leader 1. The delay of a message is given by its sender and receiver.
+    fn run_intervals(balancer: &mut LoadBalancer, count: u32, get_delay_ms: impl Fn(u8, u8) -> u32) {
+        let members = 0..balancer.peers.len() as MemberIndex;
         for _ in 0..count {
-            for (member, &response_delay_us) in (1..).zip(peer_delays_us) {
-                balancer.handle_report(member, LoadReport { response_delay_us, ..LoadReport::default() });
+            let start_time = balancer.interval_start_time;
+            for peer in members.clone().skip(1) {
+                let link_delays_us = members.clone().map(|sender| 5 * get_delay_ms(sender, peer).pow(2)).collect();
+                balancer.handle_report(peer, LoadReport { link_delays_us, ..LoadReport::default() });
+                for delay in [Duration::ZERO, Duration::from_millis(get_delay_ms(peer, 0).into())] {
+                    balancer.observe_arrival(start_time + delay, peer, start_time.as_micros() as u64);
+                }
             }
-            (0..500 / round_ms).for_each(|_| balancer.observe_round(Duration::from_millis(round_ms.into())));
-            assert!(balancer.measure_delay(balancer.interval_start_time + REPORT_INTERVAL));
+            assert!(balancer.measure_delays(start_time + REPORT_INTERVAL, 1, false));
         }
     }
 
     #[test]
-    fn member_that_stays_slower_than_its_peers_is_on_standby_until_it_recovers() {
+    fn member_with_delays_in_either_direction_is_slow_until_it_recovers() {
+        for (member_count, is_inbound) in [(4, true), (4, false), (7, true), (7, false)] {
+            let mut balancer = LoadBalancer::new(0, member_count, Duration::ZERO);
+            run_intervals(&mut balancer, MIN_EXCESS_COUNT, |sender, receiver| {
+                50 * u32::from(0 == if is_inbound { receiver } else { sender })
+            });
+            assert!(balancer.is_standby(0, 1) && balancer.poll_resignation());
+            assert!(!balancer.poll_resignation(), "a second resignation needs a commit");
+            run_intervals(&mut balancer, 100, |_, _| 0);
+            assert!(!balancer.is_standby(0, 1) && !balancer.poll_resignation());
+        }
+    }
+
+    #[test]
+    fn one_stall_starts_a_standby_and_only_repeated_ones_end_a_view() {
         let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
-        run_intervals(&mut balancer, 5, 50, &[500; 6]);
-        assert!(!balancer.is_standby(0, 1) && !balancer.should_resign());
-        run_intervals(&mut balancer, 1, 50, &[500; 6]);
-        assert!(balancer.is_standby(0, 1) && balancer.should_resign());
-        run_intervals(&mut balancer, 60, 1, &[500; 6]);
-        assert!(balancer.is_standby(0, 1) && !balancer.should_resign());
-        run_intervals(&mut balancer, 15, 1, &[500; 6]);
-        assert!(!balancer.is_standby(0, 1));
-    }
-
-    #[test]
-    fn load_on_all_members_changes_nothing_even_if_f_peers_lie() {
-        for peer_delays_us in [&[25_000; 6][..], &[0, 0, 25_000, 25_000], &[0, 0], &[u32::MAX; 6]] {
-            let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
-            run_intervals(&mut balancer, 20, 50, peer_delays_us);
-            assert!(!balancer.is_standby(0, 1) && !balancer.should_resign(), "{peer_delays_us:?}");
+        for round_count in 1..=MIN_EXCESS_COUNT {
+            balancer.observe_round(Duration::from_millis(200));
+            run_intervals(&mut balancer, 20, |_, _| 0);
+            assert!(balancer.is_standby(0, 1));
+            assert_eq!(balancer.poll_resignation(), round_count == MIN_EXCESS_COUNT);
         }
     }
 
     #[test]
-    fn leader_silent_member_and_lagging_member_are_on_standby() {
+    fn delays_of_other_members_do_not_make_a_member_slow() {
+        for (member_count, slow_count) in [(4, 1), (4, 2), (4, 3), (7, 2), (7, 4), (7, 6)] {
+            for is_inbound in [true, false] {
+                let mut balancer = LoadBalancer::new(0, member_count, Duration::ZERO);
+                let slow_members = 1..=slow_count;
+                run_intervals(&mut balancer, 100, |sender, receiver| {
+                    50 * u32::from(slow_members.contains(if is_inbound { &receiver } else { &sender }))
+                });
+                assert!(!balancer.is_slow(), "{slow_count} of {member_count} members, is_inbound = {is_inbound}");
+            }
+        }
+    }
+
+    #[test]
+    fn f_peers_with_any_reports_and_send_times_cannot_make_a_correct_leader_resign() {
+        for seed in 0..200 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let (fault_tolerance, round_ms) = (random.random_range(1..=4), random.random_range(0..100));
+            let mut balancer = LoadBalancer::new(0, 3 * usize::from(fault_tolerance) + 1, Duration::ZERO);
+            let lies = [0, random.random(), u32::MAX];
+            let lies = [&lies[..], &lies[..1], &lies[2..]][seed as usize % 3];
+            for now in (1..100).map(|index| index * REPORT_INTERVAL) {
+                for peer in 1..=3 * fault_tolerance {
+                    let is_faulty = peer <= fault_tolerance;
+                    let mut draw_delay_us =
+                        || if is_faulty { *lies.choose(&mut random).unwrap() } else { 5 * round_ms * round_ms };
+                    let link_delays_us = (0..=3 * fault_tolerance).map(|_| draw_delay_us()).collect();
+                    let report =
+                        LoadReport { response_delay_us: draw_delay_us(), link_delays_us, ..LoadReport::default() };
+                    balancer.handle_report(peer, report);
+                    balancer.observe_arrival(
+                        now,
+                        peer,
+                        if is_faulty { random.random() } else { now.as_micros() as u64 },
+                    );
+                }
+                balancer.observe_round(Duration::from_millis(round_ms.into()));
+                assert!(balancer.measure_delays(now, 0, false) && !balancer.poll_resignation(), "seed {seed}");
+            }
+        }
+    }
+
+    #[test]
+    fn leader_silent_member_lagging_member_and_member_without_its_leader_are_on_standby() {
         let mut balancer = LoadBalancer::new(0, 4, Duration::ZERO);
-        run_intervals(&mut balancer, MAX_MISSED_REPORT_COUNT, 1, &[500; 2]);
+        balancer.peers[3].missed_report_count = MAX_MISSED_REPORT_COUNT;
         assert_eq!([0, 1, 2, 3].map(|member| balancer.is_standby(member, 1)), [false, true, false, true]);
         assert!(balancer.observe_lag() && !balancer.observe_lag() && balancer.is_standby(0, 1));
-        run_intervals(&mut balancer, 2, 1, &[500; 3]);
+        run_intervals(&mut balancer, LAG_STANDBY_COUNT, |_, _| 0);
         assert_eq!([0, 1, 2, 3].map(|member| balancer.is_standby(member, 1)), [false, true, false, false]);
+        balancer.peers[1].missed_report_count = MAX_MISSED_REPORT_COUNT;
+        assert!(balancer.measure_delays(100 * REPORT_INTERVAL, 1, false) && balancer.is_standby(0, 1));
         assert!(!LoadBalancer::new(0, 1, Duration::ZERO).is_standby(0, 0));
     }
 }

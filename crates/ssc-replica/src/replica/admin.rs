@@ -78,7 +78,7 @@ impl Replica {
         let (group, leader) = (self.config.get_group(), self.consensus.get_status().leader);
         let is_serving = |member: &&MemberIndex| {
             usize::from(**member) < group.members.len()
-                && (**member == leader || !self.load_balancer.is_standby(**member, leader))
+                && (**member == leader || !self.load_balancer.is_lagging(**member))
         };
         let serving_count = self.outbox.get_connected_peers().iter().filter(is_serving).count();
         let quorum_size = group.get_quorum_size();

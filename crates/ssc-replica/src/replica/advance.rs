@@ -39,7 +39,7 @@ impl Replica {
         self.apply_blocks(now)?;
         self.update_availability(now);
         self.advance_drain(now);
-        self.balance_load();
+        self.balance_load(now);
 
         self.run_exchange(now)?;
         self.submit_registry_records(now);
@@ -65,6 +65,7 @@ impl Replica {
         } else if self.outbox.actions.len() == queued_action_count {
             self.consensus.precompute_nonces();
         }
+        self.outbox.append_send_times(now.monotonic);
         self.fatal_error.take().map_or(Ok(()), Err)
     }
 

@@ -77,35 +77,30 @@ impl Replica {
     }
 
     pub(super) fn handle_load_report(&mut self, member: MemberIndex, report: LoadReport) {
-        self.load_balancer.handle_report(member, report);
         if member == self.consensus.get_status().leader {
             self.pacer.set_pause(Duration::from_micros(report.pause_us.into()));
         }
+        self.load_balancer.handle_report(member, report);
     }
 
     /// Sends a report if one is due. At a commit, it shares a packet with the next batch.
     pub(super) fn report_load(&mut self, now: Now) {
-        if !self.load_balancer.measure_delay(now.monotonic) {
+        let leader = self.consensus.get_status().leader;
+        let is_host_saturated = self.pacer.is_contended() || self.write_throttle.is_group_slow();
+        if !self.load_balancer.measure_delays(now.monotonic, leader, is_host_saturated) {
             return;
         }
-        if self.consensus.get_status().leader == self.config.id.member {
+        if self.load_balancer.measure_disk_wait(now.monotonic) && leader == self.config.id.member {
             self.pacer.update_pause();
-            // On shared cores and saturated disks, delays vary with their queues more than with the machine.
-            let is_delay_long = self.load_balancer.should_resign()
-                && !self.pacer.is_contended()
-                && !self.write_throttle.is_group_slow();
-            // Each certificate needs the header of the leader, so a quorum cannot leave its disk behind.
-            if is_delay_long || self.load_balancer.is_disk_bound() {
-                tracing::info!("resigning, because this replica responds much slower than its peers");
-                self.load_balancer.resignation_count += 1;
-                self.consensus.resign(now);
-            }
         }
         self.outbox.broadcast(&self.build_load_report());
     }
 
-    /// Reports a lag at once, and tells the exchange who is on standby.
-    pub(super) fn balance_load(&mut self) {
+    /// Reports a lag at once, and tells the exchange who is on standby. A slow member resigns before its first proposal.
+    pub(super) fn balance_load(&mut self, now: Now) {
+        if self.consensus.is_leading() && self.load_balancer.poll_resignation() {
+            self.consensus.resign(now);
+        }
         self.write_throttle
             .set_peers_slow(self.load_balancer.count_slow_disks() + 1 >= self.config.get_group().get_quorum_size());
         if (self.is_execution_delayed() || self.availability.is_draining()) && self.load_balancer.observe_lag() {

@@ -56,6 +56,7 @@ impl Replica {
             return;
         }
         self.outbox.set_connected(peer.member, false);
+        self.load_balancer.reset_link(peer.member);
         self.unverified_batches.attestations.reset_member(peer.member);
         self.consensus.handle_peer_disconnected(now, peer.member);
         self.catch_up.finish_request(now.monotonic, peer.member, true);
@@ -125,6 +126,7 @@ impl Replica {
             PeerMessage::SyncRequest(request) => self.serve_sync_request(now, member, request),
             PeerMessage::SyncResponse(response) => self.handle_sync_response(now, member, response),
             PeerMessage::Load(report) => self.handle_load_report(member, report),
+            PeerMessage::SendTime(time_us) => self.load_balancer.observe_arrival(now.monotonic, member, time_us),
             PeerMessage::Ready(height) => self.pacer.observe_ready(now.monotonic, member, height),
             PeerMessage::Ping(serial_number) => self.outbox.send_member(member, &PeerMessage::Pong(serial_number)),
             PeerMessage::Pong(serial_number) => {

@@ -291,7 +291,10 @@ fn verification_does_not_wait_for_the_batch_of_a_member_on_standby() {
         group.deliver_message(&PeerMessage::Batch(batch.encoded));
         let replica = &mut group.replicas[1];
         replica.set_cpu_contention(0.1);
-        replica.handle_load_report(2, crate::ordering::load_balancer::LoadReport { is_standby, ..Default::default() });
+        replica.handle_load_report(
+            2,
+            crate::LoadReport { is_slow: is_standby, link_delays_us: vec![0; 4], ..Default::default() },
+        );
         replica.advance(now).unwrap();
         let is_verification = |action| matches!(action, Action::RunJob(job) if job.get_lane() == JobLane::Verification);
         assert_eq!(std::iter::from_fn(|| replica.poll_action()).any(is_verification), is_standby);
