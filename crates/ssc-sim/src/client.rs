@@ -82,6 +82,8 @@ struct Attempts {
 pub struct Clients {
     /// Whether clients send only to running replicas, as a client does that sees its connections close.
     pub avoids_stopped_replicas: bool,
+    /// Whether they also avoid replicas that are paused, lead or are slow, as a client does that gets `Standby`.
+    pub avoids_standby_replicas: bool,
     /// The error of the clock from which expiries are derived.
     pub clock_offset_ms: i64,
     /// By operation.
@@ -181,6 +183,17 @@ impl Simulation {
         let is_running = |index: &ProcessIndex| self.processes[*index].running.is_some();
         if self.clients.avoids_stopped_replicas && recipients.iter().any(is_running) {
             recipients.retain(is_running);
+        }
+        let is_preferred = |index: &ProcessIndex| {
+            let process = &self.processes[*index];
+            process.running.as_ref().is_some_and(|running| {
+                !process.is_paused
+                    && running.replica.get_leader() != process.config.id
+                    && !running.replica.get_controller_status().is_slow
+            })
+        };
+        if self.clients.avoids_standby_replicas && recipients.iter().any(is_preferred) {
+            recipients.retain(is_preferred);
         }
         let recipient = self.random.draw_item(&recipients);
         tracing::trace!(time = ?self.queue.get_time(), operation, tag, replica = %self.processes[recipient].config.id, "submit");

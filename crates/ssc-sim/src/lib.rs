@@ -17,6 +17,7 @@ mod disk_cases;
 mod event;
 mod export;
 mod fault;
+mod gray_failures;
 mod group_rollback;
 mod growth;
 mod guest;
@@ -39,6 +40,7 @@ pub use crate::checker::{Property, Violation};
 pub use crate::command::{SeedRange, SimArguments, SimReport, run_seeds, run_sim};
 pub use crate::disk_cases::DiskCase;
 use crate::fault::Fault;
+pub use crate::gray_failures::{GrayCase, GrayFigures};
 pub use crate::overload::OverloadCase;
 use crate::simulation::Simulation;
 
@@ -77,6 +79,11 @@ pub fn run_overload_seed(case: OverloadCase, seed: u64) -> SeedReport {
 /// Runs `case` with the delays of `seed`.
 pub fn run_disk_seed(case: DiskCase, seed: u64) -> SeedReport {
     run_simulation(seed, |simulation| simulation.run_disk_case(case))
+}
+
+/// Runs `case` with the delays and stalls of `seed`.
+pub fn run_gray_seed(case: GrayCase, seed: u64) -> Result<GrayFigures, Violation> {
+    Simulation::new(seed).run_gray_case(case)
 }
 
 /// Takes backups under the faults of `seed`, and runs the seed on a cluster that is restored from one of them.

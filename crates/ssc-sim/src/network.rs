@@ -18,6 +18,8 @@ pub type ConnectionId = usize;
 
 /// How long a connection survives while one end hears nothing from the other.
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_millis(2000);
+/// The default of Linux.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The longest interval between two attempts to connect.
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -91,7 +93,12 @@ impl Simulation {
         if !self.network.connections[id].is_open {
             return;
         }
-        let time = self.queue.get_time() + self.draw_network_delay(sender);
+        let mut time = self.queue.get_time() + self.draw_network_delay(sender);
+        for loss_fraction in self.network.connections[id].processes.map(|index| self.processes[index].loss_fraction) {
+            if loss_fraction > 0.0 && self.random.draw_bool(loss_fraction) {
+                time += RETRANSMISSION_TIMEOUT;
+            }
+        }
         let connection = &mut self.network.connections[id];
         let recipient = connection.get_other_end(sender);
         connection.get_direction(sender).history = Some(self.processes[sender].history.clone());

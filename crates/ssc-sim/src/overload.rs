@@ -216,7 +216,7 @@ impl Simulation {
     }
 
     /// Returns a tree with one level per service of `path`, which its caller calls the given number of times.
-    fn create_tree(&mut self, path: &[(ServiceIndex, usize)], leaf_padding_bytes: usize) -> Invocation {
+    pub(crate) fn create_tree(&mut self, path: &[(ServiceIndex, usize)], leaf_padding_bytes: usize) -> Invocation {
         let mut invocation = self.workload.create_invocation(path[0].0);
         match path.get(1) {
             Some(&(_, count)) => {

@@ -111,6 +111,8 @@ pub struct Process {
     pub clock_offset_ms: i64,
     monotonic_offset: Duration,
     pub extra_network_delay: Duration,
+    /// The share of its messages to and from replicas that need a retransmission.
+    pub loss_fraction: f64,
     pub extra_disk_delay: Duration,
     /// The speed of its disk. Without one, the duration of a job does not depend on its writes.
     pub disk_bytes_per_s: Option<u64>,
@@ -154,6 +156,7 @@ impl Process {
             clock_offset_ms: 0,
             monotonic_offset: Duration::ZERO,
             extra_network_delay: Duration::ZERO,
+            loss_fraction: 0.0,
             extra_disk_delay: Duration::ZERO,
             disk_bytes_per_s: None,
         }
@@ -336,6 +339,17 @@ impl Simulation {
             running.step_time = Some(time);
             self.queue.schedule_at(time, Event::Step(index));
         }
+    }
+
+    /// Makes process `index` take no step for `duration`. It measures the stall only if that interrupts a job.
+    pub fn stall_process(&mut self, index: ProcessIndex, duration: Duration) {
+        let (Some(running), time) = (&mut self.processes[index].running, self.queue.get_time()) else { return };
+        if running.cpu_usage.blocked_until > time {
+            running.replica.observe_round(duration);
+        }
+        running.cpu_usage.blocked_until = running.cpu_usage.blocked_until.max(time) + duration;
+        running.step_time = None;
+        self.schedule_step(index, time);
     }
 
     pub fn push_input(&mut self, index: ProcessIndex, input: Input) {

@@ -1,0 +1,60 @@
+//! The latency objective through gray failures, in simulated time.
+
+use std::time::Duration;
+
+use ssc_sim::{GrayCase, GrayFigures, run_gray_seed};
+
+const GROUP_COUNT: u64 = 4;
+
+/// Checks the objective from 3 s after the fault, and that each group changes its view at most `max_view_change_count` times.
+fn check_case(case: GrayCase, max_view_change_count: u64) {
+    let figures = run_gray_seed(case, 0).unwrap();
+    let (p99, view_change_count) = (figures.get_percentile(99), figures.view_change_count);
+    println!("{case:?}: p99 {p99:.0?}, {view_change_count} view changes");
+    assert!(p99 <= Duration::from_millis(250), "{case:?}: the p99 is {p99:?}");
+    assert!(view_change_count <= GROUP_COUNT * max_view_change_count, "{case:?}: {view_change_count} view changes");
+}
+
+#[test]
+fn leader_with_a_tenth_of_its_cpu_is_replaced() {
+    check_case(GrayCase::SlowCpu(0, 0.9), 1);
+}
+
+#[test]
+fn follower_with_a_tenth_of_its_cpu_is_avoided() {
+    check_case(GrayCase::SlowCpu(1, 0.9), 0);
+}
+
+#[test]
+fn leader_with_packet_loss_is_replaced() {
+    [0.01, 0.2].into_iter().for_each(|fraction| check_case(GrayCase::PacketLoss(0, fraction), 1));
+}
+
+#[test]
+fn follower_with_packet_loss_is_avoided() {
+    [0.01, 0.2].into_iter().for_each(|fraction| check_case(GrayCase::PacketLoss(1, fraction), 0));
+}
+
+#[test]
+fn f_paused_members_are_avoided() {
+    check_case(GrayCase::PausedMembers, 2);
+}
+
+#[test]
+#[ignore = "prints the figures of journal/gray-failures.md"]
+fn measure_noisy_hosts() {
+    let threads =
+        Vec::from_iter((0..8).map(|seed| std::thread::spawn(move || run_gray_seed(GrayCase::NoisyHosts, seed))));
+    let mut total = GrayFigures::default();
+    for figures in threads.into_iter().map(|thread| thread.join().unwrap().unwrap()) {
+        print!("{:.0?} ({}), ", figures.get_percentile(99), figures.view_change_count);
+        total.latencies.extend(figures.latencies);
+        total.view_change_count += figures.view_change_count;
+    }
+    total.latencies.sort_unstable();
+    println!(
+        "p50, p90, p99: {:.0?}; {} view changes",
+        [50, 90, 99].map(|percent| total.get_percentile(percent)),
+        total.view_change_count
+    );
+}
