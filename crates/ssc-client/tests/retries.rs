@@ -165,6 +165,7 @@ async fn silent_or_slow_member_gets_only_copies_until_it_recovers() {
     let cases = [
         (Behaviour::Stall, Duration::from_millis(300)),
         (Behaviour::Delay(Duration::from_millis(600)), Duration::from_secs(100)),
+        (Behaviour::Standby, Duration::from_secs(100)),
     ];
     for (behaviour, min_attempt_timeout) in cases {
         let fixture = Fixture::new(4, ClientSettings { min_attempt_timeout, ..build_settings() });

@@ -19,6 +19,10 @@ const SERVICE_DECLINE_DURATION: Duration = Duration::from_millis(50);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long other replicas are preferred to one that reports to be on standby.
 const STANDBY_DURATION: Duration = Duration::from_secs(2);
+/// A replica on standby gets a probe in the second half of that time, which renews the report without delaying an
+/// operation. That needs this many first attempts since its last report or probe, which bounds the share of copies.
+const STANDBY_PROBE_ATTEMPT_COUNT: u32 = 32;
+const MAX_STANDBY_PROBE_BYTES: usize = 4 << 10;
 /// The number of consecutive slow messages after which a replica is suspected. One may hold only awaited calls.
 const MAX_SLOW_MESSAGE_COUNT: u32 = 3;
 /// A connection with more unsent bytes gets no further requests, which keeps its queue below the transport's limits.
@@ -62,6 +66,8 @@ pub(super) struct Member {
     /// The service that it last reported to be overloaded, and the time until which it gets no requests for it.
     overloaded_service: Option<(ServiceName, Instant)>,
     standby_until: Instant,
+    /// The first attempts at other replicas since `standby_until` was set.
+    bypassing_attempt_count: u32,
     /// The lowest latency among the replies of its last message.
     pub(super) last_latency: Option<Duration>,
     slow_message_count: u32,
@@ -88,6 +94,7 @@ impl Member {
             decline_count: 0,
             overloaded_service: None,
             standby_until: now,
+            bypassing_attempt_count: 0,
             last_latency: None,
             slow_message_count: 0,
             next_probe_time: None,
@@ -127,20 +134,29 @@ impl Member {
     }
 
     pub(super) fn record_standby(&mut self, now: Instant) {
-        self.standby_until = now + STANDBY_DURATION;
+        (self.standby_until, self.bypassing_attempt_count) = (now + STANDBY_DURATION, 0);
     }
 
     pub(super) fn is_suspected(&self) -> bool {
         self.next_probe_time.is_some()
     }
 
-    /// Returns whether the replica is suspected and gets a probe now, and then schedules the next one.
-    pub(super) fn poll_probe(&mut self, now: Instant, endpoint: &Endpoint) -> bool {
-        let is_due = self.next_probe_time.is_some_and(|time| now >= time) && self.can_send(now, endpoint);
-        if is_due {
-            self.next_probe_time = Some(now + PROBE_INTERVAL);
+    /// Returns whether the replica is suspected or on standby and gets a probe now, and then schedules the next one.
+    pub(super) fn poll_probe(&mut self, now: Instant, endpoint: &Endpoint, payload_bytes: usize) -> bool {
+        self.bypassing_attempt_count = self.bypassing_attempt_count.saturating_add(1);
+        let is_standby_ending = self.bypassing_attempt_count >= STANDBY_PROBE_ATTEMPT_COUNT
+            && payload_bytes <= MAX_STANDBY_PROBE_BYTES
+            && self.is_standby(now)
+            && !self.is_standby(now + STANDBY_DURATION / 2);
+        if !(is_standby_ending || self.next_probe_time.is_some_and(|time| now >= time)) || !self.can_send(now, endpoint)
+        {
+            return false;
         }
-        is_due
+        if is_standby_ending {
+            self.record_standby(now);
+        }
+        self.next_probe_time = self.next_probe_time.map(|_| now + PROBE_INTERVAL);
+        true
     }
 
     pub(super) fn can_send(&self, now: Instant, endpoint: &Endpoint) -> bool {
@@ -190,6 +206,8 @@ impl Member {
     pub(super) fn record_reply(&mut self, now: Instant, latency: Duration, is_slow: bool) {
         (self.last_reply_time, self.last_latency) = (Some(now), Some(latency));
         (self.failure_count, self.decline_count) = (0, 0);
+        // A replica that is still on standby says so after its replies.
+        (self.standby_until, self.bypassing_attempt_count) = (now, 0);
         self.slow_message_count = if is_slow { self.slow_message_count.saturating_add(1) } else { 0 };
         if !is_slow {
             self.next_probe_time = None;

@@ -12,7 +12,8 @@
 //! that caused it also diverts new requests from the member that failed.
 //!
 //! A member that is silent, slow or lies is suspected. It gets only probes, which are copies of requests that another
-//! member gets too, so that no operation waits for it. A timely certified reply ends the suspicion.
+//! member gets too, so that no operation waits for it. A timely certified reply ends the suspicion. A member on standby
+//! gets probes too, until it replies without reporting that.
 
 use std::time::{Duration, Instant};
 
@@ -100,10 +101,11 @@ impl Session {
         is_unreachable
     }
 
-    /// Sends a copy of operation `id` to a suspected member, if one is due. The operation waits for `chosen_member`.
+    /// Sends a copy of operation `id` to a member whose probe is due. The operation waits for `chosen_member`.
     fn send_probe(&mut self, now: Instant, endpoint: &mut Endpoint, id: OperationId, chosen_member: usize) {
+        let payload_bytes = self.operations[&id].submission.request.get_payload_bytes();
         let mut others = (0..self.members.len()).filter(|index| *index != chosen_member);
-        if let Some(member) = others.find(|index| self.members[*index].poll_probe(now, endpoint)) {
+        if let Some(member) = others.find(|index| self.members[*index].poll_probe(now, endpoint, payload_bytes)) {
             self.send_attempt(now, endpoint, id, member);
         }
     }

@@ -13,6 +13,8 @@ use ssc_types::*;
 #[allow(dead_code, reason = "the load example uses only `Echo`")]
 pub enum Behaviour {
     Echo,
+    /// Echoes, and reports to be on standby.
+    Standby,
     Certify(RequestOutcome),
     /// Certifies the echo, and then alters the message.
     Forge(fn(&mut CertifiedReplies)),
@@ -119,6 +121,7 @@ fn build_status(replica: ReplicaId) -> ReplicaStatus {
 struct Answer {
     destination: (usize, ConnectionId),
     reply: Reply,
+    is_standby: bool,
     forge: Option<fn(&mut CertifiedReplies)>,
 }
 
@@ -172,8 +175,9 @@ impl Server {
             Action::Update(call) | Action::Query(call) => call.argument.clone(),
             _ => Bytes::new(),
         }));
+        let is_standby = matches!(behaviour, Behaviour::Standby);
         let (outcome, forge) = match behaviour {
-            Behaviour::Echo => (echo, None),
+            Behaviour::Echo | Behaviour::Standby => (echo, None),
             Behaviour::Certify(outcome) => (outcome, None),
             Behaviour::Forge(forge) => (echo, Some(forge)),
             Behaviour::Decline(reason) => {
@@ -193,7 +197,7 @@ impl Server {
         let leaf_index = self.leaves.len() as u32;
         self.leaves
             .push(outcome.compute_leaf(&request.compute_id(self.scope.cluster, self.scope.group), &request.nonce));
-        self.answers.push(Answer { destination, reply: Reply { tag, leaf_index, outcome }, forge });
+        self.answers.push(Answer { destination, reply: Reply { tag, leaf_index, outcome }, forge, is_standby });
     }
 
     fn certify_block(&mut self) {
@@ -219,6 +223,9 @@ impl Server {
             answers[0].forge.inspect(|forge| forge(&mut replies));
             let (member, connection) = answers[0].destination;
             self.endpoints[member].send(connection, codec::encode(&ServerMessage::Replies(replies)), Priority::Bulk);
+            if answers[0].is_standby {
+                self.endpoints[member].send(connection, codec::encode(&ServerMessage::Standby), Priority::Bulk);
+            }
         }
     }
 }
