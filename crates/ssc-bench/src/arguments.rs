@@ -28,6 +28,16 @@ pub struct BenchArguments {
     /// Multiplies the durations of the phases and the times of the faults
     #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = parse_scale)]
     pub duration_scale: f64,
+    /// Replaces the seed of the workload
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+    /// The longest warm-up in which the balancer of the local cluster settles; with 0, it settles during the run
+    #[arg(long, value_name = "S", default_value_t = 40, conflicts_with_all = ["cluster", "no_balancer"])]
+    #[arg(value_parser = value_parser!(u32).range(..=86_400))]
+    pub warm_up_s: u32,
+    /// Runs the local cluster without a balancer and without a warm-up
+    #[arg(long, conflicts_with = "cluster")]
+    pub no_balancer: bool,
     /// Confines the replicas to these cores, such as 0-6,8, and the generator to the others
     #[arg(long, value_name = "LIST")]
     pub replica_cores: Option<CoreList>,

@@ -1,4 +1,4 @@
-//! `ssc dev`: a cluster on this host, with one process per replica, and a gateway.
+//! `ssc dev`: a cluster on this host, with one process per replica, a gateway and the balancer.
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::{Value, json};
+use ssc_balancer::{Balancer, BalancerEvent};
 use ssc_cluster::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions};
 use ssc_store::LockedFile;
 use ssc_types::{Limits, Registry};
@@ -37,6 +38,9 @@ pub struct DevArguments {
     /// The loopback port of the HTTP gateway [default: that of the previous run, or any free port]
     #[arg(long, value_name = "P")]
     gateway_port: Option<u16>,
+    /// Do not run `ssc cluster rebalance --watch`, so that services stay in their groups under load
+    #[arg(long)]
+    no_balancer: bool,
 }
 
 impl DevArguments {
@@ -133,7 +137,26 @@ async fn serve_cluster(directory: ClusterDirectory, arguments: &DevArguments, pr
     fs::write(&url_path, format!("{gateway_url}\n")).with_context(|| format!("cannot write {}", url_path.display()))?;
     tokio::spawn(gateway.serve_connections());
     print_ready(&cluster, &gateway_url, printer);
-    report_exits(cluster).await
+    let balancer = (!arguments.no_balancer).then(|| create_balancer(&cluster));
+    let run_balancer = async {
+        match balancer {
+            Some(Ok(mut balancer)) => match balancer.run_forever().await {},
+            Some(Err(error)) => print_diagnostic(format_args!("warning: the balancer does not run: {error:#}")),
+            None => {}
+        }
+        Ok(())
+    };
+    tokio::try_join!(report_exits(cluster), run_balancer).map(drop)
+}
+
+fn create_balancer(cluster: &LocalCluster) -> Result<Balancer> {
+    let key = cluster.get_directory().load_operator_key()?;
+    Balancer::with_defaults(cluster.get_registry().clone(), key, |event| {
+        // Stopped groups are common here, and `ssc status` describes them.
+        if let BalancerEvent::Planned { .. } | BalancerEvent::Moved { .. } = event {
+            print_diagnostic(format_args!("balancer: {event}"));
+        }
+    })
 }
 
 /// Returns only an error. A replica that exits is reported and stays down, so that users can try out faults.

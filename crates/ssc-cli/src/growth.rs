@@ -1,9 +1,7 @@
 //! `ssc cluster grow`. Each step finds out from the cluster whether it is done, so the command can be repeated.
 
-mod balance;
 mod host;
 mod rebalance;
-mod shares;
 mod slot_moves;
 
 use std::path::PathBuf;
@@ -12,13 +10,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::json;
+use ssc_balancer::{fetch_slot_hosts, plan_shares};
 use ssc_client::{Client, ClientSettings};
 use ssc_cluster::{AddedGroups, ClusterPlan, Inventory, StagedKeys};
 use ssc_types::{GroupId, MAX_GROUP_COUNT, Registry, ReplicaPhase, Slot};
 
 pub use self::host::{NodeGrowArguments, run_node_grow};
 pub use self::rebalance::{RebalanceArguments, run_rebalance};
-use self::slot_moves::{RateArguments, fetch_slot_hosts, run_slot_moves};
+use self::slot_moves::{RateArguments, complete_slot_moves, wait_for_unfinished_moves};
 use crate::cluster::ClusterArguments;
 use crate::fleet::print_hosts;
 use crate::group_status::fetch_group_statuses;
@@ -136,8 +135,9 @@ pub async fn run_grow(arguments: GrowArguments, printer: Printer) -> Result<Exit
     for (group, _) in registry.iter_groups().skip(first_group.to_index()) {
         wait_for_quorum(&client, group, timeout).await?;
     }
-    let moves = shares::plan_shares(&fetch_slot_hosts(&client, &key).await?, first_group, registry.groups.len());
-    let totals = run_slot_moves(&client, &key, &moves, &rate).await?;
+    wait_for_unfinished_moves(&client, &key).await?;
+    let moves = plan_shares(&fetch_slot_hosts(&client, &key).await?, first_group, registry.groups.len());
+    let totals = complete_slot_moves(&client, &key, &moves, &rate).await?;
     let group_count = registry.groups.len();
     printer.print_result(
         &json!({ "group_count": group_count, "moved": totals }),

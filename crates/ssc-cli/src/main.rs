@@ -150,7 +150,7 @@ enum ClusterCommand {
     Deal(fleet::ClusterDealArguments),
     /// Add groups to the running cluster, and move their share of the services to them
     Grow(growth::GrowArguments),
-    /// Propose moves that even out the measured load and disk use of the groups, and with --apply run them
+    /// Propose moves that even out the measured load and disk use of the groups, and run them with --apply or --watch
     Rebalance(growth::RebalanceArguments),
     /// Write the systemd units of each host of an inventory
     Units(fleet::ClusterUnitsArguments),

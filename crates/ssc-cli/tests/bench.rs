@@ -341,3 +341,15 @@ fn bad_input_is_an_error_that_names_its_cause() {
         assert!(!output.status.success() && message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn balancer_settles_in_a_checked_warm_up_unless_it_is_disabled() {
+    let fixture = Fixture::new("");
+    for (option, expected_run_count, has_balancer) in [("", 2, true), ("--no-balancer", 1, false)] {
+        let output = fixture.build_bench(&format!("--groups 2 --replicas 1 {option}")).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr).into_owned();
+        assert_eq!(stderr.lines().filter(|line| *line == "checking").count(), expected_run_count, "{stderr}");
+        assert_eq!(stderr.contains("balancer: balanced"), has_balancer, "{stderr}");
+        assert!((150..250).contains(&sum_classes(&expect_clean_run(output), "offered")));
+    }
+}

@@ -184,6 +184,11 @@ impl ClusterDirectory {
         load_signing_key(self.get_developer_key_path())
     }
 
+    /// Reads the key of the only operator of a new cluster.
+    pub fn load_operator_key(&self) -> Result<SigningKey, FileError> {
+        load_signing_key(self.path.join(OPERATOR_KEY_FILE))
+    }
+
     /// Returns the path of the key file of `replica`.
     pub fn get_key_path(&self, replica: ReplicaId) -> PathBuf {
         build_key_path(&self.path, replica)

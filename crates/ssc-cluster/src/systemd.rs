@@ -1,4 +1,4 @@
-//! systemd units for the hosts of an inventory: one service per replica, and a target that starts them all.
+//! systemd units for the hosts of an inventory: one service per replica, the balancer, and a target that starts them all.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -7,9 +7,10 @@ use ssc_client::FileError;
 use ssc_node::create_directory;
 use ssc_types::ReplicaId;
 
-use crate::{ClusterError, Inventory};
+use crate::{ClusterError, Inventory, OPERATOR_KEY_FILE};
 
 const TARGET_NAME: &str = "ssc.target";
+const BALANCER_SERVICE_NAME: &str = "ssc-balancer.service";
 const TIME_SERVICE_NAME: &str = "ssc-time-sync.service";
 /// `time-sync.target` waits only if a service of the NTP daemon was enabled for that. The state of the kernel covers all daemons.
 const TIME_SERVICE: &str = "\
@@ -23,6 +24,27 @@ RemainAfterExit=yes
 ExecStart=/bin/sh -c 'until timedatectl show --property=NTPSynchronized | grep -q =yes; do sleep 1; done'
 ";
 
+const SANDBOX_SETTINGS: &str = "\
+PrivateTmp=yes
+ProtectClock=yes
+ProtectControlGroups=yes
+ProtectHostname=yes
+ProtectKernelLogs=yes
+ProtectKernelModules=yes
+ProtectKernelTunables=yes
+ProtectProc=invisible
+CapabilityBoundingSet=
+NoNewPrivileges=yes
+LockPersonality=yes
+RestrictAddressFamilies=AF_INET AF_INET6 AF_NETLINK AF_UNIX
+RestrictNamespaces=yes
+RestrictRealtime=yes
+RestrictSUIDSGID=yes
+SystemCallArchitectures=native
+SystemCallFilter=@system-service
+SystemCallErrorNumber=EPERM
+";
+
 /// How the hosts run their replicas.
 #[derive(Clone, Debug, clap::Args)]
 pub struct UnitSettings {
@@ -32,6 +54,9 @@ pub struct UnitSettings {
     /// The cluster file on the hosts
     #[arg(long, value_name = "FILE", default_value = "/etc/ssc/cluster.toml", value_parser = parse_path)]
     pub cluster: String,
+    /// The operator key of the balancer, which runs on the host that has this file
+    #[arg(long, value_name = "FILE", default_value = "/etc/ssc-balancer/operator.key", value_parser = parse_path)]
+    pub operator_key: String,
     /// The parent of the data directories on the hosts
     #[arg(long, value_name = "DIRECTORY", default_value = "/var/lib/ssc", value_parser = parse_path)]
     pub data_dir: String,
@@ -88,13 +113,15 @@ pub fn write_systemd_units(
     }
     let mut units = Vec::new();
     for (host, replicas) in replicas_by_host {
-        let names = Vec::from_iter(replicas.iter().map(|id| format!("ssc-{id}.service")));
+        let mut names = Vec::from_iter(replicas.iter().map(|id| format!("ssc-{id}.service")));
         for (index, (id, name)) in replicas.iter().zip(&names).enumerate() {
             let metrics_port = settings.metrics_port.map(|port| u16::try_from(usize::from(port) + index));
             let build_error = |_| ClusterError::Ports(format!("the metrics port of replica {id} exceeds 65535"));
             let text = format_service(*id, settings, metrics_port.transpose().map_err(build_error)?);
             units.push((path.join(host).join(name), text));
         }
+        units.push((path.join(host).join(BALANCER_SERVICE_NAME), format_balancer_service(settings)));
+        names.push(BALANCER_SERVICE_NAME.into());
         units.push((path.join(host).join(TIME_SERVICE_NAME), TIME_SERVICE.into()));
         units.push((path.join(host).join(TARGET_NAME), format_target(host, &names)));
     }
@@ -150,24 +177,36 @@ ProtectHome=read-only
 # This device shows a resumed memory snapshot, and a private /dev would hide it.
 DevicePolicy=closed
 DeviceAllow=/dev/vmclock0 r
-PrivateTmp=yes
-ProtectClock=yes
-ProtectControlGroups=yes
-ProtectHostname=yes
-ProtectKernelLogs=yes
-ProtectKernelModules=yes
-ProtectKernelTunables=yes
-ProtectProc=invisible
-CapabilityBoundingSet=
-NoNewPrivileges=yes
-LockPersonality=yes
-RestrictAddressFamilies=AF_INET AF_INET6 AF_NETLINK AF_UNIX
-RestrictNamespaces=yes
-RestrictRealtime=yes
-RestrictSUIDSGID=yes
-SystemCallArchitectures=native
-SystemCallFilter=@system-service
-SystemCallErrorNumber=EPERM
-"
+{SANDBOX_SETTINGS}"
+    )
+}
+
+fn format_balancer_service(UnitSettings { executable, cluster, operator_key, .. }: &UnitSettings) -> String {
+    let key_path = operator_key.replace('%', "%%");
+    let (executable, cluster) = (quote_word(executable), cluster.replace('%', "%%"));
+    format!(
+        "\
+[Unit]
+Description=ssc balancer, which moves services away from hot groups
+PartOf={TARGET_NAME}
+Wants=network-online.target
+After=network-online.target {TIME_SERVICE_NAME}
+# Give one host of the cluster this file, readable only by root.
+ConditionPathExists={key_path}
+StartLimitIntervalSec=0
+
+[Service]
+Type=exec
+# The user of the replicas must not read an operator key.
+DynamicUser=yes
+LoadCredential=cluster.toml:{cluster}
+LoadCredential={OPERATOR_KEY_FILE}:{key_path}
+ExecStart={executable} cluster rebalance --watch --cluster ${{CREDENTIALS_DIRECTORY}}/cluster.toml
+Restart=always
+RestartSec=10
+LimitNOFILE=1048576
+LimitCORE=0
+PrivateDevices=yes
+{SANDBOX_SETTINGS}"
     )
 }

@@ -93,6 +93,8 @@ pub struct BlockStatistics {
     pub overloaded_request_count: u64,
     /// Transactions, queries included.
     pub transaction_count: u64,
+    /// Calls that those transactions made.
+    pub sent_call_count: u64,
     /// The fuel of updates, calls and timers.
     pub fuel_used: u64,
     /// The fuel of queries.

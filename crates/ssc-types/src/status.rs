@@ -129,6 +129,8 @@ pub struct ReplicaCounters {
     pub fuel_used: u64,
     /// Transactions in certified blocks, queries included.
     pub transaction_count: u64,
+    /// Calls that those transactions made.
+    pub sent_call_count: u64,
     /// Requests that this replica declined.
     pub declined_request_count: u64,
     /// Those among them that it declined for lack of capacity, its own or that of a service.
@@ -139,6 +141,20 @@ pub struct ReplicaCounters {
     pub log_trim_count: u64,
     /// Blocks whose execution waited for the disk.
     pub throttled_block_count: u64,
+}
+
+impl ReplicaCounters {
+    /// Returns the result of [`compute_load`] for all certified blocks.
+    pub fn compute_load(&self) -> u64 {
+        compute_load(self.fuel_used, self.transaction_count, self.sent_call_count)
+    }
+}
+
+/// Returns `fuel` plus the cost of the messages, which fuel does not cover. One unit is about one nanosecond of a replica.
+pub fn compute_load(fuel: u64, transaction_count: u64, sent_call_count: u64) -> u64 {
+    /// Verifying, ordering and logging a message, and proving its answer. A call causes such a pair in both groups.
+    const MESSAGE_PAIR_LOAD: u64 = 10_000;
+    fuel.saturating_add(transaction_count.saturating_add(sent_call_count).saturating_mul(MESSAGE_PAIR_LOAD))
 }
 
 /// The occupancy of one queue. `bounds.md` of `ssc-node` lists the queues and their bounds.
@@ -220,14 +236,23 @@ impl StreamStatus {
 pub struct ServiceLoad {
     /// The service.
     pub service: ServiceName,
-    /// The period that `fuel` and `transaction_count` cover.
+    /// The period that `fuel`, `transaction_count` and `sent_call_count` cover.
     pub duration_ms: u64,
     /// The fuel that it used.
     pub fuel: u64,
     /// Its transactions, queries included.
     pub transaction_count: u64,
+    /// The calls that it made.
+    pub sent_call_count: u64,
     /// The calls that wait for it now.
     pub queued_call_count: u64,
+}
+
+impl ServiceLoad {
+    /// Returns the result of [`compute_load`] for the period.
+    pub fn compute_load(&self) -> u64 {
+        compute_load(self.fuel, self.transaction_count, self.sent_call_count)
+    }
 }
 
 /// The resources of the process of a replica.
@@ -316,7 +341,7 @@ pub struct ReplicaDetails {
     pub queues: Vec<QueueStatus>,
     /// The streams of its group that have ever carried a message, by peer group.
     pub streams: Vec<StreamStatus>,
-    /// The services that use the most fuel, among those that the admin key may inspect.
+    /// The services with the highest load, among those that the admin key may inspect.
     pub hot_services: Vec<ServiceLoad>,
     /// Its process.
     pub process: ProcessUsage,

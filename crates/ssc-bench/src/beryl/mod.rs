@@ -66,6 +66,11 @@ impl Deployment {
         })
     }
 
+    /// Updates `service_groups` from the routes of the client.
+    pub fn update_service_groups(&mut self) {
+        self.service_groups = self.names.iter().map(|name| self.client.route_service(name)).collect();
+    }
+
     /// Returns the name of `service`.
     pub fn get_name(&self, service: ServiceIndex) -> &ServiceName {
         &self.names[service as usize]

@@ -62,6 +62,11 @@ impl Cluster {
         self.registry.iter_replicas().map(|(replica, _)| cluster.get_directory().get_data_path(replica)).collect()
     }
 
+    /// Returns the operator key of a local cluster.
+    pub fn load_operator_key(&self) -> Result<Option<SigningKey>> {
+        Ok(self.local.as_ref().map(|(cluster, _)| cluster.get_directory().load_operator_key()).transpose()?)
+    }
+
     /// Waits until all local replicas serve.
     pub async fn wait_until_ready(&self) -> Result<()> {
         let Some((cluster, _)) = &self.local else { return Ok(()) };

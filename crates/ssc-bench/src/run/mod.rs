@@ -11,6 +11,7 @@ mod pacing;
 mod read_back;
 mod session;
 mod stalls;
+mod warm_up;
 
 use std::fs::File;
 
@@ -37,7 +38,8 @@ const MAX_CAPACITY_RUN_COUNT: usize = 16;
 
 /// Runs `ssc bench`. A violation is an error. Call it outside any Tokio runtime.
 pub fn run_bench(arguments: BenchArguments) -> Result<()> {
-    let workload = Workload::load_file(&arguments.workload)?;
+    let mut workload = Workload::load_file(&arguments.workload)?;
+    workload.seed = arguments.seed.unwrap_or(workload.seed);
     validate_arguments(&arguments, &workload)?;
     let create_file = |path: &_| File::create(path).with_context(|| format!("cannot create the history file {path:?}"));
     let history_file = arguments.history.as_ref().map(create_file).transpose()?;
@@ -102,13 +104,16 @@ fn validate_arguments(arguments: &BenchArguments, workload: &Workload) -> Result
 
 async fn run_workload(arguments: &BenchArguments, workload: Workload, cluster: &Cluster) -> Result<(History, Report)> {
     cluster.wait_until_ready().await?;
-    let session = tokio::select! {
+    let mut session = tokio::select! {
         session = Session::open(arguments, workload, cluster) => session?,
         _ = cluster.wait_for_exit() => bail!("the setup was aborted"),
     };
     let run = async {
-        if arguments.find_capacity {
-            find_capacity(&session, arguments.rate_scale).await
+        if let Some(failed_run) = session.warm_up().await? {
+            eprintln!("the warm-up has failed its check, so this is its report");
+            Ok(failed_run)
+        } else if arguments.find_capacity {
+            find_capacity(&mut session, arguments.rate_scale).await
         } else {
             session.run_phases(arguments.rate_scale).await
         }
@@ -124,7 +129,7 @@ async fn run_workload(arguments: &BenchArguments, workload: Workload, cluster: &
 
 /// Doubles or halves the rate until the objective is both met and missed, and then bisects. Returns the best run that
 /// met the objective, or the last run if it has a violation or none met the objective.
-async fn find_capacity(session: &Session<'_>, mut rate_scale: f64) -> Result<(History, Report)> {
+async fn find_capacity(session: &mut Session<'_>, mut rate_scale: f64) -> Result<(History, Report)> {
     let (mut best_run, mut highest_met, mut lowest_missed) = (None, None, None);
     for run_index in 1.. {
         let (history, mut report) = session.run_phases(rate_scale).await?;

@@ -62,14 +62,15 @@ impl Wake for ThreadWaker {
     }
 }
 
-/// Starts each operation of `schedule` at its time after `start`, on `thread_count` threads. It blocks until all have
-/// ended, until none has ended for `drain_timeout` after the schedule, or until `is_cancelled`.
+/// Starts each operation of `schedule` at its time after `start`, on `thread_count` threads, until `should_stop`. It blocks
+/// until all have ended, until none has ended for `drain_timeout` after the schedule, or until `is_cancelled`.
 pub fn follow_schedule(
     generator: &Generator,
     mut schedule: Schedule,
     start: Instant,
     thread_count: usize,
     drain_timeout: Duration,
+    should_stop: impl Fn() -> bool + Sync,
     is_cancelled: impl Fn() -> bool + Sync,
 ) {
     let cursor = Mutex::new(Cursor { next_operation: schedule.next(), schedule, last_wake_time: Duration::ZERO });
@@ -79,7 +80,7 @@ pub fn follow_schedule(
         let waker = Waker::from(Arc::new(ThreadWaker(std::thread::current())));
         let (mut sender, mut context) = (Sender::new(generator), Context::from_waker(&waker));
         let (mut due_operations, mut wake_time) = (Vec::new(), Duration::ZERO);
-        while !is_cancelled() {
+        while !is_cancelled() && !should_stop() {
             let is_turn_full = match &mut *lock_cursor() {
                 Cursor { next_operation: None, .. } => break,
                 _ if sender.get_outstanding_count() * thread_count >= MAX_OUTSTANDING_COUNT => false,

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
+use ssc_balancer::Balancer;
 use ssc_client::{Client, ClientSettings};
 use ssc_types::{Registry, codec};
 
@@ -17,6 +18,7 @@ use super::generator::Generator;
 use super::monitor::Monitor;
 use super::pacing::follow_schedule;
 use super::read_back::read_back_data;
+use super::warm_up::{build_warm_up, create_balancer, settle_balancer};
 use crate::BenchArguments;
 use crate::beryl::payload::IdSource;
 use crate::beryl::{Deployment, NAMESPACE};
@@ -45,6 +47,15 @@ pub struct Session<'a> {
     deployment: Arc<Deployment>,
     load_client: Client,
     setup_times: SetupTimes,
+    balancer: Option<Balancer>,
+}
+
+/// What runs beside the load.
+enum Balancing<'a> {
+    Disabled,
+    /// The load ends when the balancer has settled.
+    UntilSettled(&'a mut Balancer),
+    Continuous(&'a mut Balancer),
 }
 
 impl<'a> Session<'a> {
@@ -73,7 +84,8 @@ impl<'a> Session<'a> {
         learn_routes(&load_client, cluster).await?;
         let setup_times =
             SetupTimes { cluster_start_s: cluster.start_time.elapsed().as_secs_f64(), ..SetupTimes::default() };
-        let mut session = Self { arguments, cluster, workload, deployment, load_client, setup_times };
+        let balancer = create_balancer(arguments, &workload, cluster)?;
+        let mut session = Self { arguments, cluster, workload, deployment, load_client, setup_times, balancer };
 
         let (start, deployment, progress) =
             (Instant::now(), session.deployment.clone(), start_progress("deriving keys"));
@@ -125,10 +137,41 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Runs all phases at `rate_scale`, between two audits.
-    pub async fn run_phases(&self, rate_scale: f64) -> Result<(History, Report)> {
+    /// Lets the balancer settle under the mix of the first phase. Returns that run if it has a violation or lacks an answer.
+    pub async fn warm_up(&mut self) -> Result<Option<(History, Report)>> {
+        let BenchArguments { warm_up_s, rate_scale, .. } = *self.arguments;
+        let Some(mut balancer) = self.balancer.take_if(|_| warm_up_s > 0) else { return Ok(None) };
+        let workload = build_warm_up(&self.workload, warm_up_s);
+        let (history, report) = self.run_workload(workload, rate_scale, Balancing::UntilSettled(&mut balancer)).await?;
+        if report.violation_count > 0 || report.unanswered_count > 0 {
+            return Ok(Some((history, report)));
+        }
+        self.balancer = Some(balancer);
+        for client in [&self.deployment.client, &self.load_client] {
+            learn_routes(client, self.cluster).await?;
+        }
+        Arc::get_mut(&mut self.deployment).context("a task has outlived the warm-up")?.update_service_groups();
+        Ok(None)
+    }
+
+    /// Runs all phases at `rate_scale`.
+    pub async fn run_phases(&mut self, rate_scale: f64) -> Result<(History, Report)> {
+        // The checks of faults need the group of each service.
+        let mut balancer = self.balancer.take().filter(|_| self.workload.faults.is_empty());
+        let balancing = balancer.as_mut().map_or(Balancing::Disabled, Balancing::Continuous);
+        let result = self.run_workload(self.workload.clone(), rate_scale, balancing).await;
+        self.balancer = balancer;
+        result
+    }
+
+    /// Runs `workload` at `rate_scale`, between two audits.
+    async fn run_workload(
+        &self,
+        mut workload: Workload,
+        rate_scale: f64,
+        balancing: Balancing<'_>,
+    ) -> Result<(History, Report)> {
         let (shard, drain_timeout) = (self.arguments.shard, Duration::from_secs(self.arguments.drain_timeout_s));
-        let mut workload = self.workload.clone();
         for phase in &mut workload.phases {
             phase.rate *= rate_scale;
             phase.calls.iter_mut().for_each(|class| class.rate *= rate_scale);
@@ -147,7 +190,7 @@ impl<'a> Session<'a> {
         } else {
             control.join_run(async || self.audit_initial_state().await).await?
         };
-        let run = self.describe_run(control.get_run_id());
+        let run = self.describe_run(&workload, control.get_run_id());
         let header = HistoryHeader {
             run,
             shard_index: shard.index,
@@ -155,7 +198,7 @@ impl<'a> Session<'a> {
             setup: self.setup_times,
             ..Default::default()
         };
-        let (mut history, start) = self.generate_load(&workload, header).await?;
+        let (mut history, start) = self.generate_load(&workload, header, balancing).await?;
 
         if let Err(error) = control.finish_run(2 * drain_timeout).await {
             eprintln!("warning: {error:#}; the final audit may miss its updates");
@@ -190,7 +233,12 @@ impl<'a> Session<'a> {
     }
 
     /// Returns the history without its final state, and the start of the first phase.
-    async fn generate_load(&self, workload: &Workload, mut header: HistoryHeader) -> Result<(History, Instant)> {
+    async fn generate_load(
+        &self,
+        workload: &Workload,
+        mut header: HistoryHeader,
+        balancing: Balancing<'_>,
+    ) -> Result<(History, Instant)> {
         let (shard, drain_timeout) = (self.arguments.shard, Duration::from_secs(self.arguments.drain_timeout_s));
         let schedule = Schedule::new(workload, &self.deployment.service_groups, shard.index.into())?;
         let faults = plan_faults(workload, &self.deployment, &self.cluster.registry)?;
@@ -212,15 +260,30 @@ impl<'a> Session<'a> {
             Generator::new(self.deployment.clone(), self.load_client.clone(), ids, header.initial_state.clone(), start);
         let cancellation = CancelOnDrop(Arc::default());
         let (pacing_generator, is_cancelled) = (generator.clone(), cancellation.0.clone());
+        let should_stop = Arc::new(AtomicBool::new(false));
+        let stop_flag = should_stop.clone();
         let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
         let pacing = tokio::task::spawn_blocking(move || {
             let is_cancelled = || is_cancelled.load(Ordering::Relaxed);
-            follow_schedule(&pacing_generator, schedule, start, thread_count, drain_timeout, is_cancelled);
+            let should_stop = || should_stop.load(Ordering::Relaxed);
+            follow_schedule(&pacing_generator, schedule, start, thread_count, drain_timeout, should_stop, is_cancelled);
         });
         let usage = tokio::spawn(monitor.clone().measure_phases(start, phase_ends_us));
         let load = async {
+            header.phase_usage = match balancing {
+                Balancing::Disabled => usage.await?,
+                Balancing::UntilSettled(balancer) => {
+                    usage.abort();
+                    settle_balancer(balancer, self.arguments.warm_up_s).await;
+                    stop_flag.store(true, Ordering::Relaxed);
+                    vec![Default::default()]
+                }
+                Balancing::Continuous(balancer) => tokio::select! {
+                    usage = usage => usage?,
+                    never = balancer.run_forever() => match never {},
+                },
+            };
             pacing.await?;
-            header.phase_usage = usage.await?;
             header.setup.drain_s = end.elapsed().as_secs_f64();
             Ok(())
         };
@@ -240,8 +303,8 @@ impl<'a> Session<'a> {
         Ok((History { header, operations }, start))
     }
 
-    fn describe_run(&self, id: u64) -> RunDescription {
-        let phases = &self.workload.phases;
+    fn describe_run(&self, workload: &Workload, id: u64) -> RunDescription {
+        let phases = &workload.phases;
         let classes = phases.iter().enumerate().flat_map(|(phase_index, phase)| {
             phase.classes.iter().map(move |class| ClassDescription {
                 phase_index,
@@ -305,11 +368,9 @@ fn scale_workload(mut workload: Workload, arguments: &BenchArguments, group_coun
     workload
 }
 
-/// Reads the routes of a grown cluster, whose registry does not say which names the added groups host.
+/// Reads the routes of all groups, because the registry does not say which names have moved.
 async fn learn_routes(client: &Client, cluster: &Cluster) -> Result<()> {
-    if cluster.registry.has_added_groups() {
-        client.run_in_all_groups(|group| client.list_hosted_names(&cluster.administrator, group)).await?;
-    }
+    client.run_in_all_groups(|group| client.list_hosted_names(&cluster.administrator, group)).await?;
     Ok(())
 }
 

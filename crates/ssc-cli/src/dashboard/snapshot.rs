@@ -112,7 +112,7 @@ fn list_hottest_services(report: &ClusterReport) -> Vec<ServiceRow<'_>> {
     let mut rows = Vec::new();
     for group in &report.groups {
         for load in group.find_details().into_iter().flat_map(|details| &details.hot_services) {
-            let ServiceLoad { service, duration_ms, fuel, transaction_count, queued_call_count } = load;
+            let ServiceLoad { service, duration_ms, fuel, transaction_count, queued_call_count, .. } = load;
             let [fuel_per_s, transactions_per_s] =
                 [fuel, transaction_count].map(|count| 1e3 * *count as f64 / (*duration_ms).max(1) as f64);
             let (group, queued_call_count) = (group.group, *queued_call_count);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use rustix::process::Signal;
@@ -291,4 +292,26 @@ fn rebalancing_evens_out_the_measured_sizes() {
     assert_eq!(cluster.run_line(&format!("{command} --apply")).parse_json(0)["moved"]["service_count"], 2);
     assert_eq!((&cluster.run_line(command).parse_json(0)["moves"], count_moved()), (&json!([]), 2));
     services.iter().for_each(|service| assert_eq!(service.list_lines(), [line.as_str()]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn balancer_of_a_local_cluster_separates_hot_services_and_keeps_calls_in_order() {
+    let cluster = Cluster::start(2, 4);
+    let (client, key) = (cluster.create_client(), cluster.load_key());
+    deploy_services(&client, &key).await;
+    let hot_services = ["a", "b", "c", "d"].map(|prefix| cluster.deploy(prefix, 0, TEST_MODULE).name);
+    let (deadline, mut round_count) = (Instant::now() + Duration::from_secs(120), 0);
+    let run_hot_update = async |name: &String| {
+        client.update(&key, build_call(name, "loop_forever", &[(); 0]).unwrap()).await.unwrap().group
+    };
+    let run_hot_updates = async || BTreeSet::from_iter(join_all(hot_services.iter().map(run_hot_update)).await);
+    let read_log = || fs::read_to_string(cluster.get_path("dev.log")).unwrap();
+    while !read_log().contains("balancer: moved") {
+        assert!(Instant::now() < deadline, "the balancer has moved nothing: {}", read_log());
+        tokio::join!(run_hot_updates(), run_round(&client, &key));
+        round_count += 1;
+    }
+    assert_eq!(run_hot_updates().await.len(), 2, "{}", read_log());
+    assert_rounds(&client, &key, round_count).await;
+    cluster.run_line("cluster rebalance --watch --operator-key .ssc/developer.key").assert_error(1, "is no operator");
 }

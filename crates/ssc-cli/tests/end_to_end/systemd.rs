@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::harness::{COUNTER_MODULE, Output, Process, SSC, build_command};
+use crate::harness::{COUNTER_MODULE, Output, Process, SSC, build_command, wait_until};
 use crate::hosts::Hosts;
 
 #[test]
@@ -23,13 +23,14 @@ fn units_are_valid_and_their_commands_run_the_cluster() {
             &paths[..],
             &["--", "--cache-bytes=9000000"],
         ];
-        assert_eq!(cluster.run(&arguments.concat()).parse_json(0)["units"].as_array().unwrap().len(), 16);
+        assert_eq!(cluster.run(&arguments.concat()).parse_json(0)["units"].as_array().unwrap().len(), 20);
 
         let read_values = |name: &str, key: &str| {
             let text = fs::read_to_string(cluster.get_path(&format!("units/h{host}/{name}"))).unwrap();
             Vec::from_iter(text.lines().filter_map(|line| line.strip_prefix(key)).map(String::from))
         };
-        let names = read_values("ssc.target", "Wants=");
+        let mut names = read_values("ssc.target", "Wants=");
+        assert_eq!(names.pop().unwrap(), "ssc-balancer.service");
         assert_eq!(names, [0, 1].map(|group| format!("ssc-{group}.{host}.service")));
         assert!(read_values("ssc-time-sync.service", "ExecStart=")[0].contains("NTPSynchronized"));
         for name in &names {
@@ -48,8 +49,21 @@ fn units_are_valid_and_their_commands_run_the_cluster() {
     }
     assert_eq!(cluster.deploy("counter", 1, COUNTER_MODULE).call("add", json!([1])), 1);
 
+    // systemd copies the two credentials into one directory.
+    let unit = fs::read_to_string(cluster.get_path("units/h0/ssc-balancer.service")).unwrap();
+    assert!(unit.contains("LoadCredential=operator.key:/etc/ssc-balancer/operator.key"), "{unit}");
+    let script =
+        format!("exec {} >balancer.log", unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap());
+    let mut command = build_command("sh", &cluster.get_path(""));
+    let _balancer = Process::spawn(command.args(["-c", &script]).env("CREDENTIALS_DIRECTORY", ".ssc"));
+    let read_log = || fs::read_to_string(cluster.get_path("balancer.log")).unwrap_or_default();
+    wait_until("the balancer has measured the cluster", || read_log().contains("balanced:"));
+
     let mut verifier = build_command("systemd-analyze", &cluster.get_path("units/h2"));
-    match verifier.args(["verify", "./ssc.target", "./ssc-0.2.service", "./ssc-1.2.service"]).output().map(Output::from)
+    match verifier
+        .args(["verify", "./ssc.target", "./ssc-0.2.service", "./ssc-1.2.service", "./ssc-balancer.service"])
+        .output()
+        .map(Output::from)
     {
         Ok(output) => assert!(output.exit_code == Some(0) && !output.stderr.contains("ssc"), "{output:?}"),
         Err(error) => eprintln!("the units are not verified, because systemd-analyze does not start: {error}"),

@@ -45,6 +45,8 @@ impl BlockContext<'_> {
         self.commit_timers(name, service.id, effects.timers);
         service.one_way_failure_count += effects.refusals.discarded_count;
         self.report_refusals(name, service.id, &effects.refusals);
+        self.output.statistics.sent_call_count += effects.calls.len() as u64;
+        self.output.load_sample.add_sent_calls(effects.calls.len() as u64);
         for NewCall { service: callee_name, callee, handle, is_one_way, payload } in effects.calls {
             self.charge_fuel(CALL_FUEL);
             #[cfg(feature = "injection")]

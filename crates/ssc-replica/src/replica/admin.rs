@@ -9,7 +9,7 @@ use super::Replica;
 use crate::pipeline::{ExecutorReport, Pipeline};
 
 /// The number of services that one replica reports.
-const MAX_HOT_SERVICE_COUNT: usize = 10;
+const MAX_HOT_SERVICE_COUNT: usize = 32;
 
 impl Replica {
     /// Runs `command` for a client that has proved `key`, if that key has the required role.

@@ -187,6 +187,7 @@ impl Replica {
             self.counters.overloaded_request_count += block.statistics.overloaded_request_count;
             self.counters.fuel_used += fuel;
             self.counters.transaction_count += block.statistics.transaction_count;
+            self.counters.sent_call_count += block.statistics.sent_call_count;
         }
         self.clients.admission.observe_backlog(block.statistics.backlogged_service_count);
         let signature = certificate.as_ref().map(|certificate| certificate.signature);

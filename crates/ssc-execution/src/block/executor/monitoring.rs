@@ -53,7 +53,7 @@ impl Executor {
             .collect()
     }
 
-    /// Returns the services that used the most fuel in the 5 to 10 s before `now`, in decreasing order.
+    /// Returns the services with the highest load in the 2.5 to 5 s before `now`, in decreasing order.
     pub fn list_hot_services(&self, now: Timestamp) -> Vec<ServiceLoad> {
         let Some(GroupState { scheduler, .. }) = &self.state else { return Vec::new() };
         let now = self.clock.estimate_timer_time(now);

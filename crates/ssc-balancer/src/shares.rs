@@ -2,7 +2,7 @@
 
 use ssc_types::{GroupId, Slot};
 
-use super::slot_moves::{SLOT_COUNT, SlotMove};
+use crate::slots::{SLOT_COUNT, SlotMove};
 
 /// Returns the moves that bring each group from `first_group` on to an equal share of the slots. They come from the groups
 /// that have the most. `hosts` has the group of each slot.
