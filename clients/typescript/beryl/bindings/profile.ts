@@ -75,6 +75,18 @@ export class ProfileCalls {
     };
   }
 
+  /** Like `transfer`, but the payments service awaits the credit, which takes one more block. */
+  transferWithoutTailCall(id: bigint, payments: number, recipientProfile: number, recipient: PublicKey, amount: bigint, memo: Uint8Array): ssc.Call<"update", ssc.Result<TransferReceipt, Error>> {
+    ssc.codec.checkArgumentCount(arguments.length, 6);
+    return {
+      kind: "update",
+      service: this.$service,
+      method: "transfer_without_tail_call",
+      argument: [ssc.codec.u64.encode(id), ssc.codec.u32.encode(payments), ssc.codec.u32.encode(recipientProfile), PublicKeyCodec.encode(recipient), ssc.codec.u64.encode(amount), ssc.codec.bytes.encode(memo)],
+      reply: ssc.codec.defineResult(TransferReceiptCodec, ErrorCodec),
+    };
+  }
+
   /** Completes or refunds an unsettled transfer of the calling user. */
   settleTransfer(sequence: bigint): ssc.Call<"update", ssc.Result<Delivery, Error>> {
     ssc.codec.checkArgumentCount(arguments.length, 1);

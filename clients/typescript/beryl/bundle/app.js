@@ -2162,6 +2162,17 @@ var ProfileCalls = class {
       reply: codec_exports.defineResult(TransferReceiptCodec, ErrorCodec)
     };
   }
+  /** Like `transfer`, but the payments service awaits the credit, which takes one more block. */
+  transferWithoutTailCall(id, payments, recipientProfile, recipient, amount, memo) {
+    codec_exports.checkArgumentCount(arguments.length, 6);
+    return {
+      kind: "update",
+      service: this.$service,
+      method: "transfer_without_tail_call",
+      argument: [codec_exports.u64.encode(id), codec_exports.u32.encode(payments), codec_exports.u32.encode(recipientProfile), PublicKeyCodec.encode(recipient), codec_exports.u64.encode(amount), codec_exports.bytes.encode(memo)],
+      reply: codec_exports.defineResult(TransferReceiptCodec, ErrorCodec)
+    };
+  }
   /** Completes or refunds an unsettled transfer of the calling user. */
   settleTransfer(sequence) {
     codec_exports.checkArgumentCount(arguments.length, 1);

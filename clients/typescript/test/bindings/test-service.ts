@@ -369,6 +369,54 @@ export class TestServiceCalls {
     };
   }
 
+  /** Returns the result of any call. */
+  awaitCall(peer: ServiceName, method: string, arguments_: ssc.CborValue): ssc.Call<"update", ssc.Result<ssc.CborValue, CallError>> {
+    ssc.codec.checkArgumentCount(arguments.length, 3);
+    return {
+      kind: "update",
+      service: this.$service,
+      method: "await_call",
+      argument: [ServiceNameCodec.encode(peer), ssc.codec.text.encode(method), ssc.codec.any.encode(arguments_)],
+      reply: ssc.codec.defineResult(ssc.codec.any, CallErrorCodec),
+    };
+  }
+
+  /** Appends `text`, and returns it with the result of any call. */
+  makeTailCall(text: string, peer: ServiceName, method: string, arguments_: ssc.CborValue): ssc.Call<"update", [string, ssc.Result<ssc.CborValue, CallError>]> {
+    ssc.codec.checkArgumentCount(arguments.length, 4);
+    return {
+      kind: "update",
+      service: this.$service,
+      method: "make_tail_call",
+      argument: [ssc.codec.text.encode(text), ServiceNameCodec.encode(peer), ssc.codec.text.encode(method), ssc.codec.any.encode(arguments_)],
+      reply: ssc.codec.defineTuple(ssc.codec.text, ssc.codec.defineResult(ssc.codec.any, CallErrorCodec)),
+    };
+  }
+
+  /** Sends a one-way call to `peer`, or without one sets a timer. */
+  startUnobserved(peer: ServiceName | null, method: string, arguments_: ssc.CborValue): ssc.Call<"update", null> {
+    ssc.codec.checkArgumentCount(arguments.length, 3);
+    return {
+      kind: "update",
+      service: this.$service,
+      method: "start_unobserved",
+      argument: [ssc.codec.defineOption(ServiceNameCodec).encode(peer), ssc.codec.text.encode(method), ssc.codec.any.encode(arguments_)],
+      reply: ssc.codec.unit,
+    };
+  }
+
+  /** Sends a call, sleeps, and returns that call as a tail call. Another call and a sleep are still open then. */
+  makeLateTailCall(sleepMs: bigint, peer: ServiceName, method: string, arguments_: ssc.CborValue): ssc.Call<"update", ssc.Result<[null, ssc.Result<ssc.CborValue, CallError>], Refusal>> {
+    ssc.codec.checkArgumentCount(arguments.length, 4);
+    return {
+      kind: "update",
+      service: this.$service,
+      method: "make_late_tail_call",
+      argument: [ssc.codec.u64.encode(sleepMs), ServiceNameCodec.encode(peer), ssc.codec.text.encode(method), ssc.codec.any.encode(arguments_)],
+      reply: ssc.codec.defineResult(ssc.codec.defineTuple(ssc.codec.unit, ssc.codec.defineResult(ssc.codec.any, CallErrorCodec)), RefusalCodec),
+    };
+  }
+
   expectWrongType(peer: ServiceName): ssc.Call<"update", ssc.Result<boolean, CallError>> {
     ssc.codec.checkArgumentCount(arguments.length, 1);
     return {
