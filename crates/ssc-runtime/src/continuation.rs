@@ -55,11 +55,27 @@ pub fn encode_continuation(
 /// Visits the byte range of each run of words in which `current` differs from `initial` padded with zeros.
 fn visit_changed_runs(current: &[u8], initial: &[u8], mut visit: impl FnMut(Range<usize>)) {
     let (current, initial) = (current.as_chunks::<WORD_BYTES>().0, initial.as_chunks::<WORD_BYTES>().0);
-    let is_changed = |index: usize| current[index] != initial.get(index).copied().unwrap_or_default();
-    let mut end = 0;
-    while let Some(start) = (end..current.len()).find(|&index| is_changed(index)) {
-        end = (start + 1..current.len()).find(|&index| !is_changed(index)).unwrap_or(current.len());
-        visit(start * WORD_BYTES..end * WORD_BYTES);
+    // Most runs are short, so a branch per word would often be mispredicted.
+    let (mut run_start, mut previous_bit) = (None, 0);
+    for (first_index, words) in (0..).step_by(64).zip(current.chunks(64)) {
+        let initial = initial.get(first_index..).unwrap_or_default();
+        let (compared, rest) = words.split_at(initial.len().min(words.len()));
+        let changes = rest.iter().rfold(0u64, |bits, word| bits << 1 | u64::from(*word != [0; WORD_BYTES]));
+        let changes =
+            compared.iter().zip(initial).rfold(changes, |bits, (word, old)| bits << 1 | u64::from(word != old));
+        let mut boundaries = changes ^ (changes << 1 | previous_bit);
+        previous_bit = changes >> 63;
+        while boundaries != 0 {
+            let offset = (first_index + boundaries.trailing_zeros() as usize) * WORD_BYTES;
+            match run_start.take() {
+                Some(start) => visit(start..offset),
+                None => run_start = Some(offset),
+            }
+            boundaries &= boundaries - 1;
+        }
+    }
+    if let Some(start) = run_start {
+        visit(start..size_of_val(current));
     }
 }
 

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use corosensei::stack::DefaultStack;
 use ssc_types::{Bytes, FailureReason};
-use wasmtime::{InstancePre, Store, Trap, TypedFunc};
+use wasmtime::{InstancePre, Store, Trap};
 
 use crate::continuation::{encode_continuation, restore_continuation};
+use crate::dispatcher::{Dispatcher, GuestTrap};
 use crate::guest::{
     Fuel, InstanceState, Interruption, RequestedEnd, StoreState, TransactionState, check_limit, create_trap,
 };
@@ -47,15 +48,13 @@ pub struct InstanceTemplate {
     initial_globals: Vec<u64>,
     shadow_stack_bytes: usize,
     declared_max_pages: u32,
-    /// The position of each entry point and each table element among the guest's functions. An import has 0.
-    entry_positions: Vec<u32>,
+    /// The function index of each table element.
     table: Arc<[u32]>,
     can_resume: bool,
 }
 
 impl InstanceTemplate {
     pub fn new(module: &ParsedModule) -> Self {
-        let get_position = |index: &u32| index.saturating_sub(module.imports.len() as u32);
         Self {
             image: Arc::new(MemoryImage::new(module.initial_pages as usize * PAGE_BYTES, &module.data)),
             initial_globals: module
@@ -66,8 +65,7 @@ impl InstanceTemplate {
                 .collect(),
             shadow_stack_bytes: module.get_shadow_stack_bytes(),
             declared_max_pages: module.declared_max_pages,
-            entry_positions: module.entry_points.iter().map(|(_, index)| get_position(index)).collect(),
-            table: module.list_table_elements().iter().map(|index| index.as_ref().map_or(0, get_position)).collect(),
+            table: module.list_table_elements().into_iter().map(Option::unwrap_or_default).collect(),
             can_resume: module.entry_points.iter().any(|(entry_point, _)| *entry_point == EntryPoint::Resume),
         }
     }
@@ -84,7 +82,7 @@ impl InstanceTemplate {
 
 /// The input of [`Instance::run`].
 pub struct Invocation<'a> {
-    pub entry_index: usize,
+    pub function_index: u32,
     pub is_query: bool,
     pub continuation: Option<&'a [u8]>,
     pub fuel_limit: u64,
@@ -99,8 +97,7 @@ pub struct Code {
 
 pub struct Instance {
     store: Store<StoreState>,
-    /// Each with its position, because it may be a stub.
-    entries: Vec<(TypedFunc<(), ()>, u32)>,
+    dispatcher: Dispatcher,
     initial_globals: Vec<u64>,
     /// For each mutable global, its bits XOR its initial bits.
     global_differences: Vec<u64>,
@@ -122,14 +119,11 @@ impl Instance {
                 address: memory.data_ptr(&store).expose_provenance(),
                 size_bytes: memory.data_size(&store),
             });
-            let dispatcher = instance.get_typed_func(&mut store, rewrite::DISPATCH_EXPORT)?;
+            let dispatcher = Dispatcher::new(&mut store, instance)?;
             let baseline = Baseline { store, dispatcher, table: template.table.clone(), used_fuel: 0 };
             (store, instance) = instantiate_optimized(optimized, baseline, memories)?;
         }
-        let mut entries = Vec::new();
-        for (index, position) in template.entry_positions.iter().enumerate() {
-            entries.push((instance.get_typed_func(&mut store, &rewrite::format_entry_export(index))?, *position));
-        }
+        let dispatcher = Dispatcher::new(&mut store, instance)?;
         // SAFETY: Both memories are new, have their maximum size, and live as long as the store that owns the result.
         // Guest code does not run while the state of the store is borrowed.
         let memory = unsafe { GuestMemory::new(base, control, Arc::clone(&template.image)) }?;
@@ -144,7 +138,7 @@ impl Instance {
         });
         let (initial_globals, shadow_stack_bytes) = (template.initial_globals.clone(), template.shadow_stack_bytes);
         let global_differences = vec![0; initial_globals.len()];
-        Ok(Self { store, entries, initial_globals, global_differences, shadow_stack_bytes, unreported_fuel: 0 })
+        Ok(Self { store, dispatcher, initial_globals, global_differences, shadow_stack_bytes, unreported_fuel: 0 })
     }
 
     /// Counts a transaction that has used `fuel`, and reports to `profile` from time to time.
@@ -203,9 +197,7 @@ impl Instance {
             }
         }
         let mut stack = NATIVE_STACK.take().map_or_else(create_native_stack, Ok)?;
-        let position = self.entries[invocation.entry_index].1;
         let memory = &mut self.get_state().memory;
-        memory.set_callee(position);
         memory.set_counter(Counter::Fuel, fuel.0);
         memory.set_counter(Counter::Stack, MAX_STACK_BYTES as i64);
 
@@ -214,8 +206,9 @@ impl Instance {
         let is_query = invocation.is_query;
         self.store.data_mut().transaction =
             Some(TransactionState { is_query, requested_end: None, pending_result: None, host });
-        let result =
-            corosensei::on_stack(&mut *stack, || self.entries[invocation.entry_index].0.call(&mut self.store, ()));
+        let result = corosensei::on_stack(&mut *stack, || {
+            self.dispatcher.call_function(&mut self.store, invocation.function_index)
+        });
         NATIVE_STACK.set(Some(stack));
         let transaction = &mut self.store.data_mut().transaction;
         let requested_end = transaction.as_ref().and_then(|state| state.requested_end);
@@ -235,7 +228,7 @@ impl Instance {
             Ok(interruption) => return interruption,
             Err(error) => error,
         };
-        create_trap(match error.downcast_ref::<Trap>() {
+        create_trap(match error.downcast_ref::<GuestTrap>().map(|trap| trap.0) {
             Some(Trap::UnreachableCodeReached) if fuel.0 < 0 => return Interruption::OutOfFuel,
             Some(Trap::UnreachableCodeReached) if self.get_state().memory.get_counter(Counter::Stack) < 0 => {
                 let message = format!("the call stack exceeded its limit of {MAX_STACK_BYTES} bytes");

@@ -16,6 +16,7 @@
 mod abi;
 mod complexity;
 mod continuation;
+mod dispatcher;
 mod error;
 mod fuel;
 mod guest;

@@ -25,7 +25,7 @@ const OVERHANG_BYTES: usize = WINDOW_BYTES + 8;
 pub const GLOBALS_OFFSET: usize = 32;
 /// 8 bytes for each parameter or result of a call from optimized code to baseline code.
 pub const BRIDGE_OFFSET: usize = GLOBALS_OFFSET + 8 * Limit::GLOBALS.maximum;
-/// The callee of a stub or selector, as an `i32`: its position among the guest's functions, or the complement of a table index.
+/// The callee of a stub or selector, as an `i32`: its function index in the guest's module, or the complement of a table index.
 pub const CALLEE_OFFSET: usize = BRIDGE_OFFSET + 8 * Limit::PARAMETERS.maximum;
 pub const DIRTY_MAP_OFFSET: usize = (CALLEE_OFFSET + 4).next_multiple_of(64);
 pub const DIRTY_MAP_BYTES: usize = MAX_MEMORY_BYTES / LINE_BYTES;
@@ -38,8 +38,8 @@ const PAGE_LINE_COUNT: usize = PAGE_BYTES / LINE_BYTES;
 /// How much grown memory stays resident after a reset.
 pub const RETAINED_GROWN_BYTES: usize = 2 << 20;
 
-/// An `i64` in the control memory. These are not Wasm globals, which cost the host about 25 ns per access.
-#[derive(Clone, Copy)]
+/// An `i64` in the control memory. The host would need about 25 ns to access a Wasm global.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Counter {
     /// The remaining fuel. It is negative once the fuel is exhausted.
     Fuel,
@@ -119,12 +119,6 @@ impl GuestMemory {
     pub fn set_counter(&mut self, counter: Counter, value: i64) {
         // SAFETY: As in `get_counter`.
         unsafe { self.control.add(counter.get_offset()).cast().write(value.to_le()) }
-    }
-
-    /// Makes the next stub call the function at `position`.
-    pub fn set_callee(&mut self, position: u32) {
-        // SAFETY: As in `get_counter`.
-        unsafe { self.control.add(CALLEE_OFFSET).cast().write(position.to_le()) }
     }
 
     /// Returns the bits of the mutable globals, in little-endian order and zero-extended.
@@ -215,13 +209,8 @@ impl GuestMemory {
                 continue;
             }
             for (chunk_index, chunk) in page.as_chunks_mut::<SCAN_CHUNK_BYTES>().0.iter_mut().enumerate() {
-                if is_zero(chunk) {
-                    continue;
-                }
                 let first_line = page_index * PAGE_LINE_COUNT + chunk_index * SCAN_CHUNK_BYTES;
-                // The product gathers the lowest bit of each byte in the highest byte.
-                let gather_marks = |word: &[u8; 8]| u64::from_le_bytes(*word).wrapping_mul(0x0102_0408_1020_4080) >> 56;
-                let mut marks = chunk.as_chunks().0.iter().rfold(0, |marks, word| marks << 8 | gather_marks(word));
+                let mut marks = gather_marks(chunk);
                 while marks != 0 {
                     let offset = marks.trailing_zeros() as usize;
                     let (line, run_length) = (first_line + offset, (marks >> offset).trailing_ones() as usize);
@@ -271,4 +260,22 @@ impl GuestMemory {
 
 fn is_zero<const N: usize>(marks: &[u8; N]) -> bool {
     marks.as_chunks().0.iter().fold(0, |marks, word| marks | u64::from_le_bytes(*word)) == 0
+}
+
+/// Returns the lowest bit of each byte of `chunk`.
+#[cfg(target_arch = "x86_64")]
+fn gather_marks(chunk: &[u8; SCAN_CHUNK_BYTES]) -> u64 {
+    use std::arch::x86_64::{_mm_loadu_si128, _mm_movemask_epi8, _mm_slli_epi64};
+    // SAFETY: Every x86-64 processor has SSE2, and the load reads the 16 bytes of `part`.
+    let gather_part =
+        |part: &[u8; 16]| unsafe { _mm_movemask_epi8(_mm_slli_epi64::<7>(_mm_loadu_si128(part.as_ptr().cast()))) };
+    chunk.as_chunks().0.iter().rfold(0, |marks, part| marks << 16 | gather_part(part) as u64)
+}
+
+/// Returns the lowest bit of each byte of `chunk`, whose other bits are zero.
+#[cfg(not(target_arch = "x86_64"))]
+fn gather_marks(chunk: &[u8; SCAN_CHUNK_BYTES]) -> u64 {
+    // The product gathers them in its highest byte.
+    let gather_word = |word: &[u8; 8]| u64::from_le_bytes(*word).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+    chunk.as_chunks().0.iter().rfold(0, |marks, word| marks << 8 | gather_word(word))
 }

@@ -27,6 +27,8 @@ pub struct Module {
     /// Absent until the first transaction, and after one that ended in an error or a panic.
     instance: Option<Box<Instance>>,
     methods: Arc<HashMap<Box<str>, Method>>,
+    /// The function index of each entry point.
+    entry_functions: Arc<[u32]>,
     authorize_index: Option<usize>,
     init_index: Option<usize>,
     post_upgrade_index: Option<usize>,
@@ -94,6 +96,7 @@ impl Module {
             template: Arc::new(InstanceTemplate::new(&parsed)),
             instance: None,
             methods: Arc::new(methods.collect()),
+            entry_functions: parsed.entry_points.iter().map(|(_, index)| *index).collect(),
             authorize_index: find_entry(EntryPoint::Authorize),
             init_index: find_entry(EntryPoint::Init),
             post_upgrade_index: find_entry(EntryPoint::PostUpgrade),
@@ -114,6 +117,7 @@ impl Module {
             template: self.template.clone(),
             instance: None,
             methods: self.methods.clone(),
+            entry_functions: self.entry_functions.clone(),
             interface: self.interface.clone(),
             source: None,
             profile: self.profile.clone(),
@@ -231,7 +235,8 @@ impl Module {
             Some(instance) => instance,
             None => Box::new(Instance::new(&self.code, &self.template)?),
         };
-        let transaction = instance.run(&Invocation { entry_index, is_query, continuation, fuel_limit }, host)?;
+        let function_index = self.entry_functions[entry_index];
+        let transaction = instance.run(&Invocation { function_index, is_query, continuation, fuel_limit }, host)?;
         instance.update_profile(transaction.fuel_used, &self.profile);
         self.instance = Some(instance);
         Ok(transaction)

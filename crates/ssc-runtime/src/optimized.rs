@@ -7,8 +7,9 @@ use std::cell::RefCell;
 use std::mem;
 use std::sync::Arc;
 
-use wasmtime::{Caller, InstancePre, LinearMemory, MemoryCreator, MemoryType, Store, TypedFunc};
+use wasmtime::{Caller, InstancePre, LinearMemory, MemoryCreator, MemoryType, Store};
 
+use crate::dispatcher::Dispatcher;
 use crate::guest::StoreState;
 use crate::memory::Counter;
 
@@ -23,8 +24,8 @@ thread_local! {
 /// The baseline instance. The store of the optimized instance owns it, so the lent memories outlive all their uses.
 pub struct Baseline {
     pub store: Store<StoreState>,
-    pub dispatcher: TypedFunc<u32, ()>,
-    /// The position of the function at each table index.
+    pub dispatcher: Dispatcher,
+    /// The function index at each table index.
     pub table: Arc<[u32]>,
     /// The fuel that its code has used since this field was last reset.
     pub used_fuel: u64,
@@ -94,8 +95,8 @@ pub fn run_baseline(mut caller: Caller<'_, StoreState>, callee: i32) -> wasmtime
         |state: &StoreState| state.instance.as_ref().map_or(0, |state| state.memory.get_counter(Counter::Fuel));
     let (mut baseline, start_fuel) = (state.baseline.take().expect("only optimized code has stubs"), get_fuel(state));
     mem::swap(state, baseline.store.data_mut());
-    let position = u32::try_from(callee).unwrap_or_else(|_| baseline.table[!callee as usize]);
-    let result = baseline.dispatcher.call(&mut baseline.store, position);
+    let function_index = u32::try_from(callee).unwrap_or_else(|_| baseline.table[!callee as usize]);
+    let result = baseline.dispatcher.call_function(&mut baseline.store, function_index);
     mem::swap(state, baseline.store.data_mut());
     baseline.used_fuel += start_fuel.abs_diff(get_fuel(state)) + BRIDGE_FUEL;
     state.baseline = Some(baseline);

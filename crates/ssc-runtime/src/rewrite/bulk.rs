@@ -69,7 +69,7 @@ fn emit_size_search(sink: &mut InstructionSink, operation: Operation, half_sizes
 /// Traps as an out-of-bounds store does, unless the range that starts at the local `address` is within the memory.
 fn emit_bounds_check(sink: &mut InstructionSink, address: u32) {
     sink.local_get(address).i64_extend_i32_u().local_get(LENGTH).i64_extend_i32_u().i64_add();
-    sink.load_counter(Counter::MemoryBytes).i64_gt_u().if_(BlockType::Empty);
+    sink.load_number(ValType::I64, Counter::MemoryBytes.get_offset()).i64_gt_u().if_(BlockType::Empty);
     sink.i32_const(-1).i32_const(0).i32_store8(MemArg { offset: 0, align: 0, memory_index: 0 }).unreachable().end();
 }
 

@@ -1,10 +1,32 @@
-//! The instruction sequences that access the control memory: the counters and the dirty map.
+//! The instruction sequences that access the counters and the dirty map.
+//!
+//! An access to the control memory takes three machine instructions, and one to a Wasm global takes one. So the counters that
+//! change often are *cached* in globals while guest code runs. It *saves* them in the control memory before the host can read
+//! them, and *restores* them after the host can have changed them.
 
 use wasm_encoder::{BlockType, InstructionSink, MemArg, ValType};
 
 use super::CONTROL_MEMORY;
 use super::metering::Charge;
-use crate::memory::{COVERAGE_OFFSET, Counter, DIRTY_MAP_OFFSET, LINE_BYTES};
+use crate::memory::{CALLEE_OFFSET, COVERAGE_OFFSET, Counter, DIRTY_MAP_OFFSET, LINE_BYTES};
+
+/// The first globals of a rewritten module. Those of the guest follow.
+pub const CACHED_COUNTERS: [Counter; 3] = [Counter::Fuel, Counter::Stack, Counter::LoadSurcharge];
+
+/// A number in the control memory that a global caches.
+#[derive(Clone, Copy)]
+pub struct CachedNumber {
+    pub global_index: u32,
+    pub value_type: ValType,
+    pub offset: usize,
+}
+
+impl From<Counter> for CachedNumber {
+    fn from(counter: Counter) -> Self {
+        let index = CACHED_COUNTERS.iter().position(|other| *other == counter).expect("the counter is cached");
+        Self { global_index: index as u32, value_type: ValType::I64, offset: counter.get_offset() }
+    }
+}
 
 pub trait ControlSink {
     /// Pushes the number at `offset`.
@@ -13,13 +35,22 @@ pub trait ControlSink {
     /// Stores the local `source` at `offset`.
     fn store_number(&mut self, value_type: ValType, offset: usize, source: u32) -> &mut Self;
 
+    /// Copies each global to the control memory.
+    fn save_numbers(&mut self, numbers: &[CachedNumber]) -> &mut Self;
+
+    /// Copies each number from the control memory to its global.
+    fn restore_numbers(&mut self, numbers: &[CachedNumber]) -> &mut Self;
+
+    /// Stores the `i32` that `push_callee` pushes at [`CALLEE_OFFSET`].
+    fn store_callee(&mut self, push_callee: impl FnOnce(&mut Self) -> &mut Self) -> &mut Self;
+
     /// Records that the function at `index` has run.
     fn mark_function(&mut self, index: usize) -> &mut Self;
 
-    /// Pushes the value of `counter`.
+    /// Pushes the value of the cached `counter`.
     fn load_counter(&mut self, counter: Counter) -> &mut Self;
 
-    /// Sets `counter` to the value of the local `source`.
+    /// Sets the cached `counter` to the value of the local `source`.
     fn store_counter(&mut self, counter: Counter, source: u32) -> &mut Self;
 
     /// Pushes the fuel that remains after `charge`.
@@ -42,6 +73,20 @@ fn create_memarg(offset: usize) -> MemArg {
     MemArg { offset: offset as u64, align: 0, memory_index: CONTROL_MEMORY }
 }
 
+fn emit_store<'a, 'b>(
+    sink: &'a mut InstructionSink<'b>,
+    value_type: ValType,
+    offset: usize,
+) -> &'a mut InstructionSink<'b> {
+    let store = match value_type {
+        ValType::I32 => InstructionSink::i32_store,
+        ValType::F32 => InstructionSink::f32_store,
+        ValType::F64 => InstructionSink::f64_store,
+        _ => InstructionSink::i64_store,
+    };
+    store(sink, create_memarg(offset))
+}
+
 impl ControlSink for InstructionSink<'_> {
     fn load_number(&mut self, value_type: ValType, offset: usize) -> &mut Self {
         let load = match value_type {
@@ -54,13 +99,23 @@ impl ControlSink for InstructionSink<'_> {
     }
 
     fn store_number(&mut self, value_type: ValType, offset: usize, source: u32) -> &mut Self {
-        let store = match value_type {
-            ValType::I32 => Self::i32_store,
-            ValType::F32 => Self::f32_store,
-            ValType::F64 => Self::f64_store,
-            _ => Self::i64_store,
-        };
-        store(self.i32_const(0).local_get(source), create_memarg(offset))
+        emit_store(self.i32_const(0).local_get(source), value_type, offset)
+    }
+
+    fn save_numbers(&mut self, numbers: &[CachedNumber]) -> &mut Self {
+        numbers.iter().fold(self, |sink, number| {
+            emit_store(sink.i32_const(0).global_get(number.global_index), number.value_type, number.offset)
+        })
+    }
+
+    fn restore_numbers(&mut self, numbers: &[CachedNumber]) -> &mut Self {
+        numbers.iter().fold(self, |sink, number| {
+            sink.load_number(number.value_type, number.offset).global_set(number.global_index)
+        })
+    }
+
+    fn store_callee(&mut self, push_callee: impl FnOnce(&mut Self) -> &mut Self) -> &mut Self {
+        emit_store(push_callee(self.i32_const(0)), ValType::I32, CALLEE_OFFSET)
     }
 
     fn mark_function(&mut self, index: usize) -> &mut Self {
@@ -68,25 +123,26 @@ impl ControlSink for InstructionSink<'_> {
     }
 
     fn load_counter(&mut self, counter: Counter) -> &mut Self {
-        self.load_number(ValType::I64, counter.get_offset())
+        self.global_get(CachedNumber::from(counter).global_index)
     }
 
     fn store_counter(&mut self, counter: Counter, source: u32) -> &mut Self {
-        self.store_number(ValType::I64, counter.get_offset(), source)
+        self.local_get(source).global_set(CachedNumber::from(counter).global_index)
     }
 
     fn compute_remaining_fuel(&mut self, charge: Charge) -> &mut Self {
-        self.load_counter(Counter::Fuel);
-        // The cost is summed first, so that only one subtraction depends on the previous charge.
-        self.i64_const(charge.cost);
-        if charge.load_count != 0 {
-            self.load_counter(Counter::LoadSurcharge).i64_const(charge.load_count).i64_mul().i64_add();
+        // The counter is read last, so that a charge without a check compiles to one addition to memory.
+        if charge.load_count == 0 {
+            self.i64_const(-charge.cost);
+        } else {
+            self.load_counter(Counter::LoadSurcharge).i64_const(-charge.load_count).i64_mul();
+            self.i64_const(charge.cost).i64_sub();
         }
-        self.i64_sub()
+        self.load_counter(Counter::Fuel).i64_add()
     }
 
     fn subtract_fuel(&mut self, charge: Charge) -> &mut Self {
-        self.i32_const(0).compute_remaining_fuel(charge).i64_store(create_memarg(Counter::Fuel.get_offset()))
+        self.compute_remaining_fuel(charge).global_set(CachedNumber::from(Counter::Fuel).global_index)
     }
 
     fn store_and_check_fuel(&mut self, temporary: u32) -> &mut Self {

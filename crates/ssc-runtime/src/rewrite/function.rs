@@ -7,9 +7,9 @@ use super::barrier::{Barrier, BarrierTracker, KnownValue};
 use super::control::ControlSink;
 use super::metering::Charge;
 use super::reachability::ReachabilityTracker;
-use super::{Layout, Tier, convert_type};
+use super::{Layout, Tier, convert_type, map_global};
 use crate::complexity::FunctionComplexity;
-use crate::memory::{CALLEE_OFFSET, Counter, LINE_BYTES};
+use crate::memory::{Counter, LINE_BYTES};
 use crate::validate::ParsedFunction;
 use crate::{ModuleError, PAGE_BYTES};
 
@@ -139,20 +139,17 @@ impl FunctionRewriter<'_> {
                 if position.is_some_and(|position| layout.plans[position].counts_against_stack()) {
                     self.emit_stack_handover();
                 }
-                if let Some(position) = position.filter(|position| !layout.tier.has_function(*position)) {
-                    self.get_sink().i32_const(position as i32);
-                    self.emit_callee_store();
-                }
-                self.get_sink().call(layout.map_function(function_index));
+                layout.emit_call(&mut self.get_sink(), function_index);
             }
             Operator::CallIndirect { type_index, table_index } => {
                 self.emit_stack_handover();
                 let element = self.get_local(InjectedLocal::Address);
-                self.get_sink().local_tee(element).i32_const(-1).i32_xor();
-                self.emit_callee_store();
-                match layout.tier {
-                    Tier::Baseline => _ = self.get_sink().call(layout.get_selector(type_index)),
-                    _ => _ = self.get_sink().local_get(element).call_indirect(table_index, type_index),
+                let mut sink = self.get_sink();
+                sink.local_set(element).store_callee(|sink| sink.local_get(element).i32_const(-1).i32_xor());
+                if layout.has_selectors {
+                    sink.call(layout.get_selector(type_index));
+                } else {
+                    sink.local_get(element).call_indirect(table_index, type_index);
                 }
             }
             Operator::GlobalGet { global_index }
@@ -166,12 +163,19 @@ impl FunctionRewriter<'_> {
                 let value = self.get_local(InjectedLocal::Value(value_type));
                 self.get_sink().local_set(value).store_number(value_type, offset, value);
             }
-            Operator::MemoryGrow { .. } => _ = self.get_sink().call(layout.grow_function),
+            Operator::GlobalGet { global_index } => _ = self.get_sink().global_get(map_global(global_index)),
+            Operator::GlobalSet { global_index } => _ = self.get_sink().global_set(map_global(global_index)),
+            Operator::MemoryGrow { .. } => {
+                let numbers = layout.cached_numbers;
+                self.get_sink().save_numbers(numbers).call(layout.grow_function).restore_numbers(numbers);
+            }
             Operator::MemoryCopy { .. } => _ = self.get_sink().call(layout.copy_function),
             Operator::MemoryFill { .. } => _ = self.get_sink().call(layout.fill_function),
             Operator::MemorySize { .. } => {
                 let mut sink = self.get_sink();
-                sink.load_counter(Counter::MemoryBytes).i64_const(PAGE_BYTES.ilog2().into()).i64_shr_u();
+                sink.load_number(ValType::I64, Counter::MemoryBytes.get_offset())
+                    .i64_const(PAGE_BYTES.ilog2().into())
+                    .i64_shr_u();
                 sink.i32_wrap_i64();
             }
             _ => {
@@ -181,12 +185,6 @@ impl FunctionRewriter<'_> {
                 }
             }
         }
-    }
-
-    /// Pops the identity of the callee, and stores it for a stub or a selector.
-    fn emit_callee_store(&mut self) {
-        let callee = self.get_local(InjectedLocal::Value(ValType::I32));
-        self.get_sink().local_set(callee).store_number(ValType::I32, CALLEE_OFFSET, callee);
     }
 
     /// Tells the callee how much stack remains. Nothing needs to be restored when it returns.

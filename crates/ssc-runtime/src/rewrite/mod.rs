@@ -4,8 +4,9 @@
 //!
 //! - a second memory, the control memory, with the counters of fuel, stack and memory size, the values of the
 //!   mutable globals, and the dirty map;
+//! - globals that cache the counters;
 //! - an import that replaces `memory.grow`, and two functions that replace `memory.copy` and `memory.fill`;
-//! - an import and a function for calls from optimized code to baseline code;
+//! - the dispatcher, which is the only exported function, and an import for calls from optimized code to baseline code;
 //! - in baseline code, one function per type that replaces `call_indirect`.
 //!
 //! Validation precedes the rewrite, so guest code cannot name any of these. Data segments are dropped, because the
@@ -24,14 +25,15 @@ mod reachability;
 use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
 use wasm_encoder::{
     CodeSection, ConstExpr, ElementSection, Elements, EntityType, ExportKind, ExportSection, FunctionSection,
-    GlobalSection, GlobalType, Ieee32, Ieee64, ImportSection, MemorySection, MemoryType, RefType, TableSection,
-    TableType, TypeSection, ValType,
+    GlobalSection, GlobalType, Ieee32, Ieee64, ImportSection, InstructionSink, MemorySection, MemoryType, RefType,
+    TableSection, TableType, TypeSection, ValType,
 };
 use wasmparser::WasmFeatures;
 
+use self::control::{CACHED_COUNTERS, CachedNumber, ControlSink};
 pub use self::function::get_nondeterministic_nan_type;
 use self::plan::FunctionPlan;
-use crate::memory::{CONTROL_BYTES, GLOBALS_OFFSET};
+use crate::memory::{CONTROL_BYTES, Counter, GLOBALS_OFFSET};
 use crate::validate::ParsedModule;
 use crate::{MAX_MEMORY_BYTES, ModuleError, PAGE_BYTES, abi};
 
@@ -40,6 +42,8 @@ pub const GROW_IMPORT: &str = "grow_memory";
 /// The import that runs the baseline code of a function. Guests cannot import it either.
 pub const BASELINE_IMPORT: &str = "run_baseline";
 pub const DISPATCH_EXPORT: &str = "dispatch";
+/// With this parameter, the dispatcher only saves the cached numbers, which a trap has skipped.
+pub const NO_FUNCTION: u32 = u32::MAX;
 pub const MEMORY_EXPORT: &str = "memory";
 pub const CONTROL_EXPORT: &str = "control";
 
@@ -51,11 +55,6 @@ pub const REWRITTEN_FEATURES: WasmFeatures = WasmFeatures::LIME1
 
 const CONTROL_MEMORY: u32 = 1;
 const INJECTED_IMPORT_COUNT: u32 = 2;
-
-/// Returns the export name of the entry point at `index` of [`ParsedModule::entry_points`].
-pub fn format_entry_export(index: usize) -> String {
-    format!("entry_{index}")
-}
 
 /// Which functions a rewritten module contains.
 #[derive(Clone, Copy)]
@@ -77,8 +76,10 @@ struct Layout<'a> {
     copy_function: u32,
     fill_function: u32,
     dispatch_function: u32,
-    /// For each mutable global, its type and its offset in the control memory.
+    /// For each mutable global that is not cached, its type and its offset in the control memory.
     globals: &'a [Option<(ValType, usize)>],
+    cached_numbers: &'a [CachedNumber],
+    has_selectors: bool,
     plans: &'a [FunctionPlan],
     tier: Tier<'a>,
     selection: &'a Selection,
@@ -121,7 +122,24 @@ fn locate_globals(module: &ParsedModule) -> Vec<Option<(ValType, usize)>> {
     types.map(|value_type| Some((value_type?, offsets.next()?))).collect()
 }
 
+fn map_global(guest_index: u32) -> u32 {
+    CACHED_COUNTERS.len() as u32 + guest_index
+}
+
 impl Layout<'_> {
+    /// Calls the import, the function or the stub that stands for `guest_index`.
+    fn emit_call(self, sink: &mut InstructionSink, guest_index: u32) {
+        let Some(position) = self.find_position(guest_index) else {
+            let fuel = [Counter::Fuel.into()];
+            sink.save_numbers(&fuel).call(guest_index).restore_numbers(&fuel);
+            return;
+        };
+        if !self.tier.has_function(position) {
+            sink.store_callee(|sink| sink.i32_const(guest_index as i32));
+        }
+        sink.call(self.map_function(guest_index));
+    }
+
     /// The selectors follow the dispatcher.
     fn get_selector(self, type_index: u32) -> u32 {
         self.dispatch_function + 1 + self.canonical_types[type_index as usize]
@@ -140,10 +158,19 @@ impl Layout<'_> {
 
 /// Returns the rewritten binary of `module`.
 pub fn rewrite_module(module: &ParsedModule, tier: Tier) -> Result<Vec<u8>, ModuleError> {
-    let (globals, plans) = (locate_globals(module), plan::plan_functions(module)?);
+    let (mut globals, plans) = (locate_globals(module), plan::plan_functions(module)?);
+    // Compilers make global 0 the stack pointer.
+    let stack_pointer = (globals.first_mut().and_then(Option::take)).map(|(value_type, offset)| CachedNumber {
+        global_index: map_global(0),
+        value_type,
+        offset,
+    });
+    let cached_numbers = Vec::from_iter(CACHED_COUNTERS.map(CachedNumber::from).into_iter().chain(stack_pointer));
     let selection = select_functions(module, tier);
     let grow_function = module.imports.len() as u32;
     let copy_function = grow_function + INJECTED_IMPORT_COUNT + selection.positions.len() as u32;
+    let has_import_element = module.elements.iter().flat_map(|(_, items)| items).any(|index| *index < grow_function);
+    let has_selectors = module.table_size.is_some() && (matches!(tier, Tier::Baseline) || has_import_element);
     let layout = Layout {
         grow_function,
         baseline_function: grow_function + 1,
@@ -151,6 +178,8 @@ pub fn rewrite_module(module: &ParsedModule, tier: Tier) -> Result<Vec<u8>, Modu
         fill_function: copy_function + 1,
         dispatch_function: copy_function + 2,
         globals: &globals,
+        cached_numbers: &cached_numbers,
+        has_selectors,
         plans: &plans,
         tier,
         selection: &selection,
@@ -177,10 +206,8 @@ pub fn rewrite_module(module: &ParsedModule, tier: Tier) -> Result<Vec<u8>, Modu
         functions.function(bulk_type);
         code.function(&body);
     }
-    let dispatched_count = if matches!(tier, Tier::Baseline) { module.functions.len() } else { 0 };
     functions.function(bridge_type);
-    code.function(&bridge::build_dispatcher(module, dispatched_count, layout));
-    let has_selectors = matches!(tier, Tier::Baseline) && module.table_size.is_some();
+    code.function(&bridge::build_dispatcher(module, layout));
     if has_selectors {
         for (type_index, selector) in (0..).zip(indirect::build_selectors(module, layout)) {
             functions.function(type_index);
@@ -200,7 +227,7 @@ pub fn rewrite_module(module: &ParsedModule, tier: Tier) -> Result<Vec<u8>, Modu
 
     let mut output = wasm_encoder::Module::new();
     output.section(&build_types(module)).section(&imports).section(&functions).section(&tables);
-    output.section(&build_memories(module)).section(&build_globals(module)).section(&build_exports(module, layout));
+    output.section(&build_memories(module)).section(&build_globals(module)).section(&build_exports(layout));
     output.section(&elements).section(&code);
     Ok(output.finish())
 }
@@ -236,6 +263,9 @@ fn build_memories(module: &ParsedModule) -> MemorySection {
 
 fn build_globals(module: &ParsedModule) -> GlobalSection {
     let mut globals = GlobalSection::new();
+    for _ in CACHED_COUNTERS {
+        globals.global(GlobalType { val_type: ValType::I64, mutable: true, shared: false }, &ConstExpr::i64_const(0));
+    }
     for global in &module.globals {
         let (val_type, bits) = (convert_type(global.value_type), global.initial_bits);
         let initial = match val_type {
@@ -249,13 +279,10 @@ fn build_globals(module: &ParsedModule) -> GlobalSection {
     globals
 }
 
-fn build_exports(module: &ParsedModule, layout: Layout) -> ExportSection {
+fn build_exports(layout: Layout) -> ExportSection {
     let mut exports = ExportSection::new();
     exports.export(MEMORY_EXPORT, ExportKind::Memory, 0);
     exports.export(CONTROL_EXPORT, ExportKind::Memory, CONTROL_MEMORY);
     exports.export(DISPATCH_EXPORT, ExportKind::Func, layout.dispatch_function);
-    for (index, (_, function)) in module.entry_points.iter().enumerate() {
-        exports.export(&format_entry_export(index), ExportKind::Func, layout.map_function(*function));
-    }
     exports
 }
