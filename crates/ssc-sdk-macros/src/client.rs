@@ -95,7 +95,9 @@ fn generate_method(method: &Method) -> Result<TokenStream> {
             &self,
             #(#parameter_identifiers: impl ::ssc_sdk::Argument<#parameter_types>),*
         ) -> SscDelivery::Output<#reply_type> {
-            self.0.#deliver(#name, &::ssc_sdk::macro_support::encode_arguments(&(#(#parameter_identifiers,)*)))
+            ::ssc_sdk::macro_support::deliver_arguments(&(#(#parameter_identifiers,)*), |__argument| {
+                self.0.#deliver(#name, __argument)
+            })
         }
     })
 }

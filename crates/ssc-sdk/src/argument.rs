@@ -30,12 +30,22 @@ fn refuse_argument<T>(error: ValueError) -> T {
 /// If it is nested too deeply. Generated clients also run outside a module, where they cannot abort an invocation.
 #[inline]
 pub fn encode_arguments(arguments: &impl Encode) -> Vec<u8> {
-    #[cold]
-    #[inline(never)]
-    fn refuse_arguments(error: ValueError) -> Vec<u8> {
-        panic!("cannot send the argument: {error}")
+    codec::encode(arguments, Destination::Argument).unwrap_or_else(|error| refuse_arguments(error))
+}
+
+/// Like `encode_arguments`, but it passes the argument to `deliver`, and needs no allocation for a short one.
+#[inline(never)]
+pub fn deliver_arguments<R>(arguments: &impl Encode, deliver: impl FnOnce(&[u8]) -> R) -> R {
+    match codec::encode_into(arguments, Destination::Argument, &mut host::OutputBuffer::uninit()) {
+        Ok(argument) => deliver(&argument),
+        Err(error) => refuse_arguments(error),
     }
-    codec::encode(arguments, Destination::Argument).unwrap_or_else(refuse_arguments)
+}
+
+#[cold]
+#[inline(never)]
+fn refuse_arguments(error: ValueError) -> ! {
+    panic!("cannot send the argument: {error}")
 }
 
 pub(crate) fn is_called_by_client() -> bool {

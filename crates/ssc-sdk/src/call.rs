@@ -87,7 +87,9 @@ pub fn join_all<T: Value>(calls: impl IntoIterator<Item = Call<T>>) -> impl Futu
     poll_fn(move |context| {
         while let Some((call, later_calls)) = calls[results.len()..].split_first_mut() {
             let mut later_handles = later_calls.iter().filter_map(|call| call.handle.get_id());
-            results.push(ready!(call.poll_with(&mut later_handles, context)));
+            let result = ready!(call.poll_with(&mut later_handles, context));
+            results.reserve_exact(1 + later_calls.len());
+            results.push(result);
         }
         Poll::Ready(std::mem::take(&mut results))
     })

@@ -56,6 +56,18 @@ impl Delivery for Awaited {
     }
 }
 
+/// The same call to each service of an iterator, in its order. The arguments are encoded once.
+#[derive(Clone, Debug)]
+pub struct Multicast<I>(pub I);
+
+impl<I: IntoIterator<Item: AsRef<str>> + Clone> Delivery for Multicast<I> {
+    type Output<T> = Vec<Call<T>>;
+
+    fn deliver<T>(&self, method: &str, argument: &[u8]) -> Vec<Call<T>> {
+        self.0.clone().into_iter().map(|service| Call::start(service.as_ref(), method, argument, 0)).collect()
+    }
+}
+
 /// One-way calls, as with [`send`](crate::send).
 #[derive(Clone, Debug)]
 pub struct OneWay(pub Awaited);

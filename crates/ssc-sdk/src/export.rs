@@ -1,5 +1,6 @@
 //! The steps of the exported functions that `#[service]` generates.
 
+use std::borrow::Cow;
 use std::panic::PanicHookInfo;
 
 use crate::argument::refuse_value;
@@ -51,17 +52,19 @@ fn lengthen_key_head(encoded: &mut Vec<u8>) {
     encoded.insert(1, 0x78);
 }
 
-#[inline]
-pub(crate) fn encode_reply(value: &impl Encode) -> Vec<u8> {
-    codec::encode(value, Destination::Reply).unwrap_or_else(|error| refuse_value("cannot send the reply", error))
+#[inline(always)]
+pub(crate) fn encode_reply<'a>(value: &impl Encode, buffer: &'a mut host::OutputBuffer) -> Cow<'a, [u8]> {
+    codec::encode_into(value, Destination::Reply, buffer)
+        .unwrap_or_else(|error| refuse_value("cannot send the reply", error))
 }
 
 /// Ends the invocation with the encoding of `value`. The host resets the memory, so nothing is freed.
-#[inline]
+#[inline(never)]
 pub fn send_reply<T: Encode>(value: T, is_error: bool) {
-    let mut encoded = encode_reply(&value);
+    let mut buffer = host::OutputBuffer::uninit();
+    let mut encoded = encode_reply(&value, &mut buffer);
     if !is_error && encoded.starts_with(b"\xa1\x63Err") {
-        lengthen_key_head(&mut encoded);
+        lengthen_key_head(encoded.to_mut());
     }
     host::reply(&encoded, is_error);
     std::mem::forget((value, encoded));

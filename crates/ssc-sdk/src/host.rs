@@ -8,6 +8,9 @@ use std::mem::MaybeUninit;
 /// A function that has one must not be inlined, or it would enlarge each frame of a recursive caller.
 pub type InputBuffer = MaybeUninit<[u8; 1280]>;
 
+/// Like [`InputBuffer`], for an encoding that the host copies at once.
+pub type OutputBuffer = MaybeUninit<[u8; 2048]>;
+
 /// The first allocation for a value of unknown length. A longer value costs a second host call.
 const INITIAL_CAPACITY: usize = 128;
 

@@ -65,7 +65,7 @@ mod types;
 
 pub use authorization::Request;
 pub use call::{Call, call, get_credit, get_one_way_failure_count, join, join_all, send, wait_for_credit};
-pub use client::{Argument, Awaited, Delayed, Delivery, NamedTimer, OneWay};
+pub use client::{Argument, Awaited, Delayed, Delivery, Multicast, NamedTimer, OneWay};
 pub use context::{get_block_time_ms, get_caller, get_device, get_service_name, get_time_ms, write_log};
 pub use credit::{AfterCredit, PendingCall, PendingSend};
 pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};
@@ -76,8 +76,8 @@ pub use lifecycle::{
 pub use ssc_sdk_macros::{Key, Value, interface, ordered, service};
 pub use ssc_value::codec::{Encode as EventValue, OrderedValue};
 pub use ssc_value::{
-    BytesRef, Declared, Decode, Dynamic, Encode, Encoded, UnknownFields, UnknownVariant, Uuid, Value, ValueError, cbor,
-    codec,
+    BytesRef, Declared, Decode, Dynamic, Encode, Encoded, SharedBytes, UnknownFields, UnknownVariant, Uuid, Value,
+    ValueError, cbor, codec,
 };
 pub use storage::{Cell, Key, Log, Map};
 pub use tail_call::TailCall;
@@ -88,7 +88,7 @@ pub use types::{Bytes, Caller, PublicKey, ServiceName};
 #[doc(hidden)]
 pub mod macro_support {
     pub use crate::argument::{
-        check_argument, decode_argument, encode_arguments, read_owned_argument, read_parameters,
+        check_argument, decode_argument, deliver_arguments, read_owned_argument, read_parameters,
     };
     pub use crate::authorization::{Decision, MethodSignature, read_request};
     pub use crate::executor::{resume_task, start_task};

@@ -92,11 +92,13 @@ impl<'a, V: Decode<'a>, T: Value> Decode<'a> for TailCall<V, T> {
 }
 
 /// Ends the invocation if `result` is pending. `reply` ends with a unit, which the outcome of the call replaces.
+#[inline(never)]
 fn send_if_pending<T>(reply: impl Encode, result: &CallResult<T>) -> bool {
     let CallResult::Pending(call) = result else { return false };
-    let mut encoded = encode_reply(&reply);
-    encoded.pop();
-    host::reply_with_call(&encoded, call.get_handle_id().expect("the call of a TailCall was awaited to its end"));
+    let mut buffer = host::OutputBuffer::uninit();
+    let encoded = encode_reply(&reply, &mut buffer);
+    let prefix = &encoded[..encoded.len() - 1];
+    host::reply_with_call(prefix, call.get_handle_id().expect("the call of a TailCall was awaited to its end"));
     std::mem::forget(encoded);
     true
 }

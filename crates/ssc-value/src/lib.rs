@@ -7,7 +7,9 @@ pub mod codec;
 pub mod schema;
 
 mod byte_strings;
+mod shared_bytes;
 
 pub use byte_strings::{Bytes, BytesRef, PublicKey};
 pub use codec::{Declared, Decode, Dynamic, Encode, Encoded, UnknownFields, UnknownVariant, Value, ValueError};
+pub use shared_bytes::SharedBytes;
 pub use uuid::Uuid;

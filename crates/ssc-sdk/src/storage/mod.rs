@@ -12,6 +12,9 @@ mod log;
 mod map;
 mod range;
 
+use std::borrow::Cow;
+use std::sync::Arc;
+
 pub use cell::Cell;
 pub use key::{HasPrefix, Key};
 pub use log::Log;
@@ -51,19 +54,25 @@ fn abort_access(key: &[u8], problem: &str, cause: &dyn std::fmt::Display) -> ! {
 }
 
 #[inline(never)]
-fn decode_value<T: Value>(key: &[u8], encoded: &[u8]) -> T {
-    codec::decode(encoded, ValueSource::Storage)
+fn decode_value<T: Value>(key: &[u8], encoded: &[u8], buffer: Option<&Arc<Vec<u8>>>) -> T {
+    codec::decode_shared(encoded, buffer, ValueSource::Storage)
         .unwrap_or_else(|error| abort_access(key, "cannot decode a stored value", &error))
 }
 
 #[inline(never)]
 fn read_value<T: Value>(key: &[u8]) -> Option<T> {
-    host::get_value(key, &mut host::InputBuffer::uninit()).map(|encoded| decode_value(key, &encoded))
+    host::get_value(key, &mut host::InputBuffer::uninit()).map(|encoded| match encoded {
+        Cow::Borrowed(encoded) => decode_value(key, encoded, None),
+        Cow::Owned(encoded) => {
+            let buffer = Arc::new(encoded);
+            decode_value(key, &buffer, Some(&buffer))
+        }
+    })
 }
 
 #[inline(never)]
 fn write_value<T: Value>(key: &[u8], value: &T) {
-    match codec::encode(value, Destination::Storage) {
+    match codec::encode_into(value, Destination::Storage, &mut host::OutputBuffer::uninit()) {
         Ok(encoded) => host::put_value(key, &encoded),
         Err(error) => abort_access(key, "cannot store the value", &error),
     }

@@ -2,6 +2,7 @@
 
 use std::marker::PhantomData;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use super::{Key, Value, abort_access, build_key, decode_value, start_key};
 use crate::{executor, host};
@@ -29,7 +30,7 @@ struct Cursor {
     remaining_count: Option<u32>,
     fetch_count: u32,
     /// The result of the last scan, made in direction `is_reverse` and in transaction `transaction_index`.
-    buffer: Vec<u8>,
+    buffer: Option<Arc<Vec<u8>>>,
     is_reverse: bool,
     transaction_index: u32,
     /// The offset of the next entry in `buffer`.
@@ -53,7 +54,7 @@ impl<K: Key, V> Range<'_, K, V> {
             end,
             remaining_count: None,
             fetch_count: FIRST_FETCH_COUNT,
-            buffer: Vec::new(),
+            buffer: None,
             is_reverse: false,
             transaction_index: 0,
             offset: 0,
@@ -101,9 +102,10 @@ fn locate_entry(buffer: &[u8], offset: usize) -> Option<(std::ops::Range<usize>,
 }
 
 impl Cursor {
+    #[inline(never)]
     fn fetch_entries(&mut self, is_reverse: bool) {
-        let buffer = std::mem::take(&mut self.buffer);
-        match &buffer[std::mem::take(&mut self.last_key)] {
+        let buffer = self.buffer.take();
+        match buffer.as_ref().map_or(&[][..], |buffer| &buffer[std::mem::take(&mut self.last_key)]) {
             [] => {}
             last_key if self.is_reverse => self.end = last_key.to_vec(),
             last_key => self.start = increment_prefix(last_key.to_vec()),
@@ -111,36 +113,40 @@ impl Cursor {
         drop(buffer);
         if self.start < self.end {
             let max_count = self.fetch_count.min(self.remaining_count.unwrap_or(u32::MAX));
-            self.buffer = host::scan_values(&self.start, &self.end, max_count, is_reverse);
+            self.buffer = Some(Arc::new(host::scan_values(&self.start, &self.end, max_count, is_reverse)));
         }
         self.offset = 0;
         self.is_reverse = is_reverse;
         self.transaction_index = executor::get_transaction_index();
     }
 
-    fn read_entry(&mut self, is_reverse: bool) -> Option<(&[u8], &[u8])> {
+    /// Makes `last_key` and `offset` delimit the next entry, if there is one.
+    #[inline(always)]
+    fn advance_position(&mut self, is_reverse: bool) -> Option<()> {
         if self.remaining_count == Some(0) {
             return None;
         }
-        if self.offset == self.buffer.len() {
+        if self.buffer.as_ref().is_none_or(|buffer| self.offset == buffer.len()) {
             self.fetch_entries(is_reverse);
             self.fetch_count = (4 * self.fetch_count).min(MAX_FETCH_COUNT);
         } else if self.is_reverse != is_reverse || self.transaction_index != executor::get_transaction_index() {
             self.fetch_count = FIRST_FETCH_COUNT;
             self.fetch_entries(is_reverse);
         }
-        (self.last_key, self.offset) = locate_entry(&self.buffer, self.offset)?;
+        (self.last_key, self.offset) = locate_entry(self.buffer.as_ref()?, self.offset)?;
         self.remaining_count = self.remaining_count.map(|count| count - 1);
-        Some((&self.buffer[self.last_key.clone()], &self.buffer[self.last_key.end..self.offset]))
+        Some(())
     }
 }
 
 impl<K: Key, V: Value> Range<'_, K, V> {
     fn read_entry(&mut self, is_reverse: bool) -> Option<(K, V)> {
-        let (full_key, value) = self.cursor.read_entry(is_reverse)?;
+        self.cursor.advance_position(is_reverse)?;
+        let Cursor { buffer, last_key, offset, .. } = &self.cursor;
+        let (full_key, value) = buffer.as_ref()?[last_key.start..*offset].split_at(last_key.len());
         let mut encoded_key = &full_key[self.prefix_length..];
         match K::decode_key(&mut encoded_key) {
-            Some(key) if encoded_key.is_empty() => Some((key, decode_value(full_key, value))),
+            Some(key) if encoded_key.is_empty() => Some((key, decode_value(full_key, value, buffer.as_ref()))),
             _ => abort_access(full_key, "cannot decode a stored key as", &std::any::type_name::<K>()),
         }
     }

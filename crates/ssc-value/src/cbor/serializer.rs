@@ -31,8 +31,8 @@ impl Serializer {
         Self { encoder: Encoder::new(Destination::Argument), remaining_depth: MAX_DEPTH }
     }
 
-    pub fn into_bytes(self) -> Vec<u8> {
-        self.encoder.output
+    pub fn into_bytes(mut self) -> Vec<u8> {
+        self.encoder.take_output()
     }
 
     #[inline]
@@ -99,16 +99,18 @@ impl<'a> ser::Serializer for &'a mut Serializer {
     }
 
     fn serialize_some<T: Serialize + ?Sized>(self, content: &T) -> Status {
-        let start = self.encoder.output.len();
+        let start = self.encoder.get_output().len();
         content.serialize(&mut *self)?;
-        let encoded = &self.encoder.output[start..];
+        let encoded = &self.encoder.get_output()[start..];
         if encoded == NULL || encoded.starts_with(&SOME_HEAD) {
             // Each tag is a level.
             let tag_count = encoded.chunks(SOME_HEAD.len()).take_while(|head| *head == SOME_HEAD).count();
             if tag_count >= self.remaining_depth as usize {
                 return Err(describe_excess_depth());
             }
-            self.encoder.output.splice(start..start, SOME_HEAD);
+            let mut output = self.encoder.take_output();
+            output.splice(start..start, SOME_HEAD);
+            self.encoder.set_output(output);
         }
         Ok(())
     }

@@ -3,8 +3,8 @@
 //! Each inlined function handles only the usual encoding and calls another one for the rest, which keeps modules small.
 
 use std::fmt;
-use std::marker::PhantomData;
 use std::mem::ManuallyDrop;
+use std::sync::Arc;
 
 use super::error::{Failure, FoundItem};
 use crate::cbor::{ARRAY, BREAK, Head, MAX_DEPTH, NULL, Reader};
@@ -25,7 +25,8 @@ pub struct Decoder<'a> {
     pub(super) is_from_client: Option<fn() -> bool>,
     /// Set by each [`Failed`], and taken by its receiver.
     failure: ManuallyDrop<Option<Box<Failure>>>,
-    input: PhantomData<&'a [u8]>,
+    /// The buffer that contains the input, if decoded values may share it.
+    pub(super) buffer: Option<&'a Arc<Vec<u8>>>,
 }
 
 /// Skips one item of at most `depth` levels, and returns its number of levels. The error is `None` for excess depth.
@@ -48,13 +49,7 @@ impl<'a> Decoder<'a> {
     #[inline(always)]
     pub(super) fn new(input: &'a [u8], is_from_client: Option<fn() -> bool>) -> Self {
         let range = input.as_ptr_range();
-        Self {
-            position: range.start,
-            end: range.end,
-            is_from_client,
-            failure: ManuallyDrop::new(None),
-            input: PhantomData,
-        }
+        Self { position: range.start, end: range.end, is_from_client, failure: ManuallyDrop::new(None), buffer: None }
     }
 
     /// Returns the length of the unread input, which identifies a position.

@@ -1,45 +1,105 @@
 //! Writes the items of RFC 8949, each head in its shortest form.
 
-use std::mem::ManuallyDrop;
+use std::borrow::Cow;
+use std::mem::{ManuallyDrop, MaybeUninit};
 
-use super::{Destination, ValueError};
+use super::{Destination, Encode, ValueError};
 use crate::cbor::{BYTES, NEGATIVE, NEGATIVE_BIGNUM_TAG, POSITIVE_BIGNUM_TAG, TAG, UNSIGNED};
 
 const MAX_HEAD_BYTES: usize = 9;
 
 /// CBOR output. It keeps the first error, so that encoding functions need not return one.
 pub struct Encoder {
-    pub(crate) output: Vec<u8>,
+    /// The output is `start..position`, in a buffer that extends to `end`.
+    position: *mut u8,
+    end: *mut u8,
+    start: *mut u8,
+    /// Whether the buffer is the allocation of a `Vec<u8>` that the encoder owns.
+    is_allocated: bool,
     pub(super) destination: Destination,
     error: ManuallyDrop<Option<ValueError>>,
 }
 
-/// Returns the size of the head.
+/// Returns the end of the head. It has no call, so a guest runs it without a stack check.
 ///
 /// # Safety
 ///
 /// [`MAX_HEAD_BYTES`] must be writable at `start`.
-#[inline(always)]
-unsafe fn store_head(start: *mut u8, major_type: u8, argument: u64) -> usize {
+#[cfg_attr(target_arch = "wasm32", inline(never))]
+#[cfg_attr(not(target_arch = "wasm32"), inline)]
+unsafe fn store_head(start: *mut u8, major_type: u8, argument: u64) -> *mut u8 {
     // SAFETY: The caller provides the bytes.
     unsafe {
-        if argument < 24 {
-            start.write(major_type | argument as u8);
-            1
-        } else if argument < 0x100 {
-            start.cast::<[u8; 2]>().write([major_type | 24, argument as u8]);
-            2
+        if let Ok(word) = u32::try_from(argument) {
+            return store_short_head(start, major_type, word);
+        }
+        start.write(major_type | 27);
+        start.add(1).cast::<[u8; 8]>().write(argument.to_be_bytes());
+        start.add(9)
+    }
+}
+
+/// # Safety
+///
+/// As for [`store_head`].
+#[inline(always)]
+unsafe fn store_short_head(start: *mut u8, major_type: u8, argument: u32) -> *mut u8 {
+    // SAFETY: The caller provides the bytes.
+    unsafe {
+        if argument < 0x100 {
+            // Both sizes are frequent, so a branch would often be mispredicted.
+            start.cast::<[u8; 2]>().write([major_type | argument.min(24) as u8, argument as u8]);
+            start.add(if argument < 24 { 1 } else { 2 })
         } else if argument < 0x1_0000 {
             start.cast::<[u8; 3]>().write([major_type | 25, (argument >> 8) as u8, argument as u8]);
-            3
-        } else if let Ok(word) = u32::try_from(argument) {
-            start.write(major_type | 26);
-            start.add(1).cast::<[u8; 4]>().write(word.to_be_bytes());
-            5
+            start.add(3)
         } else {
-            start.write(major_type | 27);
-            start.add(1).cast::<[u8; 8]>().write(argument.to_be_bytes());
-            9
+            start.write(major_type | 26);
+            start.add(1).cast::<[u8; 4]>().write(argument.to_be_bytes());
+            start.add(5)
+        }
+    }
+}
+
+/// Returns the end of the string.
+///
+/// # Safety
+///
+/// [`MAX_HEAD_BYTES`] and the length of `content` must be writable at `start`.
+#[inline(never)]
+unsafe fn store_string(start: *mut u8, major_type: u8, content: &[u8]) -> *mut u8 {
+    // SAFETY: The caller provides the bytes.
+    unsafe {
+        let start = match u32::try_from(content.len()) {
+            Ok(length) => store_short_head(start, major_type, length),
+            Err(_) => store_head(start, major_type, content.len() as u64),
+        };
+        start.copy_from_nonoverlapping(content.as_ptr(), content.len());
+        start.add(content.len())
+    }
+}
+
+/// Like [`encode`](super::encode), but it allocates only if the encoding does not fit into `buffer`.
+#[inline(always)]
+pub fn encode_into<'a, T: Encode + ?Sized, const N: usize>(
+    value: &T,
+    destination: Destination,
+    buffer: &'a mut MaybeUninit<[u8; N]>,
+) -> Result<Cow<'a, [u8]>, ValueError> {
+    let mut encoder = Encoder::with_buffer(buffer.as_mut_ptr().cast(), N, destination);
+    value.encode_item(&mut encoder, destination.get_max_depth());
+    if encoder.is_allocated || encoder.error.is_some() {
+        return encoder.take_result().map(Cow::Owned);
+    }
+    // SAFETY: The output is the initialized start of `buffer`.
+    Ok(Cow::Borrowed(unsafe { std::slice::from_raw_parts(encoder.start, encoder.get_output().len()) }))
+}
+
+impl Drop for Encoder {
+    #[inline(always)]
+    fn drop(&mut self) {
+        if self.is_allocated {
+            drop(self.take_output());
         }
     }
 }
@@ -48,13 +108,55 @@ impl Encoder {
     /// Starts a value for `destination`.
     #[inline]
     pub fn new(destination: Destination) -> Self {
-        Self { output: Vec::with_capacity(512), destination, error: ManuallyDrop::new(None) }
+        let mut encoder = Self::with_buffer(std::ptr::dangling_mut(), 0, destination);
+        encoder.set_output(Vec::with_capacity(512));
+        encoder
+    }
+
+    /// The `capacity` bytes at `start` must outlive the result.
+    #[inline(always)]
+    fn with_buffer(start: *mut u8, capacity: usize, destination: Destination) -> Self {
+        let (end, error) = (start.wrapping_add(capacity), ManuallyDrop::new(None));
+        Self { position: start, end, start, is_allocated: false, destination, error }
     }
 
     /// Returns all output, or the first error.
     #[inline]
-    pub fn into_bytes(self) -> Result<Vec<u8>, ValueError> {
-        ManuallyDrop::into_inner(self.error).map_or(Ok(self.output), Err)
+    pub fn into_bytes(mut self) -> Result<Vec<u8>, ValueError> {
+        self.take_result()
+    }
+
+    #[inline(never)]
+    fn take_result(&mut self) -> Result<Vec<u8>, ValueError> {
+        self.error.take().map_or(Ok(self.take_output()), Err)
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_output(&self) -> &[u8] {
+        // SAFETY: The bytes before `position` are written.
+        unsafe { std::slice::from_raw_parts(self.start, self.position.offset_from_unsigned(self.start)) }
+    }
+
+    /// Leaves the encoder without a buffer.
+    #[inline(never)]
+    pub(crate) fn take_output(&mut self) -> Vec<u8> {
+        let output = match std::mem::take(&mut self.is_allocated) {
+            // SAFETY: These are the parts that `set_output` has stored.
+            true => unsafe {
+                Vec::from_raw_parts(self.start, self.get_output().len(), self.end.offset_from_unsigned(self.start))
+            },
+            false => self.get_output().to_vec(),
+        };
+        [self.start, self.position, self.end] = [std::ptr::dangling_mut(); 3];
+        output
+    }
+
+    /// Continues after `output`. An allocated buffer must have been taken.
+    #[inline(always)]
+    pub(crate) fn set_output(&mut self, output: Vec<u8>) {
+        let (start, length, capacity) = output.into_raw_parts();
+        [self.start, self.position, self.end] = [start, start.wrapping_add(length), start.wrapping_add(capacity)];
+        self.is_allocated = true;
     }
 
     #[cold]
@@ -82,51 +184,43 @@ impl Encoder {
     #[cold]
     #[inline(never)]
     fn grow_output(&mut self, byte_count: usize) {
-        self.output.reserve(byte_count);
+        let mut output = self.take_output();
+        output.reserve(byte_count);
+        self.set_output(output);
     }
 
     /// Returns the end of the output, after which `byte_count` bytes are allocated.
     #[inline(always)]
     fn reserve_bytes(&mut self, byte_count: usize) -> *mut u8 {
-        if self.output.capacity().wrapping_sub(self.output.len()) < byte_count {
+        if self.end.addr().wrapping_sub(self.position.addr()) < byte_count {
             self.grow_output(byte_count);
         }
-        self.output.as_mut_ptr().wrapping_add(self.output.len())
+        self.position
     }
 
     /// Appends `bytes`, which are already encoded.
     #[inline(always)]
     pub fn write_raw(&mut self, bytes: &[u8]) {
         let start = self.reserve_bytes(bytes.len());
-        let length = self.output.len().wrapping_add(bytes.len());
-        // SAFETY: The bytes are allocated, and the new length covers only written bytes.
+        // SAFETY: The bytes are reserved.
         unsafe {
             start.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
-            self.output.set_len(length);
+            self.position = start.add(bytes.len());
         }
     }
 
     #[inline(always)]
-    fn write_item(&mut self, major_type: u8, argument: u64, content: &[u8]) {
-        // A slice has at most `isize::MAX` bytes, so no sum overflows.
-        let start = self.reserve_bytes(content.len().wrapping_add(MAX_HEAD_BYTES));
-        let length = self.output.len().wrapping_add(content.len());
-        // SAFETY: The bytes are allocated, and the new length covers only written bytes.
-        unsafe {
-            let head_bytes = store_head(start, major_type, argument);
-            start.add(head_bytes).copy_from_nonoverlapping(content.as_ptr(), content.len());
-            self.output.set_len(length.wrapping_add(head_bytes));
-        }
-    }
-
-    #[inline(never)]
     pub(crate) fn write_head(&mut self, major_type: u8, argument: u64) {
-        self.write_item(major_type, argument, &[]);
+        // SAFETY: The bytes are reserved.
+        self.position = unsafe { store_head(self.reserve_bytes(MAX_HEAD_BYTES), major_type, argument) };
     }
 
-    #[inline(never)]
+    #[inline(always)]
     pub(super) fn write_string(&mut self, major_type: u8, content: &[u8]) {
-        self.write_item(major_type, content.len() as u64, content);
+        // A slice has at most `isize::MAX` bytes, so the sum does not overflow.
+        let start = self.reserve_bytes(content.len().wrapping_add(MAX_HEAD_BYTES));
+        // SAFETY: The bytes are reserved.
+        self.position = unsafe { store_string(start, major_type, content) };
     }
 
     #[inline]

@@ -16,7 +16,10 @@ mod scalars;
 mod slots;
 mod wrappers;
 
+use std::sync::Arc;
+
 pub use dynamic::{Declared, Dynamic, Encoded};
+pub use encoder::encode_into;
 pub use error::ValueError;
 pub use rules::{OrderedValue, ReplyValue, SlotFreeValue, StoredValue};
 pub use slots::{UnknownFields, UnknownVariant};
@@ -130,11 +133,22 @@ pub fn encode<T: Encode + ?Sized>(value: &T, destination: Destination) -> Result
 /// An open type stays open for the sources with which an upgrade check treats it as closed.
 #[inline]
 pub fn decode<'a, T: Decode<'a>>(bytes: &'a [u8], source: ValueSource) -> Result<T, ValueError> {
+    decode_shared(bytes, None, source)
+}
+
+/// Like [`decode`]. If `buffer` contains `bytes`, each [`SharedBytes`](crate::SharedBytes) of the value refers to it.
+#[inline(always)]
+pub fn decode_shared<'a, T: Decode<'a>>(
+    bytes: &'a [u8],
+    buffer: Option<&'a Arc<Vec<u8>>>,
+    source: ValueSource,
+) -> Result<T, ValueError> {
     let mut decoder = match source {
         ValueSource::Storage | ValueSource::UndeclaredStorage => Decoder::new(bytes, None),
         ValueSource::Service => Decoder::new(bytes, Some(|| false)),
         ValueSource::Client | ValueSource::Closed => Decoder::new(bytes, Some(|| true)),
     };
+    decoder.buffer = buffer;
     match T::decode_item(&mut decoder, MAX_DEPTH) {
         Ok(value) if decoder.is_at_end() => Ok(value),
         _ => Err(decoder.take_error(bytes)),

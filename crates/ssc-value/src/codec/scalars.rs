@@ -9,7 +9,7 @@ use crate::cbor::{
     BYTES, FALSE, FLOAT32, FLOAT64, Head, NEGATIVE, NEGATIVE_BIGNUM_TAG, POSITIVE_BIGNUM_TAG, TEXT, UNSIGNED,
 };
 use crate::schema::{SchemaWriter, TypeTag};
-use crate::{Bytes, BytesRef, PublicKey};
+use crate::{Bytes, BytesRef, PublicKey, SharedBytes};
 
 macro_rules! implement_encode {
     ($($scalar:ty),*: $tag:ident $(($number:expr))?, |$value:ident, $encoder:ident| $encode:expr) => {
@@ -81,8 +81,9 @@ implement_decode!(char: "one character", |decoder| decoder.take_char());
 implement_encode!(str, String: Text, |value, encoder| encoder.write_string(TEXT, value.as_bytes()));
 implement_decode!(String: "a text string", |decoder| decoder.take_text().map(String::from));
 
-implement_encode!(Bytes, BytesRef<'_>: Bytes, |value, encoder| encoder.write_string(BYTES, value));
+implement_encode!(Bytes, BytesRef<'_>, SharedBytes: Bytes, |value, encoder| encoder.write_string(BYTES, value));
 implement_decode!(Bytes: "a byte string", |decoder| decoder.take_string(BYTES).map(Bytes::from));
+implement_decode!(SharedBytes: "a byte string", |decoder| decoder.take_string(BYTES).map(|bytes| SharedBytes::share_or_copy(bytes, decoder.buffer)));
 
 implement_encode!(Uuid: Uuid, |value, encoder| encoder.write_string(BYTES, value.as_bytes()));
 implement_decode!(Uuid: "a UUID", |decoder| decoder.take_uuid());
@@ -96,7 +97,12 @@ implement_encode!(PublicKey: |schema| {
     encoder.write_raw(&[BYTES | 24, 32]);
     encoder.write_raw(&value.0);
 });
-implement_decode!(PublicKey: "a byte string of 32 bytes", |decoder| decoder.take_string(BYTES)?.try_into().ok().map(PublicKey));
+implement_decode!(PublicKey: "a byte string of 32 bytes", |decoder| {
+    if !decoder.skip_literal(&[BYTES | 24, 32]) {
+        decoder.skip_long_key_head()?;
+    }
+    decoder.take_array().map(PublicKey)
+});
 
 implement_ordered!([] bool, [] char, [] str, [] String, [] Bytes, [] BytesRef<'_>, [] Uuid, [] PublicKey);
 
@@ -130,6 +136,12 @@ impl Encoder {
 }
 
 impl<'a> Decoder<'a> {
+    #[cold]
+    #[inline(never)]
+    fn skip_long_key_head(&mut self) -> Option<()> {
+        (self.take_argument(BYTES)? == size_of::<PublicKey>() as u64).then_some(())
+    }
+
     #[inline(always)]
     fn take_signed(&mut self) -> Option<i64> {
         let major_type = self.get_remainder().first()? & NEGATIVE;

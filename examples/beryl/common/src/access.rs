@@ -7,6 +7,8 @@ use ssc_sdk::{Caller, Cell, PublicKey, ServiceName, get_caller, get_service_name
 
 use crate::Error;
 
+const MAX_SUFFIX_BYTES: usize = "payments/4294967295".len();
+
 /// The four kinds of service.
 #[derive(Clone, Copy)]
 pub enum Role {
@@ -44,7 +46,11 @@ impl Directory {
 
     /// Returns the name of the service `index` of `role`.
     pub fn build_name(&self, role: Role, index: u32) -> ServiceName {
-        [self.get_prefix(), role.get_segment(), itoa::Buffer::new().format(index)].concat().into()
+        let mut name = String::with_capacity(self.prefix_length + MAX_SUFFIX_BYTES);
+        name.push_str(self.get_prefix());
+        name.push_str(role.get_segment());
+        name.push_str(itoa::Buffer::new().format(index));
+        name.into()
     }
 
     fn parse_index(&self, role: Role, name: &ServiceName) -> Option<u32> {

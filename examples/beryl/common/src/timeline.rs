@@ -2,7 +2,7 @@
 
 use ssc_sdk::schema::{DescribeField, Schema};
 use ssc_sdk::storage::Field;
-use ssc_sdk::{Bytes, Cell, Map, PublicKey, Value};
+use ssc_sdk::{Bytes, Cell, Map, PublicKey, SharedBytes, Value};
 
 use crate::Head;
 
@@ -26,13 +26,13 @@ pub struct Entry {
     /// The length of the whole text.
     pub text_bytes: u32,
     /// The text, or its start if it is shorter than `text_bytes`.
-    pub text: Bytes,
+    pub text: SharedBytes,
 }
 
 impl Entry {
     /// Returns an entry that has no sequence number yet.
     pub fn new(id: u64, author: PublicKey, text: Bytes) -> Self {
-        Self { sequence: 0, id, author, origin: None, text_bytes: text.len() as u32, text }
+        Self { sequence: 0, id, author, origin: None, text_bytes: text.len() as u32, text: text.into() }
     }
 }
 
@@ -53,7 +53,7 @@ impl State {
 pub struct Timeline {
     state: Cell<State>,
     entries: Map<u32, Entry>,
-    long_texts: Map<u32, Bytes>,
+    long_texts: Map<u32, SharedBytes>,
 }
 
 /// A service has at most one timeline, so the keys do not depend on the name of its field.
@@ -117,6 +117,9 @@ impl Timeline {
         let wrapped_count = count.saturating_sub(state.capacity - first_slot);
         let mut entries = Vec::with_capacity(count as usize);
         for (start, count) in [(first_slot, count - wrapped_count), (0, wrapped_count)] {
+            if count == 0 {
+                break;
+            }
             for (_, mut entry) in self.entries.iter_range(start..start + count).with_limit(count) {
                 entry.text.truncate(PREVIEW_BYTES);
                 entries.push(entry);

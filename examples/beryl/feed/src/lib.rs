@@ -7,7 +7,7 @@ use beryl_common::{
     authorize_user, set_administrator,
 };
 use broadcast::Broadcast;
-use ssc_sdk::{Bytes, Cell, Map, PublicKey, Value, join_all};
+use ssc_sdk::{Bytes, Cell, Map, Multicast, PublicKey, Value, join_all};
 
 /// The most entries that `get_inbox` returns.
 const INBOX_PAGE_SIZE: u32 = 100;
@@ -50,11 +50,12 @@ impl Feed {
         let (sequence, deliveries) = {
             let (mut entry, directory) = (Entry::new(id, authorize_user()?, text), Directory::open());
             let sequence = self.timeline.append_entry(&mut entry);
-            let feeds = targets.into_iter().map(|index| FeedClient::new(directory.build_name(Role::Feed, index)));
-            (sequence, join_all(feeds.map(|feed| feed.deliver_post(&entry)).collect::<Vec<_>>()))
+            let feeds = targets.into_iter().map(|index| directory.build_name(Role::Feed, index));
+            (sequence, join_all(FeedClient::from(Multicast(feeds)).deliver_post(&entry)))
         };
-        let mut receipt = PostReceipt { sequence, delivered: Vec::new(), refused: Vec::new() };
-        for (index, result) in (0..).zip(deliveries.await) {
+        let results = deliveries.await;
+        let mut receipt = PostReceipt { sequence, delivered: Vec::with_capacity(results.len()), refused: Vec::new() };
+        for (index, result) in (0..).zip(results) {
             match result.into() {
                 Delivery::Applied(sequence) => receipt.delivered.push(sequence),
                 delivery => receipt.refused.push((index, delivery)),
