@@ -18,15 +18,25 @@ use crate::state::keys::{Key, Table, read_record};
 
 /// A bound on the values of a batch, which keeps their sums from overflowing.
 const MAX_BYTES: u64 = 1 << 50;
+const MAX_ROUND_TRIP_ALLOWANCE_MS: u64 = 3_600_000;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Conditions {
-    /// The timer time of the destination advances to it, so the handoff can advance it by [`MAX_TIMER_ADVANCE_MS`] more.
+    /// The timer time of the destination advances to it, so the handoff can advance it by [`Self::compute_validity_ms`] more.
     pub timer_time: Timestamp,
+    /// Covers a slow round trip. The clocks of the destination advance by as much meanwhile, unless they are wrong.
+    pub round_trip_allowance_ms: u64,
     pub idempotency_bytes: u64,
     /// The size of the suspended invocations of all services, and that of the service with the most.
     pub suspended_bytes: u64,
     pub service_suspended_bytes: u64,
+}
+
+impl Conditions {
+    /// Returns how long after `timer_time` the source may hand the batch off.
+    pub fn compute_validity_ms(&self) -> u64 {
+        MAX_TIMER_ADVANCE_MS + self.round_trip_allowance_ms.min(MAX_ROUND_TRIP_ALLOWANCE_MS)
+    }
 }
 
 impl Moves {
@@ -64,7 +74,7 @@ pub(super) fn request_conditions(
     let sizes = services.iter().map(|moved| context.state.invocations.get_suspended_bytes(moved.service.id));
     let (suspended_bytes, service_suspended_bytes) = (sizes.clone().sum::<u64>(), sizes.max().unwrap_or(0));
     // The services keep running until the receipt arrives, so each size has a margin.
-    if timer_time <= confirmed.timer_time.add_ms(MAX_TIMER_ADVANCE_MS)
+    if timer_time <= confirmed.timer_time.add_ms(confirmed.compute_validity_ms())
         && idempotency_bytes <= confirmed.idempotency_bytes + context.limits.max_idempotency_bytes / 64
         && suspended_bytes <= confirmed.suspended_bytes
         && service_suspended_bytes <= confirmed.service_suspended_bytes
@@ -75,6 +85,8 @@ pub(super) fn request_conditions(
     let add_margin = |bytes: u64, confirmed_bytes: u64| confirmed_bytes.max(bytes + bytes / 32 + margin_bytes);
     let conditions = Conditions {
         timer_time,
+        // The age of the previous conditions includes their round trip, and the validity at least doubles whenever it has run out.
+        round_trip_allowance_ms: timer_time.get_ms_since(confirmed.timer_time).saturating_mul(2),
         idempotency_bytes,
         suspended_bytes: add_margin(suspended_bytes, confirmed.suspended_bytes),
         service_suspended_bytes: add_margin(service_suspended_bytes, confirmed.service_suspended_bytes),
@@ -116,7 +128,7 @@ pub(super) fn accept_conditions(
     let key_bytes = if conditions.idempotency_bytes > 0 { key_bytes } else { 0 };
     let result = open_key_store(context).check_imported_keys(key_bytes)?;
     if result.is_ok() {
-        context.state.clock.advance_timer_time(conditions.timer_time);
+        context.state.clock.advance_timer_time(conditions.timer_time, MAX_TIMER_ADVANCE_MS);
         batch.conditions = conditions;
         context.tree.put_record(&batch.build_conditions_key(), &conditions, false);
     }

@@ -220,7 +220,7 @@ pub(super) fn handle_source_message(
             let clock = &mut context.state.clock;
             let timer_offset_ms =
                 clock.convert_to_timer_time(block_time).min(clock.timer_time).get_ms_since(timer_time);
-            clock.advance_timer_time(timer_time);
+            clock.advance_timer_time(timer_time, batch.conditions.compute_validity_ms());
             install_batch(context, &batch, services, timer_offset_ms)?;
             write_permit(context, batch.offer.range);
             record_installation(context, source, id, &batch.offer.names);

@@ -19,7 +19,7 @@ use crate::state::keys::{Table, read_record};
 
 /// A longer interval between two blocks is a gap. It covers the heartbeat of an idle group and the clock skew.
 pub const MAX_BLOCK_INTERVAL_MS: u64 = 15_000;
-/// The most that a move advances the timer time of its destination. It covers the clock skews of both groups.
+/// The most by which the destination of a move may lag its source. It covers the clock skews of both groups.
 pub const MAX_TIMER_ADVANCE_MS: u64 = 15_000;
 /// While timer time is ahead of block time, it omits one of this many milliseconds.
 const SLEW_PERIOD_MS: u64 = 16;
@@ -129,9 +129,9 @@ impl GroupClock {
         self.timer_time.get_ms_since(self.served_time)
     }
 
-    /// Advances the timer time to `time`, by at most [`MAX_TIMER_ADVANCE_MS`].
-    pub fn advance_timer_time(&mut self, time: Timestamp) {
-        self.timer_time = time.clamp(self.timer_time, self.timer_time.add_ms(MAX_TIMER_ADVANCE_MS));
+    /// Advances the timer time to `time`, by at most `max_advance_ms`.
+    pub fn advance_timer_time(&mut self, time: Timestamp, max_advance_ms: u64) {
+        self.timer_time = time.clamp(self.timer_time, self.timer_time.add_ms(max_advance_ms));
     }
 
     /// Returns the earliest wall time at which the timer time or the served time can have advanced by `delay_ms`.

@@ -163,3 +163,25 @@ fn time_of_a_service_does_not_decrease_if_the_clocks_of_the_destination_step_bac
     }
     assert!((5..15).contains(&finished_count), "{finished_count} of 15 moves have finished");
 }
+
+#[test]
+fn move_hands_off_while_each_round_trip_takes_longer_than_the_clock_tolerance() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [1]);
+    let status = cluster.start_move(GroupId(1), build_order(build_scope(&service), 0));
+    // Both groups make a block each 5 s, and pull their streams each 40 s.
+    let is_handed_off = (1..=160).any(|round_index| {
+        cluster.time = cluster.time.add_ms(5000);
+        if round_index % 8 == 0 {
+            cluster.start_round();
+        }
+        for index in 0..2 {
+            let payload = std::mem::take(&mut cluster.groups[index].payload);
+            cluster.run_block(index, Some(payload));
+        }
+        cluster.find_host(&service).is_none()
+    });
+    assert!(is_handed_off, "{:?}", cluster.describe_move(&status));
+    assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+    assert_eq!(cluster.read_service_time_ms(&service), cluster.time.0, "the move must not advance the timer time");
+    cluster.finish_test();
+}
