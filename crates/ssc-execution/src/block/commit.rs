@@ -102,7 +102,7 @@ impl BlockContext<'_> {
                     sleep_change += 1;
                 }
                 (SlotState::Sleep(timer_key), false, true) => {
-                    self.tree.delete(&timer_key.build_key());
+                    Timer::Sleep(key, handle).delete_records(self.tree, *timer_key);
                     self.state.counters.timer_count -= 1;
                     sleep_change -= 1;
                 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use ssc_messaging::{Callee, CreditWaiter};
 use ssc_runtime::Handle;
-use ssc_types::{Refusal, ServiceName, StateError, StateWrite, Timestamp, codec};
+use ssc_types::{Bytes, Refusal, ServiceName, StateError, StateWrite, Timestamp, codec};
 
 use crate::block::context::BlockContext;
 use crate::block::group_state::GroupState;
@@ -11,9 +11,10 @@ use crate::calls::invocation::SlotState;
 use crate::guest::error_reports::ErrorKind;
 use crate::resources::cost::WAITER_FUEL;
 use crate::scheduler::task::{InvocationKey, Task};
+use crate::scheduler::timer_backlog::take_overtaking_timers;
 use crate::state::keys::{Key, Table, build_record_error, decode_record, read_key_number, scan_records};
 
-/// The number of timers after which a block fires no more.
+/// The number of timers that a block fires in their order. Half as many may overtake the rest.
 const MAX_FIRED_TIMER_COUNT: usize = 2048;
 /// The number of postponed timers after which a block stops its search for the due timers of one range.
 const MAX_SKIPPED_TIMER_COUNT: usize = 2048;
@@ -29,6 +30,15 @@ pub struct TimerKey {
 }
 
 impl TimerKey {
+    /// Reads the numbers of `key` from `index` on.
+    pub fn from_key(key: &[u8], index: usize) -> Self {
+        Self { due_time: Timestamp(read_key_number(key, index)), sequence: read_key_number(key, index + 1) }
+    }
+
+    pub fn build_sleep_key(self, service_id: u64) -> Key {
+        Table::Sleep.build_key(&[service_id, self.due_time.0, self.sequence])
+    }
+
     pub fn build_key(self) -> Key {
         Table::Timer.build_key(&[self.due_time.0, self.sequence])
     }
@@ -45,6 +55,23 @@ pub enum Timer {
     Method(ServiceName, u64),
 }
 
+impl Timer {
+    pub fn get_service_id(&self) -> u64 {
+        match self {
+            Self::Sleep(key, _) => key.service_id,
+            Self::Method(_, service_id) => *service_id,
+        }
+    }
+
+    /// Deletes what [`BlockContext::insert_timer`] has stored.
+    pub fn delete_records(&self, tree: &mut impl StateWrite, key: TimerKey) {
+        tree.delete(&key.build_key());
+        if let Self::Sleep(invocation, _) = self {
+            tree.delete(&key.build_sleep_key(invocation.service_id));
+        }
+    }
+}
+
 fn compute_fired_timer_limit(backlogged_service_count: u64) -> usize {
     (MAX_BACKLOGGED_SERVICE_COUNT.saturating_sub(backlogged_service_count) as usize).clamp(1, MAX_FIRED_TIMER_COUNT)
 }
@@ -52,6 +79,9 @@ fn compute_fired_timer_limit(backlogged_service_count: u64) -> usize {
 impl BlockContext<'_> {
     pub fn insert_timer(&mut self, key: TimerKey, timer: &Timer) {
         self.tree.put_new(&key.build_key(), codec::encode(timer));
+        if let Timer::Sleep(invocation, _) = timer {
+            self.tree.put_new(&key.build_sleep_key(invocation.service_id), Bytes::new());
+        }
         self.state.counters.timer_count += 1;
         let first_timer = &mut self.state.counters.first_timer;
         *first_timer = Some(first_timer.map_or(key, |first| first.min(key)));
@@ -66,7 +96,14 @@ impl BlockContext<'_> {
             max_count -= timers.len();
             self.queue_timers(timers)?;
         }
-        Ok(())
+        let GroupState { clock, counters, timer_jumps, scheduler, .. } = &*self.state;
+        let overtaking_count = compute_fired_timer_limit(scheduler.get_active_count()) / 2;
+        let Some(first) = counters.first_timer.filter(|_| max_count == 0 && overtaking_count > 1) else {
+            return Ok(());
+        };
+        let is_due = |key| timer_jumps.compute_due_time(clock, key) <= clock.timer_time;
+        let timers = take_overtaking_timers(self.tree, first, clock.timer_time, is_due, overtaking_count)?;
+        self.queue_timers(timers)
     }
 
     /// Returns up to `max_count` due timers of the range `range_index`, and advances its first timer past them.
@@ -77,8 +114,7 @@ impl BlockContext<'_> {
         let Some(first) = range.first_timer.filter(is_due) else { return Ok(Vec::new()) };
         let (mut timers, mut skipped_count, mut next_timer) = (Vec::new(), 0, None);
         scan_records(self.tree, &first.build_key(), &Table::Timer.get_end_key(), |key, value| {
-            let timer_key =
-                TimerKey { due_time: Timestamp(read_key_number(key, 0)), sequence: read_key_number(key, 1) };
+            let timer_key = TimerKey::from_key(key, 0);
             if !is_due(&timer_key) || timers.len() == max_count || skipped_count == MAX_SKIPPED_TIMER_COUNT {
                 next_timer = Some(timer_key);
                 return Ok(false);
@@ -86,10 +122,11 @@ impl BlockContext<'_> {
             if timer_key.sequence < range.first_sequence {
                 skipped_count += 1;
             } else {
-                timers.push((timer_key, decode_record(key, value)?));
+                timers.push((timer_key, decode_record::<Timer>(key, value)?));
             }
             Ok(true)
         })?;
+        timers.iter().for_each(|(key, timer)| timer.delete_records(self.tree, *key));
         match range_index {
             0 => counters.first_timer = next_timer,
             _ => timer_jumps.set_first_timer(range_index, next_timer),
@@ -99,7 +136,6 @@ impl BlockContext<'_> {
 
     fn queue_timers(&mut self, timers: Vec<(TimerKey, Timer)>) -> Result<(), StateError> {
         for (timer_key, timer) in timers {
-            self.tree.delete(&timer_key.build_key());
             match timer {
                 Timer::Method(name, id) => self.state.scheduler.push_task(&name, Task::Timer(id, timer_key)),
                 Timer::Sleep(key, handle) => {

@@ -42,7 +42,7 @@ pub enum Table {
     KeyGeneration = 0x70,
     /// Nothing → the limits that were lowered. Invocation ID → the sequence of its timer, if that has earlier limits.
     EarlierLimits = 0x77,
-    /// Nothing → the times of the group. 1 → the jumps of its timer time.
+    /// Nothing → the times of the group. 1 → the jumps of its timer time. 2 → the cursor in a backlog of timers.
     Clock = 0x71,
     /// What limits the writes of accepted work on full disks.
     DiskPressure = 0x79,
@@ -90,6 +90,8 @@ pub enum Table {
     StartShare = 0x3e,
     /// Service ID, due time, sequence → the method and the argument of a timer that has not started.
     MethodTimer = 0x3f,
+    /// Service ID, due time, sequence of a sleep that has not fired → nothing. Sleeps of protocol version 3 have no record.
+    Sleep = 0x5e,
     /// Service ID as LEB128, key → value.
     Storage = 0x40,
     /// Service ID, name → the key and the size of a named timer that has not started.

@@ -164,3 +164,39 @@ fn jobs_that_sleep_in_a_loop_let_updates_calls_and_commands_run() {
         cluster.finish_test();
     }
 }
+
+#[test]
+fn timers_and_sleeps_overtake_a_backlog_of_other_services_and_keep_their_own_order() {
+    let (mut cluster, [flooder, neighbour, earlier]) = Cluster::with_services(build_limits(), [0; 3]);
+    let due_time = cluster.time.add_ms(10_000);
+    let get_delay_ms = |cluster: &Cluster| due_time.get_ms_since(cluster.time) - BLOCK_INTERVAL_MS;
+    let mut earlier_id = None;
+    // The backlog lasts for 39 blocks. One sleep of `earlier` is in its third window.
+    for round_index in 0..200 {
+        let delay_ms = get_delay_ms(&cluster);
+        (0..200).for_each(|_| _ = cluster.submit_update(&flooder, "set_timers", (delay_ms, false)));
+        if round_index == 199 {
+            earlier_id = Some(cluster.submit_update(&earlier, "append_after_sleep", ("first", delay_ms)));
+            cluster.submit_update(&earlier, "set_timers", (delay_ms + 2, false));
+            cluster.submit_update(&neighbour, "set_timers", (delay_ms + 2, false));
+        }
+        cluster.run_rounds(1);
+    }
+    cluster.time = due_time;
+    let id = cluster.submit_update(&neighbour, "append_after_sleep", ("sleep", 1));
+    cluster.run_rounds(2);
+    assert_eq!(decode_reply::<u64>(cluster.outcomes[&id].last().unwrap()), 3, "both timers precede the sleep");
+    cluster.run_rounds(1);
+    assert_eq!(decode_reply::<u64>(cluster.outcomes[&earlier_id.unwrap()].last().unwrap()), 1);
+    cluster.run_rounds(3);
+    assert_eq!(cluster.list_lines(&earlier)[..2], ["first", "timer"]);
+    assert!(cluster.groups[0].count_queue_entries("timers") > 60_000);
+    cluster.run_rounds(100);
+    assert_eq!(cluster.call_query::<u64>(&flooder, "get_line_count", ()), 80_000);
+    for (index, is_first_timer) in [(39_999, true), (40_000, false)] {
+        let (_, line, _): (u64, Option<String>, Vec<(u64, String)>) =
+            cluster.call_query(&flooder, "read_log", (index,));
+        assert_eq!(line.unwrap() == "timer", is_first_timer, "index = {index}");
+    }
+    cluster.finish_test();
+}
