@@ -57,7 +57,12 @@ impl Trust {
 
 /// Returns whether `source` may send this call, as the host of its caller or as an earlier host of its callee.
 pub fn may_send_call(context: &BlockContext, source: GroupId, caller: &ServiceName, callee: &ServiceName) -> bool {
-    [caller, callee].iter().any(|name| may_speak_for(context, source, &[HashRange::from_hash(name.compute_hash())]))
+    // Most moved callers have moved once, which needs no search.
+    let successors = context.state.moves.trust.successors.get(&context.registry.route_service(caller));
+    successors.is_some_and(|successors| successors.contains(&source))
+        || [caller, callee]
+            .iter()
+            .any(|name| may_speak_for(context, source, &[HashRange::from_hash(name.compute_hash())]))
 }
 
 /// Returns whether `names` are not empty, and `group` may have hosted all of them.
