@@ -167,7 +167,8 @@ fn jobs_that_sleep_in_a_loop_let_updates_calls_and_commands_run() {
 
 #[test]
 fn timers_and_sleeps_overtake_a_backlog_of_other_services_and_keep_their_own_order() {
-    let (mut cluster, [flooder, neighbour, earlier]) = Cluster::with_services(build_limits(), [0; 3]);
+    let limits = Limits { max_service_timer_count: 80_000, ..build_limits() };
+    let (mut cluster, [flooder, neighbour, earlier]) = Cluster::with_services(limits, [0; 3]);
     let due_time = cluster.time.add_ms(10_000);
     let get_delay_ms = |cluster: &Cluster| due_time.get_ms_since(cluster.time) - BLOCK_INTERVAL_MS;
     let mut earlier_id = None;
@@ -192,8 +193,8 @@ fn timers_and_sleeps_overtake_a_backlog_of_other_services_and_keep_their_own_ord
     assert_eq!(cluster.list_lines(&earlier)[..2], ["first", "timer"]);
     assert!(cluster.groups[0].count_queue_entries("timers") > 60_000);
     cluster.run_rounds(100);
-    assert_eq!(cluster.call_query::<u64>(&flooder, "get_line_count", ()), 80_000);
-    for (index, is_first_timer) in [(39_999, true), (40_000, false)] {
+    assert_eq!(cluster.call_query::<u64>(&flooder, "get_line_count", ()), 80_001, "the first line is that of init");
+    for (index, is_first_timer) in [(40_000, true), (40_001, false)] {
         let (_, line, _): (u64, Option<String>, Vec<(u64, String)>) =
             cluster.call_query(&flooder, "read_log", (index,));
         assert_eq!(line.unwrap() == "timer", is_first_timer, "index = {index}");
