@@ -45,11 +45,12 @@ pub use block::*;
 #[cfg(feature = "injection")]
 pub use calls::injection::{Injection, Injections};
 pub use guest::events::{EventLeaf, Lease};
-pub use guest::modules::{CompileJob, CompileResult, ModuleCache};
+pub use guest::modules::{CompileJob, CompileResult, ModuleCache, ModuleSettings};
 pub use lifecycle::reused_indices::{list_next_event_indices, record_first_restore};
 pub use requests::delegation::DelegationError;
 pub use requests::validate_request;
 pub use resources::disk_report::{DiskReport, MemberCapacity, UNLIMITED_CAPACITY_BYTES};
+pub use ssc_runtime::CodeCache;
 pub use state::error::*;
 pub use state::key_generation::KeyGenerationAttempt;
 pub use state::key_owner::{KeyOwner, find_key_owner, is_storage_key};

@@ -5,6 +5,7 @@
 #![doc = include_str!("bounds.md")]
 
 mod arguments;
+mod code_directory;
 mod compile_thread;
 mod contention;
 mod data_directory;
@@ -34,6 +35,7 @@ mod unreadable_log;
 mod write_check;
 
 pub use arguments::{HostArguments, NodeArguments, parse_replica_id};
+pub use code_directory::CODE_CACHE_NAME;
 pub use data_directory::{
     DirectoryVersion, VERSION_3_MARKER_NAME, build_backup_name, describe_upgrade, get_execution_fingerprint,
     is_marker_name, open_data_directory, read_directory_version, write_version_marker,

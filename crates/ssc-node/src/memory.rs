@@ -4,7 +4,7 @@ use std::fs;
 use std::net::IpAddr;
 use std::path::Path;
 
-use ssc_store::TreeSettings;
+use ssc_replica::ReplicaSettings;
 use ssc_types::{Registry, ReplicaId};
 
 use crate::NodeArguments;
@@ -15,7 +15,13 @@ const UNCACHED_BYTES: u64 = 256 << 20;
 const CACHE_BYTES_RANGE: (u64, u64) = (16 << 20, 1 << 30);
 
 /// Sets the cache sizes of replica `id`. They keep their defaults if neither `arguments` nor the system names a limit.
-pub(crate) fn size_caches(settings: &mut TreeSettings, arguments: &NodeArguments, registry: &Registry, id: ReplicaId) {
+pub(crate) fn size_caches(
+    settings: &mut ReplicaSettings,
+    arguments: &NodeArguments,
+    registry: &Registry,
+    id: ReplicaId,
+) {
+    let ReplicaSettings { tree: settings, modules, .. } = settings;
     // The replicas of a supervisor or a local cluster share its cgroup.
     let detect =
         || detect_memory_share(Path::new("/"), count_host_replicas(registry, id), arguments.parent_pid.is_some());
@@ -24,6 +30,7 @@ pub(crate) fn size_caches(settings: &mut TreeSettings, arguments: &NodeArguments
         settings.cache_bytes = (memory_bytes.saturating_sub(UNCACHED_BYTES) / 4).clamp(min_bytes, max_bytes);
         // Filters and indexes take 1.3% of tables with 200-byte rows, so this covers tables of 28 times the memory.
         settings.metadata_bytes = memory_bytes / 8 * 3;
+        modules.memory_bytes = memory_bytes / 4;
     }
     settings.cache_bytes = arguments.cache_bytes.map_or(settings.cache_bytes, |bytes| bytes as u64);
     tracing::info!(settings.cache_bytes, settings.metadata_bytes, "the caches are sized");

@@ -115,7 +115,7 @@ fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfi
     let keys = load_replica_keys(&registry, &arguments.cluster, id, &key_path)?;
     let mut settings = ReplicaSettings::default();
     settings.consensus.broadcasts_votes = arguments.broadcast_votes;
-    size_caches(&mut settings.tree, arguments, history.get_registry(), id);
+    size_caches(&mut settings, arguments, history.get_registry(), id);
     settings.tree.sleep = Some(std::thread::sleep);
     settings.sync.max_bytes_per_s = arguments.sync_bytes_per_s;
     Ok((ReplicaConfig { registry, id, keys, settings }, history))
@@ -204,6 +204,9 @@ fn open_replica(
     let file_system = retry_while_held(ErrorKind::WouldBlock, || open_data_directory(data_path)).map_err(|error| {
         if is_out_of_space(&error) { NodeError::DiskFull(error.to_string()) } else { NodeError::DataDirectory(error) }
     })?;
+    let host_replica_count = crate::memory::count_host_replicas(history.get_registry(), config.id);
+    config.settings.modules.code_cache =
+        crate::code_directory::open_code_cache(data_path, config.id, host_replica_count);
     // The process that held the directory may have stored a secret or a share since the key file was first read.
     config.keys =
         load_replica_keys(&config.registry, &arguments.cluster, config.id, &arguments.get_key_path(config.id))?;

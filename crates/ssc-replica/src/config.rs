@@ -56,6 +56,8 @@ pub struct ReplicaSettings {
     pub log: LogSettings,
     /// The settings of the state tree, including its cache size.
     pub tree: TreeSettings,
+    /// The memory and the directory for compiled modules.
+    pub modules: ssc_execution::ModuleSettings,
     /// The settings of state sync.
     pub sync: SyncSettings,
 }
@@ -74,6 +76,7 @@ impl Default for ReplicaSettings {
             exchange: ExchangeSettings::default(),
             log: LogSettings::default(),
             tree: TreeSettings::default(),
+            modules: ssc_execution::ModuleSettings::default(),
             sync: SyncSettings::default(),
         }
     }

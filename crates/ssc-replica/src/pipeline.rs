@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use ssc_execution::{ExecutedBlock, ExecutionError, Executor, KeyGenerationAttempt};
 use ssc_store::{LogPosition, StateTree};
-use ssc_types::{Digest, Epoch, GroupId, Header, Height, MonotonicTime, Now, View};
+use ssc_types::{Digest, Epoch, Header, Height, MonotonicTime, Now, View};
 
 pub(crate) use self::handle::{Command, ExecutorHandle, ExecutorReport, SyncLease};
 pub(crate) use self::job::{ExecutionJob, ExecutionRequest, ExecutionResult};
@@ -49,8 +49,9 @@ pub(crate) struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn open(tree: StateTree, genesis: ssc_crypto::Genesis, group: GroupId) -> Result<Self, ExecutionError> {
-        let executor = Executor::open(genesis, group, tree)?;
+    pub fn open(tree: StateTree, config: &crate::ReplicaConfig) -> Result<Self, ExecutionError> {
+        let mut executor = Executor::open(config.registry.clone(), config.id.group, tree)?;
+        executor.configure_modules(&config.settings.modules);
         Ok(Self {
             applied_header: executor.get_header().clone(),
             applied_key_generation: executor.get_key_generation(),

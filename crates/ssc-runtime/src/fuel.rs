@@ -53,6 +53,12 @@ pub const COMPILED_FUNCTION: u64 = 20_000;
 pub const TRAMPOLINE: u64 = 200_000;
 /// Each byte of a loaded module, and of its memory up to the end of its data.
 pub const LOADED_BYTE: u64 = 2;
+/// Each load of a module whose code is stored, besides the two costs below.
+pub const MODULE_RELOAD: u64 = 200_000;
+/// Each unit of the compile cost of such a module.
+pub const RELOADED_COST_UNIT: u64 = 4;
+/// Each of its bytes that [`LOADED_BYTE`] counts.
+pub const RELOADED_BYTE: u64 = 1;
 
 /// Returns the cost of copying `byte_count` bytes.
 pub fn compute_copy_cost(byte_count: usize) -> u64 {

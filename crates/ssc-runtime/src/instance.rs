@@ -92,7 +92,14 @@ pub struct Invocation<'a> {
 #[derive(Clone)]
 pub struct Code {
     pub baseline: InstancePre<StoreState>,
-    pub optimized: Option<InstancePre<StoreState>>,
+    pub optimized: Option<OptimizedCode>,
+}
+
+#[derive(Clone)]
+pub struct OptimizedCode {
+    pub compiled: InstancePre<StoreState>,
+    /// Whether it has each function.
+    pub coverage: Arc<[bool]>,
 }
 
 pub struct Instance {
@@ -121,7 +128,7 @@ impl Instance {
             });
             let dispatcher = Dispatcher::new(&mut store, instance)?;
             let baseline = Baseline { store, dispatcher, table: template.table.clone(), used_fuel: 0 };
-            (store, instance) = instantiate_optimized(optimized, baseline, memories)?;
+            (store, instance) = instantiate_optimized(&optimized.compiled, baseline, memories)?;
         }
         let dispatcher = Dispatcher::new(&mut store, instance)?;
         // SAFETY: Both memories are new, have their maximum size, and live as long as the store that owns the result.
@@ -174,6 +181,10 @@ impl Instance {
         };
         self.reset_state()?;
         Ok(Transaction { fuel_used: fuel_limit - fuel.0.max(0) as u64, end })
+    }
+
+    pub fn measure_bytes(&self) -> usize {
+        self.store.data().instance.as_ref().map_or(0, |state| state.memory.measure_bytes())
     }
 
     fn get_state(&mut self) -> &mut InstanceState {

@@ -3,7 +3,8 @@
 //! [`validate_module`] applies the static limits. [`Runtime::load_module`] rewrites a module so that it counts its
 //! own fuel and stack and records its writes, compiles it, and creates its one instance. [`Runtime::run`] runs one
 //! transaction on that instance against a [`Host`], and then resets the instance. Once a module is hot, a
-//! [`CompileJob`] optimizes the functions that have run; the others keep their baseline code.
+//! [`CompileJob`] optimizes the functions that have run; the others keep their baseline code. A [`CodeCache`] keeps the
+//! code of both compilers.
 //!
 //! # Invariants
 //!
@@ -14,6 +15,7 @@
 //!   are part of the protocol. `docs/abi.md` and `docs/limits.md` list them.
 
 mod abi;
+mod code_cache;
 mod complexity;
 mod continuation;
 mod dispatcher;
@@ -31,10 +33,12 @@ mod optimized;
 mod profile;
 mod rewrite;
 mod runtime;
+mod stored_code;
 mod transaction;
 mod validate;
 
 pub use abi::{DevicePolicy, find_method_name, iter_import_names, iter_method_names, read_device_policy};
+pub use code_cache::{CodeCache, compute_code_cache_bytes};
 pub use error::*;
 pub use host::*;
 pub use limits::*;

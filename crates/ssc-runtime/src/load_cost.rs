@@ -13,6 +13,8 @@ const COUNTER_BYTES: usize = 64;
 pub struct LoadCost {
     /// The fuel of validation, compilation and instantiation.
     pub fuel: u64,
+    /// The same fuel if its code is in the [`CodeCache`](crate::CodeCache).
+    pub reload_fuel: u64,
     /// An estimate of the resident memory between transactions, if the guest has touched all of its own.
     pub memory_bytes: u64,
 }
@@ -33,6 +35,9 @@ impl LoadCost {
                 + module.functions.len() as u64 * fuel::COMPILED_FUNCTION
                 + (element_count + module.entry_points.len()) as u64 * fuel::TRAMPOLINE
                 + (wasm_bytes + image_bytes) as u64 * fuel::LOADED_BYTE,
+            reload_fuel: fuel::MODULE_RELOAD
+                + module.compile_cost * fuel::RELOADED_COST_UNIT
+                + (wasm_bytes + image_bytes) as u64 * fuel::RELOADED_BYTE,
             memory_bytes: (instance_bytes + image_bytes) as u64 + module.compile_cost * CODE_BYTES_PER_COMPILE_COST,
         }
     }

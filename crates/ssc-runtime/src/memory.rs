@@ -87,6 +87,8 @@ pub struct GuestMemory {
     base: NonNull<u8>,
     control: NonNull<u8>,
     size_bytes: usize,
+    /// The grown memory that earlier transactions have left resident.
+    retained_bytes: usize,
     image: Arc<MemoryImage>,
     /// The result of [`Self::collect_dirty_ranges`]: sorted, disjoint, and aligned to 8 bytes.
     dirty_ranges: Vec<Range<usize>>,
@@ -104,7 +106,8 @@ impl GuestMemory {
     /// [`CONTROL_BYTES`]. They must stay valid while the result is used, and nothing else may access them during a
     /// borrow of the result.
     pub unsafe fn new(base: NonNull<u8>, control: NonNull<u8>, image: Arc<MemoryImage>) -> Result<Self, RuntimeError> {
-        let mut memory = Self { base, control, size_bytes: MAX_MEMORY_BYTES, image, dirty_ranges: Vec::new() };
+        let mut memory =
+            Self { base, control, size_bytes: MAX_MEMORY_BYTES, retained_bytes: 0, image, dirty_ranges: Vec::new() };
         let image = Arc::clone(&memory.image);
         memory.set_size(image.size_bytes)?;
         memory.get_parts().0[image.data_range.clone()].copy_from_slice(&image.content[image.data_range.clone()]);
@@ -131,6 +134,11 @@ impl GuestMemory {
     pub fn get_coverage(&mut self) -> &mut [u8; Limit::FUNCTIONS.maximum] {
         // SAFETY: The range is within the control memory, and `self` is borrowed exclusively.
         unsafe { self.control.add(COVERAGE_OFFSET).cast().as_mut() }
+    }
+
+    /// Returns the most memory that can be resident now, between transactions.
+    pub fn measure_bytes(&self) -> usize {
+        self.image.size_bytes + self.retained_bytes + DIRTY_MAP_BYTES
     }
 
     pub fn get_image(&self) -> &MemoryImage {
@@ -209,8 +217,13 @@ impl GuestMemory {
                 continue;
             }
             for (chunk_index, chunk) in page.as_chunks_mut::<SCAN_CHUNK_BYTES>().0.iter_mut().enumerate() {
+                if is_zero(chunk) {
+                    continue;
+                }
                 let first_line = page_index * PAGE_LINE_COUNT + chunk_index * SCAN_CHUNK_BYTES;
-                let mut marks = gather_marks(chunk);
+                // The product gathers the lowest bit of each byte in the highest byte.
+                let gather_marks = |word: &[u8; 8]| u64::from_le_bytes(*word).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+                let mut marks = chunk.as_chunks().0.iter().rfold(0, |marks, word| marks << 8 | gather_marks(word));
                 while marks != 0 {
                     let offset = marks.trailing_zeros() as usize;
                     let (line, run_length) = (first_line + offset, (marks >> offset).trailing_ones() as usize);
@@ -246,6 +259,7 @@ impl GuestMemory {
         }
         let (grown_end, retained_end) = (self.size_bytes, self.image.size_bytes + RETAINED_GROWN_BYTES);
         self.set_size(self.image.size_bytes)?;
+        self.retained_bytes = self.retained_bytes.max(grown_end.min(retained_end) - self.image.size_bytes);
         if grown_end > retained_end {
             // SAFETY: The range is an inaccessible, zeroed part of the mapping, and is replaced by the same.
             unsafe {
@@ -260,22 +274,4 @@ impl GuestMemory {
 
 fn is_zero<const N: usize>(marks: &[u8; N]) -> bool {
     marks.as_chunks().0.iter().fold(0, |marks, word| marks | u64::from_le_bytes(*word)) == 0
-}
-
-/// Returns the lowest bit of each byte of `chunk`.
-#[cfg(target_arch = "x86_64")]
-fn gather_marks(chunk: &[u8; SCAN_CHUNK_BYTES]) -> u64 {
-    use std::arch::x86_64::{_mm_loadu_si128, _mm_movemask_epi8, _mm_slli_epi64};
-    // SAFETY: Every x86-64 processor has SSE2, and the load reads the 16 bytes of `part`.
-    let gather_part =
-        |part: &[u8; 16]| unsafe { _mm_movemask_epi8(_mm_slli_epi64::<7>(_mm_loadu_si128(part.as_ptr().cast()))) };
-    chunk.as_chunks().0.iter().rfold(0, |marks, part| marks << 16 | gather_part(part) as u64)
-}
-
-/// Returns the lowest bit of each byte of `chunk`, whose other bits are zero.
-#[cfg(not(target_arch = "x86_64"))]
-fn gather_marks(chunk: &[u8; SCAN_CHUNK_BYTES]) -> u64 {
-    // The product gathers them in its highest byte.
-    let gather_word = |word: &[u8; 8]| u64::from_le_bytes(*word).wrapping_mul(0x0102_0408_1020_4080) >> 56;
-    chunk.as_chunks().0.iter().rfold(0, |marks, word| marks << 8 | gather_word(word))
 }

@@ -8,6 +8,8 @@ use crate::validate::ParsedModule;
 /// A module is hot once its baseline code has used this much fuel per unit of the optimization cost of the functions
 /// that have run. By then, that code has lost about a fifth of the time that Cranelift needs.
 const HOT_FUEL_PER_COST: u64 = 4_000;
+/// With a lower threshold, a job would see too few transactions to know the frequent functions.
+const MAX_COUNTED_REPLICAS: u64 = 8;
 /// No job exceeds this optimization cost. See `journal/compilers.md`.
 pub const MAX_OPTIMIZATION_COST: u64 = 600_000;
 /// The optimization cost of the stub of a function type.
@@ -44,9 +46,24 @@ impl Profile {
         self.baseline_fuel.fetch_add(baseline_fuel, Relaxed);
     }
 
-    pub fn is_hot(&self) -> bool {
+    /// Makes later jobs include the functions of `coverage`, whose baseline code no longer runs.
+    pub fn add_coverage(&self, coverage: &[bool]) {
+        self.add_report(&mut Vec::from_iter(coverage.iter().map(|is_covered| u8::from(*is_covered))), 1);
+    }
+
+    pub fn get_function_count(&self) -> usize {
+        self.functions.len()
+    }
+
+    pub fn get_baseline_fuel(&self) -> u64 {
+        self.baseline_fuel.load(Relaxed)
+    }
+
+    /// Returns whether a job is worth its time if `replica_count` replicas get its code.
+    pub fn is_hot(&self, replica_count: u64) -> bool {
         let cost = self.executed_cost.load(Relaxed);
-        cost <= MAX_OPTIMIZATION_COST && self.baseline_fuel.load(Relaxed) > cost * HOT_FUEL_PER_COST
+        let hot_fuel = cost * HOT_FUEL_PER_COST / replica_count.clamp(1, MAX_COUNTED_REPLICAS);
+        cost <= MAX_OPTIMIZATION_COST && self.get_baseline_fuel() > hot_fuel
     }
 
     /// Returns for each function whether a job should compile it.
@@ -74,7 +91,7 @@ mod tests {
         let profile = Profile::new(&ParsedModule::parse(&wat::parse_str(text).unwrap()).unwrap());
         for (mut coverage, fuel, expected) in [([1, 0], 1000, false), ([1, 0], 1 << 50, true), ([0, 1], 1, false)] {
             profile.add_report(&mut coverage, fuel);
-            assert_eq!(profile.is_hot(), expected);
+            assert_eq!(profile.is_hot(1), expected);
         }
         assert_eq!(
             [true, false].map(|is_first_job| profile.select_functions(is_first_job)),

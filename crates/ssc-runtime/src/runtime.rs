@@ -9,7 +9,7 @@ use crate::guest::StoreState;
 use crate::instance::GUEST_STACK_BYTES;
 use crate::optimized::MemoryLender;
 use crate::rewrite::REWRITTEN_FEATURES;
-use crate::{Entry, Host, Module, RuntimeError, Transaction, imports};
+use crate::{CodeCache, Entry, Host, Module, RuntimeError, Transaction, imports};
 
 /// A compiler from Wasm to machine code. The choice changes no result and no fuel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,15 +25,25 @@ type LazyLinker = OnceLock<Result<Linker<StoreState>, RuntimeError>>;
 /// Loads and runs modules. Clones share their engines.
 #[derive(Clone)]
 pub struct Runtime {
-    winch: Arc<Linker<StoreState>>,
+    pub(crate) winch: Arc<Linker<StoreState>>,
     /// Created on first use: the engine with its own memories, and the one that borrows them.
     cranelift: Arc<[LazyLinker; 2]>,
+    pub(crate) code_cache: Option<Arc<CodeCache>>,
 }
 
 impl Runtime {
     /// Creates a runtime.
     pub fn new() -> Result<Self, RuntimeError> {
-        Ok(Self { winch: Arc::new(create_linker(Strategy::Winch, false)?), cranelift: Arc::default() })
+        Ok(Self {
+            winch: Arc::new(create_linker(Strategy::Winch, false)?),
+            cranelift: Arc::default(),
+            code_cache: None,
+        })
+    }
+
+    /// Makes the modules that are loaded from now on take their code from `cache`, and store it there.
+    pub fn set_code_cache(&mut self, cache: Option<Arc<CodeCache>>) {
+        self.code_cache = cache;
     }
 
     /// Validates, rewrites and compiles `wasm` with Winch, or with Cranelift if Winch fails.
@@ -76,7 +86,7 @@ impl Runtime {
         compile_with(self.get_cranelift(true)?, rewritten)
     }
 
-    fn get_cranelift(&self, borrows_memories: bool) -> Result<&Linker<StoreState>, RuntimeError> {
+    pub(crate) fn get_cranelift(&self, borrows_memories: bool) -> Result<&Linker<StoreState>, RuntimeError> {
         let linker = &self.cranelift[usize::from(borrows_memories)];
         linker.get_or_init(|| create_linker(Strategy::Cranelift, borrows_memories)).as_ref().map_err(Clone::clone)
     }
@@ -124,7 +134,7 @@ mod tests {
         let mut config = Config::new();
         config.strategy(Strategy::Winch).wasm_features(WasmFeatures::SIGN_EXTENSION, false);
         let winch = Arc::new(imports::create_linker(&Engine::new(&config).unwrap()).unwrap());
-        let runtime = Runtime { winch, cranelift: Arc::default() };
+        let runtime = Runtime { winch, cranelift: Arc::default(), code_cache: None };
         let load_body = |body: &str| {
             let text = format!(r#"(module (memory (export "memory") 1) (func (drop {body})))"#);
             runtime.load_module(&wat::parse_str(text).unwrap()).unwrap().get_compiler()

@@ -4,6 +4,7 @@ mod backup;
 mod bad_input;
 mod calls;
 mod clock;
+mod code_cache;
 mod commands;
 mod diagnostics;
 mod drain;

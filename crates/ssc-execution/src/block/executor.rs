@@ -209,6 +209,7 @@ impl Executor {
                 state.key_generations.apply_block(&mut self.tree, self.history.get_registry(), self.group, input);
         }
         let summary = self.tree.finish_block();
+        self.modules.finish_block();
         if self.modules.is_preloading() {
             self.tree.skip_job_pauses();
         }
@@ -313,6 +314,11 @@ impl Executor {
     /// Returns a module to compile in the background, which makes its deployment or its services faster.
     pub fn poll_compile_job(&mut self) -> Option<CompileJob> {
         self.modules.poll_compile_job()
+    }
+
+    /// Sets the memory and the code cache for the modules that are loaded from now on.
+    pub fn configure_modules(&mut self, settings: &crate::ModuleSettings) {
+        self.modules.apply_settings(settings);
     }
 
     /// Installs the result of a [`CompileJob`], if its module is still loaded.

@@ -1,13 +1,16 @@
 //! The bounded cache of compiled modules, and the replicated model of it by which loads are charged.
 //!
-//! The cache survives rollbacks, and affects neither results nor fuel. [`ResidentModules`] has the same capacity and
-//! the same eviction order. So a replica loads a module without a charge only after a restart or a rollback. Its estimates
-//! exceed the size of most modules, and the difference holds the code of evicted ones, whose next load compiles nothing.
+//! The cache survives rollbacks, and affects neither results nor fuel. [`ResidentModules`] orders modules by their last use.
+//! The newest [`MAX_RESIDENT_BYTES`] are *resident*: every replica keeps their instances, and they run without a charge. Older
+//! ones are *stored*, as far as the [`CodeCache`] holds them on the disks that the members have reported, and their use costs a
+//! read of their code. Any other one costs a compilation. So a load exceeds its charge only after a restart, a rollback or a loss
+//! of files. A replica with more memory keeps more modules, and saves those reads.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use ssc_runtime::{Module, Runtime};
+use ssc_runtime::{CodeCache, LoadCost, Module, Runtime, compute_code_cache_bytes};
 use ssc_types::{Bytes, Digest, StateRead};
 
 use crate::ExecutionError;
@@ -15,8 +18,10 @@ use crate::block::context::BlockContext;
 use crate::guest::preload::{PreloadJob, Preloads};
 use crate::state::keys::{Table, decode_record, read_required};
 
-/// The total [`ssc_runtime::LoadCost::memory_bytes`] of the loaded modules. It is part of the protocol.
+/// The total [`ssc_runtime::LoadCost::memory_bytes`] of the resident modules. It is part of the protocol.
 const MAX_RESIDENT_BYTES: u64 = 512 << 20;
+/// The highest memory of the cache. It bounds the address space and the memory mappings of the instances.
+const MAX_CACHE_BYTES: u64 = 4 << 30;
 
 /// The same total for the instances of all workers. No worker runs a module beyond it.
 const MAX_FORK_BYTES: u64 = 512 << 20;
@@ -25,25 +30,50 @@ const MAX_FORK_IDLE_USE_COUNT: u64 = 1 << 20;
 /// The least size with which an evicted module counts. It bounds the number of their memory mappings.
 const MIN_EVICTED_BYTES: u64 = 1 << 20;
 
-/// The ID and the memory bytes of each module that runs without a charge for its load, least recently used first.
+/// What a replica spends on compiled modules. It affects no result.
+#[derive(Clone, Debug, Default)]
+pub struct ModuleSettings {
+    /// The memory for code and instances. It counts as 512 MiB to 4 GiB.
+    pub memory_bytes: u64,
+    /// Without it, a module that has left the memory is compiled again.
+    pub code_cache: Option<Arc<CodeCache>>,
+}
+
+/// The ID and the memory bytes of each resident or stored module, least recently used first.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ResidentModules(Vec<(u64, u64)>);
 
 impl ResidentModules {
     /// Makes module `id` the most recently used one, or returns `false` if it is not resident.
     pub fn mark_used(&mut self, id: u64) -> bool {
-        self.0.iter().rposition(|entry| entry.0 == id).map(|index| self.0[index..].rotate_left(1)).is_some()
+        let age = self.iter_newest_ids(MAX_RESIDENT_BYTES).position(|other| other == id);
+        age.map(|age| self.0.len() - 1 - age).map(|index| self.0[index..].rotate_left(1)).is_some()
     }
 
     pub fn is_resident(&self, id: u64) -> bool {
-        self.0.iter().rev().any(|entry| entry.0 == id)
+        self.iter_newest_ids(MAX_RESIDENT_BYTES).any(|other| other == id)
     }
 
-    fn insert_module(&mut self, id: u64, memory_bytes: u64) {
-        self.0.push((id, memory_bytes));
-        while self.0.iter().map(|entry| entry.1).sum::<u64>() > MAX_RESIDENT_BYTES {
-            self.0.remove(0);
-        }
+    /// Returns whether module `id` was resident or stored.
+    pub fn remove_module(&mut self, id: u64) -> bool {
+        self.0.iter().position(|entry| entry.0 == id).map(|index| self.0.remove(index)).is_some()
+    }
+
+    /// Iterates over the most recently used modules that fit into `max_bytes`.
+    fn iter_newest_ids(&self, max_bytes: u64) -> impl Iterator<Item = u64> {
+        self.0.iter().rev().scan(max_bytes, |free_bytes, (id, bytes)| {
+            *free_bytes = free_bytes.checked_sub(*bytes)?;
+            Some(*id)
+        })
+    }
+
+    /// Makes module `id` resident, keeps at most `max_stored_bytes`, and returns the fuel of the load.
+    fn insert_module(&mut self, id: u64, cost: LoadCost, max_stored_bytes: u64) -> u64 {
+        let stored_count = self.iter_newest_ids(max_stored_bytes.max(MAX_RESIDENT_BYTES)).count();
+        self.0.drain(..self.0.len() - stored_count);
+        let is_stored = self.remove_module(id);
+        self.0.push((id, cost.memory_bytes));
+        if is_stored { cost.reload_fuel } else { cost.fuel }
     }
 }
 
@@ -76,13 +106,13 @@ pub fn sort_by_module<T>(items: &mut [T], keys: impl IntoIterator<Item = (Option
 impl BlockContext<'_> {
     /// Makes module `id` resident, and returns the fuel of its load, or 0 if it was resident.
     pub fn make_module_resident(&mut self, id: u64) -> Result<u64, ExecutionError> {
-        let resident_modules = &mut self.state.counters.resident_modules;
-        if resident_modules.mark_used(id) {
+        if self.state.counters.resident_modules.mark_used(id) {
             return Ok(0);
         }
         let cost = self.modules.load_module(self.tree, id)?.1.get_load_cost();
-        resident_modules.insert_module(id, cost.memory_bytes);
-        Ok(cost.fuel)
+        // The files of the state take less than twice its size.
+        let spare_bytes = self.get_disk_capacity_bytes().saturating_sub(2 * self.state.counters.storage_bytes);
+        Ok(self.state.counters.resident_modules.insert_module(id, cost, compute_code_cache_bytes(spare_bytes)))
     }
 }
 
@@ -145,7 +175,10 @@ pub struct ModuleCache {
     modules: Vec<CachedModule>,
     /// Modules without an instance, most recently evicted first.
     evicted_modules: VecDeque<(Digest, Box<Module>)>,
+    memory_bytes: u64,
     use_count: u64,
+    /// Whether a block has ended since the last search for a job that found none.
+    may_have_job: bool,
     /// A compilation cannot be cancelled, so no other one queues behind it.
     is_compiling: bool,
     preloads: Preloads,
@@ -158,10 +191,28 @@ impl ModuleCache {
             runtime: Runtime::new()?,
             modules: Vec::new(),
             evicted_modules: VecDeque::new(),
+            memory_bytes: MAX_RESIDENT_BYTES,
             use_count: 0,
+            may_have_job: false,
             is_compiling: false,
             preloads: Preloads::default(),
         })
+    }
+
+    pub(crate) fn apply_settings(&mut self, settings: &ModuleSettings) {
+        self.memory_bytes = settings.memory_bytes.clamp(MAX_RESIDENT_BYTES, MAX_CACHE_BYTES);
+        self.runtime.set_code_cache(settings.code_cache.clone());
+    }
+
+    /// Accounts for grown instances, and installs the code that other replicas have optimized.
+    pub(crate) fn finish_block(&mut self) {
+        self.may_have_job = true;
+        self.evict_modules();
+        for cached in &mut self.modules {
+            if cached.module.install_stored_code() {
+                cached.forks = Default::default();
+            }
+        }
     }
 
     pub(crate) fn load_module(
@@ -231,15 +282,15 @@ impl ModuleCache {
         if let Some(job) = self.preloads.poll_job() {
             return Some(CompileJob(Compilation::Preload(job)));
         }
-        if self.is_compiling {
+        if self.is_compiling || !self.may_have_job {
             return None;
         }
-        self.modules
+        let job = self
+            .modules
             .iter_mut()
-            .find_map(|cached| {
-                Some(CompileJob(Compilation::Optimize(cached.digest, cached.module.take_compile_job()?)))
-            })
-            .inspect(|_| self.is_compiling = true)
+            .find_map(|cached| Some(Compilation::Optimize(cached.digest, cached.module.take_compile_job()?)));
+        (self.is_compiling, self.may_have_job) = (job.is_some(), job.is_some());
+        job.map(CompileJob)
     }
 
     pub(crate) fn handle_compile_result(&mut self, result: CompileResult) {
@@ -271,29 +322,38 @@ impl ModuleCache {
                 None => self.runtime.load_module(&read_required(state, &Table::ModuleCode.build_key(&[id]))?)?,
             }),
         };
-        self.modules.sort_unstable_by_key(|cached| std::cmp::Reverse(cached.last_use));
-        let mut total_bytes = module.get_load_cost().memory_bytes;
-        let evicted = self.modules.extract_if(.., |cached| {
-            total_bytes += cached.module.get_load_cost().memory_bytes;
-            total_bytes > MAX_RESIDENT_BYTES
-        });
-        for CachedModule { digest, mut module, .. } in evicted {
+        self.modules.push(CachedModule { id: Some(id), digest, last_use: u64::MAX, module, forks: Default::default() });
+        self.evict_modules();
+        Ok(0)
+    }
+
+    /// Spends the memory on the resident modules, then on the code of others, and then on their instances.
+    /// Afterwards `modules` starts with the most recently used one.
+    fn evict_modules(&mut self) {
+        self.modules.sort_by_key(|cached| std::cmp::Reverse(cached.last_use));
+        let measure_code = |module: &Module| module.measure_code_bytes().max(MIN_EVICTED_BYTES);
+        let (mut estimated_bytes, mut total_bytes, mut resident_count) = (0, 0, 0);
+        for CachedModule { module, .. } in &self.modules {
+            estimated_bytes += module.get_load_cost().memory_bytes;
+            let is_resident = estimated_bytes <= MAX_RESIDENT_BYTES;
+            resident_count += usize::from(is_resident);
+            total_bytes += match is_resident {
+                true => module.measure_code_bytes() + module.estimate_instance_bytes(),
+                false => measure_code(module) + module.measure_instance_bytes(),
+            };
+        }
+        total_bytes += self.evicted_modules.iter().map(|(_, module)| measure_code(module)).sum::<u64>();
+        while total_bytes > self.memory_bytes && self.modules.len() > resident_count {
+            let CachedModule { digest, mut module, .. } = self.modules.pop().expect("a module is not resident");
+            total_bytes -= module.measure_instance_bytes();
             module.drop_instance();
             self.evicted_modules.push_front((digest, module));
         }
-        self.modules.push(CachedModule { id: Some(id), digest, last_use: 0, module, forks: Vec::new() });
-        self.trim_evicted_modules();
-        Ok(self.modules.len() - 1)
-    }
-
-    /// Drops the evicted modules that do not fit into [`MAX_RESIDENT_BYTES`] beside the resident ones and their instances.
-    fn trim_evicted_modules(&mut self) {
-        let measure_bytes = |module: &Module| module.measure_code_bytes() + module.estimate_instance_bytes();
-        let mut total_bytes: u64 = self.modules.iter().map(|cached| measure_bytes(&cached.module)).sum();
-        self.evicted_modules.retain(|(_, module)| {
-            total_bytes += module.measure_code_bytes().max(MIN_EVICTED_BYTES);
-            total_bytes <= MAX_RESIDENT_BYTES
-        });
+        while total_bytes > self.memory_bytes
+            && let Some((_, module)) = self.evicted_modules.pop_back()
+        {
+            total_bytes -= measure_code(&module);
+        }
     }
 }
 
@@ -323,6 +383,19 @@ mod tests {
         assert_eq!(count_cached_modules(31, 0), 31);
         assert_eq!(count_cached_modules(60, 0), 32);
         assert_eq!(count_cached_modules(20, 16_000_000), 15);
+    }
+
+    #[test]
+    fn module_costs_a_compilation_once_the_disks_cannot_store_its_code() {
+        let cost = LoadCost { fuel: 100, reload_fuel: 1, memory_bytes: MAX_RESIDENT_BYTES / 2 };
+        let mut modules = ResidentModules::default();
+        for (stored_count, expected_fuel) in [(5, 100), (5, 1), (4, 100), (0, 100)] {
+            for id in 0..5 {
+                assert!(!modules.mark_used(id));
+                assert_eq!(modules.insert_module(id, cost, stored_count * cost.memory_bytes), expected_fuel);
+            }
+            assert_eq!([2, 3, 4].map(|id| modules.is_resident(id)), [false, true, true]);
+        }
     }
 
     #[test]

@@ -228,6 +228,7 @@ fn delete_module(context: &mut BlockContext, id: u64, record: &ModuleRecord) -> 
     for key in list_access_keys(context, id)? {
         context.tree.delete(&key);
     }
+    context.state.counters.resident_modules.remove_module(id);
     context.state.counters.storage_bytes -= record.bytes;
     Ok(())
 }

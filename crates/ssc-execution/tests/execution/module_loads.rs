@@ -7,6 +7,11 @@ use crate::harness::*;
 /// With 16 MiB of memory and as large an image each, about 15 of them are resident.
 const MODULE_COUNT: usize = 20;
 
+/// A stored module of that size costs 16,200,000 units.
+fn build_limits_for_three_loads() -> Limits {
+    Limits { max_block_fuel: 48_000_000, max_transaction_fuel: 25_000_000, ..build_limits() }
+}
+
 fn deploy_large_modules(cluster: &mut Cluster) -> Vec<String> {
     let deploy_module = |index| {
         let text = format!(
@@ -24,7 +29,7 @@ fn deploy_large_modules(cluster: &mut Cluster) -> Vec<String> {
 
 #[test]
 fn block_loads_only_as_many_modules_as_its_fuel_covers() {
-    let mut cluster = Cluster::new(1, build_limits());
+    let mut cluster = Cluster::new(1, build_limits_for_three_loads());
     let names = deploy_large_modules(&mut cluster);
     let ids: Vec<_> = names.iter().map(|name| cluster.submit_update(name, "run", ())).collect();
     cluster.run_rounds(1);
@@ -37,8 +42,32 @@ fn block_loads_only_as_many_modules_as_its_fuel_covers() {
 }
 
 #[test]
-fn queries_that_need_a_load_do_not_displace_others() {
+fn cycle_of_stored_modules_beyond_the_resident_ones_runs_in_one_block() {
     let mut cluster = Cluster::new(1, build_limits());
+    // About 28 of them are resident, and 30 compilations exhaust the fuel of a block.
+    let names = Vec::from_iter((0..100).map(|index| {
+        let text = format!(
+            r#"(module (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+                 (memory (export "memory") 256) (data (i32.const 0) "\f6{index}") {}
+                 (func (export "ssc_update_run") (call $reply (i32.const 0) (i32.const 1) (i32.const 0))))"#,
+            "(func)".repeat(100)
+        );
+        let name = format!("dev/cycle{index}");
+        cluster.deploy_services(std::slice::from_ref(&name), wat::parse_str(text).unwrap().leak(), ());
+        name
+    }));
+    for _ in 0..2 {
+        let ids = Vec::from_iter(names.iter().map(|name| cluster.submit_update(name, "run", ())));
+        cluster.run_rounds(1);
+        assert_eq!(cluster.groups[0].statistics.transaction_count, 100);
+        ids.into_iter().for_each(|id| cluster.wait_for_reply(id));
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn queries_that_need_a_load_do_not_displace_others() {
+    let mut cluster = Cluster::new(1, build_limits_for_three_loads());
     let names = deploy_large_modules(&mut cluster);
     let ids: Vec<_> = names.iter().map(|name| cluster.submit_query(name, "read", ())).collect();
     let is_overloaded = |id| cluster.wait_for_outcome(id) == RequestOutcome::Unknown(UnknownReason::Overloaded);

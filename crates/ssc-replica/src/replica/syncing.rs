@@ -61,7 +61,7 @@ impl State {
             tracing::warn!(%error, "the checkpoint is damaged; the replica fetches the state from its peers");
         }
         let annotation = tree.get_checkpoint_annotation();
-        match (Pipeline::open(tree, config.registry.clone(), config.id.group), annotation) {
+        match (Pipeline::open(tree, config), annotation) {
             (Ok(pipeline), _) => {
                 let header = pipeline.get_applied_header().clone();
                 Ok((Self::Executing(Box::new(pipeline)), header, open_error))

@@ -6,5 +6,6 @@ mod differential;
 mod metering;
 mod oracle;
 mod reset;
+mod stored_code;
 mod support;
 mod validation;
