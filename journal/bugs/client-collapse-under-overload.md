@@ -1,6 +1,6 @@
 # client-collapse: the Rust client completes nothing beyond its capacity
 
-**Status.** Open.
+**Status.** Fixed; see [client-overload](../client-overload.md).
 
 **Found by** a model, with version 3 on 32 cores.
 
@@ -11,4 +11,4 @@ completes, and the generator holds 5.7 GB. The gateway uses the same client.
 ssc bench workloads/beryl_peak.toml --groups 1 --replicas 4 --replica-cores 0-15 --rate-scale 180 --duration-scale 0.17
 ```
 
-**Cause.** The one thread of `ssc-client` is saturated, and its tasks contend in `send_command`.
+**Cause.** After one refusal, every request ran a route check of its own, which saturated the thread of the client.
