@@ -8,6 +8,8 @@
 //! Members of one group always need their connection. Between groups each side announces its need with
 //! [`Signal::Retain`] and [`Signal::Release`], a dial implies it, and the connection closes when neither needs it.
 
+mod dial_queue;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -15,11 +17,16 @@ use foldhash::HashMap;
 use ssc_transport::{ConnectionId, Endpoint, Signal, TransportError, compute_backoff};
 use ssc_types::ReplicaId;
 
+use self::dial_queue::DialQueue;
+
 const INITIAL_REDIAL_DELAY: Duration = Duration::from_millis(10);
 /// The longest delay during the first [`FAST_REDIAL_COUNT`] failures, about 10 s, within which most restarts end.
 const MAX_FAST_REDIAL_DELAY: Duration = Duration::from_millis(150);
 const FAST_REDIAL_COUNT: u32 = 100;
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
+/// The delay for another group is at least this times the number of scheduled dials, which bounds their total rate. A replica
+/// that starts dials its own servers at once.
+const REDIAL_SPACING: Duration = Duration::from_millis(20);
 /// The arbiter takes a second connection within this time for a simultaneous dial and refuses it. A later one means
 /// that the peer has lost the first, and replaces it. A connection that lasts this long also resets the backoff.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
@@ -47,17 +54,30 @@ struct Peer {
     has_warned: bool,
 }
 
+impl Peer {
+    fn needs_dial(&self) -> bool {
+        self.is_needed_locally && self.selected.is_none() && self.dialed.is_none()
+    }
+}
+
 pub(crate) struct Peers {
     own_id: ReplicaId,
     /// Bounded by the registry, because the transport authenticates each ID.
     peers: HashMap<ReplicaId, Peer>,
     redials: BTreeSet<(Instant, ReplicaId)>,
+    dial_queue: DialQueue,
     changes: VecDeque<PeerChange>,
 }
 
 impl Peers {
     pub(crate) fn new(own_id: ReplicaId) -> Self {
-        Self { own_id, peers: HashMap::default(), redials: BTreeSet::new(), changes: VecDeque::new() }
+        Self {
+            own_id,
+            peers: HashMap::default(),
+            redials: BTreeSet::new(),
+            dial_queue: DialQueue::new(own_id.group),
+            changes: VecDeque::new(),
+        }
     }
 
     pub(crate) fn poll_change(&mut self) -> Option<PeerChange> {
@@ -70,7 +90,7 @@ impl Peers {
     }
 
     pub(crate) fn get_next_deadline(&self) -> Option<Instant> {
-        self.redials.first().map(|(time, _)| *time)
+        self.redials.first().map(|(time, _)| *time).into_iter().chain(self.dial_queue.get_next_deadline()).min()
     }
 
     /// Keeps a connection to `id` until [`Self::release_peer`].
@@ -109,9 +129,16 @@ impl Peers {
             self.redials.pop_first();
             let peer = self.peers.entry(id).or_default();
             peer.redial_time = None;
-            if peer.is_needed_locally && peer.selected.is_none() && peer.dialed.is_none() {
+            if id.group != self.own_id.group {
+                self.dial_queue.push_dial(id, peer.failure_count > 0);
+            } else if peer.needs_dial() {
                 peer.dialed = Some(endpoint.dial(id));
             }
+        }
+        while let Some(id) =
+            self.dial_queue.poll_dial(now, |id| self.peers[&id].dialed.is_some(), |id| self.peers[&id].needs_dial())
+        {
+            self.peers.entry(id).or_default().dialed = Some(endpoint.dial(id));
         }
     }
 
@@ -202,6 +229,9 @@ impl Peers {
             endpoint.send_signal(connection, Signal::Retain);
         }
         (peer.selected, peer.has_warned) = (Some((connection, now)), false);
+        if let Some(time) = peer.redial_time.take() {
+            self.redials.remove(&(time, id));
+        }
         tracing::debug!("connected to replica {id}");
         self.changes.push_back(PeerChange::Connected(id));
     }
@@ -229,12 +259,16 @@ impl Peers {
                 peer.failure_count = 0;
             }
         }
-        if peer.is_needed_locally && peer.selected.is_none() && peer.dialed.is_none() {
-            let delay = if is_persistent_failure || peer.failure_count >= FAST_REDIAL_COUNT {
+        if peer.needs_dial() {
+            let mut delay = if is_persistent_failure || peer.failure_count >= FAST_REDIAL_COUNT {
                 compute_backoff(MAX_REDIAL_DELAY, MAX_REDIAL_DELAY, 0)
             } else {
                 compute_backoff(INITIAL_REDIAL_DELAY, MAX_FAST_REDIAL_DELAY, peer.failure_count)
             };
+            if id.group != self.own_id.group {
+                let min_delay = REDIAL_SPACING * self.redials.len() as u32;
+                delay = delay.max(compute_backoff(min_delay, min_delay, 0));
+            }
             peer.failure_count = peer.failure_count.saturating_add(1);
             self.schedule_dial(id, now + delay);
         }

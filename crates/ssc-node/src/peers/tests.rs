@@ -5,6 +5,7 @@ use ssc_transport::{EndpointSettings, EventKind, Remote};
 use ssc_types::{GroupId, Registry};
 
 use super::PeerChange::{Connected, Disconnected};
+use super::dial_queue::{MAX_CONCURRENT_DIAL_COUNT, MAX_COUNTED_DIAL_AGE};
 use super::*;
 use crate::ports::PortReservation;
 
@@ -20,8 +21,17 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
+        Self::create_groups(2)
+    }
+
+    /// All groups but the first share one address.
+    fn create_groups(group_count: usize) -> Self {
         let (reservation, ports) = PortReservation::allocate_ports(0, 2).unwrap();
-        let (registry, keys) = deal_cluster(&[1, 1], |id| format!("localhost:{}", ports[id.group.to_index()]), [1; 32]);
+        let (registry, keys) = deal_cluster(
+            &vec![1; group_count],
+            |id| format!("localhost:{}", ports[id.group.to_index().min(1)]),
+            [1; 32],
+        );
         Self { registry: registry.into(), keys, ports, _reservation: reservation }
     }
 
@@ -136,4 +146,39 @@ fn new_connection_replaces_one_that_the_peer_lost_silently() {
         run_until(&mut nodes, || Instant::now() + SETTLING_TIME, has_change_count(2));
         assert_eq!(nodes[0].changes, [Connected(restarted), Disconnected(restarted), Connected(restarted)]);
     }
+}
+
+#[test]
+fn silent_peers_get_a_bounded_number_of_dials_and_block_no_later_ones() {
+    let fixture = Fixture::create_groups(200);
+    let (mut node, _silent_node) = (fixture.start_node(LOWER), fixture.start_node(HIGHER));
+    fixture.registry.iter_replicas().for_each(|(id, _)| node.retain_peer(id));
+    let start_time = Instant::now();
+    for interval_count in 0..3 {
+        let now = start_time + interval_count * MAX_COUNTED_DIAL_AGE;
+        node.peers.start_due_dials(now, &mut node.endpoint);
+        let dial_count = node.peers.peers.values().filter(|peer| peer.dialed.is_some()).count();
+        assert_eq!(dial_count, (interval_count as usize + 1) * MAX_CONCURRENT_DIAL_COUNT);
+        assert_eq!(node.peers.get_next_deadline(), Some(now + MAX_COUNTED_DIAL_AGE));
+    }
+}
+
+#[test]
+fn rate_of_redials_does_not_grow_with_the_number_of_stopped_peers() {
+    let fixture = Fixture::create_groups(200);
+    let mut node = fixture.start_node(LOWER);
+    fixture.registry.iter_replicas().for_each(|(id, _)| node.retain_peer(id));
+    let (start_time, step_count) = (Instant::now(), 500);
+    for now in (0..step_count).map(|step| start_time + step * REDIAL_SPACING) {
+        node.run_round(now);
+        while node.peers.peers.values().any(|peer| peer.dialed.is_some()) {
+            node.run_round(now);
+        }
+    }
+    let dial_counts = node.peers.peers.iter().filter(|(id, _)| **id != LOWER).map(|(_, peer)| peer.failure_count);
+    let (min_count, total_count) = (dial_counts.clone().min().unwrap(), dial_counts.sum::<u32>());
+    assert!(
+        min_count >= 2 && total_count <= 2 * (200 + step_count),
+        "{total_count} dials, at least {min_count} per peer"
+    );
 }
