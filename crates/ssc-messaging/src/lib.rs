@@ -11,6 +11,7 @@ mod continuity;
 mod credit;
 mod credit_waiters;
 mod exchange;
+mod lingering;
 mod message_certificate;
 mod message_list;
 mod record;

@@ -11,6 +11,7 @@ use ssc_types::{
 
 use crate::accumulator::{Frontier, iter_subtrees};
 use crate::continuity::IncomingHistory;
+use crate::lingering::Urgency;
 use crate::message_list::take_message;
 use crate::segment::{Segment, read_segment};
 use crate::streams::read_generation;
@@ -67,6 +68,8 @@ pub(crate) struct PairSnapshot {
     pub incoming: Arc<IncomingState>,
     /// The size of the stored outgoing messages, for local timeouts.
     pub unacknowledged_bytes: u64,
+    /// Which outgoing messages may linger.
+    pub urgency: Urgency,
     /// A cache of the newest unacknowledged segments, oldest first: the start index and the messages of each.
     pub recent_segments: Vec<(StreamIndex, Bytes)>,
 }
@@ -117,6 +120,11 @@ impl StreamSnapshot {
     /// Returns the number of messages that `destination` has acknowledged.
     pub fn get_acknowledged_index(&self, destination: GroupId) -> StreamIndex {
         self.pairs[destination.to_index()].incoming.ack_index
+    }
+
+    /// Returns the index from which all messages to `destination` may linger. Replicas may disagree about it.
+    pub fn get_urgent_end_index(&self, destination: GroupId) -> StreamIndex {
+        self.pairs[destination.to_index()].urgency.urgent_end_index
     }
 
     /// Returns the number of messages that this group has inducted from `source`.

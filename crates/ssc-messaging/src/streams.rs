@@ -12,11 +12,12 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use ssc_crypto::MerkleTree;
 use ssc_types::{
-    Direction, GroupId, Registry, StateError, StateRead, StateWrite, StreamFault, StreamGeneration, Timestamp,
+    Bytes, Direction, GroupId, Registry, StateError, StateRead, StateWrite, StreamFault, StreamGeneration, Timestamp,
 };
 
 use crate::accumulator::Frontier;
 use crate::continuity::truncate_accumulator;
+use crate::lingering::{MAX_LINGERING_BYTES, Urgency};
 use crate::record::{decode_entry, write_entry};
 use crate::segment::{SegmentBuilder, SegmentSummary, build_segment_key, decode_segment};
 use crate::snapshot::{IncomingState, OutgoingState, PairSnapshot, PendingAck};
@@ -31,7 +32,9 @@ pub(crate) const INCOMING_PREFIX: u8 = 0x11;
 /// The first key byte of the [`PendingAck`] of a peer group. Protocol version 3 has also used 0x14.
 pub(crate) const PENDING_ACK_PREFIX: u8 = 0x13;
 /// How many segments of earlier blocks a snapshot caches. A replica can apply three blocks before it serves the first.
-const MAX_INHERITED_SEGMENT_COUNT: usize = 2;
+const MIN_INHERITED_SEGMENT_COUNT: usize = 2;
+/// The same for the small segments of a stream that has had lingering messages.
+const MAX_INHERITED_SEGMENT_COUNT: usize = 16;
 
 /// Why a slice is not inducted.
 pub type InductionError = SliceError;
@@ -71,6 +74,7 @@ struct Pair {
     new_segments: Vec<SegmentBuilder>,
     unacknowledged_bytes: u64,
     unacknowledged_response_bytes: u64,
+    urgency: Urgency,
     is_changed: bool,
 }
 
@@ -87,6 +91,7 @@ impl Pair {
             ..Self::default()
         };
         let end_index = pair.outgoing.frontier.get_end_index();
+        pair.urgency.urgent_end_index = end_index;
         if pair.incoming.ack_index < end_index {
             let mut summaries = Vec::new();
             let (start_key, end_key) = (build_segment_key(peer, 0), build_segment_key(peer, end_index));
@@ -142,6 +147,20 @@ impl Pair {
         }
     }
 
+    /// Returns how many cached segments of `previous` a server may have yet to send.
+    fn count_inherited_segments(&self, previous: &PairSnapshot) -> usize {
+        let may_linger = self.urgency.lingering_end_index > self.incoming.ack_index;
+        let segments = previous.recent_segments.iter().rev().take(self.segments.len().min(MAX_INHERITED_SEGMENT_COUNT));
+        let mut older_bytes = 0;
+        let is_inherited = |(age, (_, messages)): &(usize, &(_, Bytes))| {
+            *age < MIN_INHERITED_SEGMENT_COUNT || {
+                older_bytes += messages.len() as u64;
+                may_linger && older_bytes < MAX_LINGERING_BYTES
+            }
+        };
+        segments.enumerate().take_while(is_inherited).count()
+    }
+
     /// Writes the changes of the block, and returns the successor of `previous`.
     fn write_changes(&mut self, state: &mut impl StateWrite, previous: &PairSnapshot, time: Timestamp) -> PairSnapshot {
         let peer = previous.head.destination;
@@ -152,7 +171,7 @@ impl Pair {
             !has_new_messages && self.outgoing.continuity.generation == previous.head.continuity.generation;
         let accumulator =
             if keeps_accumulator { previous.head.accumulator } else { self.outgoing.frontier.compute_accumulator() };
-        let cached_count = previous.recent_segments.len().min(self.segments.len()).min(MAX_INHERITED_SEGMENT_COUNT);
+        let cached_count = self.count_inherited_segments(previous);
         let mut recent_segments = Vec::with_capacity(cached_count + self.new_segments.len());
         recent_segments.extend_from_slice(&previous.recent_segments[previous.recent_segments.len() - cached_count..]);
         for mut segment in self.new_segments.drain(..) {
@@ -186,6 +205,7 @@ impl Pair {
             head,
             incoming: self.incoming.clone(),
             unacknowledged_bytes: self.unacknowledged_bytes,
+            urgency: self.urgency,
             recent_segments,
         }
     }
@@ -236,6 +256,7 @@ impl Streams {
                 outgoing,
                 incoming,
                 unacknowledged_bytes: pair.unacknowledged_bytes,
+                urgency: pair.urgency,
                 recent_segments: Vec::new(),
             }));
             self.pairs.push(pair);
@@ -254,7 +275,17 @@ impl Streams {
 
     /// Appends `message`, of at most [`MAX_MESSAGE_BYTES`], to the stream to `destination`, another group.
     pub fn push_message(&mut self, destination: GroupId, message: impl AsRef<[u8]>, is_response: bool) {
-        let message = message.as_ref();
+        self.push_message_with_hint(destination, message.as_ref(), is_response, false);
+    }
+
+    /// As [`Self::push_message`]. If `may_linger`, a server may hold the message back for a later slice.
+    pub fn push_message_with_hint(
+        &mut self,
+        destination: GroupId,
+        message: &[u8],
+        is_response: bool,
+        may_linger: bool,
+    ) {
         assert_ne!(destination, self.own_group, "a group has no stream to itself");
         assert!(message.len() <= MAX_MESSAGE_BYTES, "message of {} bytes to group {destination}", message.len());
         let pair = self.mark_changed(destination);
@@ -271,6 +302,7 @@ impl Streams {
         let previous_bytes = segment.summary.message_bytes;
         segment.push_message(frontier, message, response_bytes);
         pair.unacknowledged_bytes += segment.summary.message_bytes - previous_bytes;
+        pair.urgency.record_message(frontier.get_end_index(), message.len(), may_linger);
     }
 
     /// Calls [`Self::begin_induction`], and inducts and returns all new messages.

@@ -8,6 +8,7 @@ use crate::block::context::BlockContext;
 use crate::calls::invocation::{Invocation, SlotState, Slots};
 use crate::calls::invocation_table::{InvocationEntry, build_blob_key};
 use crate::calls::shortcut::ShortcutTarget;
+use crate::calls::wire::MIN_FAN_OUT_CALL_COUNT;
 use crate::guest::host::{NewCall, TransactionState};
 use crate::moves::dispatch_call;
 use crate::resources::cost::CALL_FUEL;
@@ -47,6 +48,7 @@ impl BlockContext<'_> {
         self.report_refusals(name, service.id, &effects.refusals);
         self.output.statistics.sent_call_count += effects.calls.len() as u64;
         self.output.load_sample.add_sent_calls(effects.calls.len() as u64);
+        let is_fan_out = effects.calls.len() >= MIN_FAN_OUT_CALL_COUNT;
         for NewCall { service: callee_name, callee, handle, is_one_way, payload } in effects.calls {
             self.charge_fuel(CALL_FUEL);
             #[cfg(feature = "injection")]
@@ -63,7 +65,14 @@ impl BlockContext<'_> {
             } else if callee.group == self.group {
                 self.state.scheduler.push_task(&callee_name, Task::Call(call));
             } else {
-                self.state.outbox.push_call(&mut self.state.streams, callee.group, &callee_name, call, target);
+                self.state.outbox.push_call(
+                    &mut self.state.streams,
+                    callee.group,
+                    &callee_name,
+                    call,
+                    target,
+                    is_fan_out,
+                );
             }
         }
         Ok(service)

@@ -65,8 +65,9 @@ impl BlockContext<'_> {
             let mut call_bytes = 0;
             for incoming in MessageReader::new(source, &message) {
                 self.output.statistics.inducted_message_count +=
-                    u64::from(!matches!(incoming, Incoming::ReplyPart { .. }));
+                    u64::from(!matches!(incoming, Incoming::ReplyPart { .. } | Incoming::FanOut(_)));
                 match incoming {
+                    Incoming::FanOut(invocation) => self.state.outbox.mark_fan_out(source, invocation),
                     Incoming::Response { invocation, handle, outcome } => {
                         self.deliver_response(source, invocation, handle, outcome)?;
                     }

@@ -4,6 +4,7 @@
 //! [`MESSAGE_BYTES`]. An item inherits from the items before it in the same message, so a fan-out carries its caller
 //! and its payload once, and each callee name only as far as it differs from the previous name.
 
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use ssc_messaging::{MAX_MESSAGE_BYTES, Streams};
 use ssc_runtime::Handle;
@@ -18,6 +19,9 @@ use crate::scheduler::task::{CallOrigin, CallPayload, InvocationKey, QueuedCall}
 
 /// The size at which a message is closed. Repeated payloads count, which bounds the expansion at the receiver.
 const MESSAGE_BYTES: usize = 16 << 10;
+
+/// A transaction with this many calls is a *fan-out*. Its calls and their responses may linger in their streams.
+pub const MIN_FAN_OUT_CALL_COUNT: usize = 4;
 
 const _: () = assert!(MAX_PAYLOAD_BYTES + 1024 <= MAX_MESSAGE_BYTES && 3 * MESSAGE_BYTES <= MAX_MESSAGE_BYTES);
 
@@ -56,6 +60,8 @@ pub enum Item<'a> {
         handle: Handle,
         part: Shortcut,
     },
+    /// The following calls of the last caller are part of a fan-out, so their responses may linger.
+    FanOut,
 }
 
 /// The first bytes of [`Item::Receiver`], [`Item::Response`], [`Item::Block`], [`Item::ReplyPart`] and [`CallOutcome::Replied`].
@@ -104,6 +110,8 @@ struct MessageBuffer {
     invocation: Option<InvocationKey>,
     payload: Option<CallPayload>,
     name: String,
+    /// The size of the items that may linger. The message may if all its items do.
+    lingering_bytes: usize,
 }
 
 impl MessageBuffer {
@@ -117,7 +125,8 @@ impl MessageBuffer {
 
     fn close_message(&mut self, streams: &mut Streams, destination: GroupId, is_response: bool) {
         if !self.bytes.is_empty() {
-            streams.push_message(destination, &self.bytes, is_response);
+            let may_linger = std::mem::take(&mut self.lingering_bytes) == self.bytes.len();
+            streams.push_message_with_hint(destination, &self.bytes, is_response, may_linger);
             self.bytes.clear();
             self.bytes.shrink_to(2 * MESSAGE_BYTES);
             self.name.clear();
@@ -141,6 +150,8 @@ pub struct Outbox {
     used_groups: Vec<GroupId>,
     block_digest: Digest,
     block_tag: BlockTag,
+    /// The fan-outs of other groups whose calls the current block has inducted.
+    inducted_fan_outs: HashSet<(GroupId, InvocationKey)>,
 }
 
 impl Outbox {
@@ -150,6 +161,7 @@ impl Outbox {
             used_groups: Vec::new(),
             block_digest: Digest::default(),
             block_tag: BlockTag::default(),
+            inducted_fan_outs: HashSet::default(),
         }
     }
 
@@ -159,11 +171,17 @@ impl Outbox {
 
     pub fn begin_block(&mut self, block_digest: &Digest) {
         self.block_tag = *block_digest.0.first_chunk().expect("a digest is longer than a BlockTag");
+        self.inducted_fan_outs.clear();
         self.block_digest = *block_digest;
     }
 
     pub fn get_block_digest(&self) -> &Digest {
         &self.block_digest
+    }
+
+    /// Lets the responses of the current block to `invocation` of group `source` linger.
+    pub fn mark_fan_out(&mut self, source: GroupId, invocation: InvocationKey) {
+        self.inducted_fan_outs.insert((source, invocation));
     }
 
     fn mark_used(&mut self, group: GroupId) {
@@ -179,12 +197,14 @@ impl Outbox {
         callee: &ServiceName,
         call: QueuedCall,
         target: Option<ShortcutTarget>,
+        is_fan_out: bool,
     ) {
         self.mark_used(destination);
         let buffer = &mut self.destinations[destination.to_index()].calls;
         if call.payload.argument.len() >= MESSAGE_BYTES {
             buffer.close_message(streams, destination, false);
         }
+        let start_offset = buffer.bytes.len();
         if buffer.bytes.is_empty() {
             buffer.push_item(&Item::Block(self.block_tag));
         }
@@ -192,6 +212,9 @@ impl Outbox {
         if buffer.invocation.replace(invocation) != Some(invocation) {
             let name = NameDelta::encode(&call.caller, &mut buffer.name);
             buffer.push_item(&Item::Caller { invocation, name, depth: call.depth, is_one_way });
+            if is_fan_out {
+                buffer.push_item(&Item::FanOut);
+            }
         }
         if buffer.payload.as_ref() == Some(&call.payload) {
             buffer.repeated_bytes += call.payload.argument.len();
@@ -205,6 +228,9 @@ impl Outbox {
         }
         let callee = NameDelta::encode(callee, &mut buffer.name);
         buffer.push_item(&Item::Call { handle, callee });
+        if is_fan_out {
+            buffer.lingering_bytes += buffer.bytes.len() - start_offset;
+        }
         if buffer.is_full() {
             buffer.close_message(streams, destination, false);
         }
@@ -235,10 +261,14 @@ impl Outbox {
         if is_large {
             buffer.close_message(streams, group, true);
         }
+        let start_offset = buffer.bytes.len();
         if buffer.invocation.replace(receiver) != Some(receiver) {
             buffer.push_item(&Item::Receiver(receiver));
         }
         buffer.push_item(item);
+        if self.inducted_fan_outs.contains(&(group, receiver)) {
+            buffer.lingering_bytes += buffer.bytes.len() - start_offset;
+        }
         if buffer.is_full() {
             buffer.close_message(streams, group, true);
         }
@@ -293,6 +323,7 @@ pub enum Incoming {
     Call { callee: ServiceName, call: QueuedCall, target: Option<ShortcutTarget> },
     ReplyPart { invocation: InvocationKey, handle: Handle, part: Shortcut },
     Response { invocation: InvocationKey, handle: Handle, outcome: CallOutcome },
+    FanOut(InvocationKey),
 }
 
 /// Iterates over the calls and responses of one message, up to its end or its first malformed item.
@@ -347,6 +378,7 @@ impl Iterator for MessageReader<'_> {
                 Item::ReplyPart { handle, part } => {
                     return Some(Incoming::ReplyPart { invocation: self.invocation, handle, part });
                 }
+                Item::FanOut => return Some(Incoming::FanOut(self.invocation)),
                 Item::Receiver(invocation) => self.invocation = invocation,
                 Item::Response { handle, outcome } => {
                     return Some(Incoming::Response { invocation: self.invocation, handle, outcome });
@@ -359,6 +391,49 @@ impl Iterator for MessageReader<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_messages_with_nothing_but_fan_out_calls_or_their_responses_linger() {
+        let registry = ssc_crypto::deal_cluster(&[1, 1], |_| String::new(), [1; 32]).0;
+        let name: ServiceName = "test/feed".parse().unwrap();
+        let run_block = |group: u16, fill_outbox: &mut dyn FnMut(&mut Outbox, &mut Streams)| {
+            let (mut state, mut outbox) = (ssc_types::MemoryState::default(), Outbox::new(2));
+            let mut streams = Streams::load(&registry, GroupId(group), &state).unwrap();
+            fill_outbox(&mut outbox, &mut streams);
+            let calls = Bytes::from(outbox.destinations[1].calls.bytes.clone());
+            outbox.finish_block(&mut streams);
+            let snapshot = streams.finish_block(&mut state, Timestamp(0)).unwrap();
+            (calls, snapshot.get_urgent_end_index(GroupId(1 - group)) == 0)
+        };
+        for flags in [[true, true], [true, false], [false, true]] {
+            let (calls, do_calls_linger) = run_block(0, &mut |outbox, streams| {
+                for (invocation_id, is_fan_out) in (0..).zip(flags) {
+                    let invocation = InvocationKey { service_id: 1, invocation_id };
+                    let origin =
+                        CallOrigin { group: GroupId(0), invocation, handle: 1, is_one_way: false, generation: 0 };
+                    let payload = CallPayload {
+                        method: "deliver".parse().unwrap(),
+                        argument: Bytes::new(),
+                        start_deadline: None,
+                    };
+                    let call = QueuedCall { origin, caller: name.clone(), depth: 1, payload };
+                    outbox.push_call(streams, GroupId(1), &name, call, None, is_fan_out);
+                }
+            });
+            let (_, do_responses_linger) = run_block(1, &mut |outbox, streams| {
+                for incoming in MessageReader::new(GroupId(0), &calls) {
+                    match incoming {
+                        Incoming::FanOut(invocation) => outbox.mark_fan_out(GroupId(0), invocation),
+                        Incoming::Call { call, .. } => {
+                            outbox.push_response(streams, call.origin, CallOutcome::Replied(Bytes::new()))
+                        }
+                        other => panic!("unexpected item {other:?}"),
+                    }
+                }
+            });
+            assert_eq!([do_calls_linger, do_responses_linger], [flags == [true, true]; 2]);
+        }
+    }
 
     #[test]
     fn receivers_are_read_from_the_encoding_of_items() {

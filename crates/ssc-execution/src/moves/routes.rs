@@ -91,7 +91,7 @@ pub(super) fn route_call(
     if group == context.group {
         context.state.scheduler.push_task(&callee, Task::Call(call));
     } else {
-        context.state.outbox.push_call(&mut context.state.streams, group, &callee, call, None);
+        context.state.outbox.push_call(&mut context.state.streams, group, &callee, call, None, false);
     }
     Ok(())
 }

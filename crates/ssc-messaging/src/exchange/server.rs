@@ -7,10 +7,13 @@ use ssc_types::{MemberIndex, MonotonicTime, StateError, StateRead, StreamGenerat
 
 use super::context::{Context, MemberSet};
 use super::{MAX_WINDOW_BYTES, StreamMessage, SubscriptionId};
+use crate::lingering::LastSlice;
 use crate::{CertifiedStreams, StreamIndex};
 
 /// The minimum interval between two subscriptions of one replica, each of which can ask for a window of old messages.
 const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(50);
+/// Messages linger for at most this many induction latencies, so a fan-out on a fast cluster stays fast.
+const MAX_LINGER_LATENCY_COUNT: u32 = 6;
 /// The resolution of the age of unacknowledged messages.
 const AGE_RESOLUTION: Duration = Duration::from_millis(50);
 /// The maximum number of distinct ages of unacknowledged messages.
@@ -38,6 +41,7 @@ struct Subscriber {
     start_time: MonotonicTime,
     /// The member that the subscriber was last told to pull from.
     announced_carrier: Option<MemberIndex>,
+    last_slice: Option<LastSlice>,
 }
 
 #[derive(Debug, Default)]
@@ -66,8 +70,10 @@ impl Server {
             Some(start_time) => now.max(start_time + SUBSCRIPTION_INTERVAL),
             None => now,
         };
-        self.subscribers
-            .insert(member, Subscriber { subscription: Some(subscription), start_time, announced_carrier: None });
+        self.subscribers.insert(
+            member,
+            Subscriber { subscription: Some(subscription), start_time, announced_carrier: None, last_slice: None },
+        );
     }
 
     pub fn unsubscribe(&mut self, member: MemberIndex) {
@@ -121,7 +127,13 @@ impl Server {
     ) -> Result<(), StateError> {
         let (peer, max_bytes) = (context.peer, context.settings.max_slice_bytes);
         let head = streams.snapshot.get_head(peer);
-        for (&member, Subscriber { subscription, start_time, .. }) in &mut self.subscribers {
+        let (pair, peer_count) = (&streams.snapshot.pairs[peer.to_index()], streams.snapshot.pairs.len() as u32 - 1);
+        let linger_interval = context
+            .settings
+            .max_linger_interval
+            .min(context.settings.linger_interval_per_group * peer_count)
+            .min(MAX_LINGER_LATENCY_COUNT * context.induction_latency);
+        for (&member, Subscriber { subscription, start_time, last_slice, .. }) in &mut self.subscribers {
             let Some(subscription) = subscription.as_mut().filter(|_| context.poll_deadline(*start_time)) else {
                 continue;
             };
@@ -133,6 +145,11 @@ impl Server {
                 // The subscriber lags, or its group has lost the blocks that inducted these messages.
                 subscription.next_index = acknowledged_index;
                 context.send_message(member, StreamMessage::ProbeReply(streams.build_head_slice(peer)));
+            }
+            let deadline =
+                last_slice.and_then(|last| last.find_linger_deadline(pair, subscription.next_index, linger_interval));
+            if deadline.is_some_and(|deadline| !context.poll_deadline(deadline)) {
+                continue;
             }
             while subscription.window_bytes > 0
                 && (subscription.next_index < head.end_index || subscription.ack_index < head.ack_index)
@@ -146,6 +163,7 @@ impl Server {
                 subscription.next_index = subscription.next_index.max(stop_index);
                 subscription.ack_index = subscription.ack_index.max(head.ack_index);
                 subscription.window_bytes -= slice.get_size_bytes() as i64;
+                *last_slice = (stop_index == head.end_index).then(|| LastSlice::new(context.now, pair));
                 context.send_message(member, StreamMessage::Slice { subscription: subscription.id, slice });
             }
         }

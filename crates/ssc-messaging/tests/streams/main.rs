@@ -3,6 +3,7 @@
 mod exchange;
 mod group;
 mod induction;
+mod lingering;
 mod network;
 mod rollback;
 mod slow_links;

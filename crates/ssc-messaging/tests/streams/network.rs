@@ -95,7 +95,16 @@ impl Network {
     }
 
     pub fn push_message(&mut self, source: u16, destination: u16, message: &[u8]) {
-        self.groups[usize::from(source)].streams.push_message(GroupId(destination), message, false);
+        self.push_message_with_hint(source, destination, message, false);
+    }
+
+    pub fn push_message_with_hint(&mut self, source: u16, destination: u16, message: &[u8], may_linger: bool) {
+        self.groups[usize::from(source)].streams.push_message_with_hint(
+            GroupId(destination),
+            message,
+            false,
+            may_linger,
+        );
         self.changed_groups.insert(GroupId(source));
     }
 
