@@ -9,6 +9,7 @@
 mod admission;
 mod body;
 mod cluster_keys;
+mod coalescing;
 mod departure;
 mod error;
 mod handovers;

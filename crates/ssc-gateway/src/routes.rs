@@ -51,7 +51,6 @@ pub(crate) struct Context {
     pub(crate) settings: GatewaySettings,
     pub(crate) clients: Arc<ClientTable>,
     pub(crate) client: Client,
-    /// Subscribers leave a quarter of the connections to requests.
     pub(crate) subscriber_capacity: Arc<Semaphore>,
     pub(crate) subscriber_warning: WarningThrottle,
     start_time: Instant,
@@ -60,7 +59,7 @@ pub(crate) struct Context {
 impl Context {
     pub(crate) fn new(client: Client, settings: GatewaySettings) -> Self {
         let clients = Arc::new(ClientTable::new());
-        let subscriber_capacity = Arc::new(Semaphore::new((3 * settings.max_connection_count).div_ceil(4)));
+        let subscriber_capacity = Arc::new(Semaphore::new(settings.get_max_subscriber_count()));
         Self {
             settings,
             clients,

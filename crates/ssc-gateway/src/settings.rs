@@ -62,6 +62,11 @@ impl Default for GatewaySettings {
 }
 
 impl GatewaySettings {
+    /// Subscribers leave a quarter of the connections to requests.
+    pub(crate) fn get_max_subscriber_count(&self) -> usize {
+        (3 * self.max_connection_count).div_ceil(4)
+    }
+
     /// Lowers `max_connection_count`, so that clients cannot take the descriptors for `replica_count` replicas.
     pub(crate) fn apply_descriptor_limit(&mut self, replica_count: usize) -> Result<(), GatewayError> {
         let limit = self.descriptor_limit;

@@ -5,6 +5,7 @@
 //! response, and one that stops reading is closed by the write timeout of its connection.
 
 use std::convert::Infallible;
+use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,17 +15,18 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
 use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
-use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::response::sse::{Event, Sse};
 use axum::response::{IntoResponse, Response};
-use futures_util::{StreamExt, stream};
+use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
 use ssc_client::json::JsonEvent;
-use ssc_client::{Subscription, SubscriptionError, SubscriptionOptions, encode_frame};
-use ssc_types::EventIndex;
+use ssc_client::{CertifiedEvent, ReceivedEvents, Subscription, SubscriptionError, SubscriptionOptions, encode_frame};
+use ssc_types::{Bytes, EventBatch, EventIndex};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::body::{charge_response, read_body};
+use crate::coalescing::{coalesce_chunks, compute_write_interval};
 use crate::error::HttpError;
 use crate::inputs::{BINARY_TYPE, EVENT_STREAM_TYPE, LAST_EVENT_ID, iter_media_types};
 use crate::routes::{ClientAddress, Context, RelayParameters, build_invalid_error, decode_request};
@@ -33,6 +35,22 @@ use crate::routes::{ClientAddress, Context, RelayParameters, build_invalid_error
 const NO_BUFFERING: (&str, &str) = ("x-accel-buffering", "no");
 /// The delay before the gateway asks an unavailable group for a lease again.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A stream of server-sent events gets a comment after this long without a message, so that proxies keep it open.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
+
+/// Returns a body with the bytes of `chunks`, which holds `permit`.
+fn build_body(
+    context: Arc<Context>,
+    permit: OwnedSemaphorePermit,
+    first_chunk: Bytes,
+    chunks: impl Stream<Item = Bytes> + Send + 'static,
+) -> Body {
+    let get_interval = move || {
+        let free_count = permit.semaphore().available_permits();
+        compute_write_interval(context.settings.get_max_subscriber_count() - free_count)
+    };
+    Body::from_stream(stream::iter([first_chunk]).chain(coalesce_chunks(chunks, get_interval)).map(Ok::<_, Infallible>))
+}
 
 fn admit_subscriber(context: &Context) -> Result<OwnedSemaphorePermit, HttpError> {
     let permit = context.subscriber_capacity.clone().try_acquire_owned();
@@ -59,13 +77,13 @@ pub(crate) async fn relay_subscription(
     let permit = admit_subscriber(&context)?;
     let (replies, lease) =
         context.client.relay_subscription(request.with_flow(context.clients.compute_flow(address))).await?;
-    let batches = stream::unfold((lease, permit), |(mut lease, permit)| async move {
+    let frames = stream::unfold(lease, |mut lease| async move {
         let frame = lease.as_mut()?.receive_batch().await?.frame.clone();
-        Some((frame, (lease, permit)))
+        Some((frame, lease))
     });
     let first_frame = charge_response(&context, address, encode_frame(&replies).into())?;
-    let frames = stream::iter([first_frame]).chain(batches).map(Ok::<_, Infallible>);
-    Ok(([(header::CONTENT_TYPE.as_str(), BINARY_TYPE), NO_BUFFERING], Body::from_stream(frames)).into_response())
+    let body = build_body(context, permit, first_frame, frames);
+    Ok(([(header::CONTENT_TYPE.as_str(), BINARY_TYPE), NO_BUFFERING], body).into_response())
 }
 
 #[derive(Deserialize)]
@@ -103,13 +121,18 @@ pub(crate) async fn stream_public_events(
         Err(error @ SubscriptionError::Denied(_)) => return Err(HttpError::Forbidden(error.to_string())),
         Err(error) => describe_error(&subscription, &error),
     };
-    let messages = stream::unfold((Some(subscription), permit), |(subscription, permit)| async move {
+    let messages = Box::pin(stream::unfold(Some(Box::new(subscription)), |subscription| async move {
         let mut subscription = subscription?;
-        let (message, is_last) = receive_message(&mut subscription).await;
-        Some((message, (Some(subscription).filter(|_| !is_last), permit)))
+        let (messages, is_last) = receive_messages(&mut subscription).await;
+        Some((messages, Some(subscription).filter(|_| !is_last)))
+    }));
+    // The timeout drops only the poll of the stream, so it cancels no request for a lease.
+    let chunks = stream::unfold(messages, |mut messages| async move {
+        let chunk = tokio::time::timeout(KEEP_ALIVE_INTERVAL, messages.next()).await;
+        Some((chunk.unwrap_or(Some(Bytes::from_static(b":\n\n")))?, messages))
     });
-    let messages = stream::iter([first_message]).chain(messages).map(Ok::<_, Infallible>);
-    Ok(([NO_BUFFERING], Sse::new(messages).keep_alive(KeepAlive::default())).into_response())
+    let body = build_body(context, permit, first_message, chunks);
+    Ok(([(header::CONTENT_TYPE.as_str(), EVENT_STREAM_TYPE), NO_BUFFERING], body).into_response())
 }
 
 /// An `EventSource` closes permanently at any status but 200, and reconnects after a stream. So it gets a transient error
@@ -136,18 +159,21 @@ fn parse_cursor(text: &str) -> Option<SubscriptionOptions> {
     Some(SubscriptionOptions { start_index, service_id, argument: None })
 }
 
-/// Returns the next message, and whether it ends the response.
-async fn receive_message(subscription: &mut Subscription) -> (Event, bool) {
+/// Returns the next messages, and whether they end the response.
+async fn receive_messages(subscription: &mut Subscription) -> (Bytes, bool) {
     loop {
-        match subscription.receive_event().await {
-            Ok(event) => return (build_message(subscription, "message", &JsonEvent::from(&event)), false),
+        match subscription.receive_events().await {
+            Ok(ReceivedEvents::Single(event)) => return (encode_events([event]), false),
+            Ok(ReceivedEvents::Shared(verified)) => {
+                return (verified.text.get_or_init(|| encode_batch(&verified.message.batch)).clone(), false);
+            }
             Err(SubscriptionError::Client(_)) => tokio::time::sleep(RETRY_DELAY).await,
             Err(error) => return (describe_error(subscription, &error), matches!(error, SubscriptionError::Denied(_))),
         }
     }
 }
 
-fn describe_error(subscription: &Subscription, error: &SubscriptionError) -> Event {
+fn describe_error(subscription: &Subscription, error: &SubscriptionError) -> Bytes {
     let kind = if matches!(error, SubscriptionError::Gap { .. }) { "gap" } else { "denied" };
     build_message(
         subscription,
@@ -156,9 +182,33 @@ fn describe_error(subscription: &Subscription, error: &SubscriptionError) -> Eve
     )
 }
 
-/// The ID of a message is the cursor from which a new request resumes after it.
-fn build_message(subscription: &Subscription, kind: &str, data: &impl serde::Serialize) -> Event {
-    let (service_id, index) = subscription.get_service_id().zip(subscription.get_next_index()).unwrap_or_default();
+fn build_message(subscription: &Subscription, kind: &str, data: &impl serde::Serialize) -> Bytes {
+    let mut text = Vec::new();
+    let cursor = subscription.get_service_id().zip(subscription.get_next_index()).unwrap_or_default();
+    write_message(&mut text, kind, cursor, data);
+    text.into()
+}
+
+fn encode_batch(batch: &EventBatch) -> Bytes {
+    let (service_id, events) = (batch.generation.service_id, (batch.first_index..).zip(&batch.events));
+    encode_events(events.map(|(index, event)| CertifiedEvent {
+        index,
+        service_id,
+        time: event.time,
+        value: event.value.clone(),
+    }))
+}
+
+fn encode_events(events: impl IntoIterator<Item = CertifiedEvent>) -> Bytes {
+    let mut text = Vec::new();
+    for event in events {
+        write_message(&mut text, "message", (event.service_id, event.index + 1), &JsonEvent::from(&event));
+    }
+    text.into()
+}
+
+/// The ID of a message is the cursor from which a new request resumes after it. Compact JSON has no line break.
+fn write_message(text: &mut Vec<u8>, kind: &str, (service_id, index): (u64, EventIndex), data: &impl serde::Serialize) {
     let data = serde_json::to_string(data).expect("message types have string keys");
-    Event::default().event(kind).id(format!("{service_id}.{index}")).data(data)
+    write!(text, "event: {kind}\nid: {service_id}.{index}\ndata: {data}\n\n").expect("a vector accepts all bytes");
 }

@@ -1,19 +1,26 @@
 //! Subscriptions to the events of a service.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use ssc_crypto::SigningKey;
+use ssc_transport::compute_backoff;
 use ssc_types::{
-    AUTHORIZATION_METHOD, Action, Bytes, CertifiedReplies, Event, EventBatch, EventIndex, Grant, MethodCall,
-    ServiceName, SubscriptionRequest, Timestamp, codec,
+    AUTHORIZATION_METHOD, Action, Bytes, CertifiedReplies, Event, EventBatch, EventGeneration, EventIndex, Grant,
+    MethodCall, ServiceName, SubscriptionRequest, Timestamp, codec,
 };
 use tokio::sync::oneshot;
 
 use super::signing::Attachments;
 use super::{Client, build_worker_error};
 use crate::session::Responders;
-use crate::{ClientError, EventLease, PreparedRequest, ReplyError};
+use crate::{ClientError, EventLease, PreparedRequest, ReplyError, VerifiedEvents};
+
+/// A replica without capacity ends a lease at once. The subscription then polls, with a backoff between these bounds.
+const MIN_POLL_DELAY: Duration = Duration::from_millis(100);
+const MAX_POLL_DELAY: Duration = Duration::from_secs(8);
 
 /// Returns the encoding of `message` after its length as 4 little-endian bytes, as a gateway streams it.
 pub fn encode_frame(message: &impl Serialize) -> Bytes {
@@ -89,6 +96,41 @@ pub struct Subscription {
     service_id: Option<u64>,
     events: VecDeque<Event>,
     lease: Option<EventLease>,
+    backoff: PollBackoff,
+}
+
+/// What [`Subscription::receive_events`] returns.
+#[derive(Debug)]
+pub enum ReceivedEvents {
+    /// An event from the backlog of a grant.
+    Single(CertifiedEvent),
+    /// The events of a block, which all subscriptions of the client to the service share.
+    Shared(Arc<VerifiedEvents>),
+}
+
+/// Delays the next grant after consecutive leases that have ended at once, unless the service has revoked them.
+#[derive(Default)]
+struct PollBackoff {
+    generation: EventGeneration,
+    grant_time: Option<Instant>,
+    short_lease_count: u32,
+    retry_time: Option<Instant>,
+}
+
+impl PollBackoff {
+    fn record_grant(&mut self, now: Instant, generation: EventGeneration) {
+        if std::mem::replace(&mut self.generation, generation) != generation {
+            self.short_lease_count = 0;
+        }
+        (self.grant_time, self.retry_time) = (Some(now), None);
+    }
+
+    fn record_lease_end(&mut self, now: Instant) {
+        let is_short = self.grant_time.is_some_and(|time| now < time + MIN_POLL_DELAY);
+        self.short_lease_count = if is_short { self.short_lease_count.saturating_add(1) } else { 0 };
+        let backoff_count = self.short_lease_count.checked_sub(2);
+        self.retry_time = backoff_count.map(|count| now + compute_backoff(MIN_POLL_DELAY, MAX_POLL_DELAY, count));
+    }
 }
 
 impl Subscription {
@@ -105,21 +147,36 @@ impl Subscription {
     /// Waits for the next event. Dropping the future loses no event.
     pub async fn receive_event(&mut self) -> Result<CertifiedEvent, SubscriptionError> {
         loop {
+            match self.receive_events().await? {
+                ReceivedEvents::Single(event) => return Ok(event),
+                ReceivedEvents::Shared(verified) => {
+                    self.next_index = Some(verified.message.batch.first_index);
+                    self.events.extend(verified.message.batch.events.iter().cloned());
+                }
+            }
+        }
+    }
+
+    /// Like [`Self::receive_event`], but it returns the live events of a block together and without a copy.
+    pub async fn receive_events(&mut self) -> Result<ReceivedEvents, SubscriptionError> {
+        loop {
             if let Some((index, service_id)) = self.next_index.zip(self.service_id)
                 && let Some(Event { time, value }) = self.events.pop_front()
             {
                 self.next_index = Some(index + 1);
-                return Ok(CertifiedEvent { index, service_id, time, value });
+                return Ok(ReceivedEvents::Single(CertifiedEvent { index, service_id, time, value }));
             }
-            self.request_lease().await?;
-            if self.events.is_empty()
-                && let Some(lease) = &mut self.lease
-            {
-                match lease.receive_batch().await {
-                    Some(verified) => self.events.extend(verified.message.batch.events.iter().cloned()),
-                    None => self.lease = None,
-                }
+            let Some(lease) = &mut self.lease else {
+                // The box keeps this large future out of the memory of a waiting subscriber.
+                Box::pin(self.request_lease()).await?;
+                continue;
+            };
+            if let Some(verified) = lease.receive_batch().await {
+                self.next_index = Some(verified.message.batch.get_end_index());
+                return Ok(ReceivedEvents::Shared(verified));
             }
+            self.lease = None;
+            self.backoff.record_lease_end(Instant::now());
         }
     }
 
@@ -128,6 +185,9 @@ impl Subscription {
     pub async fn request_lease(&mut self) -> Result<(), SubscriptionError> {
         if self.lease.is_some() || !self.events.is_empty() {
             return Ok(());
+        }
+        if let Some(retry_time) = self.backoff.retry_time {
+            self.client.wait_for_duration(retry_time.saturating_duration_since(Instant::now())).await;
         }
         let (authorization, start_index) = (self.authorization.clone(), self.next_index);
         let group = self.client.route_service(&authorization.service);
@@ -141,6 +201,7 @@ impl Subscription {
             .map_err(|error| ClientError::Internal(format!("the certified grant is malformed: {error}")))?;
         let is_ambiguous = is_index_unbound && grant.is_index_ambiguous();
         let EventBatch { generation, first_index, events } = grant.backlog;
+        self.backoff.record_grant(Instant::now(), generation);
         let expected_index = start_index.unwrap_or(first_index);
         if self.service_id.replace(generation.service_id).is_some_and(|id| id != generation.service_id) || is_ambiguous
         {
@@ -173,6 +234,7 @@ impl Client {
             service_id: options.service_id,
             events: VecDeque::new(),
             lease: None,
+            backoff: PollBackoff::default(),
         }
     }
 
@@ -185,5 +247,34 @@ impl Client {
         let responders = Responders { proof: Some(proof_responder), lease: Some(lease_responder) };
         self.run_operation(request, None, responders, self.compute_deadline()).await?;
         Ok((proof.await.map_err(build_worker_error)?, lease.await.ok()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the number of grants in one minute, if each takes 10 ms and its lease lasts `lease_ms`.
+    fn count_grants(lease_ms: u64, is_revoked: bool) -> u32 {
+        let (mut backoff, start_time) = (PollBackoff::default(), Instant::now());
+        let (mut now, mut grant_count, mut generation) = (start_time, 0, EventGeneration::default());
+        while now < start_time + Duration::from_secs(60) {
+            now += Duration::from_millis(10);
+            backoff.record_grant(now, generation);
+            now += Duration::from_millis(lease_ms);
+            backoff.record_lease_end(now);
+            (now, grant_count) = (backoff.retry_time.unwrap_or(now), grant_count + 1);
+            if is_revoked {
+                generation.revocation_count += 1;
+            }
+        }
+        grant_count
+    }
+
+    #[test]
+    fn only_leases_that_end_at_once_without_a_revocation_delay_the_next_grant() {
+        assert!((10..30).contains(&count_grants(0, false)));
+        assert_eq!(count_grants(0, true), 6000);
+        assert_eq!(count_grants(990, false), 60);
     }
 }

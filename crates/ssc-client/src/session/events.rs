@@ -5,7 +5,7 @@
 //! evicted. A lease also ends with the member that delivered it, because only that member owes it every batch.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -28,6 +28,8 @@ pub struct VerifiedEvents {
     pub message: CertifiedEvents,
     /// The result of [`encode_frame`] for `message`.
     pub frame: Bytes,
+    /// Another encoding of the events, which the first of their readers computes for all.
+    pub text: OnceLock<Bytes>,
 }
 
 #[derive(Debug, Default)]
@@ -103,8 +105,9 @@ struct RetainedBatch {
     events: Arc<VerifiedEvents>,
 }
 
+/// Counts the message, its frame, and a text of twice that size.
 fn measure_batch(events: &VerifiedEvents) -> usize {
-    2 * events.frame.len() + (1 + events.message.batch.events.len()) * OVERHEAD_BYTES
+    4 * events.frame.len() + (1 + events.message.batch.events.len()) * OVERHEAD_BYTES
 }
 
 #[derive(Default)]
@@ -155,7 +158,7 @@ impl EventStreams {
         if message.batch.events.is_empty() {
             return;
         }
-        let events = Arc::new(VerifiedEvents { frame: encode_frame(&message), message });
+        let events = Arc::new(VerifiedEvents { frame: encode_frame(&message), message, text: OnceLock::new() });
         stream.log.send_modify(|log| _ = log.batches.insert(events.message.batch.first_index, events.clone()));
         self.retained_bytes += measure_batch(&events);
         self.retained.push_back(RetainedBatch { time: now, events });
