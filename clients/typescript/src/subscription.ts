@@ -30,6 +30,8 @@ const MAX_DELIVERY_DELAY_MS = 5000;
 const LEASE_MARGIN_MS = 2000;
 /** The mean delay before a new lease after a failure. It spreads the subscribers that fail together. */
 const RETRY_DELAY_MS = 500;
+/** A replica without capacity ends a lease at once. The subscription then polls, with a backoff between these bounds. */
+const [MIN_POLL_DELAY_MS, MAX_POLL_DELAY_MS] = [100, 8000];
 
 export interface SubscribeOptions {
   /** The index of the first event. By default it is the next one that the service emits. */
@@ -91,6 +93,8 @@ interface Lease extends GrantResponse {
   backlog: EventBatch;
   /** `performance.now()` when the grant arrived. */
   startMs: number;
+  /** It is false if the backlog does not reach the newest event. */
+  hasLeaseEnd: boolean;
 }
 
 function readBatch(reader: Reader): EventBatch {
@@ -201,6 +205,7 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
     let lease = this.lease;
     if (!lease) throw new TypeError("the subscription has been iterated before");
     this.lease = undefined;
+    let shortLeaseCount = 0;
     try {
       while (lease) {
         let batch: EventBatch | undefined = lease.backlog;
@@ -224,7 +229,14 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
         lease.exchange.close();
         const endedLease: Lease = lease;
         const endTimeMs = lease.timeMs + performance.now() - lease.startMs;
+        const isShort = !hasFailed && endedLease.hasLeaseEnd && performance.now() - lease.startMs < MIN_POLL_DELAY_MS;
+        shortLeaseCount = isShort ? shortLeaseCount + 1 : 0;
+        if (shortLeaseCount > 1) {
+          const backoffMs = Math.min(MIN_POLL_DELAY_MS * 2 ** (shortLeaseCount - 2), MAX_POLL_DELAY_MS);
+          await waitForDelay((backoffMs * (1 + Math.random())) / 2, signal);
+        }
         lease = await this.renewLease(hasFailed);
+        if (lease?.backlog.revocationCount !== endedLease.backlog.revocationCount) shortLeaseCount = 0;
         const delayMs = Math.min(silenceMs, endTimeMs - (lease?.backlog.events[0]?.timeMs ?? Infinity));
         if (delayMs > MAX_DELIVERY_DELAY_MS) endedLease.reportFault(new EventsWithheldError(this.nextIndex, delayMs));
       }
@@ -294,7 +306,7 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
         throw error;
       }
     }
-    if (!isNewService) return { ...response, backlog, startMs };
+    if (!isNewService) return { ...response, backlog, startMs, hasLeaseEnd: leaseEndMs !== undefined };
     response.exchange.close();
     return undefined;
   }

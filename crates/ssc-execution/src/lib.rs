@@ -12,12 +12,19 @@
 //!
 //! # Layers
 //!
-//! | Layer | Modules | Reaches |
-//! |---|---|---|
-//! | Phases | `phases`, `admission`, `waves`, `speculation`, `reads`, `diagnostics` | The context. Nothing below calls them |
-//! | Subsystems | `management`, `moving`, `authorization`, `idempotency`, `reclaim`, `abort` | The context. Each exports its few entry points |
-//! | The context | `BlockContext`: one transaction, its commit and the delivery of its outcome | The parts, and those entry points |
-//! | Parts | `RequestLedger`, `KeyStore`, `Scheduler`, `InvocationTable`, `ServiceTable`, `ServiceStates` | Their own state and tables |
+//! | Module | Job |
+//! |---|---|
+//! | `state` | The layout of the state tree, and the tables and caches of services |
+//! | `resources` | Costs, and the bounds on fuel, storage and disk space |
+//! | `guest` | The environment and the effects of one transaction |
+//! | `scheduler` | Tasks, timers and their fair queueing |
+//! | `calls` | Calls, responses and suspended invocations |
+//! | `requests` | The updates and reads of clients |
+//! | `lifecycle` | Deployments, upgrades, exports and deletions |
+//! | `moves` | Moves of services between groups |
+//! | `block` | The phases, and the `BlockContext` that holds all state |
+//!
+//! New code imports only modules from earlier rows. Much existing code still takes the `BlockContext`.
 //!
 //! # Invariants
 //!
