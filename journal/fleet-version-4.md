@@ -7,3 +7,24 @@ has therefore left open. Fewer groups would hide the cost of 59 streams, so thes
 
 The candidates are lingering fan-out slices, streams at the leader, fewer wake-ups, earlier proposals and one `fdatasync` per block. One machine counts their
 packets, but cannot show whether the leader's extra work outweighs a saved delay.
+
+A build of `39a91354` with switches changed its setting every 2 s on one running cluster, under `beryl_peak.toml`. It had no balancer, and its committed Beryl modules
+had no tail call yet. The least round trip was 2 ms. Steal time had a median of 3 to 5%, and reached 41% on single hosts. Hosts were about 40% idle.
+The table has p50 / p99 in ms as one generator saw them. The histories were not merged; that generator's own check found no violation.
+
+| Setting | `chat` at 5x | `transfer` at 5x | Its median in each period | `transfer` at 1x | At 10x |
+|---|---|---|---|---|---|
+| None | 165 / 358 | 329 / 570 | 364, 289, 335 | 170 / 392 | 893 / 1,609 |
+| Lingering fan-out slices | 154 / 357 | 292 / 507 | 310, 262, 298 | 165 / 386 | 912 / 1,363 |
+| No wake-up for requests and slices | 160 / 356 | 337 / 568 | 380, 323, 295 | 202 / 404 | 679 / 1,886 |
+| Proposals before verification | 148 / 332 | 288 / 534 | 378, 297, 284, 223 | 205 / 536 | 938 / 1,484 |
+| No `fdatasync` for the lock, as an unsafe bound | 160 / 370 | 332 / 588 | 340, 335, 322 | 204 / 394 | 732 / 1,195 |
+| No pause between blocks | 161 / 343 | 334 / 545 | 364, 306, 340 | 203 / 435 | 621 / 1,028 |
+| Lingering, early certificates, and the leader serves slices | 167 / 386 | 379 / 653 | 404, 402, 337 | 176 / 339 | 579 / 1,165 |
+| The same, and the leader also pulls them | 138 / 343 | 297 / 523 | 284, 339, 273 | 143 / 309 | 466 / 941 |
+| Lingering, and batches with the share | 154 / 368 | 328 / 568 | 357, 289, 332 | 142 / 377 | 657 / 1,321 |
+| All but the `fdatasync` and the pause | 133 / 331 | 283 / 515 | 291, 274, 289 | 138 / 221 | 541 / 1,821 |
+
+The figures at 1x and 10x are from one or two periods each, and the backlog at 10x carries over between them, so only 5x supports a choice. There, one `fdatasync` per block,
+fewer wake-ups and the pause change nothing. Lingering gains about a tenth, and costs `post` 30 ms. A leader that pulls the slices shortens `chat` by another tenth, and one that
+only serves them loses. No group changed its view, and the objective was still missed at 1x, so view changes are not needed for that tail.
