@@ -44,7 +44,7 @@ interface Occurrence {
 }
 
 /** The entries that have one ID. */
-type Trace = Partial<Record<"run" | "sent" | "resolved" | "timerSet" | "timerFired", Occurrence>>;
+type Trace = Partial<Record<"run" | "sent" | "forwarded" | "resolved" | "timerSet" | "timerFired", Occurrence>>;
 
 const TRACE_FIELDS: Record<EntryKind, keyof Trace> = {
   Started: "run",
@@ -53,6 +53,7 @@ const TRACE_FIELDS: Record<EntryKind, keyof Trace> = {
   Received: "run",
   Sent: "sent",
   Refused: "sent",
+  Forwarded: "forwarded",
   Resolved: "resolved",
   TimerSet: "timerSet",
   TimerFired: "timerFired",
@@ -212,12 +213,12 @@ class Checker {
     subject: unknown,
   ): void {
     if (!hasCommitted(outcome)) return this.requireRule("NeverRan", !run, subject, run);
-    const isAtPosition = !position || isSamePosition(position, run && { length: run.length, digest: run.entry.digest });
+    const isAtPosition = !position || isSamePosition(position, getPosition(run));
     this.requireRule("Durability", !!run && run.service === service && isAtPosition, subject, run);
   }
 
   private checkTrace(id: number, trace: Trace): void {
-    const { run, sent, resolved, timerSet, timerFired } = trace;
+    const { run, sent, forwarded, resolved, timerSet, timerFired } = trace;
     const requestId = id - (id % ID_STRIDE);
     // An entry of no request of this round repeats one of an earlier round.
     this.requireRule("AtMostOnce", this.operations.has(requestId), trace);
@@ -226,16 +227,22 @@ class Checker {
     const transfer = sent?.entry.transfer;
     if (!transfer) {
       // The call was refused, or the transaction that sent it was discarded.
-      return this.requireRule("NeverRan", run?.entry.kind !== "Received" && !resolved, trace);
+      return this.requireRule("NeverRan", run?.entry.kind !== "Received" && !forwarded && !resolved, trace);
     }
-    this.requireRule("Identity", !run || run.entry.caller === this.record.services[sent.service]!.name, trace);
+    const getName = (occurrence?: Occurrence) => (occurrence ? this.record.services[occurrence.service]!.name : null);
+    this.requireRule("Identity", !forwarded || forwarded.entry.caller === getName(sent), trace);
+    this.requireRule("Identity", !run || run.entry.caller === getName(forwarded ?? sent), trace);
     const [callee, response] = [this.serviceIndices.get(transfer.callee), resolved?.entry.response];
     if (transfer.delivery === "OneWay") return this.requireRule("OneResponse", run?.service === callee, trace);
     if (!resolved || !response) return this.requireRule("OneResponse", false, trace);
     const isMissing = transfer.delivery === "MissingMethod" || transfer.delivery === "MissingService";
     const isLate = transfer.delivery === "Deadline" && response.outcome === "Rejected";
     const expectedOutcome = isMissing || isLate ? "Rejected" : EXPECTED_OUTCOMES[transfer.behavior];
-    this.requireRule("CorrectResponse", response.outcome === expectedOutcome, trace);
+    const refusal = forwarded?.entry.response?.outcome;
+    this.requireRule("CorrectResponse", response.outcome === (refusal ?? expectedOutcome), trace);
+    // The forwarder commits, and its value arrives, with every outcome of its tail call.
+    const hasValue = isSamePosition(response.forwarder_position, getPosition(forwarded));
+    this.requireRule("Durability", hasValue && getName(forwarded) === transfer.forwarder, trace);
     this.requireRule("Upgrade", resolved.entry.version === sent.entry.version, trace);
     this.checkEffect(response, callee, run, trace);
   }
@@ -248,7 +255,7 @@ class Checker {
       const expectedDigest = Math.imul(((digest << 13) | (digest >>> 19)) ^ entry.id, 0x9e3779b1) >>> 0;
       this.requireRule("Durability", entry.digest === expectedDigest, name, entry, { expectedDigest });
       digest = entry.digest;
-      const sent = this.traces.get(entry.id)!.sent;
+      const { sent, forwarded } = this.traces.get(entry.id)!;
       const amount = sent?.entry.transfer?.amount ?? 0;
       if (entry.kind === "Resolved") {
         if (!hasCommitted(entry.response?.outcome)) balance += amount;
@@ -256,11 +263,12 @@ class Checker {
       }
       if (entry.kind === "Upgraded") version = entry.version;
       if (entry.kind === "Sent") balance -= amount;
-      if (entry.kind === "Received" && sent) {
-        balance += amount;
-        const lastSentLength = lastSentLengths.get(sent.service) ?? 0;
-        this.requireRule("Order", lastSentLength <= sent.length, name, sent, { lastSentLength });
-        lastSentLengths.set(sent.service, sent.length);
+      if (entry.kind === "Received") balance += amount;
+      const call = entry.kind === "Received" ? (forwarded ?? sent) : entry.kind === "Forwarded" ? sent : undefined;
+      if (call) {
+        const lastSentLength = lastSentLengths.get(call.service) ?? 0;
+        this.requireRule("Order", lastSentLength <= call.length, name, call, { lastSentLength });
+        lastSentLengths.set(call.service, call.length);
       }
       this.requireRule("Upgrade", entry.version === version, name, entry, { version });
     }
@@ -285,8 +293,8 @@ class Checker {
       steps.push({ timeMs: startMs, service, length: run ? length - 1 : length, observer: operation });
       steps.push({ timeMs: answer.timeMs, service, length });
       for (let index = 1; operation.kind === "Update" && index <= operation.transferCount; index++) {
-        const { run, resolved } = this.traces.get(operation.id + index) ?? {};
-        for (const occurrence of resolved ? [resolved, run ?? resolved] : []) {
+        const { run, forwarded, resolved } = this.traces.get(operation.id + index) ?? {};
+        for (const occurrence of resolved ? [resolved, forwarded ?? resolved, run ?? resolved] : []) {
           steps.push({ timeMs: answer.timeMs, service: occurrence.service, length: occurrence.length });
         }
       }
@@ -359,6 +367,10 @@ class Checker {
       this.requireRule("Drain", isAccepted === hasOtherQuorum && isAccepted === (phase === "draining"), drain);
     }
   }
+}
+
+function getPosition(occurrence: Occurrence | undefined): Position | undefined {
+  return occurrence && { length: occurrence.length, digest: occurrence.entry.digest };
 }
 
 function isSamePosition(left: Position | null | undefined, right: Position | null | undefined): boolean {

@@ -11,6 +11,7 @@ const OPERATION_CASES = [
   ...["RefusedDevice NewKey", "RefusedDevice UsedKey"],
   ...DELEGATION_MISUSES.map((misuse) => `DelegationMisuse ${misuse}`),
   ...[...OUTCOMES, "Rejected"].map((outcome) => `Call ${outcome}`),
+  ...[...OUTCOMES, "Rejected"].map((outcome) => `Tail call ${outcome}`),
   ...["Awaited", "OneWay", "Deadline", "MissingMethod", "MissingService"].map((delivery) => `Call ${delivery}`),
   ...["Call resumed after an upgrade", "Update from a device", "Timer", "Event"],
 ];
@@ -46,7 +47,8 @@ export class Coverage {
         if (entry.id % ID_STRIDE === 0 && entry.caller?.length === 16) this.addCase("Update from a device");
         if (entry.kind === "TimerFired") this.addCase("Timer");
         if (entry.kind === "Refused") this.addCase("Call Refused");
-        if (entry.transfer ?? entry.response)
+        if (entry.response?.forwarder_position) this.addCase(`Tail call ${entry.response.outcome}`);
+        else if (entry.kind === "Sent" || entry.kind === "Resolved")
           this.addCase(`Call ${entry.transfer?.delivery ?? entry.response?.outcome}`);
       }
     }

@@ -32,7 +32,13 @@ function expandWeights<T extends string>(weights: Record<T, number>): T[] {
 
 /** Returns an update that awaits a reply from each of `callees`. */
 export function buildProbe(callees: string[], lifetimeMs = LIFETIME_MS): UpdatePlan {
-  const transfers = callees.map((callee): Transfer => ({ callee, amount: 1, delivery: "Awaited", behavior: "Reply" }));
+  const transfers = callees.map((callee): Transfer => ({
+    callee,
+    forwarder: null,
+    amount: 1,
+    delivery: "Awaited",
+    behavior: "Reply",
+  }));
   return { transfers, behavior: "Reply", timerDelayMs: null, paddingBytes: 0, lifetimeMs };
 }
 
@@ -44,6 +50,7 @@ export function generatePlan(random: Random, callees: string[]): UpdatePlan {
     const behavior = delivery === "OneWay" ? "Reply" : random.drawElement(BEHAVIORS);
     return {
       callee: burstCallee ?? random.drawElement(callees),
+      forwarder: delivery !== "OneWay" && !burstCallee && random.drawOneIn(3) ? random.drawElement(callees) : null,
       amount: 1 + random.drawInteger(999),
       delivery,
       behavior,

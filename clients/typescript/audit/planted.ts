@@ -1,6 +1,6 @@
 /** Tests the checker: each mutation plants one violation in a correct record. */
 
-import type { Entry, EntryKind } from "./bindings/audit-service.js";
+import type { Entry, EntryKind, Outcome, Response } from "./bindings/audit-service.js";
 import { RULES, type Rule, checkRecord } from "./checker.js";
 import { ID_STRIDE, type Operation, type RoundRecord } from "./record.js";
 
@@ -31,6 +31,12 @@ class Editor {
 
   findReply(): Entry | undefined {
     return this.findEntry("Resolved", ({ response }) => response?.outcome === "Replied");
+  }
+
+  /** Returns the response to a forwarded transfer. */
+  findTailResponse(outcome: Outcome): Response | undefined {
+    const isMatch = ({ response }: Entry) => response?.outcome === outcome && !!response.forwarder_position;
+    return this.findEntry("Resolved", isMatch)?.response ?? undefined;
   }
 
   findOperation(kind: Operation["kind"], predicate: (operation: Operation) => boolean = () => true) {
@@ -106,6 +112,19 @@ const MUTATIONS: Mutation[] = [
   ["a request runs twice", "AtMostOnce", (it) => it.repeatEntry(it.findStart())],
   ["a request of an earlier round runs again", "AtMostOnce", (it) => it.repeatEntry(it.findStart(), { id: 0 })],
   ["a call runs twice", "AtMostOnce", (it) => it.repeatEntry(it.findEntry("Received"))],
+  ["a forwarder runs twice", "AtMostOnce", (it) => it.repeatEntry(it.findEntry("Forwarded"))],
+  ["the transaction of a forwarder is lost", "Durability", (it) => it.removeEntry(it.findEntry("Forwarded"))],
+  [
+    "the rejection of a tail call becomes that of its forwarder",
+    "Durability",
+    (it) => it.changeFields(it.findTailResponse("Rejected"), () => ({ forwarder_position: null })),
+  ],
+  [
+    "a tail call has the result of another call",
+    "Durability",
+    (it) =>
+      it.changeFields(it.findTailResponse("Replied")?.position ?? undefined, ({ length }) => ({ length: length + 1 })),
+  ],
   ["a timer fires twice", "AtMostOnce", (it) => it.repeatEntry(it.findEntry("TimerFired"))],
   ["an upgrade runs twice", "AtMostOnce", (it) => it.repeatEntry(it.findEntry("Upgraded"))],
   ["a timer never fires", "OneResponse", (it) => it.removeEntry(it.findEntry("TimerFired"))],

@@ -2,6 +2,9 @@
 //!
 //! The argument of `run` is a tree of invocations. Each one credits its amount, sends its calls in order and debits
 //! their amounts, awaits all of them, and refunds those that did not reply. It journals each of these steps.
+//!
+//! Its reply has its ID and the index of its start in the journal, followed by the ID and the result of an accepted tail call.
+//! The service that receives such a result journals it.
 
 use std::sync::LazyLock;
 
@@ -56,6 +59,8 @@ pub enum Delivery {
     OneWay = 1,
     /// A timer of the caller's own service.
     Timer = 2,
+    /// The last call of its caller, which ends with it after all other awaits.
+    Tail = 3,
 }
 
 /// One planned invocation of `run`, and how its caller sends it.
@@ -93,6 +98,10 @@ impl Invocation {
         self.has_unknown_method || (self.delay_ms > 0 && self.delivery != Delivery::Timer)
     }
 
+    pub fn get_tail_call(&self) -> Option<&Invocation> {
+        self.calls.last().filter(|call| call.delivery == Delivery::Tail)
+    }
+
     pub fn build_idempotency_key(&self) -> IdempotencyKey {
         self.id.to_string().parse().expect("a number is a valid key")
     }
@@ -117,7 +126,8 @@ impl Invocation {
 /// What a journal entry records about the invocation that it names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum EntryKind {
-    /// It started, in the journal of its own service. All other kinds are in the journal of its caller.
+    /// It started, in the journal of its own service. Its caller journals the next two kinds, and the receiver of its
+    /// outcome the others.
     Started,
     Accepted,
     Refused,
@@ -148,4 +158,26 @@ pub fn decode_entries(bytes: &[u8]) -> Vec<Entry> {
         Entry { kind, id, replier, balance: balance as i32 }
     };
     decode_words(bytes).as_chunks().0.iter().map(decode_entry).collect()
+}
+
+/// Returns the entries that a service would journal for the tail calls within `reply`.
+pub fn decode_tail_results(mut reply: &[u8]) -> Vec<Entry> {
+    let mut entries = Vec::new();
+    while let Some((prefix, result)) = reply.split_at_checked(12) {
+        reply = result.strip_prefix(b"\xa1\x62Ok").unwrap_or_default();
+        let (kind, replier) = match decode_words(reply).first() {
+            Some(replier) => (EntryKind::Replied, *replier),
+            None if result.starts_with(b"\xa1\x63Err\xa1\x68Rejected") => (EntryKind::Rejected, 0),
+            None if result.starts_with(b"\xa1\x63Err\xa1\x66Failed") => (EntryKind::Failed, 0),
+            None => (EntryKind::Invalid, 0),
+        };
+        entries.push(Entry { kind, id: decode_words(prefix)[2], replier, balance: 0 });
+    }
+    entries
+}
+
+/// Returns whether `reply` is that of the invocation `id`, which has started at `index`. Only a tail call may follow those.
+pub fn is_reply_of(reply: &[u8], id: InvocationId, index: usize) -> bool {
+    decode_words(reply).starts_with(&[id, index as u32])
+        && decode_tail_results(reply).iter().all(|entry| entry.kind != EntryKind::Invalid)
 }

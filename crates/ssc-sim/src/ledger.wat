@@ -1,8 +1,8 @@
 ;; The guest of the simulator: an account with a journal of all that it does. guest.rs describes the formats.
 ;;
 ;; Memory:  32 marker key   37 marker   768 schema
-;;          64 head (length, then the last entry: kind, id, detail, balance)   96 key   112 reply   128 result
-;;          256 awaited handles   512 their call records   1024 argument, or the journal in `list`
+;;          64 head (length, then the last entry: kind, id, detail, balance)   96 key   112 reply   128 device
+;;          256 awaited handles   512 their call records   1024 argument, or the journal in `list`   102400 result
 (module
   (import "ssc" "get_argument" (func $get_argument (param i32 i32) (result i32)))
   (import "ssc" "get_device" (func $get_device (param i32 i32) (result i32)))
@@ -17,10 +17,13 @@
   (import "ssc" "take_result" (func $take_result (param i32 i32 i32) (result i32)))
   (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
   (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+  (import "ssc" "reply_with_call" (func $reply_with_call (param i32 i32 i32)))
   (memory (export "memory") 2 2)
   (data (i32.const 16) "hrunx\f5")
   (data (i32.const 32) "type\00TYPE_MARKER")
   (data (i32.const 768) "SCHEMA_BYTES")
+  ;; The handle of the accepted tail call, or 0.
+  (global $tail_handle (mut i32) (i32.const 0))
 
   ;; Returns the key at which the invocation stores the marker of its module's type.
   (func $build_marker_key (result i32 i32)
@@ -54,7 +57,7 @@
           (i32.add (local.get $record) (i32.const 20)) (i32.load offset=4 (local.get $record))
           (i32.const 17) (i32.load offset=8 (local.get $record))
           (i32.add (local.get $record) (i32.const 36)) (i32.load (local.get $record))
-          (i32.load offset=12 (local.get $record))
+          (i32.eq (i32.load offset=12 (local.get $record)) (i32.const 1))
           (select (i64.add (call $get_time_ms) (i64.load32_u offset=16 (local.get $record))) (i64.const 0)
             (i32.load offset=16 (local.get $record)))))))
     (if (i32.lt_s (local.get $status) (i32.const 0))
@@ -62,6 +65,24 @@
       (else (call $append_entry (i32.const 1) (i32.load offset=36 (local.get $record)) (i32.const 0)
         (i32.sub (i32.const 0) (i32.load offset=40 (local.get $record))))))
     (local.get $status))
+
+  (func $send_reply
+    (if (global.get $tail_handle)
+      (then (call $reply_with_call (i32.const 112) (i32.const 12) (global.get $tail_handle)))
+      (else (call $reply (i32.const 112) (i32.const 8) (i32.const 0)))))
+
+  ;; Journals the results of the tail calls within the reply at $reply, like `decode_tail_results` in guest.rs.
+  (func $append_tail_results (param $reply i32) (param $end i32)
+    (loop $next
+      (if (i32.ge_u (i32.add (local.get $reply) (i32.const 8)) (local.get $end)) (then return))
+      (if (i32.eq (i32.load8_u offset=14 (local.get $reply)) (i32.const 0x4f)) (then
+        (call $append_entry (i32.const 3) (i32.load offset=8 (local.get $reply)) (i32.load offset=16 (local.get $reply))
+          (i32.const 0))
+        (local.set $reply (i32.add (local.get $reply) (i32.const 16)))
+        (br $next))))
+    (call $append_entry
+      (select (i32.const 4) (i32.const 5) (i32.eq (i32.load8_u offset=19 (local.get $reply)) (i32.const 0x52)))
+      (i32.load offset=8 (local.get $reply)) (i32.const 0) (i32.const 0)))
 
   (func (export "ssc_update_run")
     (local $length i32) (local $record i32) (local $remaining i32) (local $handle i32) (local $offset i32)
@@ -84,6 +105,11 @@
           (i32.store offset=256 (local.get $offset) (local.get $handle))
           (i32.store offset=512 (local.get $offset) (local.get $record))
           (local.set $offset (i32.add (local.get $offset) (i32.const 4)))))
+      (if (i32.and (i32.ge_s (local.get $handle) (i32.const 0))
+          (i32.eq (i32.load offset=12 (local.get $record)) (i32.const 3)))
+        (then
+          (global.set $tail_handle (local.get $handle))
+          (i32.store (i32.const 120) (i32.load offset=36 (local.get $record)))))
       (local.set $record (i32.add (i32.add (local.get $record) (i32.const 36)) (i32.load (local.get $record))))
       (local.set $remaining (i32.sub (local.get $remaining) (i32.const 1)))
       (br $next)))
@@ -100,26 +126,29 @@
     (if (i32.load8_u (i32.const 1032)) (then unreachable))
     (if (local.get $offset)
       (then (call $suspend (i32.const 256) (i32.shr_u (local.get $offset) (i32.const 2)) (i32.const 0)))
-      (else (call $reply (i32.const 112) (i32.const 8) (i32.const 0)))))
+      (else (call $send_reply))))
 
   (func (export "ssc_resume")
-    (local $offset i32) (local $record i32) (local $tag i32)
+    (local $offset i32) (local $record i32) (local $tag i32) (local $length i32)
     ;; A drain keeps a module with another type from running during the await.
     (drop (call $storage_get (call $build_marker_key) (i32.const 38) (i32.const 1)))
     (if (i32.ne (i32.load8_u (i32.const 37)) (i32.load8_u (i32.const 38))) (then unreachable))
     (call $load_head)
     (block $done (loop $next
       (br_if $done (i32.eqz (local.tee $record (i32.load offset=512 (local.get $offset)))))
-      (i32.store8 (i32.const 128) (i32.const 255))
-      (drop (call $take_result (i32.load offset=256 (local.get $offset)) (i32.const 128) (i32.const 128)))
-      (local.set $tag (i32.load8_u (i32.const 128)))
+      (i32.store8 (i32.const 102400) (i32.const 255))
+      (local.set $length
+        (call $take_result (i32.load offset=256 (local.get $offset)) (i32.const 102400) (i32.const 1024)))
+      (local.set $tag (i32.load8_u (i32.const 102400)))
       ;; A reply names the invocation that made it. Any other response is refunded.
       (call $append_entry (i32.add (i32.const 3) (local.get $tag)) (i32.load offset=36 (local.get $record))
-        (select (i32.const 0) (i32.load (i32.const 129)) (local.get $tag))
+        (select (i32.const 0) (i32.load (i32.const 102401)) (local.get $tag))
         (select (i32.load offset=40 (local.get $record)) (i32.const 0) (local.get $tag)))
+      (if (i32.eqz (local.get $tag))
+        (then (call $append_tail_results (i32.const 102401) (i32.add (i32.const 102400) (local.get $length)))))
       (local.set $offset (i32.add (local.get $offset) (i32.const 4)))
       (br $next)))
-    (call $reply (i32.const 112) (i32.const 8) (i32.const 0)))
+    (call $send_reply))
 
   (func $is_device_revoked (result i32)
     (if (i32.lt_s (call $get_device (i32.const 128) (i32.const 32)) (i32.const 0)) (then (return (i32.const 0))))

@@ -282,6 +282,12 @@ impl Simulation {
         for entry in journals.iter().flatten().filter(|entry| entry.kind > EntryKind::Started) {
             self.count_occurrence(&format!("call_{:?}", entry.kind).to_lowercase());
         }
+        if (0..self.processes.len())
+            .filter_map(|index| self.get_details(index))
+            .any(|details| details.counters.shortcut_reply_count > 0)
+        {
+            self.count_occurrence("shortcut_reply");
+        }
         records.append(&mut self.clients.inherited_records);
         let live_batches = std::mem::take(&mut self.clients.live_batches);
         let max_retained_event_count = self.scenario.registry.limits.max_retained_event_count;

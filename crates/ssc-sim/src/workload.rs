@@ -222,18 +222,21 @@ impl Workload {
         let call_probability = if depth == 0 { 0.7 } else { 0.2 };
         let has_calls = depth < MAX_CALL_DEPTH && self.last_id < max_id && random.draw_bool(call_probability);
         let mut callee = service;
-        for index in 0..if has_calls { random.draw_scaled(1, 6) } else { 0 } {
+        let call_count = if has_calls { random.draw_scaled(1, 6) } else { 0 };
+        let has_tail_call = depth < MAX_CALL_DEPTH && random.draw_bool(0.25);
+        for index in 0..call_count + u64::from(has_tail_call) {
             // Consecutive calls often have the same callee, which tests their order and exhausts its credits.
             if scenario.is_transient(service) {
                 callee = draw_transient_service(random, scenario);
             } else if index == 0 || random.draw_bool(0.4) {
                 callee = draw_service(random, scenario);
             }
-            let is_timer = random.draw_bool(0.05);
+            let is_timer = index < call_count && random.draw_bool(0.05);
             let mut call =
                 self.draw_invocation(random, scenario, if is_timer { service } else { callee }, depth + 1, max_id);
             call.delivery = match is_timer {
                 true => Delivery::Timer,
+                false if index == call_count => Delivery::Tail,
                 false if random.draw_bool(0.2) => Delivery::OneWay,
                 false => Delivery::Awaited,
             };

@@ -6,8 +6,9 @@ mod schema;
 
 use schema::{Behavior, Delivery, Entry, EntryKind, Outcome, Page, Plan, Position, Response, Transfer};
 use ssc_sdk::{
-    Bytes, Call, CallError, Caller, Cell, Map, ModuleDigest, PublicKey, call, create_service, emit_event, get_caller,
-    get_device, get_time_ms, join_all, revoke_subscriptions, send, set_timer, sleep, upgrade_service,
+    Bytes, Call, CallError, Caller, Cell, Map, ModuleDigest, PublicKey, Refusal, TailCall, Value, call, create_service,
+    emit_event, get_caller, get_device, get_time_ms, join_all, revoke_subscriptions, send, set_timer, sleep,
+    upgrade_service,
 };
 
 /// Its last byte is the version of the module. The audit patches that byte to create other versions.
@@ -47,19 +48,31 @@ impl Account {
             set_timer("log_timer", (id,), delay_ms.into()).unwrap();
             self.append_entry(build_entry(id, EntryKind::TimerSet));
         }
-        let (awaited, calls): (Vec<_>, Vec<_>) = (id + 1..)
-            .zip(transfers)
-            .filter_map(|(id, transfer)| Some(((id, transfer.amount), self.send_transfer(id, transfer)?)))
-            .unzip();
+        let (mut direct_calls, mut forwarded_calls) = (Vec::new(), Vec::new());
+        for (id, transfer) in (id + 1..).zip(transfers) {
+            let Transfer { ref callee, ref forwarder, amount, delivery, behavior } = transfer;
+            let result = match (forwarder, delivery) {
+                (_, Delivery::OneWay) => send(callee, "receive_transfer", (id, amount, behavior)),
+                (Some(forwarder), _) => push_accepted_call(
+                    &mut forwarded_calls,
+                    (id, amount),
+                    call(forwarder, "forward_transfer", (id, &transfer)),
+                ),
+                (None, _) => push_accepted_call(&mut direct_calls, (id, amount), start_transfer(id, &transfer)),
+            };
+            if result.is_ok() {
+                self.balance.update(|balance| *balance -= amount);
+                self.append_entry(Entry { transfer: Some(transfer), ..build_entry(id, EntryKind::Sent) });
+            } else {
+                self.append_entry(build_entry(id, EntryKind::Refused));
+            }
+        }
         if matches!(behavior, Behavior::ReturnError | Behavior::Trap) {
             return apply_behavior(behavior, position).await;
         }
-        for ((id, amount), result) in awaited.into_iter().zip(join_all(calls).await) {
-            let response = match result {
-                Ok(Ok(position)) => Response { outcome: Outcome::Replied, position: Some(position) },
-                Ok(Err(())) => Response { outcome: Outcome::ReturnedError, position: None },
-                Err(error) => Response { outcome: classify_error(error), position: None },
-            };
+        let mut responses = join_responses(direct_calls, build_response).await;
+        responses.extend(join_responses(forwarded_calls, build_forwarded_response).await);
+        for ((id, amount), response) in responses {
             if !matches!(response.outcome, Outcome::Replied | Outcome::FailedAfterCommit) {
                 self.balance.update(|balance| *balance += amount);
             }
@@ -73,6 +86,14 @@ impl Account {
         self.balance.update(|balance| *balance += amount);
         let position = self.append_entry(Entry { caller: describe_caller(), ..build_entry(id, EntryKind::Received) });
         apply_behavior(behavior, position).await
+    }
+
+    #[update]
+    fn forward_transfer(&mut self, id: u32, transfer: Transfer) -> TailCall<Position, TransferReply> {
+        let call = start_transfer(id, &transfer);
+        let response = call.get_refusal().map(|refusal| build_response(Err(refusal.into())));
+        let entry = Entry { caller: describe_caller(), response, ..build_entry(id, EntryKind::Forwarded) };
+        TailCall::new(self.append_entry(entry), call)
     }
 
     #[update]
@@ -135,7 +156,9 @@ impl Account {
     }
 }
 
-type TransferCall = Call<Result<Position, ()>>;
+type TransferReply = Result<Position, ()>;
+/// The ID and the amount of a transfer.
+type Debit = (u32, i32);
 
 impl Account {
     /// Also emits the new digest, so the event with each index describes the entry with that index.
@@ -148,30 +171,50 @@ impl Account {
         self.position.overwrite(&position);
         position
     }
+}
 
-    /// Returns the call if it was accepted and has a response to await.
-    fn send_transfer(&mut self, id: u32, transfer: Transfer) -> Option<TransferCall> {
-        let Transfer { ref callee, amount, delivery, behavior } = transfer;
-        let arguments = (id, amount, behavior);
-        let check_refusal = |call: TransferCall| call.get_refusal().map_or(Ok(Some(call)), Err);
-        let result = match delivery {
-            Delivery::OneWay => send(callee, "receive_transfer", arguments).map(|()| None),
-            Delivery::Awaited => check_refusal(call(callee, "receive_transfer", arguments)),
-            Delivery::MissingMethod => check_refusal(call(callee, "missing_method", arguments)),
-            Delivery::MissingService => check_refusal(call(format!("{callee}-missing"), "receive_transfer", arguments)),
-            Delivery::Deadline => {
-                let deadline_ms = get_time_ms() + amount as u64 % 100;
-                let client = AccountClient::new(callee.as_str()).with_start_deadline_ms(deadline_ms);
-                check_refusal(client.receive_transfer(id, amount, behavior))
-            }
-        };
-        let Ok(call) = result else {
-            self.append_entry(build_entry(id, EntryKind::Refused));
-            return None;
-        };
-        self.balance.update(|balance| *balance -= amount);
-        self.append_entry(Entry { transfer: Some(transfer), ..build_entry(id, EntryKind::Sent) });
-        call
+/// Sends `transfer` to its callee.
+fn start_transfer(id: u32, transfer: &Transfer) -> Call<TransferReply> {
+    let &Transfer { ref callee, amount, delivery, behavior, .. } = transfer;
+    let arguments = (id, amount, behavior);
+    match delivery {
+        Delivery::Awaited | Delivery::OneWay => call(callee, "receive_transfer", arguments),
+        Delivery::MissingMethod => call(callee, "missing_method", arguments),
+        Delivery::MissingService => call(format!("{callee}-missing"), "receive_transfer", arguments),
+        Delivery::Deadline => {
+            let deadline_ms = get_time_ms() + amount as u64 % 100;
+            AccountClient::new(callee.as_str())
+                .with_start_deadline_ms(deadline_ms)
+                .receive_transfer(id, amount, behavior)
+        }
+    }
+}
+
+fn push_accepted_call<T>(calls: &mut Vec<(Debit, Call<T>)>, debit: Debit, call: Call<T>) -> Result<(), Refusal> {
+    call.get_refusal().map_or(Ok(()), Err).map(|()| calls.push((debit, call)))
+}
+
+async fn join_responses<T: Value>(
+    calls: Vec<(Debit, Call<T>)>,
+    build_response: fn(Result<T, CallError>) -> Response,
+) -> Vec<(Debit, Response)> {
+    let (debits, calls): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
+    debits.into_iter().zip(join_all(calls).await.into_iter().map(build_response)).collect()
+}
+
+fn build_response(result: Result<TransferReply, CallError>) -> Response {
+    let (outcome, position) = match result {
+        Ok(Ok(position)) => (Outcome::Replied, Some(position)),
+        Ok(Err(())) => (Outcome::ReturnedError, None),
+        Err(error) => (classify_error(error), None),
+    };
+    Response { outcome, position, forwarder_position: None }
+}
+
+fn build_forwarded_response(result: Result<TailCall<Position, TransferReply>, CallError>) -> Response {
+    match result.map(TailCall::into_parts) {
+        Ok((position, result)) => Response { forwarder_position: Some(position), ..build_response(result) },
+        Err(error) => build_response(Err(error)),
     }
 }
 

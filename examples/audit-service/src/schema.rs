@@ -30,6 +30,8 @@ pub enum Delivery {
 #[value(closed)]
 pub struct Transfer {
     pub callee: String,
+    /// The service that passes it on with a tail call.
+    pub forwarder: Option<String>,
     pub amount: i32,
     pub delivery: Delivery,
     pub behavior: Behavior,
@@ -73,6 +75,8 @@ pub struct Response {
     pub outcome: Outcome,
     /// The log up to the first entry of the request or call, if its reply has that.
     pub position: Option<Position>,
+    /// The log of the forwarder up to its entry.
+    pub forwarder_position: Option<Position>,
 }
 
 /// What happened to the request or call that an entry names.
@@ -88,6 +92,7 @@ pub enum EntryKind {
     Resolved,
     TimerSet,
     TimerFired,
+    Forwarded,
 }
 
 /// An entry of the log of a service.
@@ -100,11 +105,11 @@ pub struct Entry {
     pub version: u8,
     /// The digest of the log up to and including it.
     pub digest: u32,
-    /// For `Started`, the first bytes of the account key and of the device key. For `Received`, the calling service.
+    /// For `Started`, the first bytes of the account key and of the device key. For `Received` and `Forwarded`, the calling service.
     pub caller: Option<String>,
     /// For `Sent`.
     pub transfer: Option<Transfer>,
-    /// For `Resolved`.
+    /// For `Resolved`, and for `Forwarded` if the tail call was refused.
     pub response: Option<Response>,
 }
 

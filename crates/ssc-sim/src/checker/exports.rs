@@ -8,7 +8,9 @@ use super::events::check_grant;
 use super::{History, Property, Violation, require};
 use crate::client::Record;
 use crate::export::{Purpose, decode_cbor};
-use crate::guest::{Delivery, Entry, EntryKind, Invocation, InvocationId, ServiceIndex, decode_entries, decode_words};
+use crate::guest::{
+    Delivery, Entry, EntryKind, Invocation, InvocationId, ServiceIndex, decode_entries, decode_words, is_reply_of,
+};
 use crate::workload::Operation;
 
 /// What the steps of one export have shown so far.
@@ -107,7 +109,7 @@ fn check_unfinished_work(
             Delivery::Timer if timers.contains(id) => is_open,
             Delivery::Timer => !is_open || find_start(&history.journals[service], *id).is_none(),
             Delivery::Awaited => !is_open || allows_incomplete,
-            Delivery::OneWay => true,
+            Delivery::OneWay | Delivery::Tail => true,
         };
         require!(
             is_valid,
@@ -127,7 +129,7 @@ fn check_retry(
 ) -> Result<(), Violation> {
     let (start_index, failure) = (find_start(journal, *id), record.get_failure());
     let is_valid = match (start_index, record.get_reply()) {
-        (Some(index), Some(value)) => decode_words(value) == [*id, index as u32],
+        (Some(index), Some(value)) => is_reply_of(value, *id, index),
         (Some(_), None) => allows_incomplete && failure.is_some_and(|failure| failure.has_committed),
         (None, _) => record.is_rejected_for(RejectionReason::ServicePaused) || (*should_trap && failure.is_some()),
     };

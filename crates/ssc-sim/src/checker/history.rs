@@ -11,7 +11,10 @@ use super::idempotency::check_idempotency;
 use super::pauses::check_pauses;
 use super::{Property, Violation, require};
 use crate::client::Record;
-use crate::guest::{Delivery, Entry, EntryKind, Invocation, InvocationId, ServiceIndex, decode_entries, decode_words};
+use crate::guest::{
+    Delivery, Entry, EntryKind, Invocation, InvocationId, ServiceIndex, decode_entries, decode_tail_results,
+    decode_words, is_reply_of,
+};
 use crate::workload::Operation;
 
 /// The evidence of a finished run.
@@ -35,14 +38,16 @@ struct HistoryChecker<'a> {
     known_lengths: Vec<Vec<(Duration, usize)>>,
     /// By (caller, callee): the index of each call in the caller's journal, and of its start in the callee's.
     call_indices: BTreeMap<(ServiceIndex, ServiceIndex), Vec<(usize, usize)>>,
+    /// The accepted tail calls of permanent services, each with the index of its start.
+    tail_calls: BTreeMap<InvocationId, Option<usize>>,
 }
 
 /// Checks all properties that clients can observe.
 pub fn check_history(history @ History { records, journals, .. }: &History) -> Result<(), Violation> {
     let keyed_updates = check_idempotency(history)?;
     let known_lengths = vec![Vec::new(); journals.len()];
-    let mut checker =
-        HistoryChecker { journals, unexplained: BTreeMap::new(), known_lengths, call_indices: BTreeMap::new() };
+    let (unexplained, call_indices, tail_calls) = Default::default();
+    let mut checker = HistoryChecker { journals, unexplained, known_lengths, call_indices, tail_calls };
     for (service, journal) in journals.iter().enumerate() {
         for (index, entry) in journal.iter().enumerate() {
             let previous = checker.unexplained.insert((entry.id, entry.kind), (service, index));
@@ -95,13 +100,14 @@ impl HistoryChecker<'_> {
         let start_index = self.check_invocation(invocation, known_time)?;
         match outcome {
             RequestOutcome::Completed(CallOutcome::Replied(value)) => {
-                let is_kept = start_index.is_some_and(|index| decode_words(value) == [id, index as u32]);
+                let is_kept = start_index.is_some_and(|index| is_reply_of(value, id, index));
                 require!(
                     is_kept,
                     Property::Durability,
                     "update {id} replied {:?}, and has index {start_index:?}",
                     decode_words(value)
                 );
+                self.check_tail_results(invocation, &decode_tail_results(value))?;
             }
             RequestOutcome::Unknown(_) => {}
             RequestOutcome::Completed(CallOutcome::Failed(failure))
@@ -141,7 +147,8 @@ impl HistoryChecker<'_> {
         known_time: Option<Duration>,
     ) -> Result<(), Violation> {
         let id = call.id;
-        let start_index = self.check_invocation(call, known_time.filter(|_| call.delivery == Delivery::Awaited))?;
+        let is_awaited = matches!(call.delivery, Delivery::Awaited | Delivery::Tail);
+        let start_index = self.check_invocation(call, known_time.filter(|_| is_awaited))?;
         let Some(call_index) = self.take_entry(caller, id, EntryKind::Accepted, known_time) else {
             let is_refused = self.take_entry(caller, id, EntryKind::Refused, known_time).is_some();
             require!(
@@ -154,17 +161,72 @@ impl HistoryChecker<'_> {
         if let Some(index) = start_index.filter(|_| call.delivery != Delivery::Timer) {
             self.call_indices.entry((caller, call.service)).or_default().push((call_index, index));
         }
-        let is_transient = call.service >= self.journals.len();
-        let may_be_rejected = call.may_be_rejected() || is_transient;
-        let must_commit = !may_be_rejected && !call.should_trap;
+        let must_commit = !call.may_be_rejected() && !self.is_transient(call) && !call.should_trap;
         require!(start_index.is_some() || !must_commit, Property::Backpressure, "accepted call {id} never ran");
+        if call.delivery == Delivery::Tail {
+            self.tail_calls.insert(id, start_index);
+        }
         if call.delivery != Delivery::Awaited {
             return Ok(());
         }
-        let responses: Vec<Entry> = [EntryKind::Replied, EntryKind::Rejected, EntryKind::Failed]
+        let responses = self.take_responses(caller, id, known_time);
+        self.check_responses(call, start_index, &responses)?;
+        if responses[0].kind != EntryKind::Replied {
+            return Ok(());
+        }
+        let tail_calls = std::iter::successors(call.get_tail_call(), |call| call.get_tail_call());
+        let results = Vec::from_iter(tail_calls.flat_map(|call| self.take_responses(caller, call.id, known_time)));
+        self.check_tail_results(call, &results)
+    }
+
+    fn is_transient(&self, invocation: &Invocation) -> bool {
+        invocation.service >= self.journals.len()
+    }
+
+    /// Returns the outcomes of the call `id` in the journal of `service`.
+    fn take_responses(&mut self, service: ServiceIndex, id: InvocationId, known_time: Option<Duration>) -> Vec<Entry> {
+        [EntryKind::Replied, EntryKind::Rejected, EntryKind::Failed]
             .into_iter()
-            .filter_map(|kind| self.take_entry(caller, id, kind, known_time).map(|index| self.journals[caller][index]))
-            .collect();
+            .filter_map(|kind| {
+                self.take_entry(service, id, kind, known_time).map(|index| self.journals[service][index])
+            })
+            .collect()
+    }
+
+    /// Checks that the `results` within the reply of `invocation` are the outcomes of its chain of accepted tail calls.
+    fn check_tail_results(&self, invocation: &Invocation, results: &[Entry]) -> Result<(), Violation> {
+        // No journal tells whether the call of a transient service was refused.
+        let is_accepted = |call: &&Invocation| {
+            self.tail_calls.contains_key(&call.id) || (self.is_transient(invocation) && !results.is_empty())
+        };
+        let mut remaining_results = results;
+        if let Some(call) = invocation.get_tail_call().filter(is_accepted) {
+            let responses;
+            (responses, remaining_results) =
+                results.split_at(results.iter().take_while(|result| result.id == call.id).count());
+            self.check_responses(call, self.tail_calls.get(&call.id).copied().flatten(), responses)?;
+            if responses[0].kind == EntryKind::Replied {
+                return self.check_tail_results(call, remaining_results);
+            }
+        }
+        require!(
+            remaining_results.is_empty(),
+            Property::ExactlyOnce,
+            "no tail call of invocation {} explains the results {remaining_results:?}",
+            invocation.id
+        );
+        Ok(())
+    }
+
+    /// Checks that the accepted `call` has exactly one response, which agrees with the index of its start.
+    fn check_responses(
+        &self,
+        call: &Invocation,
+        start_index: Option<usize>,
+        responses: &[Entry],
+    ) -> Result<(), Violation> {
+        let (id, is_transient) = (call.id, self.is_transient(call));
+        let may_be_rejected = call.may_be_rejected() || is_transient;
         let is_valid = match responses[..] {
             [Entry { kind: EntryKind::Replied, replier, .. }] => {
                 (start_index.is_some() || is_transient) && replier == id
