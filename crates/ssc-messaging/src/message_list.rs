@@ -9,7 +9,7 @@ pub const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + 16 * 1024;
 /// Messages, each preceded by its length as a varint. Iteration ends at the first malformed message.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct MessageList(pub Bytes);
+pub struct MessageList(#[serde(deserialize_with = "codec::deserialize_shared")] pub Bytes);
 
 impl MessageList {
     /// Iterates over the messages without consuming them.

@@ -34,6 +34,7 @@ pub struct MethodCall {
     /// The method.
     pub method: MethodName,
     /// The CBOR argument.
+    #[serde(deserialize_with = "crate::codec::deserialize_shared")]
     pub argument: Bytes,
 }
 
