@@ -15,9 +15,9 @@ const MIN_CLASS_BYTES: usize = 16;
 const MAX_CLASS_BYTES: usize = 4 << 10;
 /// Sizes are multiples of [`MIN_CLASS_BYTES`], with at most four per power of two.
 const CLASS_COUNT: usize = 28;
-/// A cache holds at most this many blocks and bytes of each class, which is 1.4 MiB in total.
-const MAX_CACHED_BLOCK_COUNT: usize = 512;
-const MAX_CACHED_BYTES: usize = 64 << 10;
+/// A cache holds at most this many blocks and bytes of each class, which is 5.4 MiB in total.
+const MAX_CACHED_BLOCK_COUNT: usize = 2048;
+const MAX_CACHED_BYTES: usize = 256 << 10;
 /// `mi_option_purge_delay` of mimalloc 2, which the bindings omit.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 
@@ -80,6 +80,19 @@ unsafe fn access_free_blocks<T>(layout: Layout, access: impl FnOnce(&mut Vec<*mu
     access(&mut unsafe { FREE_BLOCKS.get().as_mut() }?[find_class(layout)?])
 }
 
+/// Takes the most recent of `blocks`, and starts to load the next one, whose first write would miss the CPU cache and the TLB.
+#[inline]
+fn pop_block(blocks: &mut Vec<*mut u8>) -> Option<*mut u8> {
+    let block = blocks.pop();
+    #[cfg(target_arch = "x86_64")]
+    if let Some(next_block) = blocks.last() {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: every x86-64 processor has the instruction, and it accesses no memory that a program can observe.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(next_block.cast()) }
+    }
+    block
+}
+
 /// The allocator for `#[global_allocator]`.
 pub struct Allocator;
 
@@ -89,7 +102,7 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: a pop does not allocate, and the rounded size is not zero.
-        unsafe { access_free_blocks(layout, Vec::pop).unwrap_or_else(|| MiMalloc.alloc(round_layout(layout))) }
+        unsafe { access_free_blocks(layout, pop_block).unwrap_or_else(|| MiMalloc.alloc(round_layout(layout))) }
     }
 
     #[inline]
