@@ -11,4 +11,5 @@ pub(crate) mod invocation_table;
 pub(crate) mod queued_calls;
 pub mod shortcut;
 pub(crate) mod stream_repair;
+mod suspended_totals;
 pub(crate) mod wire;

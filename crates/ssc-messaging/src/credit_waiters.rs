@@ -47,6 +47,12 @@ pub struct CreditWaiters {
 }
 
 impl CreditWaiters {
+    /// Returns whether an invocation waits for credit for `callee`.
+    #[inline]
+    pub fn has_waiter(&self, callee: Callee) -> bool {
+        self.queues.contains_key(&callee.name_hash)
+    }
+
     /// Returns the number of all waiters.
     pub fn get_count(&self) -> usize {
         self.deadlines.len()

@@ -60,6 +60,20 @@ fn prefetch_argument(task: &Task) {
     prefetch_value(&argument[..argument.len().min(MAX_PREFETCHED_ARGUMENT_BYTES)]);
 }
 
+/// Starts to load the invocations that follow the guest of `task`: its local caller, and the next one that resumes in the
+/// turn of queue `index`.
+#[inline]
+fn prefetch_invocations(context: &BlockContext, index: QueueIndex, task: &Task) {
+    let GroupState { scheduler, invocations, .. } = &*context.state;
+    match task {
+        Task::Call(call) if call.origin.group == context.group => invocations.prefetch_entry(call.origin.invocation),
+        Task::Resume(_) if let Some(Task::Resume(key)) = scheduler.iter_first_tasks(&[index]).next() => {
+            invocations.prefetch_entry(*key)
+        }
+        _ => {}
+    }
+}
+
 /// Runs and ends the turn of queue `index`. In a full block, it only ends the turn.
 pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudget) -> Result<(), ExecutionError> {
     let service = context.state.scheduler.get_service(index).clone();
@@ -73,6 +87,7 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
         if !context.state.service_states.begin_task(task.get_lane_id()) {
             context.state.scheduler.iter_first_tasks(&[index]).take(2).for_each(prefetch_argument);
         }
+        prefetch_invocations(context, index, &task);
         let start_fuel = context.output.statistics.fuel_used;
         context.charge_fuel(TASK_FUEL);
         match task {

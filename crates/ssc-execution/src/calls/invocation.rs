@@ -169,7 +169,8 @@ pub struct Suspension {
 /// The slots of an invocation, sorted by handle.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slots {
-    pub entries: Vec<HandleSlot>,
+    /// Most invocations await one call, whose slot needs no allocation.
+    pub entries: SmallVec<[HandleSlot; 1]>,
     /// The number of entries that are not [`SlotState::Released`].
     pub live_count: u32,
     pub last_handle: Handle,

@@ -11,6 +11,7 @@ use ssc_store::StateTree;
 use ssc_types::{Height, ServiceName, StateError, StateRead, StateWrite, codec, prefetch_value};
 
 use crate::calls::invocation::{CONTINUATION_HANDLE, Invocation, SlotState};
+use crate::calls::suspended_totals::SuspendedTotals;
 use crate::scheduler::task::InvocationKey;
 use crate::state::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};
 
@@ -140,58 +141,10 @@ impl InvocationEntry {
     }
 }
 
-/// The size of the suspended invocations. It is not stored: [`InvocationTable::load`] rebuilds it.
-#[derive(Debug, Default)]
-struct SuspendedBytes {
-    invocation_count: u64,
-    total: u64,
-    by_service: HashMap<u64, u64>,
-    /// The number of invocations by service ID and module ID.
-    counts_by_module: HashMap<(u64, u64), u64>,
-}
-
-impl SuspendedBytes {
-    fn add_invocation(&mut self, service_id: u64, invocation: &Invocation) {
-        self.invocation_count += u64::from(invocation.suspension.is_some());
-        if let Some(module_id) = invocation.get_resumed_module() {
-            *self.counts_by_module.entry((service_id, module_id)).or_default() += 1;
-        }
-        self.add_bytes(service_id, invocation.get_suspended_bytes());
-    }
-
-    fn add_bytes(&mut self, service_id: u64, bytes: u64) {
-        if bytes > 0 {
-            self.total += bytes;
-            *self.by_service.entry(service_id).or_default() += bytes;
-        }
-    }
-
-    fn remove_invocation(&mut self, service_id: u64, module_id: Option<u64>, bytes: u64) {
-        self.invocation_count -= 1;
-        if let Some(module_id) = module_id {
-            let count = self.counts_by_module.get_mut(&(service_id, module_id)).expect("the invocation is counted");
-            *count -= 1;
-            if *count == 0 {
-                self.counts_by_module.remove(&(service_id, module_id));
-            }
-        }
-        self.subtract_bytes(service_id, bytes);
-    }
-
-    fn subtract_bytes(&mut self, service_id: u64, bytes: u64) {
-        let service_bytes = self.by_service.get_mut(&service_id).expect("the service has a suspended invocation");
-        *service_bytes -= bytes;
-        self.total -= bytes;
-        if *service_bytes == 0 {
-            self.by_service.remove(&service_id);
-        }
-    }
-}
-
 /// The invocations of a group.
 #[derive(Debug, Default)]
 pub struct InvocationTable {
-    suspended_bytes: SuspendedBytes,
+    suspended: SuspendedTotals,
     cache: HashMap<InvocationKey, Box<InvocationEntry>>,
     cache_bytes: usize,
     changed_keys: Vec<InvocationKey>,
@@ -206,7 +159,7 @@ impl InvocationTable {
         scan_records(state, &Table::Invocation.build_key(&[]), &Table::Invocation.get_end_key(), |key, base| {
             let key = InvocationKey { service_id: read_key_number(key, 0), invocation_id: read_key_number(key, 1) };
             let invocation = InvocationEntry::read(state, key, base)?.invocation;
-            table.suspended_bytes.add_invocation(key.service_id, &invocation);
+            table.suspended.add_invocation(key.service_id, &invocation);
             visit(key, &invocation);
             Ok(true)
         })?;
@@ -215,32 +168,38 @@ impl InvocationTable {
 
     /// Returns the number and the size of all suspended invocations.
     pub fn measure_suspended(&self) -> (u64, u64) {
-        (self.suspended_bytes.invocation_count, self.suspended_bytes.total)
+        (self.suspended.get_invocation_count(), self.suspended.get_total_bytes())
     }
 
     /// Returns the size of all suspended invocations.
     pub fn get_total_suspended_bytes(&self) -> u64 {
-        self.suspended_bytes.total
+        self.suspended.get_total_bytes()
     }
 
     /// Returns the size of the suspended invocations of the service `service_id`.
     pub fn get_suspended_bytes(&self, service_id: u64) -> u64 {
-        self.suspended_bytes.by_service.get(&service_id).copied().unwrap_or(0)
+        self.suspended.get_service_bytes(service_id)
     }
 
     /// Returns the highest [`Self::get_suspended_bytes`] of all services.
     pub fn find_max_suspended_bytes(&self) -> u64 {
-        self.suspended_bytes.by_service.values().copied().max().unwrap_or(0)
+        self.suspended.find_max_service_bytes()
     }
 
     /// Returns whether an invocation of the service `service_id` is suspended on `module_id`.
     pub fn has_suspended_module(&self, service_id: u64, module_id: u64) -> bool {
-        self.suspended_bytes.counts_by_module.contains_key(&(service_id, module_id))
+        self.suspended.iter_modules(service_id).any(|id| id == module_id)
     }
 
     /// Iterates over the modules on which invocations of the service `service_id` are suspended, in a local order.
     pub fn iter_suspended_modules(&self, service_id: u64) -> impl Iterator<Item = u64> {
-        self.suspended_bytes.counts_by_module.keys().filter(move |key| key.0 == service_id).map(|key| key.1)
+        self.suspended.iter_modules(service_id)
+    }
+
+    /// Starts to load the entry of the invocation `key` into the CPU cache.
+    #[inline]
+    pub fn prefetch_entry(&self, key: InvocationKey) {
+        self.cache.get(&key).inspect(|entry| prefetch_value::<InvocationEntry>(entry));
     }
 
     /// Loads the invocations `keys` into the CPU cache, so that their misses overlap. With a handle, it loads only that slot,
@@ -313,13 +272,7 @@ impl InvocationTable {
         let entry = self.cache.get_mut(&key).expect("the invocation was found in this block");
         let previous_bytes = entry.invocation.get_suspended_bytes();
         let is_runnable = entry.invocation.complete_slot(handle, slot_state);
-        match entry.invocation.get_suspended_bytes() {
-            // A response has replaced a larger part of a shortcut.
-            bytes if bytes < previous_bytes => {
-                self.suspended_bytes.subtract_bytes(key.service_id, previous_bytes - bytes)
-            }
-            bytes => self.suspended_bytes.add_bytes(key.service_id, bytes - previous_bytes),
-        }
+        self.suspended.resize_invocation(key.service_id, previous_bytes, entry.invocation.get_suspended_bytes());
         if entry.invocation.is_finished() {
             let entry = self.cache.remove(&key).expect("the invocation is cached");
             self.put_entry(state, key, entry);
@@ -340,12 +293,9 @@ impl InvocationTable {
         state: &impl StateRead,
         key: InvocationKey,
     ) -> Result<Option<Box<InvocationEntry>>, StateError> {
-        let Some(invocation @ Invocation { suspension: Some(_), .. }) = self.find_invocation(state, key)? else {
-            return Ok(None);
-        };
-        let (module_id, bytes) = (invocation.get_resumed_module(), invocation.get_suspended_bytes());
-        self.suspended_bytes.remove_invocation(key.service_id, module_id, bytes);
-        Ok(self.cache.remove(&key))
+        let is_suspended = self.find_invocation(state, key)?.is_some_and(|invocation| invocation.suspension.is_some());
+        let entry = is_suspended.then(|| self.cache.remove(&key)).flatten();
+        Ok(entry.inspect(|entry| self.suspended.remove_invocation(key.service_id, &entry.invocation)))
     }
 
     /// Deletes the base record and the deltas of an invocation, whatever its slots hold.
@@ -371,7 +321,7 @@ impl InvocationTable {
             return;
         }
         entry.is_base_changed = true;
-        self.suspended_bytes.add_invocation(key.service_id, &entry.invocation);
+        self.suspended.add_invocation(key.service_id, &entry.invocation);
         self.cache.insert(key, entry);
     }
 
@@ -401,7 +351,7 @@ impl InvocationTable {
         key: InvocationKey,
     ) -> Result<Option<Invocation>, StateError> {
         let invocation = state.get(&build_base_key(key))?.map(|base| read_invocation(state, key, &base)).transpose()?;
-        Ok(invocation.inspect(|invocation| self.suspended_bytes.add_invocation(key.service_id, invocation)))
+        Ok(invocation.inspect(|invocation| self.suspended.add_invocation(key.service_id, invocation)))
     }
 
     pub fn commit_block(&mut self, height: Height) {
