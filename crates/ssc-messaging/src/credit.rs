@@ -39,6 +39,9 @@ const LARGE_CALL_BYTES: u32 = 4 << 10;
 /// The maps are updated in batches of this size, so that each of their cache lines is loaded once for several changes.
 const MAX_PENDING_CHANGE_COUNT: usize = 2048;
 
+/// The number of buckets of callees. The usage of a bucket decides nearly all calls without the maps.
+const BUCKET_COUNT: usize = 64;
+
 /// The destination of a call, as credits identify it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Callee {
@@ -53,6 +56,10 @@ impl Callee {
     pub fn resolve(routes: &RouteTable, service: &ServiceName) -> Self {
         let name_hash = service.compute_hash();
         Self { group: routes.route_hash(name_hash), name_hash }
+    }
+
+    fn get_bucket_index(self) -> usize {
+        self.name_hash as usize % BUCKET_COUNT
     }
 }
 
@@ -134,6 +141,8 @@ pub struct Credits {
     large_call_counts: BTreeMap<(GroupId, u32), u64>,
     /// The sum of `groups`.
     total: Usage,
+    /// The sums of the callees with each [`Callee::get_bucket_index`].
+    buckets: Box<[Usage; BUCKET_COUNT]>,
     /// By [`Callee::name_hash`].
     callees: HashMap<u64, Usage>,
     callers: HashMap<(u64, u64), Usage>,
@@ -167,6 +176,7 @@ impl Credits {
             grants: vec![FULL_GRANT; registry.groups.len()],
             large_call_counts: BTreeMap::new(),
             total: Usage::default(),
+            buckets: Box::new([Usage::default(); _]),
             callees: HashMap::default(),
             callers: HashMap::default(),
             pending_changes: Vec::new(),
@@ -220,8 +230,9 @@ impl Credits {
     /// Returns whether [`Self::count_available`] is positive.
     #[inline]
     pub fn has_credit(&mut self, callee: Callee, caller: u64) -> bool {
-        // The total bounds the usages of all callees and their callers.
-        let ((group_window, group_usage), bound) = (self.get_group_window(callee.group), self.total);
+        // A bucket bounds the usages of its callees and their callers.
+        let ((group_window, group_usage), bound) =
+            (self.get_group_window(callee.group), self.buckets[callee.get_bucket_index()]);
         (self.disk_limits.is_none()
             && group_window.has_capacity(group_usage, bound, 1)
             && self.callee_window.has_capacity(bound, bound, CALLER_FACTOR))
@@ -301,6 +312,7 @@ impl Credits {
     pub fn acquire_credit(&mut self, callee: Callee, caller: u64, bytes: u32) {
         self.groups[callee.group.to_index()].add_call(bytes);
         self.total.add_call(bytes);
+        self.buckets[callee.get_bucket_index()].add_call(bytes);
         if bytes > LARGE_CALL_BYTES {
             *self.large_call_counts.entry((callee.group, bytes)).or_default() += 1;
         }
@@ -312,6 +324,7 @@ impl Credits {
     pub fn release_credit(&mut self, callee: Callee, caller: u64, bytes: u32) {
         self.groups[callee.group.to_index()].remove_call(bytes);
         self.total.remove_call(bytes);
+        self.buckets[callee.get_bucket_index()].remove_call(bytes);
         if bytes > LARGE_CALL_BYTES
             && let Some(count @ 2..) = self.large_call_counts.remove(&(callee.group, bytes))
         {

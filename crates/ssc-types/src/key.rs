@@ -39,7 +39,10 @@ impl PublicKey {
 
 /// An Ed25519 signature. The threshold signature of a group has the same form.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Signature(#[serde(serialize_with = "WordArray::serialize_words", deserialize_with = "WordArray::deserialize_words")] [[u8; 32]; 2]);
+pub struct Signature(
+    #[serde(serialize_with = "WordArray::serialize_words", deserialize_with = "WordArray::deserialize_words")]
+    [[u8; 32]; 2],
+);
 
 impl Signature {
     /// Returns the 64 bytes of RFC 8032.

@@ -153,7 +153,9 @@ impl BlockContext<'_> {
                 let outcome = self.limit_response(outcome, stored_bytes);
                 self.state.outbox.push_response(&mut self.state.streams, origin, outcome);
             }
-        } else if let Some(callee) = self.deliver_response(self.group, origin.invocation, origin.handle, outcome)? && self.state.waiters.has_waiter(callee) {
+        } else if let Some(callee) = self.deliver_response(self.group, origin.invocation, origin.handle, outcome)?
+            && self.state.waiters.has_waiter(callee)
+        {
             self.grant_credits(callee)?;
         }
         Ok(())

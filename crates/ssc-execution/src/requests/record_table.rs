@@ -36,6 +36,9 @@ const REFERENCE_LENGTH: u16 = u16::MAX;
 /// The cache is emptied at this number of entries, of which each bucket counts [`BUCKET_OVERHEAD_COUNT`] more.
 const MAX_CACHED_ENTRY_COUNT: usize = 4 << 20;
 const BUCKET_OVERHEAD_COUNT: usize = 16;
+/// The capacities up to which the next block reuses the buffers of the staged changes.
+const MAX_RETAINED_CHANGE_COUNT: usize = 8 << 10;
+const MAX_RETAINED_BYTES: usize = 256 << 10;
 
 const _: () = assert!(FULL_BUCKET_BYTES / CHUNK_OVERHEAD_BYTES <= CHUNK_INDEX_MASK as usize + 1);
 
@@ -85,6 +88,24 @@ enum Change {
     Remove,
 }
 
+/// The expiry and the ID of a request, with a change of its record.
+type StagedChange = (Timestamp, RequestId, Change);
+
+/// Orders `changes` by expiry, fingerprint, ID and index. Only two requests with one fingerprint need a comparison of IDs.
+fn sort_changes(changes: &[StagedChange]) -> Vec<&StagedChange> {
+    let mut keys = Vec::from_iter(changes.iter().zip(0u32..).map(|((expiry, id, _), index)| {
+        u128::from(expiry.0) << 64 | u128::from(compute_fingerprint(&id.0)) << 32 | u128::from(index)
+    }));
+    let get_change = |key: &u128| &changes[*key as u32 as usize];
+    keys.sort_unstable();
+    for ties in keys.chunk_by_mut(|left, right| left >> 32 == right >> 32) {
+        if ties[1..].iter().any(|key| get_change(key).1 != get_change(&ties[0]).1) {
+            ties.sort_by_key(|key| &get_change(key).1);
+        }
+    }
+    keys.iter().map(get_change).collect()
+}
+
 pub struct RecordTable {
     record_table: Table,
     chunk_table: Table,
@@ -97,7 +118,7 @@ pub struct RecordTable {
     buckets: BTreeMap<Timestamp, Bucket>,
     cached_entry_count: usize,
     /// The changes that lookups do not see yet. Their records are ranges of `staged_bytes`.
-    staged_changes: Vec<(Timestamp, RequestId, Change)>,
+    staged_changes: Vec<StagedChange>,
     staged_bytes: Vec<u8>,
 }
 
@@ -208,17 +229,16 @@ impl RecordTable {
         compute_retention_end: impl Fn(Timestamp) -> Timestamp,
     ) -> Result<(), StateError> {
         let (changes, bytes) = (std::mem::take(&mut self.staged_changes), std::mem::take(&mut self.staged_bytes));
-        let mut order = Vec::from_iter(changes.iter().map(|entry| (entry.0, compute_fingerprint(&entry.1.0), entry)));
-        order.sort_by_key(|&(expiry, fingerprint, (_, id, _))| (expiry, fingerprint, &id.0));
-        let mut chunk = Vec::new();
+        let order = sort_changes(&changes);
+        let mut chunk = Vec::with_capacity(if order.is_empty() { 0 } else { 2 * FULL_CHUNK_BYTES });
         for entries in order.chunk_by(|left, right| round_expiry(left.0) == round_expiry(right.0)) {
             let name = round_expiry(entries[0].0);
             let retention_end = compute_retention_end(name);
             let mut has_capacity =
                 name >= self.confirmed_time && self.load_bucket(state, name)?.bytes < FULL_BUCKET_BYTES;
-            for history in entries.chunk_by(|left, right| (left.0, &left.2.1) == (right.0, &right.2.1)) {
-                let (expiry, id, change) = history[history.len() - 1].2;
-                let has_key = !matches!(history[0].2.2, Change::Insert(_));
+            for history in entries.chunk_by(|left, right| (left.0, &left.1) == (right.0, &right.1)) {
+                let (expiry, id, change) = history[history.len() - 1];
+                let has_key = !matches!(history[0].2, Change::Insert(_));
                 let build_key = || self.record_table.build_request_key(*expiry, id);
                 let mut record = None;
                 match change {
@@ -247,6 +267,11 @@ impl RecordTable {
             if !chunk.is_empty() {
                 self.write_chunk(state, name, &mut chunk, retention_end)?;
             }
+        }
+        if changes.capacity() <= MAX_RETAINED_CHANGE_COUNT && bytes.capacity() <= MAX_RETAINED_BYTES {
+            (self.staged_changes, self.staged_bytes) = (changes, bytes);
+            self.staged_changes.clear();
+            self.staged_bytes.clear();
         }
         Ok(())
     }

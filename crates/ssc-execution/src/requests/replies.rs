@@ -11,11 +11,13 @@ pub struct Replies {
     outcomes: Vec<(RequestId, RequestOutcome)>,
     leaves: HashBatch,
     bytes: u64,
+    /// The index and the digest of the last outcome that was hashed. Consecutive updates often have the same outcome.
+    last_digest: Option<(usize, Digest)>,
 }
 
 impl Replies {
     pub fn with_capacity(count: usize) -> Self {
-        Self { outcomes: Vec::with_capacity(count), leaves: HashBatch::with_capacity(count), bytes: 0 }
+        Self { outcomes: Vec::with_capacity(count), leaves: HashBatch::with_capacity(count), ..Self::default() }
     }
 
     pub fn get_bytes(&self) -> u64 {
@@ -23,7 +25,10 @@ impl Replies {
     }
 
     pub fn push_reply(&mut self, origin: &RequestOrigin, outcome: RequestOutcome) {
-        self.push_hashed_reply(origin, &outcome.compute_digest(), outcome);
+        let last_digest = self.last_digest.filter(|(index, _)| self.outcomes[*index].1 == outcome);
+        let digest = last_digest.map_or_else(|| outcome.compute_digest(), |(_, digest)| digest);
+        self.last_digest = Some((self.outcomes.len(), digest));
+        self.push_hashed_reply(origin, &digest, outcome);
     }
 
     pub fn push_hashed_reply(&mut self, origin: &RequestOrigin, outcome_digest: &Digest, outcome: RequestOutcome) {
