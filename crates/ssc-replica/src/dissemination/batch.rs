@@ -108,7 +108,8 @@ impl Batch {
         if encoded.len() > MAX_BATCH_BYTES {
             return Err(BatchError::TooLarge { size, count: 1 });
         }
-        let BatchContent { requests, slices, records, key_generation, disk_report, .. } = codec::decode(&encoded)?;
+        let BatchContent { requests, slices, records, key_generation, disk_report, .. } =
+            codec::decode_shared(&encoded)?;
         let count = requests.len() + slices.len() + records.len();
         let list_bytes: usize = requests.iter().map(Request::measure_list_bytes).sum();
         if list_bytes > MAX_BATCH_LIST_BYTES {
