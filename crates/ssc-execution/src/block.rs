@@ -1,14 +1,18 @@
 //! The input and the output of executing one block.
 
+mod admission;
 pub(crate) mod commit;
 pub(crate) mod context;
 pub(crate) mod executor;
 pub(crate) mod group_state;
+mod induction;
 pub(crate) mod phases;
 pub(crate) mod prefetch;
 pub(crate) mod record_formats;
+mod responses;
 pub(crate) mod speculation;
 mod tail_calls;
+mod tasks;
 pub(crate) mod transaction;
 pub(crate) mod turns;
 pub(crate) mod waves;

@@ -46,13 +46,12 @@ pub use self::upgrade::{PendingUpgrades, check_transaction_during_upgrade, run_t
 use self::upgrade::{discard_pending_upgrade, end_pending_upgrade, reject_superseded_upgrade};
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
-use crate::block::transaction::{build_failure, reject_missing_service};
 use crate::lifecycle::reclaim::start_reclaiming;
-use crate::requests::build_rejection;
 use crate::requests::idempotency::open_key_store;
 use crate::resources::cost::{CONTROLLER_BYTES, DATA_BYTE_FUEL, SERVICE_OVERHEAD_BYTES};
 use crate::scheduler::task::{Origin, Task};
 use crate::state::keys::{Table, build_controller_prefix, join_key};
+use crate::state::outcomes::{build_failure, build_rejection, reject_missing_service};
 use crate::state::services::Service;
 
 /// The outcome of a command without a result: CBOR `null`.

@@ -1,6 +1,5 @@
 //! The validation of requests, their records, and the leaves of the reply tree. Nothing here reaches other state.
 
-pub(crate) mod admission;
 pub(crate) mod authorization;
 pub mod delegated_updates;
 pub(crate) mod delegation;
@@ -14,8 +13,8 @@ mod replies;
 pub mod usage;
 
 use ssc_types::{
-    AUTHORIZATION_METHOD, Action, CallOutcome, Inspection, MAX_INSPECTION_BYTES, MAX_LIST_BYTES, MAX_MODULE_BYTES,
-    MAX_PAYLOAD_BYTES, MAX_SERVICE_NAME_BYTES, Rejection, RejectionReason, Request, SubscriptionRequest, codec,
+    AUTHORIZATION_METHOD, Action, Inspection, MAX_INSPECTION_BYTES, MAX_LIST_BYTES, MAX_MODULE_BYTES,
+    MAX_PAYLOAD_BYTES, MAX_SERVICE_NAME_BYTES, Request, SubscriptionRequest, codec,
 };
 
 pub use self::ledger::RequestLedger;
@@ -68,18 +67,4 @@ pub fn validate_request(request: &Request) -> Result<(), RequestError> {
         }
     };
     if actual_bytes > max_bytes { Err(RequestError::TooLarge { subject, actual_bytes, max_bytes }) } else { Ok(()) }
-}
-
-pub fn build_rejection(reason: RejectionReason, message: String) -> CallOutcome {
-    CallOutcome::Rejected(Rejection { reason, message })
-}
-
-/// Returns the size of the value or the message of `outcome`.
-pub fn measure_outcome(outcome: &CallOutcome) -> u64 {
-    let bytes = match outcome {
-        CallOutcome::Replied(value) => value.len(),
-        CallOutcome::Rejected(rejection) => rejection.message.len(),
-        CallOutcome::Failed(failure) => failure.message.len(),
-    };
-    bytes as u64
 }

@@ -79,8 +79,8 @@ impl BlockContext<'_> {
     }
 
     /// Returns the credits of `transaction`, and removes its slots, which are those after `last_old_handle`.
-    pub fn discard_effects(&mut self, transaction: TransactionState, last_old_handle: Handle) {
-        for call in transaction.effects.calls {
+    pub fn discard_effects(&mut self, transaction: &mut TransactionState, last_old_handle: Handle) {
+        for call in &transaction.effects.calls {
             let bytes = compute_task_bytes(call.payload.argument.len());
             self.state.credits.release_credit(call.callee, transaction.service.id, bytes);
         }

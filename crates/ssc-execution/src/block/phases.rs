@@ -1,5 +1,6 @@
 //! The order of the phases of a block. Each phase uses the [`BlockContext`], which uses none of them.
 
+use crate::block::admission::Admission;
 use crate::block::context::BlockContext;
 use crate::block::prefetch::prefetch_state;
 use crate::block::speculation::Speculator;
@@ -10,7 +11,6 @@ use crate::lifecycle::reclaim::reclaim_deleted_services;
 use crate::lifecycle::reclaim_unused;
 use crate::moves::{advance_moves, answer_move_peers, mirror_writes};
 use crate::requests::Replies;
-use crate::requests::admission::Admission;
 use crate::requests::diagnostics::answer_diagnostic_queries;
 use crate::requests::reads::{answer_reads, plan_reads};
 use crate::{BlockStatistics, ExecutionError, Payload};

@@ -8,10 +8,10 @@ use crate::calls::invocation::SlotState;
 use crate::calls::shortcut::{MAX_REPLY_PART_BYTES, ReplyPart, Shortcut, ShortcutTarget, compute_tail_call_digest};
 use crate::guest::host::TransactionState;
 use crate::guest::tail_reply::append_result;
-use crate::requests::measure_outcome;
 use crate::resources::cost::{CALL_FUEL, OUTCOME_BYTE_FUEL};
 use crate::resources::disk_space::DiskLevel;
 use crate::scheduler::task::{CallOrigin, InvocationKey, Origin};
+use crate::state::outcomes::measure_outcome;
 
 /// A stream gets no part while its unacknowledged responses take `max_unacknowledged_response_bytes` divided by this.
 const STREAM_SHARE_DIVISOR: u64 = 4;

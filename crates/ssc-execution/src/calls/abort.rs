@@ -6,15 +6,14 @@
 use ssc_types::{CallOutcome, Caller, FailureReason, PublicKey, RejectionReason, ServiceName, StateError, StateWrite};
 
 use crate::block::context::BlockContext;
-use crate::block::transaction::{build_failure, reject_missing_service};
 use crate::calls::invocation::CONTINUATION_HANDLE;
 use crate::calls::invocation_table::build_blob_key;
 use crate::guest::error_reports::ErrorKind;
 use crate::guest::service_log::LogBuffer;
 use crate::lifecycle::{SUCCESS, may_manage, reject_unauthorized};
-use crate::requests::build_rejection;
 use crate::resources::cost::{SLOT_FUEL, SUSPENSION_FUEL};
 use crate::scheduler::task::{InvocationKey, Origin, RequestOrigin};
+use crate::state::outcomes::{build_failure, build_rejection, reject_missing_service};
 
 /// Completes the request in this block and not through the service's queue, which may be what is stuck.
 pub fn accept_abort(

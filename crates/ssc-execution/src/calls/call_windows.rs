@@ -16,11 +16,9 @@ use ssc_store::StateTree;
 use ssc_types::{GroupId, StateError, StateWrite, codec};
 
 use crate::block::context::BlockContext;
+use crate::calls::message_kind::MessageKind;
 use crate::moves::may_host_names;
 use crate::state::keys::{Table, decode_record, read_key_number, scan_records};
-
-/// The first byte of a stream message with a [`WindowMessage`]. No other message starts with it.
-pub const WINDOW_MESSAGE_TAG: u8 = 0x7c;
 
 /// The windows of all sources take at most this fraction of the capacity.
 const CAPACITY_DIVISOR: u64 = 16;
@@ -126,7 +124,7 @@ fn change_windows(context: &mut BlockContext, peer: GroupId, apply_change: impl 
 }
 
 fn send_window_message(context: &mut BlockContext, peer: GroupId, message: &WindowMessage) {
-    let encoding = codec::encode(&(WINDOW_MESSAGE_TAG, message));
+    let encoding = codec::encode(&(MessageKind::Window as u8, message));
     context.state.disk.add_written_bytes(encoding.len() as u64);
     context.state.outbox.close_messages(&mut context.state.streams, peer);
     context.state.streams.push_message(peer, encoding, false);
@@ -143,7 +141,7 @@ fn send_grant(context: &mut BlockContext, peer: GroupId, window_bytes: u64) {
     send_window_message(context, peer, &WindowMessage::Grant { grant_id, window_bytes });
 }
 
-/// Handles the `encoding` that follows [`WINDOW_MESSAGE_TAG`]. A malformed message changes nothing.
+/// Handles the `encoding` that follows [`MessageKind::Window`]. A malformed message changes nothing.
 #[cold]
 pub fn induct_window_message(context: &mut BlockContext, peer: GroupId, encoding: &[u8]) {
     let Some(&previous) = context.state.call_windows.0.get(peer.to_index()) else { return };

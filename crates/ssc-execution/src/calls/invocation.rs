@@ -12,10 +12,10 @@ use ssc_runtime::{Handle, WaitMode};
 use ssc_types::{Bytes, CallOutcome, Caller, Refusal, ServiceName, Timestamp};
 
 use crate::calls::shortcut::Shortcut;
-use crate::requests::measure_outcome;
 use crate::resources::cost::SLOT_OVERHEAD_BYTES;
 use crate::scheduler::task::Origin;
 use crate::scheduler::waits::TimerKey;
+use crate::state::outcomes::measure_outcome;
 
 /// The handle that names the blob of a continuation. The handles of slots start after it.
 pub const CONTINUATION_HANDLE: Handle = 0;
@@ -193,12 +193,7 @@ impl Slots {
         Some(&mut self.entries[index])
     }
 
-    /// Returns what these slots count against `max_suspended_bytes` together with `continuation`.
-    pub fn compute_suspended_bytes(&self, continuation: &[u8]) -> u64 {
-        self.compute_bytes_without_outcomes(continuation) + self.measure_untaken_outcomes()
-    }
-
-    /// Returns the part of [`Self::compute_suspended_bytes`] that no arriving outcome increases.
+    /// Returns what these slots count against `max_suspended_bytes` together with `continuation`, beside their outcomes.
     pub fn compute_bytes_without_outcomes(&self, continuation: &[u8]) -> u64 {
         continuation.len() as u64 + (1 + u64::from(self.live_count)) * SLOT_OVERHEAD_BYTES
     }

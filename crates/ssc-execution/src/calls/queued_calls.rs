@@ -5,12 +5,11 @@ use std::collections::BTreeSet;
 use ssc_types::{CallOutcome, GroupId, RejectionReason, ServiceName, StateError, Timestamp};
 
 use crate::block::context::BlockContext;
-use crate::block::transaction::reject_missing_service;
 use crate::moves::reject_held_call;
-use crate::requests::build_rejection;
 use crate::resources::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL, TASK_FUEL};
 use crate::scheduler::task::{CallOrigin, LaneId, Origin, QueuedCall};
 use crate::state::keys::Key;
+use crate::state::outcomes::{build_rejection, reject_missing_service};
 
 /// The expiry of calls uses at most this fraction of the fuel of a block.
 const EXPIRY_FUEL_DIVISOR: u64 = 4;

@@ -9,12 +9,12 @@ use ssc_types::{FailureReason, GroupId, RegistryRecord, StateError, StreamGenera
 
 use crate::Payload;
 use crate::block::context::BlockContext;
-use crate::block::transaction::build_failure;
 use crate::calls::call_windows::repeat_grant;
 use crate::calls::invocation_table::InvocationTable;
 use crate::guest::service_log::LogBuffer;
 use crate::moves::repair_moves;
 use crate::resources::cost::SLOT_FUEL;
+use crate::state::outcomes::build_failure;
 
 /// Applies the repairs that the records of this block have added to the registry. It precedes all other steps.
 /// Returns whether there was one.

@@ -13,9 +13,10 @@ use ssc_types::{
     codec,
 };
 
+use crate::calls::message_kind::MessageKind;
 use crate::calls::shortcut::{Shortcut, ShortcutTarget, TailCallDigest};
-use crate::requests::measure_outcome;
 use crate::scheduler::task::{CallOrigin, CallPayload, InvocationKey, QueuedCall};
+use crate::state::outcomes::measure_outcome;
 
 /// The size at which a message is closed. Repeated payloads count, which bounds the expansion at the receiver.
 const MESSAGE_BYTES: usize = 16 << 10;
@@ -64,10 +65,9 @@ pub enum Item<'a> {
     FanOut,
 }
 
-/// The first bytes of [`Item::Receiver`], [`Item::Response`], [`Item::Block`], [`Item::ReplyPart`] and [`CallOutcome::Replied`].
-const RECEIVER_TAG: u8 = 3;
+/// The first bytes of [`Item::Receiver`], [`Item::Response`], [`Item::ReplyPart`] and [`CallOutcome::Replied`].
+const RECEIVER_TAG: u8 = MessageKind::Responses as u8;
 const RESPONSE_TAG: u8 = 4;
-const BLOCK_TAG: u8 = 5;
 const REPLY_PART_TAG: u8 = 7;
 const REPLIED_TAG: u8 = 0;
 
@@ -290,10 +290,6 @@ impl Outbox {
     }
 }
 
-pub fn is_call_message(message: &[u8]) -> bool {
-    message.first() == Some(&BLOCK_TAG)
-}
-
 /// Iterates over the calls that the leading replies and reply parts of `message` answer, without an allocation.
 pub fn iter_receivers(mut message: &[u8]) -> impl Iterator<Item = (InvocationKey, Handle)> {
     let mut invocation = InvocationKey::default();
@@ -446,6 +442,7 @@ mod tests {
             buffer.push_item(&Item::Response { handle, outcome: CallOutcome::Replied("reply".into()) });
         }
         assert_eq!(Vec::from_iter(iter_receivers(&buffer.bytes)), [(key, 2), (key, 1), (key, 200)]);
-        assert!(!is_call_message(&buffer.bytes) && is_call_message(&codec::encode(&Item::Block([0; 4]))));
+        assert_eq!(buffer.bytes[0], MessageKind::Responses as u8);
+        assert_eq!(MessageKind::classify_message(&codec::encode(&Item::Block([0; 4]))), MessageKind::Calls);
     }
 }

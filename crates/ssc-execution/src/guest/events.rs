@@ -13,9 +13,9 @@ use ssc_types::{
 };
 
 use crate::block::context::BlockContext;
-use crate::requests::build_rejection;
 use crate::resources::capacity::RingUsage;
 use crate::state::keys::{Key, Table, read_record};
+use crate::state::outcomes::build_rejection;
 use crate::state::restoration::compute_service_id_offset;
 use crate::state::services::Service;
 

@@ -23,11 +23,11 @@ use crate::guest::storage::compute_entry_bytes;
 use crate::lifecycle::reclaim::start_reclaiming;
 use crate::moves::parse_service_key;
 use crate::requests::idempotency::{KeyStore, import_known_account, open_key_store};
-use crate::requests::measure_outcome;
 use crate::resources::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::scheduler::timers::MethodTimer;
 use crate::scheduler::waits::{Timer, TimerKey};
 use crate::state::keys::{Table, build_storage_prefix, decode_record, join_key, read_record, scan_records};
+use crate::state::outcomes::measure_outcome;
 use crate::state::services::Service;
 
 /// Bounds the work of one page. An export has at most 12,288 entries per page.

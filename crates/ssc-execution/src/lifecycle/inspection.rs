@@ -21,11 +21,11 @@ use super::{
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
 use crate::moves::{find_move_status, find_route_certificate, list_moves, list_routes};
-use crate::requests::measure_outcome;
 use crate::resources::cost::{DESCRIPTION_FUEL, OUTCOME_BYTE_FUEL, STATE_ENTRY_FUEL, TASK_FUEL};
 use crate::state::keys::{
     Table, build_controller_prefix, build_record_error, decode_record, join_key, read_required, scan_records,
 };
+use crate::state::outcomes::measure_outcome;
 
 /// The number of services or modules that one page examines.
 const PAGE_ENTRY_COUNT: usize = 256;

@@ -29,10 +29,10 @@ use super::deployment_checks::{check_upgrade_options, list_methods, read_module_
 use super::schema::{ModuleSchema, StorageFormats, load_schema};
 use super::{CommandError, CommandResult, SUCCESS, acquire_module, build_command_error};
 use crate::block::context::BlockContext;
-use crate::requests::build_rejection;
 use crate::resources::cost::{SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL, SUSPENSION_FUEL};
 use crate::scheduler::task::InvocationKey;
 use crate::state::keys::{Table, read_key_number, scan_records};
+use crate::state::outcomes::build_rejection;
 use crate::state::services::Service;
 
 /// One step of a scan uses `max_block_fuel` divided by this, plus one entry.

@@ -24,7 +24,6 @@ use crate::calls::call_windows::add_moved_caller_bytes;
 use crate::calls::invocation::{Invocation, SlotState};
 use crate::calls::invocation_table::{build_blob_key, read_invocation};
 use crate::lifecycle::{MovedRecords, discard_imports, read_moved_records, read_moved_schemas, remove_service};
-use crate::requests::build_rejection;
 use crate::requests::idempotency::{RunningKey, open_key_store};
 use crate::resources::cost::{DEPLOYMENT_FUEL, STATE_ENTRY_FUEL, SUSPENSION_FUEL};
 use crate::resources::disk_space::{DiskLevel, SMALL_STEP_BYTES};
@@ -33,6 +32,7 @@ use crate::scheduler::timers::MethodTimer;
 use crate::scheduler::waits::TimerKey;
 use crate::state::clock::GroupClock;
 use crate::state::keys::{Table, read_key_number, scan_records};
+use crate::state::outcomes::build_rejection;
 use crate::state::services::Service;
 
 /// The timers, invocations and queued calls of one batch. One block of each group handles all of them.

@@ -19,14 +19,12 @@ use super::space::MAX_UNRESERVED_HANDOFF_BYTES;
 use super::trust::{Announcement, handle_announcement};
 use super::{build_prefix_end, read_records};
 use crate::block::context::BlockContext;
+use crate::calls::message_kind::MessageKind;
 use crate::lifecycle::MovedModule;
 use crate::lifecycle::reused_indices::AmbiguousIndices;
 use crate::requests::idempotency::MovedKeyUsage;
 use crate::resources::cost::DATA_BYTE_FUEL;
 use crate::state::keys::{Table, decode_record, scan_records};
-
-/// The first byte of a stream message with a [`MoveMessage`]. No message of calls or responses starts with it.
-pub const MOVE_MESSAGE_TAG: u8 = 0x7f;
 
 /// The flags in the second byte. A large message is split into fragments.
 const HAS_EARLIER_FRAGMENT: u8 = 1;
@@ -127,7 +125,7 @@ pub(super) fn send_encoding(context: &mut BlockContext, peer: GroupId, encoding:
     let last_index = (encoding.len() - 1) / MAX_PAYLOAD_BYTES;
     for (index, fragment) in encoding.chunks(MAX_PAYLOAD_BYTES).enumerate() {
         let flags = u8::from(index > 0) * HAS_EARLIER_FRAGMENT + u8::from(index < last_index) * HAS_LATER_FRAGMENT;
-        context.state.streams.push_message(peer, [&[MOVE_MESSAGE_TAG, flags], fragment].concat(), false);
+        context.state.streams.push_message(peer, [&[MessageKind::Move as u8, flags], fragment].concat(), false);
     }
     encoding.len() as u64
 }
@@ -160,7 +158,7 @@ fn is_handoff(first_fragment: &[u8]) -> bool {
         )
 }
 
-/// Handles a stream message that starts with [`MOVE_MESSAGE_TAG`]. A malformed one changes nothing.
+/// Handles a stream message that starts with [`MessageKind::Move`]. A malformed one changes nothing.
 #[cold]
 pub fn induct_move_message(context: &mut BlockContext, peer: GroupId, message: &[u8]) -> Result<(), StateError> {
     let [_, flags, fragment @ ..] = message else { return Ok(()) };

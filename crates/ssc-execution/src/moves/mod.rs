@@ -44,7 +44,7 @@ use self::holds::Hold;
 pub use self::holds::reject_held_call;
 pub use self::key_expiry::find_retention_start;
 use self::messages::take_fragments;
-pub use self::messages::{MOVE_MESSAGE_TAG, has_move_message_space, induct_move_message};
+pub use self::messages::{has_move_message_space, induct_move_message};
 pub use self::orders::{find_move_status, list_moves, list_routes, run_move_action};
 use self::relays::end_relays;
 pub use self::relays::{relay_response, take_foreign_request};

@@ -9,11 +9,11 @@ use ssc_types::{CallOutcome, FailureReason, GroupId, RequestId, StateError, Stat
 
 use super::read_records;
 use crate::block::context::BlockContext;
-use crate::block::transaction::build_failure;
 use crate::calls::call_windows::{add_moved_caller_bytes, end_exemption};
 use crate::resources::cost::STATE_ENTRY_FUEL;
 use crate::scheduler::task::{CallOrigin, InvocationKey, Origin, RELAY_SERVICE_ID};
 use crate::state::keys::{Key, Table, join_key, read_key_number, read_record};
+use crate::state::outcomes::build_failure;
 
 /// The service ID of a relay for an open call that a move has brought. It has the invocation ID and the handle that
 /// the call had in the source.

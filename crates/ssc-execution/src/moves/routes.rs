@@ -9,9 +9,9 @@ use super::holds::hold_call;
 use super::messages::{MoveMessage, send_move_message};
 use super::relays::{RelayTarget, count_hops, create_relay};
 use crate::block::context::BlockContext;
-use crate::requests::build_rejection;
 use crate::scheduler::task::{Origin, QueuedCall, Task, compute_task_bytes};
 use crate::state::keys::Table;
+use crate::state::outcomes::build_rejection;
 
 /// Routes form a cycle only after a rollback, which takes more than f faults. This bound ends what travels in it.
 pub const MAX_HOP_COUNT: u32 = 64;

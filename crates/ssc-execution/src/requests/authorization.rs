@@ -13,8 +13,8 @@ use crate::ExecutionError;
 use crate::block::context::BlockContext;
 use crate::calls::invocation::Slots;
 use crate::guest::host::TransactionState;
-use crate::requests::build_rejection;
 use crate::scheduler::task::RequestOrigin;
+use crate::state::outcomes::build_rejection;
 use crate::state::services::Service;
 
 /// CBOR `true`.

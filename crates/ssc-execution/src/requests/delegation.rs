@@ -6,7 +6,7 @@ use ssc_types::{
 };
 
 use crate::block::context::BlockContext;
-use crate::requests::build_rejection;
+use crate::state::outcomes::build_rejection;
 
 /// Why a delegation does not cover a request.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

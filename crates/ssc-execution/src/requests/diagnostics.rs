@@ -14,7 +14,6 @@ use ssc_types::{
 
 use crate::block::context::BlockContext;
 use crate::block::group_state::GroupState;
-use crate::block::transaction::reject_missing_service;
 use crate::calls::invocation::{HandleSlot, Invocation, SlotState};
 use crate::calls::invocation_table::read_invocation;
 use crate::calls::wire::{Incoming, MessageReader};
@@ -22,6 +21,7 @@ use crate::lifecycle::{may_manage, reject_unauthorized};
 use crate::requests::reads::check_freshness;
 use crate::scheduler::task::{CallOrigin, InvocationKey, Origin, RequestOrigin, Task};
 use crate::state::keys::{Key, Table, build_record_error, read_key_number, read_required, scan_records};
+use crate::state::outcomes::reject_missing_service;
 
 /// The size of the records after which a search returns a cursor.
 const PAGE_BYTES: usize = 2 << 20;

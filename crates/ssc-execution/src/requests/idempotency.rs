@@ -30,14 +30,13 @@ pub use self::quota::RECORD_OVERHEAD_BYTES;
 pub use self::transfer::{erase_idempotency_keys, import_known_account};
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
-use crate::block::transaction::reject_missing_service;
 use crate::moves::{find_foreign_route, find_retention_start};
 use crate::requests::authorization::{Decision, WITHHELD_OUTCOME, authorize_update};
-use crate::requests::{build_rejection, measure_outcome};
 use crate::resources::cost::DATA_BYTE_FUEL;
 use crate::resources::disk_space::DiskLevel;
 use crate::scheduler::task::{Origin, RequestOrigin};
 use crate::state::keys::{Key, Table, decode_record, read_record, read_required};
+use crate::state::outcomes::{build_rejection, measure_outcome, reject_missing_service};
 
 /// Further retries of a running update are answered as overloaded, and get the outcome in a later attempt.
 const MAX_WAITING_REQUEST_COUNT: usize = 8;

@@ -13,14 +13,15 @@ use ssc_types::{
     CallOutcome, Limits, RequestId, RequestOutcome, Route, StateError, StateWrite, Timestamp, UnknownReason, codec,
 };
 
+use super::MAX_INLINE_OUTCOME_BYTES;
 use super::delegated_updates::DelegatedUpdates;
 use super::record_table::{RecordTable, round_expiry};
 use super::usage::OutcomeUsage;
-use super::{MAX_INLINE_OUTCOME_BYTES, measure_outcome};
 use crate::requests::authorization::build_request_outcome;
 use crate::scheduler::task::RequestOrigin;
 use crate::state::clock::GroupClock;
 use crate::state::keys::{Table, decode_record, read_required};
+use crate::state::outcomes::measure_outcome;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RequestRecord<Outcome = CallOutcome> {

@@ -14,7 +14,7 @@ use quick_cache::Weighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use ssc_types::{Bytes, CallOutcome, Digest, MethodCall, RequestOutcome};
 
-use crate::requests::measure_outcome;
+use crate::state::outcomes::measure_outcome;
 use crate::state::services::Service;
 
 /// The memory that an entry takes beyond its argument and its reply.

@@ -19,7 +19,6 @@ use ssc_types::{
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
 use crate::block::speculation::Speculator;
-use crate::block::transaction::{build_failure, reject_missing_service};
 use crate::calls::invocation::Slots;
 use crate::guest::host::TransactionState;
 use crate::lifecycle::run_inspection;
@@ -28,9 +27,9 @@ use crate::requests::delegation::build_caller;
 use crate::requests::delegation::restrict_lookup;
 use crate::requests::idempotency::qualify_expiry;
 use crate::requests::query_cache::QueryResult;
-use crate::requests::{build_rejection, measure_outcome};
 use crate::resources::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
 use crate::scheduler::task::RequestOrigin;
+use crate::state::outcomes::{build_failure, build_rejection, measure_outcome, reject_missing_service};
 use crate::state::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::state::services::Service;
 

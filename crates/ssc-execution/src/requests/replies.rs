@@ -3,8 +3,8 @@
 use ssc_crypto::HashBatch;
 use ssc_types::{Digest, Domain, RequestId, RequestOutcome};
 
-use super::measure_outcome;
 use crate::scheduler::task::RequestOrigin;
+use crate::state::outcomes::measure_outcome;
 
 #[derive(Default)]
 pub struct Replies {

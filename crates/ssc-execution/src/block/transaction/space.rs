@@ -2,15 +2,16 @@
 
 use ssc_types::{CallOutcome, FailureReason, StateError};
 
-use super::{Verdict, build_failure};
 use crate::block::context::BlockContext;
 use crate::calls::invocation::Frame;
+use crate::calls::verdict::Verdict;
 use crate::guest::host::TransactionState;
 use crate::requests::MAX_INLINE_OUTCOME_BYTES;
 use crate::requests::idempotency::RECORD_OVERHEAD_BYTES;
 use crate::resources::disk_space::DiskDemand;
 use crate::scheduler::task::{Origin, compute_task_bytes};
 use crate::scheduler::timers::MethodTimer;
+use crate::state::outcomes::build_failure;
 
 impl BlockContext<'_> {
     /// Returns `verdict`, or a failure with `StorageFull` if the group has no space for what it would store.
@@ -43,12 +44,12 @@ impl BlockContext<'_> {
         {
             return Ok(Verdict::Discard(fail(message)));
         }
-        if !matches!(verdict, Verdict::Discard(_))
+        if verdict.is_committed()
             && let Err(message) = self.check_paused_calls(transaction, is_started)
         {
             return Ok(Verdict::Discard(fail(message)));
         }
-        if !matches!(verdict, Verdict::Discard(_))
+        if verdict.is_committed()
             && let Err(message) = self.check_cancelled_tasks(transaction.service.id, &transaction.effects.timers)?
         {
             return Ok(Verdict::Discard(fail(message)));

@@ -5,7 +5,7 @@ use ssc_value::schema::{KeyLayout, LOG_KEY_LAYOUT, StepBudget, ValueSource, chec
 
 use super::plan::{FieldScan, ScanFindings, describe_hidden_member};
 use crate::lifecycle::schema::{ModuleSchema, format_field_name};
-use crate::requests::build_rejection;
+use crate::state::outcomes::build_rejection;
 
 const MAX_PRINTED_KEY_BYTES: usize = 64;
 

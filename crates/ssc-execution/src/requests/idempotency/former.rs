@@ -15,10 +15,9 @@ use super::{
     compute_key_digest, open_key_store, reject_reused_key,
 };
 use crate::block::context::BlockContext;
-use crate::block::transaction::build_failure;
-use crate::requests::measure_outcome;
 use crate::state::expiring_usage::ExpiringUsage;
 use crate::state::keys::{Key, decode_record, read_record, scan_records};
+use crate::state::outcomes::{build_failure, measure_outcome};
 
 fn build_index_key(name_hash: u64, service_id: u64) -> Key {
     Section::FormerStates.build_key(GROUP_ID, [name_hash.to_be_bytes(), service_id.to_be_bytes()].as_flattened())

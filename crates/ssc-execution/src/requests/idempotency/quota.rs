@@ -16,11 +16,10 @@ use ssc_types::{CallOutcome, Caller, FailureReason, PublicKey, StateError, State
 
 use super::pace::Pace;
 use super::{GROUP_ID, KeyReference, KeyStore, Section};
-use crate::block::transaction::build_failure;
 use crate::lifecycle::is_manager;
-use crate::requests::measure_outcome;
 use crate::state::expiring_usage::ExpiringUsage;
 use crate::state::keys::{Key, read_record};
+use crate::state::outcomes::{build_failure, measure_outcome};
 
 /// What a key counts beside its outcome.
 pub const RECORD_OVERHEAD_BYTES: u64 = 128;

@@ -11,10 +11,9 @@ use super::former::compact_former_keys;
 use super::quota::RECORD_OVERHEAD_BYTES;
 use super::{KeyRecord, KeyState, KeyStore, RECORD_FUEL, Section, open_key_store};
 use crate::block::context::BlockContext;
-use crate::block::transaction::build_failure;
 use crate::lifecycle::reclaim::read_page;
-use crate::requests::measure_outcome;
 use crate::state::keys::{Key, decode_record, read_record};
+use crate::state::outcomes::{build_failure, measure_outcome};
 
 impl KeyStore<'_> {
     /// Returns the provenance of a service that was imported or has unassigned keys.

@@ -12,12 +12,12 @@ use ssc_types::{CallOutcome, FailureReason, GroupId, Limits, MAX_PAYLOAD_BYTES, 
 
 use super::{DiskLevel, DiskState, SMALL_OVERWRITE_BYTES, SMALL_STEP_BYTES};
 use crate::block::context::BlockContext;
-use crate::block::transaction::build_failure;
 use crate::guest::error_reports::truncate_outcome;
-use crate::requests::{MAX_INLINE_OUTCOME_BYTES, measure_outcome};
+use crate::requests::MAX_INLINE_OUTCOME_BYTES;
 use crate::resources::cost::STATE_ENTRY_FUEL;
 use crate::scheduler::task::{CallOrigin, InvocationKey, Origin, Task, compute_task_bytes};
 use crate::state::keys::{Key, Table, decode_record, read_key_number, scan_records};
+use crate::state::outcomes::{build_failure, measure_outcome};
 
 /// A stream may grow up to this size beyond its share, so that the group still answers calls when its disks are full.
 const MIN_STREAM_BYTES: u64 = 256 << 10;

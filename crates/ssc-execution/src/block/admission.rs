@@ -12,8 +12,9 @@ use crate::lifecycle::{list_owned_namespaces, may_manage, pin_module, reject_una
 use crate::moves::{find_foreign_route, run_move_action};
 use crate::requests::delegation::{build_caller, has_wrong_signer, reject_expired_delegation};
 use crate::requests::idempotency::qualify_expiry;
-use crate::requests::{build_rejection, validate_request};
+use crate::requests::validate_request;
 use crate::scheduler::task::{Operation, QueuedRequest, RequestOrigin, Task};
+use crate::state::outcomes::build_rejection;
 
 /// The requests of a block that are answered after the tasks have run.
 #[derive(Default)]
