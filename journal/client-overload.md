@@ -36,6 +36,6 @@ each reply. `test/measure_cpu.ts` gave these CPU times in ms per request, with 6
 |---|---|---|---|
 | Before | 0.39, 0.77 | 1.31, 2.73 | 1.36, 2.65 |
 | Cached keys and certificates, and `@noble/hashes` for small inputs, under a profiler | 0.50, 1.09 | 0.73, 2.97 | 0.78, 3.15 |
-| The caches, `node:crypto` through a conditional import, and no abort of a finished response (chosen) | 0.44, 1.11 | 0.60, 1.78 | 0.71, 2.31 |
+| The caches, `node:crypto` through a conditional import, and no abort of a finished response | 0.44, 1.11 | 0.60, 1.78 | 0.71, 2.31 |
 
-The chosen variant keeps the package without dependencies. `fetch` is now most of the cost.
+The last variant was chosen, because it keeps the package without dependencies. The abort is back, because omitting it leaked listeners. `fetch` is now most of the cost.

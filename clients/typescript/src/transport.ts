@@ -24,7 +24,6 @@ export class Exchange {
   private reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
   private chunks: Uint8Array[] = [];
   private bufferedBytes = 0;
-  private isBodyConsumed = false;
   private readonly forwardAbort = () => this.close(this.signal?.reason);
 
   constructor(private signal: AbortSignal | undefined) {
@@ -51,8 +50,6 @@ export class Exchange {
   close(reason: unknown = "closed"): void {
     clearTimeout(this.timer);
     this.signal?.removeEventListener("abort", this.forwardAbort);
-    // An abort is costly in Node, even if nothing is left to end.
-    if (this.isBodyConsumed) return;
     this.controller.abort(reason);
     // In Node 20, the signal ends no read after a garbage collection, or once the whole response has arrived.
     // The cancellation fails only if the body has failed.
@@ -82,7 +79,6 @@ export class Exchange {
     if (await this.fillBuffer(MAX_MESSAGE_BYTES + 1)) {
       throw new VerificationError(`the response exceeds ${MAX_MESSAGE_BYTES} bytes`);
     }
-    this.isBodyConsumed = true;
     return this.takeBytes(this.bufferedBytes);
   }
 
