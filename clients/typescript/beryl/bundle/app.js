@@ -768,7 +768,6 @@ var Exchange = class {
   reader;
   chunks = [];
   bufferedBytes = 0;
-  isBodyConsumed = false;
   forwardAbort = () => this.close(this.signal?.reason);
   /** Replaces the signal that closes the exchange. */
   setSignal(signal) {
@@ -788,7 +787,6 @@ var Exchange = class {
   close(reason = "closed") {
     clearTimeout(this.timer);
     this.signal?.removeEventListener("abort", this.forwardAbort);
-    if (this.isBodyConsumed) return;
     this.controller.abort(reason);
     this.reader?.cancel().catch(() => void 0);
   }
@@ -813,7 +811,6 @@ var Exchange = class {
     if (await this.fillBuffer(MAX_MESSAGE_BYTES + 1)) {
       throw new VerificationError(`the response exceeds ${MAX_MESSAGE_BYTES} bytes`);
     }
-    this.isBodyConsumed = true;
     return this.takeBytes(this.bufferedBytes);
   }
   /** Returns the bytes after the next 4-byte little-endian length, or `undefined` at the end of the body. */
@@ -1299,6 +1296,7 @@ var Routes = class {
 var MAX_DELIVERY_DELAY_MS = 5e3;
 var LEASE_MARGIN_MS = 2e3;
 var RETRY_DELAY_MS = 500;
+var [MIN_POLL_DELAY_MS, MAX_POLL_DELAY_MS] = [100, 8e3];
 function readBatch(reader) {
   const [serviceId, revocationCount, firstIndex] = [reader.readUint(), reader.readUint(), reader.readUint()];
   const events = [];
@@ -1388,6 +1386,7 @@ var Subscription = class {
     let lease = this.lease;
     if (!lease) throw new TypeError("the subscription has been iterated before");
     this.lease = void 0;
+    let shortLeaseCount = 0;
     try {
       while (lease) {
         let batch = lease.backlog;
@@ -1411,7 +1410,14 @@ var Subscription = class {
         lease.exchange.close();
         const endedLease = lease;
         const endTimeMs = lease.timeMs + performance.now() - lease.startMs;
+        const isShort = !hasFailed && endedLease.hasLeaseEnd && performance.now() - lease.startMs < MIN_POLL_DELAY_MS;
+        shortLeaseCount = isShort ? shortLeaseCount + 1 : 0;
+        if (shortLeaseCount > 1) {
+          const backoffMs = Math.min(MIN_POLL_DELAY_MS * 2 ** (shortLeaseCount - 2), MAX_POLL_DELAY_MS);
+          await waitForDelay(backoffMs * (1 + Math.random()) / 2, signal);
+        }
         lease = await this.renewLease(hasFailed);
+        if (lease?.backlog.revocationCount !== endedLease.backlog.revocationCount) shortLeaseCount = 0;
         const delayMs = Math.min(silenceMs, endTimeMs - (lease?.backlog.events[0]?.timeMs ?? Infinity));
         if (delayMs > MAX_DELIVERY_DELAY_MS) endedLease.reportFault(new EventsWithheldError(this.nextIndex, delayMs));
       }
@@ -1475,7 +1481,7 @@ var Subscription = class {
         throw error;
       }
     }
-    if (!isNewService) return { ...response, backlog, startMs };
+    if (!isNewService) return { ...response, backlog, startMs, hasLeaseEnd: leaseEndMs !== void 0 };
     response.exchange.close();
     return void 0;
   }
