@@ -73,6 +73,20 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 
 | Speed | Decision |
 |---|---|
+| [main-job-levers](main-job-levers.md) | Where version 3 stands, and the gain of each possible change |
+| [fleet-version-4](fleet-version-4.md) | The questions that needed separate machines |
+| [tail-calls](tail-calls.md) | A copy of the response saves the first caller a block |
+| [balancer](balancer.md) | The policy of continuous balancing |
+| [packets](packets.md) | Fan-out slices linger; nine other variants of the network |
+| [dials](dials.md) | Bounded dials at the start of many groups |
+| [call-path](call-path.md) | The cost of the host side of a call |
+| [guest-counters](guest-counters.md) | Counters in Wasm globals, and a codec with fewer copies |
+| [code-cache](code-cache.md) | Compiled code on disk, and many modules |
+| [timer-backlog](timer-backlog.md) | Timers overtake the backlog of other services |
+| [gray-failures](gray-failures.md) | Link delays find slow members; view changes are a symptom |
+| [paced-batches](paced-batches.md) | An unfinished design for slow links |
+| [client-overload](client-overload.md) | Bounded route checks in Rust, and cheaper verification in TypeScript |
+| [listeners](listeners.md) | A gateway encodes events once, and joins its writes |
 | [baseline](baseline.md) | The first measured commit |
 | [measurements-version-1](measurements-version-1.md) | The one-host runs of version 1 |
 | [measurements-version-2](measurements-version-2.md) | Version 2 against version 1 and its targets |
