@@ -63,7 +63,7 @@ impl BlockContext<'_> {
         verified_caller: &mut Option<ServiceName>,
     ) -> Result<(), StateError> {
         let (source, mut call_bytes) = (slice.get_source(), 0);
-        for incoming in MessageReader::new(source, &message) {
+        for incoming in MessageReader::new(source, message) {
             self.output.statistics.inducted_message_count +=
                 u64::from(!matches!(incoming, Incoming::ReplyPart { .. } | Incoming::FanOut(_)));
             match incoming {
