@@ -197,12 +197,13 @@ export class Replica extends Server {
     });
   }
 
-  /** The replica echoes the byte once it has cut or restored its connections. */
+  /** The replica echoes the length of the request once it has cut or restored its connections. */
   private async setPartition(isPartitioned: boolean): Promise<void> {
-    const byte = String.fromCharCode(Number(isPartitioned));
+    const request = String.fromCharCode(0, Number(isPartitioned));
+    const length = String.fromCharCode(request.length);
     this.output = "";
-    this.child!.stdin!.write(byte);
-    await this.context.waitUntil(`${this.name} confirms its partition`, () => this.output.includes(byte));
+    this.child!.stdin!.write(length + request);
+    await this.context.waitUntil(`${this.name} confirms its partition`, () => this.output.includes(length));
   }
 
   private async checkPause(): Promise<boolean> {
