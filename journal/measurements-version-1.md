@@ -153,7 +153,7 @@ This saturates one core with uniform keys in 340 MB of state. The goal is half o
 | 34 MB | The disk | 16,500, 15,200, 20,500 | About 0.4: **missed** |
 
 The last row offers half the load, and evicts the state files from the page cache every 100 ms, with
-`POSIX_FADV_DONTNEED`. Its reads are [prefetched](../crates/ssc-execution/src/execution.md#prefetching); the limit is their CPU time in the kernel and
+`POSIX_FADV_DONTNEED`. Its reads are [prefetched](cold-state.md); the limit is their CPU time in the kernel and
 the hypervisor.
 
 ### Other operations

@@ -50,6 +50,9 @@ pub struct BenchArguments {
     /// The size of the state cache of each replica
     #[arg(long, value_name = "BYTES", conflicts_with = "cluster")]
     pub cache_bytes: Option<usize>,
+    /// Models disks without a page cache, which serve 32 reads at once with this latency
+    #[arg(long, value_name = "US", conflicts_with = "cluster")]
+    pub read_latency_us: Option<u32>,
     /// The highest rate at which a replica fetches state files from its peers
     #[arg(long, value_name = "BYTES", conflicts_with = "cluster")]
     pub sync_bytes_per_s: Option<NonZeroU64>,

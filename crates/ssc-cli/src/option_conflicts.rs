@@ -12,7 +12,18 @@ const CONFLICTS: [(&str, &[&str]); 5] = [
     ("anonymous", &["key", "delegation"]),
     ("base_port", &["cluster"]),
     ("coordinator", &["local", "replacement"]),
-    ("key", &["cache_bytes", "data_dir", "hot_group_cores", "hot_group_replicas", "keep_data", "sync_bytes_per_s"]),
+    (
+        "key",
+        &[
+            "cache_bytes",
+            "data_dir",
+            "hot_group_cores",
+            "hot_group_replicas",
+            "keep_data",
+            "read_latency_us",
+            "sync_bytes_per_s",
+        ],
+    ),
     ("propose", &["deal", "dry_run"]),
 ];
 

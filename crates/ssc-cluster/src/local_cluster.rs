@@ -40,6 +40,8 @@ pub struct LocalClusterOptions {
     pub thread_counts: BTreeMap<ReplicaId, usize>,
     /// The size of the state cache of each replica.
     pub cache_bytes: Option<usize>,
+    /// The latency of a modelled disk without a page cache.
+    pub read_latency_us: Option<u32>,
     /// The highest rate at which a replica fetches state files.
     pub sync_bytes_per_s: Option<NonZeroU64>,
     /// Allows partitions and packet loss. Only fault tests turn it on, because it costs a thread and a descriptor per
@@ -317,6 +319,7 @@ impl LocalCluster {
         command.args([format!("--replica={replica}"), format!("--parent-pid={}", std::process::id())]);
         command.args(self.options.thread_counts.get(&replica).map(|count| format!("--threads={count}")));
         command.args(self.options.cache_bytes.map(|cache_bytes| format!("--cache-bytes={cache_bytes}")));
+        command.args(self.options.read_latency_us.map(|latency_us| format!("--read-latency-us={latency_us}")));
         command.args(self.options.sync_bytes_per_s.map(|rate| format!("--sync-bytes-per-s={rate}")));
         // In a process group of its own, a replica does not see the terminal's Ctrl-C before its parent does.
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log_file).process_group(0);

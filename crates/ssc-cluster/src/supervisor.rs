@@ -123,6 +123,7 @@ fn build_command(executable: &Path, arguments: &NodeArguments, directory: &HostD
     }
     command.args(arguments.threads.map(|count| format!("--threads={count}")));
     command.args(arguments.memory_bytes.map(|bytes| format!("--memory-bytes={bytes}")));
+    command.args(arguments.read_latency_us.map(|latency_us| format!("--read-latency-us={latency_us}")));
     command.args(arguments.cache_bytes.map(|bytes| format!("--cache-bytes={bytes}")));
     command.args(arguments.sync_bytes_per_s.map(|rate| format!("--sync-bytes-per-s={rate}")));
     // In its own process group, a replica does not get a terminal's SIGINT in addition to the supervisor's SIGTERM.

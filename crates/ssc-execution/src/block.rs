@@ -7,7 +7,6 @@ pub(crate) mod executor;
 pub(crate) mod group_state;
 mod induction;
 pub(crate) mod phases;
-pub(crate) mod prefetch;
 pub(crate) mod record_formats;
 mod responses;
 pub(crate) mod speculation;

@@ -2,6 +2,7 @@
 
 pub(crate) mod error_reports;
 pub(crate) mod events;
+pub(crate) mod forks;
 pub(crate) mod host;
 pub(crate) mod modules;
 pub(crate) mod preload;

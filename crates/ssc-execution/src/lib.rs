@@ -57,6 +57,7 @@ pub use lifecycle::reused_indices::{list_next_event_indices, record_first_restor
 pub use requests::delegation::DelegationError;
 pub use requests::validate_request;
 pub use resources::disk_report::{DiskReport, MemberCapacity, UNLIMITED_CAPACITY_BYTES};
+pub use resources::read_cost::is_read_fuel_outdated;
 pub use ssc_runtime::CodeCache;
 pub use state::error::*;
 pub use state::key_generation::KeyGenerationAttempt;

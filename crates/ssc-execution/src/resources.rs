@@ -4,6 +4,7 @@ pub(crate) mod capacity;
 pub(crate) mod cost;
 pub(crate) mod disk_report;
 pub(crate) mod disk_space;
+pub(crate) mod read_cost;
 pub(crate) mod service_load;
 pub(crate) mod suspension_limit;
 pub(crate) mod work_limits;

@@ -367,14 +367,6 @@ impl Scheduler {
         self.list_queue(index);
     }
 
-    /// Yields the tasks that this block has given to idle services, before any of them runs.
-    pub fn iter_new_tasks(&self) -> impl Iterator<Item = (&ServiceName, &Task)> {
-        self.arrivals
-            .iter()
-            .map(|(.., index)| &self.queues[*index])
-            .flat_map(|queue| queue.record.lanes.iter().flat_map(Lane::iter_tail).map(|task| (&queue.service, task)))
-    }
-
     /// Replaces the content of `wave` by the queues of the next wave. [`Self::end_turn`] must follow for each.
     pub fn begin_wave(&mut self, max_block_fuel: u64, wave: &mut Vec<QueueIndex>) {
         wave.clear();

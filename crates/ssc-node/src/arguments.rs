@@ -59,6 +59,9 @@ pub struct NodeArguments {
     /// The highest rate at which the replica fetches state files from its peers [default: no limit]
     #[arg(long, value_name = "BYTES")]
     pub sync_bytes_per_s: Option<NonZeroU64>,
+    /// Delay each read of the data directory by this time, as on a slow disk without a page cache
+    #[arg(long, hide = true)]
+    pub read_latency_us: Option<u32>,
     /// Let the parent process cut the connections, through standard input
     #[arg(long, hide = true)]
     pub enable_partitions: bool,

@@ -213,6 +213,12 @@ fn open_replica(
     let file_system = Arc::new(file_system);
     let key_file = KeyFile::open(arguments.get_key_path(config.id), file_system.clone(), &mut config.keys)?;
     check_data_directory(data_path, &*file_system)?;
+    let file_system: Arc<dyn ssc_store::FileSystem> = match arguments.read_latency_us {
+        Some(latency_us) => {
+            Arc::new(ssc_store::SlowReadFileSystem::new(file_system, Duration::from_micros(latency_us.into())))
+        }
+        None => file_system,
+    };
     let open_with_config = |config| {
         let random_source = ssc_crypto::RandomSource::OperatingSystem(crate::snapshot_detector::get_memory_generation);
         Replica::open(config, file_system.clone(), random_source, clock.read_time())

@@ -177,10 +177,10 @@ impl Job {
 
     /// Returns whether a driver with `thread_count` cores runs the job on its own thread, after it has sent the
     /// messages before it. The batches of a block do not tell how long it executes. A block that may wait for
-    /// the load of a module is never inline, because the driver must keep its connections alive meanwhile.
+    /// the load of a module or for the disk is never inline, because the driver must keep its connections alive meanwhile.
     pub fn is_inline(&self, thread_count: usize) -> bool {
         let is_short = self.get_lane() != JobLane::Execution && self.estimate_cost_us() < MIN_THREADED_COST_US;
-        let may_wait = matches!(&*self.0, Work::Execute(job) if job.is_preloading());
+        let may_wait = matches!(&*self.0, Work::Execute(job) if job.may_wait());
         self.get_lane().is_cpu_bound() && !may_wait && (thread_count == 1 || is_short)
     }
 

@@ -76,6 +76,7 @@ impl Simulation {
             ("pacing", current.is_pausing && !previous.is_pausing),
             ("standby", current.is_slow && !previous.is_slow),
             ("reduced_window", current.is_window_reduced && !previous.is_window_reduced),
+            ("read_fuel", current.read_fuel > 0 && previous.read_fuel == 0),
             ("resignation", current.resignation_count > previous.resignation_count),
         ] {
             if has_started {

@@ -106,6 +106,11 @@ impl Scenario {
             }),
         };
         let processes = scenario.create_processes(random, keys);
+        for (index, process) in processes.iter().enumerate().filter(|_| scenario.operation_count % 3 == 0) {
+            // The replicas report these durations, and no read waits.
+            let duration_ms = [100, 10, 1000, 0][(index + scenario.operation_count as usize) % 4];
+            process.disk.set_read_duration(Some(Duration::from_millis(duration_ms)));
+        }
         (scenario, processes)
     }
 

@@ -41,9 +41,6 @@ pub enum StoreError {
     /// The state file with this digest is damaged or missing, and must be fetched from a peer.
     #[error("state file {0} is corrupt or missing")]
     CorruptFile(Digest),
-    /// A read between `StateTree::begin_prefetch` and `finish_prefetch` has been started instead of waited for.
-    #[error("the read is in progress")]
-    ReadInProgress,
     /// The file that names the durable checkpoint is damaged.
     #[error("the checkpoint pointer is corrupt")]
     CorruptPointer,

@@ -337,6 +337,8 @@ pub struct ReplicaDetails {
     pub disk_required_bytes: u64,
     /// The disk space that the members have reported. Beyond it, the group refuses growth.
     pub disk_capacity_bytes: u64,
+    /// What a block is charged for each storage read, from the waits that the members have reported.
+    pub read_fuel: u64,
     /// Its queues.
     pub queues: Vec<QueueStatus>,
     /// The streams of its group that have ever carried a message, by peer group.
@@ -361,6 +363,7 @@ impl From<ReplicaStatus> for ReplicaDetails {
             storage_limit_bytes: 0,
             disk_required_bytes: 0,
             disk_capacity_bytes: 0,
+            read_fuel: 0,
             queues: Vec::new(),
             streams: Vec::new(),
             hot_services: Vec::new(),

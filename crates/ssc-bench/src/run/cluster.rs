@@ -200,6 +200,7 @@ fn start_local_cluster(arguments: &BenchArguments, workload: &Workload) -> Resul
     let mut options = LocalClusterOptions {
         cores: arguments.replica_cores.clone().map_or_else(Vec::new, |cores| cores.0),
         cache_bytes: arguments.cache_bytes,
+        read_latency_us: arguments.read_latency_us,
         sync_bytes_per_s: arguments.sync_bytes_per_s,
         enable_partitions: workload
             .faults

@@ -45,6 +45,12 @@ impl BlockContext<'_> {
         self.output.statistics.fuel_used += fuel;
     }
 
+    /// Returns what the block is charged for `read_count` storage reads, beyond the fuel of their transaction.
+    #[inline]
+    pub fn compute_read_fuel(&self, read_count: u64) -> u64 {
+        read_count * self.state.read_costs.get_group_fuel()
+    }
+
     pub fn owns_any_namespace(&self, key: &PublicKey) -> bool {
         self.registry.namespaces.values().any(|owners| owners.contains(key))
     }

@@ -73,6 +73,7 @@ impl Executor {
         state.check_protocol_version()?;
         let streams = state.streams.get_snapshot();
         let next_work_time = state.compute_next_work_time(state.history.get_registry(), group);
+        let speculator = Speculator::new(&tree);
         Ok(Self {
             history: state.history.clone(),
             clock: state.clock,
@@ -80,7 +81,7 @@ impl Executor {
             group,
             tree,
             modules: ModuleCache::new()?,
-            speculator: Speculator::default(),
+            speculator,
             header,
             state: Some(state),
             streams,
@@ -213,6 +214,13 @@ impl Executor {
         if self.modules.is_preloading() {
             self.tree.skip_job_pauses();
         }
+        let read_count =
+            self.state.as_mut().map_or(0, |state| std::mem::take(&mut state.service_states.rows.budget.read_count));
+        self.speculator.disk_meter.observe_block(
+            self.tree.get_disk_wait_ns(),
+            output.statistics.transaction_count,
+            read_count,
+        );
         self.speculator.finish_block(self.clock.timer_time, &output, &mut self.modules);
         let BlockOutput { replies, mut events, statistics, logs, load_sample, .. } = output;
         self.load_table.add_sample(self.clock.timer_time, load_sample);
@@ -309,6 +317,11 @@ impl Executor {
     /// Returns whether an uploaded module is being loaded, for which a block that deploys it would have to wait.
     pub fn is_preloading(&self) -> bool {
         self.modules.is_preloading()
+    }
+
+    /// Returns whether recent blocks have waited for the disk, so that the next one should not run on an event loop.
+    pub fn is_disk_bound(&self) -> bool {
+        self.speculator.is_disk_bound(&self.tree)
     }
 
     /// Returns a module to compile in the background, which makes its deployment or its services faster.

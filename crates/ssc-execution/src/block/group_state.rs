@@ -23,6 +23,7 @@ use crate::guest::modules::ResidentModules;
 use crate::lifecycle::PendingUpgrades;
 use crate::resources::cost::MIN_DEBT_DIVISOR;
 use crate::resources::disk_space::DiskState;
+use crate::resources::read_cost::ReadCosts;
 use crate::resources::work_limits::EarlierLimits;
 use crate::scheduler::Scheduler;
 use crate::scheduler::postponement::TimerJumps;
@@ -91,6 +92,7 @@ pub struct GroupState {
     pub clock: GroupClock,
     pub timer_jumps: TimerJumps,
     pub disk: DiskState,
+    pub read_costs: ReadCosts,
     pub requests: crate::requests::RequestLedger,
     pub services: ServiceTable,
     pub scheduler: Scheduler,
@@ -134,6 +136,7 @@ impl GroupState {
             counters,
             earlier_limits: EarlierLimits::load(tree)?,
             disk: DiskState::load(tree)?,
+            read_costs: ReadCosts::load(tree, &registry.groups[group.to_index()])?,
             requests: crate::requests::RequestLedger::load(tree)?,
             services: ServiceTable::default(),
             scheduler: Scheduler::load(tree)?,

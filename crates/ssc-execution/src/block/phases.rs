@@ -2,7 +2,6 @@
 
 use crate::block::admission::Admission;
 use crate::block::context::BlockContext;
-use crate::block::prefetch::prefetch_state;
 use crate::block::speculation::Speculator;
 use crate::block::waves::run_tasks;
 use crate::calls::call_windows::{apply_received_grants, send_grants};
@@ -49,7 +48,6 @@ pub fn execute_payloads(
     context.update_stalled_lanes();
     context.fire_timers()?;
     let admission = Admission::admit_requests(context, payloads)?;
-    prefetch_state(context, admission.reads.iter().map(|(_, request)| *request).filter(|_| needs_replies));
     run_tasks(context, speculator)?;
     context.state.service_states.flush_writes(context.tree)?;
     context.write_error_reports()?;

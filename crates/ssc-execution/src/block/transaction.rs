@@ -102,8 +102,10 @@ impl BlockContext<'_> {
             reservations: self.release_reservations(service.id, &mut invocation.slots),
             slots: &mut invocation.slots,
             effects: Effects::default(),
+            max_read_count: u64::MAX,
         };
         let Transaction { fuel_used, end } = self.run_task_guest(frame.module_id, entry, &mut transaction)?;
+        self.charge_fuel(self.compute_read_fuel(transaction.effects.storage.read_count));
         let slot_count = transaction.slots.entries.len() as u64;
         self.charge_fuel(fuel_used + slot_count * SLOT_FUEL + argument.len() as u64 * DATA_BYTE_FUEL);
 

@@ -28,6 +28,7 @@ pub fn run_tasks(context: &mut BlockContext, speculator: &mut Speculator) -> Res
         if has_budget {
             context.state.scheduler.begin_wave(max_block_fuel, &mut wave);
             if !wave.is_empty() {
+                speculator.load_wave_records(context, &wave);
                 group_by_module(context, &mut wave)?;
                 speculator.run_wave(context, &wave, budget)?;
                 continue;

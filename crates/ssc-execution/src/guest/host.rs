@@ -74,8 +74,6 @@ pub struct Effects {
     pub refused_call_count: u64,
     /// Whether a speculative host has given an answer that cannot be validated.
     pub is_abandoned: bool,
-    /// Whether it did so because it could not read the state.
-    pub has_failed_read: bool,
 }
 
 impl Effects {
@@ -130,6 +128,8 @@ pub struct TransactionState<'a> {
     /// By the hash of the callee, whose group may change during the wait.
     pub reservations: BTreeMap<u64, Reservation>,
     pub effects: Effects,
+    /// After this many reads, the next get or scan ends the guest as out of fuel.
+    pub max_read_count: u64,
 }
 
 impl<'a> TransactionState<'a> {
@@ -144,7 +144,19 @@ impl<'a> TransactionState<'a> {
     ) -> Self {
         let key = InvocationKey { service_id: service.id, invocation_id: 0 };
         let (reservations, effects) = Default::default();
-        Self { name, service, key, caller, depth: 0, argument, requested_method: None, slots, reservations, effects }
+        Self {
+            name,
+            service,
+            key,
+            caller,
+            depth: 0,
+            argument,
+            requested_method: None,
+            slots,
+            reservations,
+            effects,
+            max_read_count: u64::MAX,
+        }
     }
 }
 
@@ -252,7 +264,7 @@ impl TransactionHost<'_, '_> {
             (Entry::Resume(prefix), Some(handle)) => self.finish_tail_call(prefix, handle),
             _ => runtime.run(module, entry, fuel_limit, self),
         };
-        self.transaction.effects.storage = self.storage.effects.clone();
+        self.transaction.effects.storage = self.storage.finish_transaction();
         self.transaction.requested_method = None;
         result
     }
@@ -280,11 +292,15 @@ impl TransactionHost<'_, '_> {
 
     fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<usize, HostError> {
         let result = self.storage.set_value(key, value).map_err(HostError::State);
-        match convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects) {
-            // A write reads the old value only for its size, so a probe can continue to its further reads.
-            Err(HostError::Trap(..)) => Ok(0),
-            result => result,
+        convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)
+    }
+
+    #[inline]
+    fn check_read_limit(&self) -> Result<(), HostError> {
+        if self.storage.effects.read_count >= self.transaction.max_read_count {
+            return Err(HostError::Trap(FailureReason::OutOfFuel, String::new()));
         }
+        Ok(())
     }
 
     fn check_handle_limit(&self, slots: &Slots) -> Result<(), Refusal> {
@@ -410,7 +426,7 @@ fn convert_read_error<T>(
     effects: &mut Effects,
 ) -> Result<T, HostError> {
     if is_speculative && let Err(HostError::State(_)) = result {
-        (effects.is_abandoned, effects.has_failed_read) = (true, true);
+        effects.is_abandoned = true;
         return Err(HostError::Trap(FailureReason::Aborted, String::new()));
     }
     result
@@ -454,6 +470,7 @@ impl Host for TransactionHost<'_, '_> {
 
     fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError> {
         self.transaction.effects.depends_on_service.set(true);
+        self.check_read_limit()?;
         let result = self.storage.get_value(key).map_err(HostError::State);
         convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)
     }
@@ -475,6 +492,7 @@ impl Host for TransactionHost<'_, '_> {
     ) -> Result<(), HostError> {
         let range = KeyRange { start, end, direction };
         self.transaction.effects.depends_on_service.set(true);
+        self.check_read_limit()?;
         let result = self.storage.scan_values(range, visit);
         convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)
     }

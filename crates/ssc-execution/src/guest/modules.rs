@@ -15,6 +15,7 @@ use ssc_types::{Bytes, Digest, StateRead};
 
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
+use crate::guest::forks::{Forks, SharedForks};
 use crate::guest::preload::{PreloadJob, Preloads};
 use crate::state::keys::{Table, decode_record, read_required};
 
@@ -23,9 +24,7 @@ const MAX_RESIDENT_BYTES: u64 = 512 << 20;
 /// The highest memory of the cache. It bounds the address space and the memory mappings of the instances.
 const MAX_CACHE_BYTES: u64 = 4 << 30;
 
-/// The same total for the instances of all workers. No worker runs a module beyond it.
-const MAX_FORK_BYTES: u64 = 512 << 20;
-/// A module loses those instances once other modules have been used this many times since its last use.
+/// A module loses its forks once other modules have been used this many times since its last use.
 const MAX_FORK_IDLE_USE_COUNT: u64 = 1 << 20;
 /// The least size with which an evicted module counts. It bounds the number of their memory mappings.
 const MIN_EVICTED_BYTES: u64 = 1 << 20;
@@ -152,21 +151,7 @@ struct CachedModule {
     digest: Digest,
     last_use: u64,
     module: Box<Module>,
-    /// The module for each worker, or none.
-    #[expect(clippy::vec_box, reason = "each wave moves them to the workers and back")]
-    forks: Vec<Box<Module>>,
-}
-
-/// The loaded modules, with the instances of one worker.
-pub struct WorkerModules {
-    runtime: Runtime,
-    modules: Vec<(u64, Box<Module>)>,
-}
-
-impl WorkerModules {
-    pub fn find_module(&mut self, id: u64) -> Option<(&Runtime, &mut Module)> {
-        self.modules.iter_mut().find(|entry| entry.0 == id).map(|(_, module)| (&self.runtime, &mut **module))
-    }
+    forks: Option<Box<Forks>>,
 }
 
 /// The runtime and its loaded modules.
@@ -230,38 +215,27 @@ impl ModuleCache {
         Ok((&self.runtime, &mut cached.module))
     }
 
-    /// Takes the modules for each of `worker_count` workers, until [`Self::return_forks`].
-    pub(crate) fn take_forks(&mut self, worker_count: usize) -> Vec<WorkerModules> {
-        let mut workers = Vec::from_iter(
-            (0..worker_count).map(|_| WorkerModules { runtime: self.runtime.clone(), modules: Vec::new() }),
-        );
-        let mut free_bytes = MAX_FORK_BYTES;
-        for CachedModule { id, last_use, module, forks, .. } in &mut self.modules {
-            let bytes = module.get_load_cost().memory_bytes * worker_count as u64;
-            if bytes > free_bytes || self.use_count - *last_use > MAX_FORK_IDLE_USE_COUNT {
-                forks.clear();
-                continue;
+    /// Takes the forks of the recently used modules, until [`Self::return_forks`] in the same block.
+    pub(crate) fn take_forks(&mut self) -> SharedForks {
+        let modules = self.modules.iter_mut().filter_map(|CachedModule { id, last_use, module, forks, .. }| {
+            if self.use_count - *last_use > MAX_FORK_IDLE_USE_COUNT {
+                *forks = None;
+                return None;
             }
-            free_bytes -= bytes;
-            if let Some(id) = *id {
-                forks.resize_with(worker_count, || Box::new(module.fork_module()));
-                workers.iter_mut().zip(forks.drain(..)).for_each(|(worker, fork)| worker.modules.push((id, fork)));
-            }
-        }
-        workers
+            Some(((*id)?, forks.take().unwrap_or_else(|| Forks::new(module))))
+        });
+        SharedForks::new(self.runtime.clone(), modules)
     }
 
-    /// Returns the modules of each worker, in the order of [`Self::take_forks`] and in the same block.
-    pub(crate) fn return_forks(&mut self, workers: Vec<WorkerModules>) {
-        for (id, fork) in workers.into_iter().flat_map(|worker| worker.modules) {
-            if let Some(cached) = self.modules.iter_mut().find(|cached| cached.id == Some(id)) {
-                cached.forks.push(fork);
-            }
+    pub(crate) fn return_forks(&mut self, forks: SharedForks) {
+        let mut forks = forks.into_forks();
+        for cached in &mut self.modules {
+            cached.forks = cached.id.and_then(|id| forks.remove(&id)).or(cached.forks.take());
         }
     }
 
     pub(crate) fn drop_forks(&mut self) {
-        self.modules.iter_mut().for_each(|cached| cached.forks = Vec::new());
+        self.modules.iter_mut().for_each(|cached| cached.forks = None);
     }
 
     pub(crate) fn clear_ids(&mut self) {
@@ -298,7 +272,7 @@ impl ModuleCache {
         self.is_compiling = false;
         if let Some(cached) = self.modules.iter_mut().find(|cached| cached.digest == digest) {
             cached.module.install(result);
-            cached.forks.clear();
+            cached.forks = None;
         } else if let Some(index) = self.find_evicted_index(digest) {
             self.evicted_modules[index].1.install(result);
         }

@@ -14,12 +14,15 @@ use crate::state::write_log::{StoredEntry, WriteLog};
 /// How many of its own deletions the scans of one transaction may skip. Fuel covers only the entries they return.
 const MAX_SKIPPED_ENTRY_COUNT: u64 = 1 << 19;
 
+/// The size of a block of a table.
+const SCANNED_BYTES_PER_READ: usize = 4 << 10;
+
 /// Returns what an entry counts against quotas, given its key in the state tree.
 pub fn compute_entry_bytes(key: &[u8], value: &[u8]) -> u64 {
     (key.len() + value.len() + ENTRY_OVERHEAD_BYTES) as u64
 }
 
-/// The writes of one transaction.
+/// The writes of one transaction, and the number of its reads.
 #[derive(Clone, Debug, Default)]
 pub struct StorageEffects {
     /// Their indices in the write log of the service.
@@ -30,6 +33,9 @@ pub struct StorageEffects {
     pub written_bytes: u64,
     /// The size of their entries without the values, which is also that of a tombstone.
     pub key_bytes: u64,
+    /// Its gets, its writes of a key that it has not just read, its scans, and each [`SCANNED_BYTES_PER_READ`] of those.
+    /// It depends on no cache.
+    pub read_count: u64,
 }
 
 impl StorageEffects {
@@ -58,6 +64,13 @@ impl<'a, State: StateRead> StorageView<'a, State> {
         Self { rows, log, effects, last_read_key: Key::new(), last_read: None, skipped_count: 0 }
     }
 
+    /// Ends the transaction, and returns its effects.
+    #[inline]
+    pub fn finish_transaction(&mut self) -> StorageEffects {
+        self.rows.add_read_count(self.effects.read_count);
+        self.effects.clone()
+    }
+
     pub fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, StateError> {
         let index = if self.effects.write_range.end == 0 { None } else { self.log.find_key(key).index };
         let (value, hint) = match index {
@@ -65,6 +78,7 @@ impl<'a, State: StateRead> StorageView<'a, State> {
             Some(index) => (self.log.get_value(index), RowHint::default()),
             None => self.rows.get_value(key)?,
         };
+        self.effects.read_count += 1;
         self.last_read_key.clear();
         self.last_read_key.extend_from_slice(key);
         self.last_read = Some((value.as_deref().map(<[u8]>::len), hint));
@@ -90,6 +104,7 @@ impl<'a, State: StateRead> StorageView<'a, State> {
         let fixed_bytes = self.rows.get_prefix_length() + key.len() + ENTRY_OVERHEAD_BYTES;
         let measure_entry = |length: Option<usize>| length.map_or(0, |length| fixed_bytes + length) as i64;
         effects.write_range.end += 1;
+        effects.read_count += u64::from(!is_rewrite && last_read.is_none());
         effects.growth_bytes += measure_entry(new_length) - measure_entry(old_length);
         effects.key_bytes += if is_rewrite { 0 } else { fixed_bytes as u64 };
         effects.written_bytes += new_length.unwrap_or(0) as u64;
@@ -98,6 +113,16 @@ impl<'a, State: StateRead> StorageView<'a, State> {
     }
 
     pub fn scan_values(&mut self, key_range: KeyRange, visit: &mut ScanVisitor) -> Result<(), HostError> {
+        let mut scanned_bytes = 0;
+        let result = self.merge_entries(key_range, &mut |key, value| {
+            scanned_bytes += key.len() + value.len();
+            visit(key, value)
+        });
+        self.effects.read_count += 1 + (scanned_bytes / SCANNED_BYTES_PER_READ) as u64;
+        result
+    }
+
+    fn merge_entries(&mut self, key_range: KeyRange, visit: &mut ScanVisitor) -> Result<(), HostError> {
         if self.effects.write_range.end == 0 {
             return Ok(self.rows.scan_values(key_range, &mut select_all, visit)?);
         }

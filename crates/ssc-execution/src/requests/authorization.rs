@@ -99,6 +99,7 @@ fn run_update_hook(
     let mut transaction = TransactionState::new(&call.service, service, caller, &call.argument, &mut slots);
     let result = context.run_hook(&call.method, context.limits.max_query_fuel, &mut transaction)?;
     let log_fuel = context.append_read_log(service.id, transaction.effects.log, &result.end)?;
-    context.charge_fuel(result.fuel_used + log_fuel);
+    context
+        .charge_fuel(result.fuel_used + log_fuel + context.compute_read_fuel(transaction.effects.storage.read_count));
     Ok(find_refusal(&call.service, &result.end))
 }

@@ -32,15 +32,25 @@ pub struct QueryResult {
     /// The digest of the request outcome.
     pub digest: Digest,
     pub fuel: u64,
+    pub read_count: u64,
+}
+
+/// What a query and its hook may each use.
+#[derive(Clone, Copy, Default)]
+pub struct QueryLimits {
+    /// Whether a query that exceeds them is deferred.
+    pub is_first_pass: bool,
+    pub fuel: u64,
+    pub read_count: u64,
 }
 
 impl QueryResult {
-    pub fn new(outcome: CallOutcome, fuel: u64) -> Self {
+    pub fn new(outcome: CallOutcome, fuel: u64, read_count: u64) -> Self {
         // The first clone of a reply would allocate its reference count.
         let outcome = RequestOutcome::Completed(outcome);
         let digest = outcome.compute_digest();
         let RequestOutcome::Completed(outcome) = outcome else { unreachable!("it is completed") };
-        Self { outcome, digest, fuel }
+        Self { outcome, digest, fuel, read_count }
     }
 }
 
@@ -82,12 +92,13 @@ impl QueryCache {
         }
     }
 
-    /// Returns the result that running `call` on `service` with `fuel_limit` would have.
-    pub fn find_result(&self, call: &MethodCall, service: &Service, fuel_limit: u64) -> Option<QueryResult> {
+    /// Returns the result that running `call` on `service` with `limits` would have.
+    pub fn find_result(&self, call: &MethodCall, service: &Service, limits: QueryLimits) -> Option<QueryResult> {
         let storage_version = *self.storage_versions.get(&service.id)?;
         let cached = self.queries.get(call)?;
         let is_current = cached.storage_version == storage_version && cached.module_id == service.module_id;
-        (is_current && cached.result.fuel <= fuel_limit).then(|| cached.result.clone())
+        let is_within_limits = cached.result.fuel <= limits.fuel && cached.result.read_count <= limits.read_count;
+        (is_current && is_within_limits).then(|| cached.result.clone())
     }
 
     /// Caches `result`, unless this is its first run or it is a failure, which may depend on the fuel limit.

@@ -4,11 +4,15 @@
 //! pass gives each query a small fuel limit and each service a part of the budget. The second pass runs the deferred
 //! queries with the full limit, and gives each service a part of the budget for those that need it. A read that finds
 //! no budget is answered as overloaded. A query whose module is not resident is deferred, and pays for the load.
+//!
+//! While storage reads have a [charge](crate::resources::read_cost), the first pass also divides the reads that its budget
+//! covers equally among the queries, so those that read much displace none that read little.
 
 mod plan;
 
-use plan::QueriedService;
-pub use plan::{Read, ReadPlan, plan_reads};
+use std::borrow::BorrowMut;
+
+pub use plan::{QueriedService, Read, ReadPlan, plan_reads};
 use smallvec::SmallVec;
 use ssc_runtime::{DevicePolicy, End, Entry, Method, MethodKind, Module};
 use ssc_types::{
@@ -26,7 +30,7 @@ use crate::requests::authorization::find_refusal;
 use crate::requests::delegation::build_caller;
 use crate::requests::delegation::restrict_lookup;
 use crate::requests::idempotency::qualify_expiry;
-use crate::requests::query_cache::QueryResult;
+use crate::requests::query_cache::{QueryLimits, QueryResult};
 use crate::resources::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
 use crate::scheduler::task::RequestOrigin;
 use crate::state::outcomes::{build_failure, build_rejection, measure_outcome, reject_missing_service};
@@ -35,6 +39,8 @@ use crate::state::services::Service;
 
 /// The fuel limit of the first pass is `max_query_fuel` divided by this.
 const SHORT_QUERY_DIVISOR: u64 = 32;
+/// The first pass allows each query at least this many storage reads.
+const MIN_SHORT_QUERY_READ_COUNT: u64 = 5;
 /// The part of one service is the block's fuel or reply bytes divided by this.
 const SERVICE_SHARE_DIVISOR: u64 = 8;
 /// A grant with up to this many events counts as a query of its service, so the backlogs of others do not displace it.
@@ -51,12 +57,75 @@ struct QueryUsage {
 
 #[derive(Default)]
 struct QueryPass {
-    is_first: bool,
+    limits: QueryLimits,
+    /// The size of the replies of the block from which no read is answered.
+    max_reply_bytes: u64,
     has_run_deferred_query: bool,
     /// What the backlogs of all subscriptions have used.
     grant_usage: QueryUsage,
     services: Vec<QueriedService>,
     shared_outcomes: Vec<Option<(CallOutcome, Digest)>>,
+}
+
+impl QueryPass {
+    /// Returns the fuel of the block from which the pass starts no query.
+    fn get_max_fuel(&self, context: &BlockContext) -> u64 {
+        context.limits.max_block_fuel.div_ceil(if self.limits.is_first_pass { 2 } else { 1 })
+    }
+
+    fn has_reply_budget(&self, context: &BlockContext, service_index: usize) -> bool {
+        !self.limits.is_first_pass
+            || self.services[service_index].usage.reply_bytes
+                <= context.limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR
+    }
+
+    fn has_fuel_budget(&self, context: &BlockContext, service_index: usize) -> bool {
+        let (usage, share_fuel) =
+            (&self.services[service_index].usage, context.limits.max_block_fuel / SERVICE_SHARE_DIVISOR);
+        let has_block_fuel = context.output.statistics.query_fuel_used < self.get_max_fuel(context);
+        if self.limits.is_first_pass {
+            has_block_fuel && usage.fuel <= share_fuel
+        } else {
+            // The first pass can exceed its half by one query, which must not leave the second pass without a budget.
+            (has_block_fuel || !self.has_run_deferred_query) && usage.long_query_fuel <= share_fuel
+        }
+    }
+
+    /// Returns whether answering `read` now would run its guest on this thread, although a worker could.
+    fn needs_worker(&self, context: &BlockContext, read: &Read) -> bool {
+        let resident_modules = &context.state.counters.resident_modules;
+        !(read.has_overlapped || read.is_repetition || read.speculation.is_some())
+            && read.service_index.is_some_and(|index| {
+                self.services[index].record.is_some_and(|service| resident_modules.is_resident(service.module_id))
+                    && self.has_reply_budget(context, index)
+                    && self.has_fuel_budget(context, index)
+            })
+    }
+
+    /// If the first of `reads` needs a worker of a disk-bound replica, runs it together with those that follow it.
+    #[inline]
+    fn overlap_queries<'a>(
+        &self,
+        context: &mut BlockContext,
+        speculator: &mut Speculator,
+        reads: &mut [impl BorrowMut<Read<'a>>],
+    ) -> Result<(), StateError> {
+        if !speculator.is_disk_bound(context.tree) || context.output.replies.get_bytes() >= self.max_reply_bytes {
+            return Ok(());
+        }
+        // The serial execution reports a read error.
+        let mut is_selected = |read: &Read| {
+            self.needs_worker(context, read) && matches!(check_freshness(context, &read.origin, read.request), Ok(None))
+        };
+        if is_selected(reads[0].borrow()) {
+            let reads = Vec::from_iter(reads.iter_mut().map(BorrowMut::borrow_mut).filter(|read| is_selected(read)));
+            let max_fuel = self.get_max_fuel(context).saturating_sub(context.output.statistics.query_fuel_used);
+            // The service of the previous query returns its rows.
+            context.state.service_states.flush_writes(context.tree)?;
+            speculator.overlap_queries(context, (reads, &self.services), self.limits, max_fuel);
+        }
+        Ok(())
+    }
 }
 
 pub fn find_query_method(module: &Module, call: &MethodCall) -> Option<Method> {
@@ -70,33 +139,45 @@ pub fn answer_reads(
 ) -> Result<(), ExecutionError> {
     plan.group_by_service();
     plan.link_identical_queries();
-    let short_query_fuel = context.limits.max_query_fuel / SHORT_QUERY_DIVISOR;
-    let is_speculated =
-        speculator.speculate_queries(context, &mut plan, short_query_fuel, context.limits.max_block_fuel);
+    let query_count = plan.reads.iter().filter(|read| read.service_index.is_some() && !read.is_repetition).count();
+    let read_count = (context.limits.max_block_fuel / 2).checked_div(context.compute_read_fuel(query_count as u64));
+    let limits = QueryLimits {
+        is_first_pass: true,
+        fuel: context.limits.max_query_fuel / SHORT_QUERY_DIVISOR,
+        read_count: read_count.map_or(u64::MAX, |count| count.max(MIN_SHORT_QUERY_READ_COUNT)),
+    };
+    let is_speculated = speculator.speculate_queries(context, &mut plan, limits, context.limits.max_block_fuel);
     // Reads keep half of the reply bytes, even if the last task has exceeded the other half.
     let half_bytes = context.limits.max_block_reply_bytes.div_ceil(2);
-    let max_bytes =
+    let max_reply_bytes =
         context.limits.max_block_reply_bytes.max(context.output.replies.get_bytes() + half_bytes.min(1 << 20));
     let ReadPlan { mut reads, services, shared_outcomes, .. } = plan;
-    let mut pass = QueryPass { is_first: true, services, shared_outcomes, ..QueryPass::default() };
-    let mut remaining = Vec::new();
-    for reads in reads.chunks_mut(PREFETCHED_SERVICE_COUNT) {
-        reads.iter().for_each(|read| prefetch_value(read.request));
-        if !is_speculated {
-            prefetch_queries(context, reads, &pass.services);
-        }
-        for read in reads {
-            if let Some(outcome) = check_freshness(context, &read.origin, read.request)? {
-                context.output.replies.push_reply(&read.origin, outcome);
-            } else if !answer_read(context, read, &mut pass, max_bytes)? {
-                remaining.push(read);
+    let mut pass = QueryPass { limits, max_reply_bytes, services, shared_outcomes, ..QueryPass::default() };
+    let (mut unanswered, mut remaining) = (&mut reads[..], Vec::new());
+    for index in 0..unanswered.len() {
+        if index.is_multiple_of(PREFETCHED_SERVICE_COUNT) {
+            let reads = &unanswered[..unanswered.len().min(PREFETCHED_SERVICE_COUNT)];
+            reads.iter().for_each(|read| prefetch_value(read.request));
+            if !is_speculated {
+                prefetch_queries(context, reads, &pass.services);
             }
         }
+        pass.overlap_queries(context, speculator, unanswered)?;
+        let read = unanswered.split_off_first_mut().expect("the index is in range");
+        if let Some(outcome) = check_freshness(context, &read.origin, read.request)? {
+            context.output.replies.push_reply(&read.origin, outcome);
+        } else if !answer_read(context, read, &mut pass)? {
+            // A reply within the limits of the first pass is also that of higher limits.
+            read.speculation.take_if(|speculation| !matches!(speculation.result.outcome, CallOutcome::Replied(_)));
+            read.has_overlapped = false;
+            remaining.push(read);
+        }
     }
-    pass.is_first = false;
-    for read in remaining {
-        if !answer_read(context, read, &mut pass, max_bytes)? {
-            context.answer_overloaded(&read.origin);
+    pass.limits = QueryLimits { is_first_pass: false, fuel: context.limits.max_query_fuel, read_count: u64::MAX };
+    for index in 0..remaining.len() {
+        pass.overlap_queries(context, speculator, &mut remaining[index..])?;
+        if !answer_read(context, remaining[index], &mut pass)? {
+            context.answer_overloaded(&remaining[index].origin);
         }
     }
     Ok(context.state.service_states.flush_writes(context.tree)?)
@@ -152,14 +233,9 @@ pub fn check_freshness(
 }
 
 /// Answers one read and returns `true`, unless the pass has no budget for it.
-fn answer_read(
-    context: &mut BlockContext,
-    read: &mut Read,
-    pass: &mut QueryPass,
-    max_bytes: u64,
-) -> Result<bool, ExecutionError> {
+fn answer_read(context: &mut BlockContext, read: &mut Read, pass: &mut QueryPass) -> Result<bool, ExecutionError> {
     let (origin, request) = (&read.origin.clone(), read.request);
-    if context.output.replies.get_bytes() >= max_bytes {
+    if context.output.replies.get_bytes() >= pass.max_reply_bytes {
         return Ok(false);
     }
     match &request.action {
@@ -173,7 +249,7 @@ fn answer_read(
             };
             context.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
         }
-        _ if pass.is_first => return Ok(false),
+        _ if pass.limits.is_first_pass => return Ok(false),
         Action::Inspect(_) if context.output.statistics.query_fuel_used >= context.limits.max_block_fuel => {
             return Ok(false);
         }
@@ -222,10 +298,11 @@ fn evaluate_subscription(
     let end_index = pass.services[service_index].record.as_ref().map_or(0, |service| service.events.next_index);
     let has_long_backlog =
         subscription.start_index.is_some_and(|index| end_index.saturating_sub(index) > MAX_SHORT_BACKLOG_LENGTH);
-    let uses_shared_budget = has_long_backlog || !pass.is_first;
+    let uses_shared_budget = has_long_backlog || !pass.limits.is_first_pass;
     let (limits, usage) = (context.limits, &pass.grant_usage);
-    let is_exhausted = usage.fuel > limits.max_block_fuel / if pass.is_first { SERVICE_SHARE_DIVISOR } else { 2 }
-        || (pass.is_first && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR);
+    let is_exhausted = usage.fuel
+        > limits.max_block_fuel / if pass.limits.is_first_pass { SERVICE_SHARE_DIVISOR } else { 2 }
+        || (pass.limits.is_first_pass && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR);
     if uses_shared_budget && is_exhausted {
         return Ok(None);
     }
@@ -252,42 +329,36 @@ fn evaluate_query(
     call: &MethodCall,
     pass: &mut QueryPass,
 ) -> Result<Option<(CallOutcome, Digest)>, ExecutionError> {
-    let limits = context.limits;
-    let (short_query_fuel, share_fuel) =
-        (limits.max_query_fuel / SHORT_QUERY_DIVISOR, limits.max_block_fuel / SERVICE_SHARE_DIVISOR);
-    let QueriedService { record, usage } = &mut pass.services[read.service_index.expect("a query has a service")];
-    if pass.is_first && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR {
+    let service_index = read.service_index.expect("a query has a service");
+    if !pass.has_reply_budget(context, service_index) {
         return Ok(None);
     }
     if let Some(shared) = read.shared_index.and_then(|index| pass.shared_outcomes[index].as_ref()) {
-        usage.reply_bytes += measure_outcome(&shared.0);
+        pass.services[service_index].usage.reply_bytes += measure_outcome(&shared.0);
         return Ok(Some(shared.clone()));
     }
-    let used_fuel = context.output.statistics.query_fuel_used;
-    let has_budget = if pass.is_first {
-        used_fuel < limits.max_block_fuel.div_ceil(2) && usage.fuel <= share_fuel
-    } else {
-        // The first pass can exceed its half by one query, which must not leave the second pass without a budget.
-        (used_fuel < limits.max_block_fuel || !pass.has_run_deferred_query) && usage.long_query_fuel <= share_fuel
-    };
-    if !has_budget {
+    if !pass.has_fuel_budget(context, service_index) {
         return Ok(None);
     }
-    pass.has_run_deferred_query = !pass.is_first;
-    let fuel_limit = if pass.is_first { short_query_fuel } else { limits.max_query_fuel };
-    let Some(QueryResult { outcome, digest, fuel: guest_fuel }) =
-        run_query(context, (read, call), record.as_ref(), fuel_limit, !pass.is_first)?
+    pass.has_run_deferred_query = !pass.limits.is_first_pass;
+    let QueriedService { record, usage } = &mut pass.services[service_index];
+    let Some(QueryResult { outcome, digest, fuel: guest_fuel, read_count }) =
+        run_query(context, (read, call), record.as_ref(), pass.limits)?
     else {
         return Ok(None);
     };
-    let outcome_bytes = measure_outcome(&outcome);
-    let fuel = guest_fuel + TASK_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL + outcome_bytes * OUTCOME_BYTE_FUEL;
+    let (outcome_bytes, short_query_fuel) =
+        (measure_outcome(&outcome), context.limits.max_query_fuel / SHORT_QUERY_DIVISOR);
+    let data_fuel = call.argument.len() as u64 * DATA_BYTE_FUEL + outcome_bytes * OUTCOME_BYTE_FUEL;
+    let fuel = guest_fuel + TASK_FUEL + data_fuel + context.compute_read_fuel(read_count);
     context.output.statistics.query_fuel_used += fuel;
     context.output.load_sample.observe_entry(context.time, &call.service, fuel);
     usage.fuel += fuel;
     usage.reply_bytes += outcome_bytes;
-    usage.long_query_fuel += if !pass.is_first && guest_fuel > short_query_fuel { fuel } else { 0 };
-    if pass.is_first && matches!(&outcome, CallOutcome::Failed(failure) if failure.reason == FailureReason::OutOfFuel) {
+    usage.long_query_fuel += if !pass.limits.is_first_pass && guest_fuel > short_query_fuel { fuel } else { 0 };
+    if pass.limits.is_first_pass
+        && matches!(&outcome, CallOutcome::Failed(failure) if failure.reason == FailureReason::OutOfFuel)
+    {
         return Ok(None);
     }
     if let Some(index) = read.shared_index {
@@ -301,21 +372,19 @@ fn run_query(
     context: &mut BlockContext,
     (read, call): (&mut Read, &MethodCall),
     service: Option<&Service>,
-    fuel_limit: u64,
-    may_load: bool,
+    limits: QueryLimits,
 ) -> Result<Option<QueryResult>, ExecutionError> {
     let Some(service) = service else {
-        return Ok(Some(QueryResult::new(reject_missing_service(&call.service), 0)));
+        return Ok(Some(QueryResult::new(reject_missing_service(&call.service), 0, 0)));
     };
     let load_fuel = match context.state.counters.resident_modules.is_resident(service.module_id) {
         true => 0,
-        false if may_load => context.make_module_resident(service.module_id)?,
+        false if !limits.is_first_pass => context.make_module_resident(service.module_id)?,
         false => return Ok(None),
     };
     let result = match read.speculation.take() {
-        // A reply within the limit of the first pass is also that of a higher limit.
         Some(speculation) => speculation.adopt_result(context, call, service),
-        None => run_resident_query(context, call, &build_caller(read.request), *service, fuel_limit)?,
+        None => run_resident_query(context, call, &build_caller(read.request), *service, limits)?,
     };
     Ok(Some(QueryResult { fuel: result.fuel + load_fuel, ..result }))
 }
@@ -326,10 +395,10 @@ fn run_resident_query(
     call: &MethodCall,
     caller: &Caller,
     service: Service,
-    fuel_limit: u64,
+    limits: QueryLimits,
 ) -> Result<QueryResult, ExecutionError> {
     let (MethodCall { service: name, method, argument }, is_public) = (call, *caller == Caller::Anonymous);
-    if is_public && let Some(result) = context.state.service_states.queries.find_result(call, &service, fuel_limit) {
+    if is_public && let Some(result) = context.state.service_states.queries.find_result(call, &service, limits) {
         context.output.statistics.transaction_count += 1;
         return Ok(result);
     }
@@ -338,24 +407,26 @@ fn run_resident_query(
     // The hook and the query share their effects, so the reply is cached only if neither depends on the block.
     let mut slots = Slots::default();
     let mut transaction = TransactionState::new(name, service, caller, argument, &mut slots);
-    let hook = has_hook.then(|| context.run_hook(method, fuel_limit, &mut transaction)).transpose()?;
+    transaction.max_read_count = limits.read_count;
+    let hook = has_hook.then(|| context.run_hook(method, limits.fuel, &mut transaction)).transpose()?;
     let refusal = hook.as_ref().and_then(|hook| find_refusal(name, &hook.end));
     let mut fuel = hook.as_ref().map_or(0, |hook| hook.fuel_used);
+    let mut read_count = transaction.effects.storage.read_count;
     let end = match (hook, query) {
         (Some(hook), _) if refusal.is_some() => hook.end,
         (_, Some(query)) => {
-            let result = context.run_guest(service.module_id, Entry::Method(query), fuel_limit, &mut transaction)?;
+            let result = context.run_guest(service.module_id, Entry::Method(query), limits.fuel, &mut transaction)?;
             fuel += result.fuel_used;
+            read_count += transaction.effects.storage.read_count;
             result.end
         }
         (_, None) => {
             let message = format!("service {name} has no query method {method}");
-            return Ok(QueryResult::new(build_rejection(RejectionReason::NoSuchMethod, message), fuel));
+            return Ok(QueryResult::new(build_rejection(RejectionReason::NoSuchMethod, message), fuel, read_count));
         }
     };
     // A replay skips public queries, and a query or hook that runs out of the fuel of the first pass runs again.
-    let is_deferred = fuel_limit < context.limits.max_query_fuel
-        && matches!(end, End::Failed { reason: FailureReason::OutOfFuel, .. });
+    let is_deferred = limits.is_first_pass && matches!(end, End::Failed { reason: FailureReason::OutOfFuel, .. });
     if !is_public && !is_deferred {
         let log = std::mem::take(&mut transaction.effects.log);
         context.output.statistics.query_fuel_used += context.append_read_log(service.id, log, &end)?;
@@ -367,7 +438,7 @@ fn run_resident_query(
             build_failure(FailureReason::Trapped, false, "a query must not await".into())
         }
     });
-    let result = QueryResult::new(outcome, fuel);
+    let result = QueryResult::new(outcome, fuel, read_count);
     if is_public && !transaction.effects.depends_on_block.get() {
         context.state.service_states.queries.insert_result(call, &service, &result);
     }

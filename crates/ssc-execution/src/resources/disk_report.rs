@@ -25,17 +25,19 @@ pub struct MemberCapacity {
 
 impl MemberCapacity {
     /// Heights continue across epochs, so the statement uses epoch 0.
-    fn build_statement(&self, cluster: ClusterId, group: GroupId) -> Statement {
+    fn build_statement(&self, cluster: ClusterId, group: GroupId, read_fuel: u64) -> Statement {
         Scope { cluster, group, epoch: 0 }
-            .build_statement(Purpose::DiskReport, &Digest::hash_value(Domain::DiskReport, self))
+            .build_statement(Purpose::DiskReport, &Digest::hash_value(Domain::DiskReport, &(self, read_fuel)))
     }
 }
 
-/// A signed [`MemberCapacity`].
+/// The signed measurements of the disk of a member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskReport {
-    /// The content.
+    /// Its space.
     pub capacity: MemberCapacity,
+    /// What a storage read costs it beyond the fuel of the transaction.
+    pub read_fuel: u64,
     /// The signature of its key.
     pub signature: Signature,
 }
@@ -48,9 +50,10 @@ impl DiskReport {
         group: GroupId,
         height: Height,
         capacity_bytes: u64,
+        read_fuel: u64,
     ) -> Self {
         let capacity = MemberCapacity { key: identity.get_public_key(), height, capacity_bytes };
-        Self { capacity, signature: identity.sign(&capacity.build_statement(cluster, group)) }
+        Self { capacity, read_fuel, signature: identity.sign(&capacity.build_statement(cluster, group, read_fuel)) }
     }
 }
 
@@ -71,9 +74,9 @@ impl MemberCapacities {
 
     /// Applies a report in the block at `height`, and returns whether it is new and valid.
     pub fn add_report(&mut self, report: &DiskReport, scope: Scope, group: &Group, height: Height) -> bool {
-        let DiskReport { capacity, signature } = *report;
+        let DiskReport { capacity, read_fuel, signature } = *report;
         let is_member = |key: PublicKey| group.members.iter().any(|member| member.key == key);
-        let statement = capacity.build_statement(scope.cluster, scope.group);
+        let statement = capacity.build_statement(scope.cluster, scope.group, read_fuel);
         let is_valid = is_member(capacity.key)
             && capacity.height < height
             && self.0.iter().all(|stored| stored.key != capacity.key || stored.height < capacity.height)

@@ -228,21 +228,6 @@ impl ServiceStates {
         Ok(StorageView::new(RowReader::new(state, service, &mut active.rows, budget), &mut active.log))
     }
 
-    /// Calls `run_probe` with a storage of `service` that loads no page and discards all writes. No service is active.
-    pub fn probe_storage<State: StateRead, T>(
-        &mut self,
-        state: &State,
-        service: &Service,
-        run_probe: impl FnOnce(StorageView<State>) -> T,
-    ) -> T {
-        assert_eq!(self.active.service_id, None, "probes precede the tasks");
-        let ((mut empty_rows, mut empty_budget), log) = (Default::default(), &mut self.active.log);
-        let rows = self.rows.caches.get_mut(&service.id).unwrap_or(&mut empty_rows);
-        let result = run_probe(StorageView::new(RowReader::new(state, service, rows, &mut empty_budget), log));
-        log.clear_writes();
-        result
-    }
-
     /// Returns the keys that the last transaction wrote, as they are in the state tree and in increasing order.
     pub fn list_written_keys(&self, effects: &StorageEffects) -> Vec<Key> {
         let id = self.active.service_id.expect("a transaction has run");

@@ -59,6 +59,10 @@ impl ServiceTable {
         }
     }
 
+    pub fn is_cached(&self, name: &ServiceName) -> bool {
+        self.find_index(name).is_some()
+    }
+
     #[cold]
     fn read_service(&mut self, state: &impl StateRead, name: &ServiceName) -> Result<Option<Service>, StateError> {
         let service = read_record(state, &Table::Service.build_name_key(name))?;

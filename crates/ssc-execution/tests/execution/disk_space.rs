@@ -11,9 +11,18 @@ const OVERLOADED: RequestOutcome = RequestOutcome::Unknown(UnknownReason::Overlo
 
 impl Cluster {
     fn sign_report(&self, group: usize, capacity_bytes: u64) -> DiskReport {
+        self.sign_measurements(group, capacity_bytes, 0)
+    }
+
+    fn sign_measurements(&self, group: usize, capacity_bytes: u64, read_fuel: u64) -> DiskReport {
         let (_, keys) = ssc_crypto::deal_cluster(&vec![1; self.groups.len()], |id| id.to_string(), [3; 32]);
         let height = self.groups[group].replica.executor.get_header().height;
-        DiskReport::sign(&keys[group][0].identity, self.registry.cluster, GroupId(group as u16), height, capacity_bytes)
+        let (identity, group) = (&keys[group][0].identity, GroupId(group as u16));
+        DiskReport::sign(identity, self.registry.cluster, group, height, capacity_bytes, read_fuel)
+    }
+
+    pub fn set_read_fuel(&mut self, group: usize, read_fuel: u64) {
+        self.order_report(group, self.sign_measurements(group, UNLIMITED_CAPACITY_BYTES, read_fuel));
     }
 
     /// Orders `report`, and returns the capacity of `group`.
@@ -39,7 +48,7 @@ fn forged_foreign_and_replayed_reports_change_nothing() {
     let (mut cluster, _) = Cluster::with_services(build_limits(), [0]);
     let (early, mut forged) = (cluster.sign_report(0, 1), cluster.sign_report(0, 2));
     forged.capacity.capacity_bytes = 3;
-    let foreign = DiskReport::sign(&SigningKey::from_seed([7; 32]), cluster.registry.cluster, GroupId(0), 1, 4);
+    let foreign = DiskReport::sign(&SigningKey::from_seed([7; 32]), cluster.registry.cluster, GroupId(0), 1, 4, 0);
     for report in [forged, foreign] {
         assert_eq!(cluster.order_report(0, report), UNLIMITED_CAPACITY_BYTES);
     }

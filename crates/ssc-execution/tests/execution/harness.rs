@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -18,6 +19,8 @@ pub const OPERATOR_SEED: [u8; 32] = [9; 32];
 pub const OWNER: PublicKey = PublicKey([1; 32]);
 pub const USER: PublicKey = PublicKey([2; 32]);
 pub const BLOCK_INTERVAL_MS: u64 = 25;
+/// One such read makes a replica disk-bound for dozens of blocks.
+pub const SLOW_READ_DURATION: Duration = Duration::from_millis(100);
 
 /// Returns the default limits, with frequent checkpoints.
 pub fn build_limits() -> Limits {
@@ -505,7 +508,7 @@ impl Cluster {
     }
 
     /// Replays all blocks on fresh replicas that roll back forks and restart at random, and compares the results.
-    /// They vary their thread counts, and shuffle the work of those threads.
+    /// They vary their thread counts, their cache sizes and the speed of their disks, and shuffle the work of their threads.
     pub fn verify_replay(&self, seed: u64) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         for (group, TestGroup { blocks, .. }) in (0..).map(GroupId).zip(&self.groups) {
@@ -517,11 +520,16 @@ impl Cluster {
                 if restart_heights.first() == Some(&parent.height) {
                     restart_heights.remove(0);
                     drop(replica.executor);
-                    replica = Replica::open(&self.registry, group, replica.file_system);
+                    let cache_bytes = [256 << 20, 0, 32 << 10][((seed + parent.height) % 3) as usize];
+                    let settings = TreeSettings { cache_bytes, ..TreeSettings::default() };
+                    replica = Replica::open_with(&self.registry, group, replica.file_system, settings);
                     continue;
                 }
                 replica.executor.set_thread_count([4, 1, 2, 3][((seed + parent.height / 16) % 4) as usize]);
                 replica.executor.set_shuffle_seed(Some(seed << 32 | parent.height << 16));
+                replica
+                    .file_system
+                    .set_read_duration(((seed + parent.height / 40) % 3 == 1).then_some(SLOW_READ_DURATION));
                 if random.random_bool(0.3) {
                     for _ in 0..random.random_range(0..3) {
                         let fork = &blocks[(parent.height as usize + random.random_range(0..4)).min(blocks.len() - 1)];

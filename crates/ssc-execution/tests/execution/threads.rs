@@ -16,8 +16,23 @@ const SERVICE_COUNT: usize = 12;
 const VARIANTS: [(usize, Option<u64>, u64); 5] =
     [(3, Some(1), 64 << 20), (2, Some(1 << 32), 32 << 10), (2, None, 64 << 20), (4, None, 64 << 20), (4, None, 0)];
 
+/// Executes the blocks of `cluster` on replicas whose reads wait for the disk, and returns the counts of the first.
+pub fn compare_disk_bound_variants(cluster: &Cluster) -> SpeculationCounts {
+    [(1, Some(1), 0), (1, None, 32 << 10), (4, None, 0)].map(|(thread_count, shuffle_seed, cache_bytes)| {
+        let (settings, file_system) =
+            (TreeSettings { cache_bytes, ..TreeSettings::default() }, MemoryFileSystem::new());
+        file_system.set_read_duration(Some(SLOW_READ_DURATION));
+        let mut replica = Replica::open_with(&cluster.registry, GroupId(0), file_system, settings);
+        replica.executor.set_thread_count(thread_count);
+        replica.executor.set_shuffle_seed(shuffle_seed);
+        cluster.groups[0].verify_replica(&mut replica);
+        replica.executor.get_speculation_counts()
+    })[0]
+}
+
 /// Executes the blocks of `cluster` on all variants, and returns the counts of the first, which are reproducible.
 fn compare_variants(cluster: &Cluster) -> SpeculationCounts {
+    compare_disk_bound_variants(cluster);
     VARIANTS.map(|(thread_count, shuffle_seed, cache_bytes)| {
         let settings = TreeSettings { cache_bytes, ..TreeSettings::default() };
         let mut replica = Replica::open_with(&cluster.registry, GroupId(0), MemoryFileSystem::new(), settings);

@@ -78,6 +78,7 @@ impl DetailsCollector {
             ("storage_limit_bytes", "Their limit", self.details.storage_limit_bytes),
             ("disk_required_bytes", "The space for the state, the log and merges", self.details.disk_required_bytes),
             ("disk_capacity_bytes", "Its limit, from the reports of the members", self.details.disk_capacity_bytes),
+            ("read_fuel", "What a block is charged for each storage read", self.details.read_fuel),
             ("sync_total_bytes", "The checkpoint of a state sync", status.sync.map_or(0, |sync| sync.total_bytes)),
             ("sync_missing_bytes", "What a state sync lacks", status.sync.map_or(0, |sync| sync.missing_bytes)),
             ("disk_total_bytes", "The file system of the data directory", process.disk_total_bytes),

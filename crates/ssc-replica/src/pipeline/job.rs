@@ -77,8 +77,9 @@ impl ExecutionJob {
         self.executor.set_shuffle_seed(Some(seed));
     }
 
-    pub fn is_preloading(&self) -> bool {
-        self.executor.is_preloading()
+    /// Returns whether the block may wait for the load of a module or for the disk.
+    pub fn may_wait(&self) -> bool {
+        self.executor.is_preloading() || self.executor.is_disk_bound()
     }
 
     pub fn compute_cost_us(&self) -> u64 {

@@ -143,6 +143,7 @@ impl Replica {
             storage_limit_bytes: self.get_applied_registry().limits.group_storage_bytes,
             disk_required_bytes: status.map_or(0, |status| status.required_disk_bytes),
             disk_capacity_bytes: status.map_or(0, |status| status.disk_capacity_bytes),
+            read_fuel: status.map_or(0, |status| status.get_read_fuel()),
             queues: [self.list_queues(), queues].concat(),
             streams,
             hot_services,

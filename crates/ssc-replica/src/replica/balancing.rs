@@ -23,6 +23,8 @@ pub struct ControllerStatus {
     pub is_window_reduced: bool,
     /// How often the replica has resigned as the leader because it was slow.
     pub resignation_count: u64,
+    /// What a block is charged for each storage read.
+    pub read_fuel: u64,
 }
 
 impl Replica {
@@ -33,6 +35,7 @@ impl Replica {
             is_slow: self.load_balancer.is_slow(),
             is_window_reduced: self.clients.admission.is_window_reduced(),
             resignation_count: self.load_balancer.resignation_count,
+            read_fuel: self.state.get_executor_status().map_or(0, |status| status.get_read_fuel()),
         }
     }
 

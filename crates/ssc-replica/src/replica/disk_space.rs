@@ -1,10 +1,10 @@
-//! Measures the disk of the replica, and reports its capacity to the group when that could change a decision.
+//! Measures the disk of the replica, and reports its capacity and its read fuel to the group when that could change a decision.
 //!
 //! A measurement follows applied blocks, so an idle replica makes one per heartbeat and sends nothing.
 
 use std::time::Duration;
 
-use ssc_execution::{DiskReport, Payload, UNLIMITED_CAPACITY_BYTES};
+use ssc_execution::{DiskReport, Payload, UNLIMITED_CAPACITY_BYTES, is_read_fuel_outdated};
 use ssc_store::{DiskSpace, PinCommand, SizeScale};
 use ssc_types::{Height, MonotonicTime, Now};
 
@@ -33,6 +33,8 @@ pub(super) struct DiskMonitor {
     is_measuring: bool,
     /// The applied height at the start of the newest measurement.
     height: Height,
+    /// The applied height in the newest report.
+    report_height: Height,
     next_time: MonotonicTime,
     measurement: Option<Measurement>,
     /// Whether `measurement` has yet to be compared with the own report in the state.
@@ -74,9 +76,12 @@ impl Replica {
         self.write_throttle.set_size_scale(self.compute_size_scale());
         let Some(pipeline) = self.state.get_pipeline().filter(|_| self.availability.is_serving) else { return };
         let (executor, height) = (&pipeline.executor, pipeline.get_applied_header().height);
-        let required_bytes = executor.get_status().required_disk_bytes;
-        if std::mem::take(&mut self.disk_monitor.is_report_pending) {
-            self.report_capacity(now);
+        let (status, key) = (executor.get_status(), self.config.keys.identity.get_public_key());
+        let required_bytes = status.required_disk_bytes;
+        let has_new_read_fuel = height > self.disk_monitor.report_height
+            && is_read_fuel_outdated(status.get_reported_read_fuel(&key), status.measured_read_fuel);
+        if std::mem::take(&mut self.disk_monitor.is_report_pending) || has_new_read_fuel {
+            self.report_disk(now, has_new_read_fuel);
         }
         let DiskMonitor { is_measuring, next_time, measurement, .. } = self.disk_monitor;
         let has_grown = measurement.is_some_and(|previous| {
@@ -118,7 +123,7 @@ impl Replica {
         (monitor.measurement, monitor.is_report_pending) = (Some(Measurement { required_bytes, capacity_bytes }), true);
     }
 
-    fn report_capacity(&mut self, now: Now) {
+    fn report_disk(&mut self, now: Now, has_new_read_fuel: bool) {
         let Some((pipeline, measurement)) = self.state.get_pipeline().zip(self.disk_monitor.measurement) else {
             return;
         };
@@ -133,15 +138,14 @@ impl Replica {
         let (identity, id) = (&self.config.keys.identity, self.config.id);
         let reported_bytes = status.get_reported_capacity_bytes(&identity.get_public_key());
         let is_in_flight = self.pool.iter_sender(id.member).any(|pooled| pooled.batch.payload.disk_report.is_some());
-        if !is_in_flight
-            && is_significant(
-                capacity_bytes.abs_diff(reported_bytes),
-                capacity_bytes.min(reported_bytes),
-                required_bytes,
-            )
-        {
-            let height = pipeline.get_applied_header().height;
-            let report = DiskReport::sign(identity, self.config.registry.cluster, id.group, height, capacity_bytes);
+        let has_new_capacity =
+            is_significant(capacity_bytes.abs_diff(reported_bytes), capacity_bytes.min(reported_bytes), required_bytes);
+        if !is_in_flight && (has_new_capacity || has_new_read_fuel) {
+            let (cluster, height) = (self.config.registry.cluster, pipeline.get_applied_header().height);
+            let capacity_bytes = if has_new_capacity { capacity_bytes } else { reported_bytes };
+            let report =
+                DiskReport::sign(identity, cluster, id.group, height, capacity_bytes, status.measured_read_fuel);
+            self.disk_monitor.report_height = height;
             self.broadcast_payload(now, Payload { disk_report: Some(Box::new(report)), ..Payload::default() });
             self.wake_at(now.monotonic);
         }

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::{File, FileSystem};
 use crate::error::{IoContext, StoreError};
@@ -77,8 +78,11 @@ impl NamedFile {
         self.file.try_read_at(offset, buffer)
     }
 
-    pub fn prefetch_range(&self, offset: u64, length: u64) {
-        self.file.prefetch_range(offset, length);
+    /// Returns the result and the duration of [`Self::read_into`].
+    pub fn measure_read_into(&self, offset: u64, buffer: &mut [u8]) -> (Result<bool, StoreError>, Duration) {
+        let mut result = Ok(false);
+        let duration = self.file.measure_read(&mut || result = self.read_into(offset, buffer));
+        (result, duration)
     }
 
     /// Returns `None` where [`Self::read_into`] returns false.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -110,7 +111,7 @@ struct Disk {
     capacity_bytes: Option<u64>,
     reported_size_bytes: Option<u64>,
     written_bytes: u64,
-    lacks_page_cache: bool,
+    read_duration: Option<Duration>,
     is_sync_failing: bool,
     are_state_reads_failing: bool,
     remaining_operations: Option<u64>,
@@ -234,9 +235,9 @@ impl MemoryFileSystem {
         lock(&self.0).written_bytes
     }
 
-    /// Without a page cache, [`File::try_read_at`] reports that every read needs the disk.
-    pub fn set_page_cache(&self, has_page_cache: bool) {
-        lock(&self.0).lacks_page_cache = !has_page_cache;
+    /// With a `duration`, every read reports that it needs the disk and has taken that long. No read waits.
+    pub fn set_read_duration(&self, duration: Option<Duration>) {
+        lock(&self.0).read_duration = duration;
     }
 
     /// Makes syncs fail. The writes that a failed sync covered stay readable until the next power loss.
@@ -363,10 +364,13 @@ impl File for MemoryFile {
     }
 
     fn try_read_at(&self, _: u64, _: &mut [u8]) -> Option<bool> {
-        self.lock_disk().ok()?.lacks_page_cache.then_some(false)
+        self.lock_disk().ok()?.read_duration.map(|_| false)
     }
 
-    fn prefetch_range(&self, _: u64, _: u64) {}
+    fn measure_read(&self, read: &mut dyn FnMut()) -> Duration {
+        read();
+        self.lock_disk().ok().and_then(|disk| disk.read_duration).unwrap_or_default()
+    }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let mut disk = self.lock_disk()?;

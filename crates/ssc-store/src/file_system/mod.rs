@@ -10,16 +10,19 @@ mod lock;
 mod memory;
 mod os;
 mod scratch;
+mod slow_reads;
 mod space;
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 pub(crate) use directory::{Directory, NamedFile};
 pub use lock::LockedFile;
 pub use memory::{MemoryFileSystem, MemorySnapshot};
 pub use os::OsFileSystem;
 pub use scratch::ScratchFileSystem;
+pub use slow_reads::SlowReadFileSystem;
 pub use space::DiskSpace;
 
 /// A background writer syncs after this many bytes, so that a sync of the log never queues behind a large one.
@@ -69,8 +72,12 @@ pub trait File: Send + Sync {
     /// `None` if [`Self::read_at`] has to find out.
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> Option<bool>;
 
-    /// Starts to read `length` bytes from `offset` into the cache of the operating system, if it can.
-    fn prefetch_range(&self, offset: u64, length: u64);
+    /// Calls `read`, which reads this file once, and returns its duration.
+    fn measure_read(&self, read: &mut dyn FnMut()) -> Duration {
+        let start_time = Instant::now();
+        read();
+        start_time.elapsed()
+    }
 
     /// Writes all of `data` at `offset`, extending the file if needed.
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;

@@ -10,6 +10,7 @@
 
 mod block;
 mod cursor;
+mod disk_wait;
 mod filter;
 mod index;
 mod key;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub(crate) use cursor::RunCursor;
+pub use disk_wait::{DiskWaitObserver, count_disk_waits, set_disk_wait_observer};
 pub(crate) use filter::hash_key;
 pub(crate) use key::{InlineKey, KeyWindow, WINDOW_BYTES, compare_keys};
 pub(crate) use reader::{TableMetadata, TableReader};

@@ -3,9 +3,10 @@
 //! Filters and indexes are pinned under a budget of their own, as a [`TableIndex`] per table.
 //! So a lookup reads one block from the disk, however small the cache is. No lock is held during a read.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -17,6 +18,7 @@ use ssc_types::{Digest, Timestamp, prefetch_value};
 
 use super::block::Block;
 use super::cursor::BlockPosition;
+use super::disk_wait::{observe_disk_wait, record_disk_wait};
 use super::filter::{BUCKET_BYTES, PAGE_BYTES, compute_bucket_offset, hash_key, probe_bucket};
 use super::index::{Bucket, TableIndex};
 use super::writer::{CHECKSUM_BYTES, compute_checksum};
@@ -28,8 +30,8 @@ use crate::file_system::{Directory, NamedFile};
 /// The memory that a cached block takes beyond its contents.
 const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 128;
 
-/// Further reads of a prefetch are not started, which bounds the memory that one loads.
-const MAX_PREFETCHED_BYTES: u64 = 32 << 20;
+/// On a file system that does not tell whether a read needs the disk, one that takes this long has needed it.
+const MIN_DISK_READ_DURATION: Duration = Duration::from_micros(50);
 
 const PREFETCHED_HEADER_BYTES: usize = 192;
 
@@ -74,13 +76,6 @@ impl TableMetadata {
     }
 }
 
-/// The reads that are started and not waited for.
-#[derive(Default)]
-struct Prefetch {
-    blocks: BTreeMap<(Digest, u64), BlockLocation>,
-    size_bytes: u64,
-}
-
 pub(crate) struct TableReader {
     directory: Directory,
     /// An index is `None` until a job has loaded it.
@@ -92,10 +87,8 @@ pub(crate) struct TableReader {
     blocks: Mutex<Cache<(TableKey, u64), BlockData, BlockWeighter, FixedState>>,
     files: Mutex<Cache<Digest, NamedFile, UnitWeighter, FixedState>>,
     read_count: AtomicU64,
-    /// The reads that the operating system could not serve from memory. Each block halves it.
-    recent_disk_read_count: AtomicU64,
-    prefetch: Option<Mutex<Prefetch>>,
-    prefetched_count: u64,
+    /// The total duration of the reads that the operating system could not serve from memory.
+    disk_wait_ns: AtomicU64,
 }
 
 impl TableReader {
@@ -112,9 +105,7 @@ impl TableReader {
             blocks: Mutex::new(blocks),
             files: Mutex::new(files),
             read_count: AtomicU64::new(0),
-            recent_disk_read_count: AtomicU64::new(0),
-            prefetch: None,
-            prefetched_count: 0,
+            disk_wait_ns: AtomicU64::new(0),
         }
     }
 
@@ -171,31 +162,9 @@ impl TableReader {
         self.read_count.load(Ordering::Relaxed)
     }
 
-    pub fn get_prefetched_count(&self) -> u64 {
-        self.prefetched_count
-    }
-
-    pub fn get_recent_disk_read_count(&self) -> u64 {
-        self.recent_disk_read_count.load(Ordering::Relaxed)
-    }
-
-    pub fn halve_recent_disk_read_count(&mut self) {
-        *self.recent_disk_read_count.get_mut() /= 2;
-    }
-
-    pub fn begin_prefetch(&mut self) {
-        self.prefetch = Some(Mutex::default());
-    }
-
-    /// Waits for the started reads, and caches their blocks. The next read of a block reports its error.
-    pub fn finish_prefetch(&mut self) {
-        let blocks = self.prefetch.take().unwrap_or_default().into_inner().blocks;
-        let disk_read_count = self.recent_disk_read_count.load(Ordering::Relaxed) + blocks.len() as u64;
-        self.prefetched_count += blocks.len() as u64;
-        for ((digest, _), location) in blocks {
-            let _ = self.read_cached(&digest, location);
-        }
-        *self.recent_disk_read_count.get_mut() = disk_read_count;
+    #[inline]
+    pub fn get_disk_wait_ns(&self) -> u64 {
+        self.disk_wait_ns.load(Ordering::Relaxed)
     }
 
     /// Returns the value of `key` at block time `time` in the first of `tables` that has an entry for it, or `None` if
@@ -250,7 +219,7 @@ impl TableReader {
                 file
             }
         };
-        let is_complete = self.read_block(&file, digest, location, buffer)?;
+        let is_complete = self.read_block(&file, location.offset, buffer)?;
         self.read_count.fetch_add(1, Ordering::Relaxed);
         match data.split_last_chunk() {
             Some((contents, checksum)) if is_complete && compute_checksum(contents, location.offset) == *checksum => {
@@ -260,30 +229,18 @@ impl TableReader {
         }
     }
 
-    /// Like [`NamedFile::read_into`], but during a prefetch it only starts a read from the disk.
-    fn read_block(
-        &self,
-        file: &NamedFile,
-        digest: Digest,
-        location: BlockLocation,
-        buffer: &mut [u8],
-    ) -> Result<bool, StoreError> {
-        match (file.try_read_into(location.offset, buffer), &self.prefetch) {
-            (Some(true), _) => return Ok(true),
-            (Some(false), Some(prefetch)) => {
-                let mut prefetch = prefetch.lock();
-                if prefetch.size_bytes < MAX_PREFETCHED_BYTES
-                    && prefetch.blocks.insert((digest, location.offset), location).is_none()
-                {
-                    prefetch.size_bytes += u64::from(location.length);
-                    file.prefetch_range(location.offset, location.length.into());
-                }
-                return Err(StoreError::ReadInProgress);
-            }
-            (Some(false), None) => _ = self.recent_disk_read_count.fetch_add(1, Ordering::Relaxed),
-            (None, _) => {}
+    /// Like [`NamedFile::read_into`], and reports a wait for the disk.
+    fn read_block(&self, file: &NamedFile, offset: u64, buffer: &mut [u8]) -> Result<bool, StoreError> {
+        let is_in_memory = file.try_read_into(offset, buffer);
+        if is_in_memory == Some(true) {
+            return Ok(true);
         }
-        file.read_into(location.offset, buffer)
+        let (result, duration) = observe_disk_wait(|| file.measure_read_into(offset, buffer));
+        if is_in_memory == Some(false) || duration >= MIN_DISK_READ_DURATION {
+            record_disk_wait();
+            self.disk_wait_ns.fetch_add(duration.as_nanos() as u64, Ordering::Relaxed);
+        }
+        result
     }
 }
 

@@ -91,20 +91,10 @@ pub(super) fn split_range<'a>(start: &'a [u8], end: &'a [u8]) -> impl DoubleEnde
 }
 
 impl StateTree {
-    /// Returns the number of reads that needed the disk. Those of each earlier block count half as much as those of
-    /// its child. It depends on the cache of the operating system, so it must affect no result.
-    pub fn get_recent_disk_read_count(&self) -> u64 {
-        self.reader.get_recent_disk_read_count()
-    }
-
-    /// Until [`Self::finish_prefetch`], a get or scan that needs the disk starts its read and fails.
-    pub fn begin_prefetch(&mut self) {
-        self.reader.begin_prefetch();
-    }
-
-    /// Waits for the reads that were started since [`Self::begin_prefetch`].
-    pub fn finish_prefetch(&mut self) {
-        self.reader.finish_prefetch();
+    /// Returns the total duration of the reads that have needed the disk since the start. It must affect no result.
+    #[inline]
+    pub fn get_disk_wait_ns(&self) -> u64 {
+        self.reader.get_disk_wait_ns()
     }
 
     /// Returns the buffer of `key` with all writes applied. No write can occur while the result exists.
@@ -144,7 +134,6 @@ impl StateTree {
         end: &[u8],
         direction: Direction,
     ) -> Result<MergingCursor<'a>, StoreError> {
-        let mut is_read_in_progress = false;
         let mut sources = Vec::with_capacity(2 + self.checkpointer.newest.manifest.count_runs());
         sources.extend(
             self.iter_memtables(memtable)
@@ -160,22 +149,14 @@ impl StateTree {
                 let run = &run[run.partition_point(|table| compare_keys(&table.last_key, lower_bound).is_lt())..];
                 let run = &run[..run.partition_point(|table| compare_keys(&table.first_key, end).is_lt())];
                 let key = if direction == Direction::Forward { lower_bound } else { end };
-                let cursor = match RunCursor::seek(&self.reader, run, key, direction) {
-                    // The reads of all runs overlap.
-                    Err(StoreError::ReadInProgress) => {
-                        is_read_in_progress = true;
-                        continue;
-                    }
-                    result => result?,
-                };
                 sources.extend(
-                    cursor
+                    RunCursor::seek(&self.reader, run, key, direction)?
                         .filter(|cursor| compare_keys(cursor.get_key(), end).is_lt())
                         .map(|cursor| Source::Run { cursor, lower_bound }),
                 );
             }
         }
-        if is_read_in_progress { Err(StoreError::ReadInProgress) } else { Ok(MergingCursor::new(sources, direction)) }
+        Ok(MergingCursor::new(sources, direction))
     }
 
     /// Scans a part from [`split_range`], and seeks past the cached empty ranges in it.

@@ -139,8 +139,6 @@ pub struct TreeStatistics {
     pub cached_bytes: u64,
     /// The number of blocks that reads have fetched from files since the start.
     pub block_read_count: u64,
-    /// The number of those blocks that were fetched from the disk by a prefetch.
-    pub prefetched_block_count: u64,
     /// The number of tombstones and expired entries that scans have stepped over since the start.
     pub skipped_entry_count: u64,
     /// The size of the tables that have been written since the start.
@@ -292,7 +290,6 @@ impl StateTree {
         self.chain.height = block.height;
         self.chain.time = self.chain.time.max(block.time);
         self.visit_buffers(|buffer| buffer.begin_block(block.height));
-        self.reader.halve_recent_disk_read_count();
         self.open_block = Some(block);
     }
 
@@ -476,7 +473,6 @@ impl StateTree {
                 + self.checkpointer.get_frozen_memtable().map_or(0, Memtable::get_size),
             cached_bytes: self.reader.get_cached_bytes(),
             block_read_count: self.reader.get_read_count(),
-            prefetched_block_count: self.reader.get_prefetched_count(),
             skipped_entry_count: self.skipped_entry_count.load(Ordering::Relaxed),
             written_bytes: self.checkpointer.written_bytes,
             total_written_bytes: manifest.written_bytes,

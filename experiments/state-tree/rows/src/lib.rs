@@ -1,6 +1,6 @@
 //! Rows whose keys are scattered over the key space.
 
-use ssc_sdk::{Bytes, Map};
+use ssc_sdk::{Bytes, Cell, Map, get_time_ms, set_timer, sleep};
 
 fn scatter_index(index: u64) -> u64 {
     index.wrapping_mul(0x9e37_79b9_7f4a_7c15)
@@ -15,6 +15,8 @@ fn draw_keys(seed: u64, count: u64, row_count: u64) -> impl Iterator<Item = u64>
 #[ssc_sdk::service]
 pub struct Rows {
     rows: Map<u64, Bytes>,
+    /// The number of rows that the ended chains of timers have found.
+    found_count: Cell<u64>,
 }
 
 #[ssc_sdk::service]
@@ -41,8 +43,39 @@ impl Rows {
         draw_keys(seed, count, row_count).filter(|key| self.rows.get(key).is_some()).count() as u64
     }
 
+    #[update]
+    fn read_rows_in_update(&self, seed: u64, count: u64, row_count: u64) -> u64 {
+        self.read_rows(seed, count, row_count)
+    }
+
+    /// Alternately sleeps and reads until `end_ms`, and returns the number of rows that it has found.
+    #[update]
+    async fn read_rows_after_awaits(&self, mut seed: u64, count: u64, row_count: u64, end_ms: u64) -> u64 {
+        let mut found_count = 0;
+        while sleep(0).await.is_ok() && get_time_ms() < end_ms {
+            found_count += self.read_rows(seed, count, row_count);
+            seed += 1;
+        }
+        found_count
+    }
+
+    /// Reads, and sets a timer that continues until `end_ms`.
+    #[update]
+    fn read_rows_in_timers(&mut self, seed: u64, count: u64, row_count: u64, end_ms: u64, found_count: u64) {
+        if get_time_ms() >= end_ms {
+            return self.found_count.update(|total_count| *total_count += found_count);
+        }
+        let found_count = found_count + self.read_rows(seed, count, row_count);
+        set_timer("read_rows_in_timers", (seed + 1, count, row_count, end_ms, found_count), 0).expect("it is accepted");
+    }
+
+    #[update]
+    fn take_found_count(&mut self) -> u64 {
+        self.found_count.update(std::mem::take)
+    }
+
     fn write_rows(&mut self, keys: impl Iterator<Item = u64>, value_bytes: u32) {
-        let value = Bytes::from(vec![ssc_sdk::get_time_ms() as u8; value_bytes as usize]);
+        let value = Bytes::from(vec![get_time_ms() as u8; value_bytes as usize]);
         keys.for_each(|key| self.rows.overwrite(&key, &value));
     }
 }

@@ -9,6 +9,7 @@ use ssc_types::{ClockStatus, Header, PublicKey, ServiceName, Timestamp};
 
 use super::Executor;
 use crate::resources::disk_report::MemberCapacities;
+use crate::resources::read_cost::ReadCosts;
 
 /// An immutable summary of the state after one block.
 pub struct ExecutorStatus {
@@ -32,7 +33,10 @@ pub struct ExecutorStatus {
     pub disk_capacity_bytes: u64,
     /// The ID of the newest stored module, if a move into this group is in progress.
     pub newest_module_id: Option<u64>,
+    /// The read fuel that this replica has measured. It is not part of the state.
+    pub measured_read_fuel: u64,
     member_capacities: MemberCapacities,
+    read_costs: ReadCosts,
     completed_key_generation: Option<Arc<(PublicKey, KeyGeneration)>>,
     /// `None` if all services are backlogged.
     backlogged_services: Option<HashSet<ServiceName>>,
@@ -48,6 +52,16 @@ impl ExecutorStatus {
     pub fn find_key_generation(&self, key: &PublicKey) -> Option<&KeyGeneration> {
         let (completed_key, transcript) = self.completed_key_generation.as_deref()?;
         (completed_key == key).then_some(transcript)
+    }
+
+    /// Returns what a block is charged for each storage read.
+    pub fn get_read_fuel(&self) -> u64 {
+        self.read_costs.get_group_fuel()
+    }
+
+    /// Returns the read fuel that the member `key` has reported.
+    pub fn get_reported_read_fuel(&self, key: &PublicKey) -> u64 {
+        self.read_costs.get_member_fuel(key)
     }
 
     /// Returns the disk space that the member `key` has reported.
@@ -73,6 +87,8 @@ impl Executor {
             newest_module_id: state
                 .filter(|state| state.moves.has_incoming_batch())
                 .map(|state| state.counters.last_module_id),
+            measured_read_fuel: self.speculator.disk_meter.compute_read_fuel(),
+            read_costs: state.map(|state| state.read_costs.clone()).unwrap_or_default(),
             member_capacities: state.map(|state| state.disk.capacities.clone()).unwrap_or_default(),
             completed_key_generation: state.and_then(|state| state.key_generations.completed.clone()),
             backlogged_services: self.collect_backlogged_services(),

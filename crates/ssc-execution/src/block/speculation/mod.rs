@@ -5,7 +5,11 @@
 //! execution *adopts* the result of a speculative transaction if that had the same inputs and its assumptions hold.
 //! Otherwise it runs the guest itself. So all shared limits stay exact, and one thread, which does not speculate, pays
 //! nothing.
+//!
+//! While the replica is *disk-bound*, workers outnumber its cores, even if it has only one, so that their reads overlap.
 
+mod blocking_pool;
+mod lookahead;
 mod pool;
 mod prediction;
 mod queries;
@@ -14,6 +18,8 @@ mod tasks;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use lookahead::Lookahead;
+use parking_lot::Mutex;
 use pool::WorkerPool;
 pub use queries::SpeculativeQuery;
 pub use record::Speculation;
@@ -22,9 +28,11 @@ use ssc_types::Timestamp;
 use tasks::TurnJob;
 
 use crate::block::context::{BlockContext, BlockOutput};
+use crate::guest::forks::WorkerModules;
 use crate::guest::host::{BlockView, TreeAccess};
-use crate::guest::modules::{ModuleCache, WorkerModules};
-use crate::state::row_cache::CacheBudget;
+use crate::guest::modules::ModuleCache;
+use crate::resources::read_cost::DiskMeter;
+use crate::state::row_cache::{CacheBudget, RowCache};
 
 /// Less expected work than this takes about as long as waking the workers and waiting for them.
 const MIN_SPECULATED_FUEL: u64 = 1_500_000;
@@ -40,6 +48,8 @@ pub struct SpeculationCounts {
     pub adopted_count: u64,
     /// Those whose inputs or assumptions were wrong. The later ones of their service in the wave are not counted.
     pub conflict_count: u64,
+    /// Those that have run only to load their rows.
+    pub probe_count: u64,
 }
 
 /// The workers of an executor, and the decision when to use them.
@@ -47,6 +57,8 @@ pub struct SpeculationCounts {
 pub struct Speculator {
     pub pool: WorkerPool,
     pub counts: SpeculationCounts,
+    pub disk_meter: DiskMeter,
+    lookahead: Lookahead,
     /// Between waves, they are spare buffers.
     jobs: Vec<TurnJob>,
     /// Whether so many recent turns have missed the row cache that workers need the state tree.
@@ -64,15 +76,39 @@ pub struct Speculator {
 /// What one thread needs to run guests.
 struct Worker<'a> {
     block: BlockView<'a>,
-    modules: &'a mut WorkerModules,
+    modules: WorkerModules<'a>,
     budget: &'a mut CacheBudget,
     fuel: FuelBudget<'a>,
+    /// What the block is charged per storage read.
+    read_fuel: u64,
+    /// The worker leaves longer transactions to the serial execution. Workers that outnumber the cores thus exceed their
+    /// budget by at most one block together, in time and in memory.
+    max_transaction_fuel: u64,
+}
+
+impl Worker<'_> {
+    /// Calls `run_job` with `rows`, or with no cached rows if another worker has them. The job must not write them.
+    fn borrow_rows<T>(&mut self, rows: &Mutex<RowCache>, run_job: impl FnOnce(&mut Self, &mut RowCache) -> T) -> T {
+        let result = if let Some(mut rows) = rows.try_lock() {
+            run_job(self, &mut rows)
+        } else {
+            // An empty budget loads no page.
+            let budget = std::mem::take(self.budget);
+            let result = run_job(self, &mut RowCache::default());
+            self.budget.read_count += std::mem::replace(self.budget, budget).read_count;
+            result
+        };
+        self.modules.release_forks();
+        result
+    }
 }
 
 /// One worker's access to the fuel that all workers share. It bounds the time of speculations that are not adopted.
 struct FuelBudget<'a> {
     total_fuel: &'a AtomicU64,
     max_fuel: u64,
+    /// What this worker has used, and the part of it that is not in `total_fuel`.
+    own_fuel: u64,
     unreported_fuel: u64,
 }
 
@@ -82,6 +118,7 @@ impl FuelBudget<'_> {
     }
 
     fn charge_fuel(&mut self, fuel: u64) {
+        self.own_fuel += fuel;
         self.unreported_fuel += fuel;
         if self.unreported_fuel >= FUEL_REPORT_INTERVAL {
             self.total_fuel.fetch_add(std::mem::take(&mut self.unreported_fuel), Ordering::Relaxed);
@@ -96,6 +133,15 @@ impl Drop for FuelBudget<'_> {
 }
 
 impl Speculator {
+    pub fn new(tree: &StateTree) -> Self {
+        Self { disk_meter: DiskMeter::new(tree.get_disk_wait_ns()), ..Self::default() }
+    }
+
+    #[inline]
+    pub fn is_disk_bound(&self, tree: &StateTree) -> bool {
+        self.disk_meter.is_disk_bound(tree.get_disk_wait_ns())
+    }
+
     /// Observes a block, and frees the memory of idle workers.
     pub fn finish_block(&mut self, timer_time: Timestamp, output: &BlockOutput, modules: &mut ModuleCache) {
         let BlockOutput { statistics, speculation_counts, .. } = output;
@@ -125,27 +171,40 @@ impl Speculator {
         if self.pool.shuffle_seed.is_some() { 1 } else { 2 }
     }
 
-    /// Calls `run_workers` with one worker per thread. They share `max_fuel`, and none can read the state tree.
+    /// Calls `run_workers` with `count` workers. They share `max_fuel`, and none can read the state tree.
     fn use_workers<'a>(
         &mut self,
         context: &mut BlockContext<'a>,
+        count: usize,
         max_fuel: u64,
         run_workers: impl FnOnce(&mut BlockContext<'a>, &mut WorkerPool, Vec<Worker>),
     ) -> u64 {
-        let (count, total_fuel) = (self.pool.get_thread_count(), &AtomicU64::new(0));
+        let (core_count, total_fuel) = (self.pool.get_thread_count(), &AtomicU64::new(0));
         let (registry, time, timer_time) = (context.registry, context.time, context.state.clock.timer_time);
         self.last_use_time = Some(timer_time);
-        self.budgets.resize_with(count, CacheBudget::default);
-        let routes = &context.state.moves.routes.clone();
-        let mut forks = context.modules.take_forks(count);
-        let workers = Vec::from_iter(forks.iter_mut().zip(&mut self.budgets).map(|(modules, budget)| {
+        self.budgets.resize_with(count.max(self.budgets.len()), CacheBudget::default);
+        let (routes, read_fuel) = (&context.state.moves.routes.clone(), context.compute_read_fuel(1));
+        let forks = context.modules.take_forks();
+        let workers = Vec::from_iter(self.budgets[..count].iter_mut().enumerate().map(|(index, budget)| {
             context.state.service_states.rows.budget.lend_share(budget, count);
-            let block = BlockView { registry, routes, time, timer_time, tree: TreeAccess(None) };
-            Worker { block, modules, budget, fuel: FuelBudget { total_fuel, max_fuel, unreported_fuel: 0 } }
+            Worker {
+                block: BlockView { registry, routes, time, timer_time, tree: TreeAccess(None) },
+                modules: WorkerModules::new(&forks, index),
+                budget,
+                fuel: FuelBudget { total_fuel, max_fuel, own_fuel: 0, unreported_fuel: 0 },
+                read_fuel,
+                max_transaction_fuel: if index < core_count {
+                    u64::MAX
+                } else {
+                    registry.limits.max_block_fuel / count as u64
+                },
+            }
         }));
         run_workers(context, &mut self.pool, workers);
         context.modules.return_forks(forks);
-        self.budgets.iter_mut().for_each(|budget| context.state.service_states.rows.budget.merge_share(budget));
+        self.budgets[..count]
+            .iter_mut()
+            .for_each(|budget| context.state.service_states.rows.budget.merge_share(budget));
         total_fuel.load(Ordering::Relaxed)
     }
 }

@@ -6,6 +6,8 @@ use std::sync::{Mutex, MutexGuard};
 use foldhash::quality::FixedState;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
+use super::blocking_pool::BlockingPool;
+
 /// A value that shares no cache line with that of another thread.
 #[repr(align(128))]
 struct PerThread<T>(Mutex<T>);
@@ -59,11 +61,12 @@ pub struct WorkerPool {
     /// With a seed, the calling thread runs all jobs, in a pseudorandom order and on pseudorandom workers.
     pub shuffle_seed: Option<u64>,
     threads: Option<ThreadPool>,
+    blocking_threads: Option<BlockingPool>,
 }
 
 impl Default for WorkerPool {
     fn default() -> Self {
-        Self { thread_count: 1, shuffle_seed: None, threads: None }
+        Self { thread_count: 1, shuffle_seed: None, threads: None, blocking_threads: None }
     }
 }
 
@@ -78,7 +81,7 @@ impl WorkerPool {
 
     /// Ends the threads. The next jobs start new ones.
     pub fn stop_threads(&mut self) {
-        self.threads = None;
+        (self.threads, self.blocking_threads) = Default::default();
     }
 
     /// Returns a pseudorandom number if there is a shuffle seed.
@@ -100,8 +103,7 @@ impl WorkerPool {
         run_job: impl Fn(&mut Worker, Job) + Sync,
         run_own_work: impl FnOnce(&mut dyn PoolAccess),
     ) {
-        let count = self.thread_count;
-        assert!(count > 1 && workers.len() == count, "{} workers for {count} threads", workers.len());
+        let count = workers.len();
         if self.shuffle_seed.is_some() {
             let mut jobs = Vec::from_iter(jobs.filter_map(|(_, job)| Some((self.draw_number()?, job))));
             jobs.sort_by_key(|(number, _)| *number);
@@ -111,6 +113,7 @@ impl WorkerPool {
             run_own_work(self);
             return late_jobs.into_iter().for_each(run_drawn_job);
         }
+        assert!(count > 1 && count == self.thread_count, "{count} workers for {} threads", self.thread_count);
         let count = count - 1;
         let mut queues = Vec::from_iter((0..count).map(|_| Vec::with_capacity(2 * jobs.size_hint().0 / count)));
         jobs.for_each(|(key, job)| queues[key as usize % count].push(job));
@@ -141,6 +144,25 @@ impl WorkerPool {
             }));
             drain_queues(count);
         });
+    }
+
+    /// Like [`Self::run_jobs`], for jobs that wait for the disk, with one worker for each thread of a [`BlockingPool`].
+    pub fn run_blocking_jobs<Worker: Send, Job: Send>(
+        &mut self,
+        workers: Vec<Worker>,
+        jobs: impl Iterator<Item = Job>,
+        run_job: impl Fn(&mut Worker, Job) + Sync,
+    ) {
+        if self.shuffle_seed.is_some() {
+            return self.run_jobs(workers, jobs.map(|job| (0, job)), run_job, |_| ());
+        }
+        let workers = Vec::from_iter(workers.into_iter().map(PerThread::new));
+        let run_job = |index: usize, job| run_job(&mut workers[index].lock_value(), job);
+        self.blocking_threads = self.blocking_threads.take().or_else(BlockingPool::start);
+        match &mut self.blocking_threads {
+            Some(threads) => threads.run_jobs(self.thread_count, jobs, run_job),
+            None => jobs.for_each(|job| run_job(0, job)),
+        }
     }
 
     /// Returns `None` if the operating system refuses a thread.

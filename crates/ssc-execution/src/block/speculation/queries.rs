@@ -1,36 +1,44 @@
-//! Runs the first pass of the queries on the workers. No query writes, so their order does not matter.
+//! Runs queries on the workers. No query writes, so their order does not matter.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
 use ssc_runtime::{End, Entry};
-use ssc_types::{CallOutcome, Caller, MethodCall};
+use ssc_types::{CallOutcome, Caller, FailureReason, MethodCall};
 
 use super::{Speculator, Worker, share_tree};
 use crate::block::context::BlockContext;
 use crate::calls::invocation::Slots;
 use crate::guest::host::TransactionState;
 use crate::requests::delegation::build_caller;
-use crate::requests::query_cache::{QueryCache, QueryResult};
-use crate::requests::reads::{Read, ReadPlan, find_query_method};
+use crate::requests::query_cache::{QueryCache, QueryLimits, QueryResult};
+use crate::requests::reads::{QueriedService, Read, ReadPlan, find_query_method};
+use crate::resources::read_cost::CONCURRENT_READ_COUNT;
+use crate::state::outcomes::build_failure;
 use crate::state::row_cache::RowCache;
 use crate::state::services::Service;
 use crate::state::write_log::WriteLog;
 
-/// The reply of a query that has depended only on the block and the storage, and has not logged.
+/// The reply of a query that has depended only on the block and the storage and has not logged, or its failure at the
+/// limits of the current pass.
 pub struct SpeculativeQuery {
     pub result: QueryResult,
     pub is_cacheable: bool,
 }
 
 impl Speculator {
-    /// Runs the distinct queries of `plan` with `fuel_limit`, until they have used `max_fuel`. Returns `false` if that
+    /// Runs the distinct queries of `plan` with `limits`, until they have used `max_fuel`. Returns `false` if that
     /// would save no time.
     pub fn speculate_queries(
         &mut self,
         context: &mut BlockContext,
         plan: &mut ReadPlan,
-        fuel_limit: u64,
+        limits: QueryLimits,
         max_fuel: u64,
     ) -> bool {
-        let Some(min_count) = self.compute_min_transaction_count() else { return false };
+        let Some(min_count) = self.compute_min_transaction_count().filter(|_| !self.is_disk_bound(context.tree)) else {
+            return false;
+        };
         let distinct_reads = plan.reads.iter_mut().filter(|read| !read.is_repetition);
         let mut reads = Vec::from_iter(distinct_reads.filter_map(|read| Some((read.service_index?, read))));
         if reads.len() < min_count || plan.services.len() < self.get_min_service_count() {
@@ -42,8 +50,9 @@ impl Speculator {
             let service = plan.services[reads[0].0].record.as_ref()?;
             Some((service, caches.take_rows(service.id), reads))
         }));
-        self.use_workers(context, max_fuel, |context, pool, workers| {
-            let cache = &context.state.service_states.queries;
+        let disk_meter = self.disk_meter;
+        self.use_workers(context, self.pool.get_thread_count(), max_fuel, |context, pool, workers| {
+            let (cache, tree) = (&context.state.service_states.queries, &*context.tree);
             pool.run_jobs(
                 share_tree(workers, context.tree),
                 jobs.iter_mut().map(|job| (job.0.id, job)),
@@ -51,8 +60,10 @@ impl Speculator {
                     let log = &mut WriteLog::default();
                     reads.iter().take(4).for_each(|(_, read)| ssc_types::prefetch_value(read.request));
                     rows.prefetch_pages();
-                    for (_, read) in reads.iter_mut() {
-                        read.speculation = worker.run_query(cache, service, (rows, log), read, fuel_limit);
+                    // The remaining queries are left to more workers.
+                    for (_, read) in reads.iter_mut().take_while(|_| !disk_meter.is_disk_bound(tree.get_disk_wait_ns()))
+                    {
+                        read.speculation = worker.run_query(cache, service, (rows, log), read, limits);
                     }
                 },
                 |_| (),
@@ -60,6 +71,44 @@ impl Speculator {
         });
         jobs.into_iter().for_each(|(service, rows, _)| context.state.service_states.rows.return_rows(service.id, rows));
         true
+    }
+
+    /// Starts the queries `reads` in order with `limits`, so that their waits for the disk overlap, until they are expected
+    /// to use `max_fuel`. The service of each must exist.
+    pub fn overlap_queries(
+        &mut self,
+        context: &mut BlockContext,
+        (reads, services): (Vec<&mut Read>, &[QueriedService]),
+        limits: QueryLimits,
+        max_fuel: u64,
+    ) {
+        let caches = &mut context.state.service_states.rows;
+        let mut take_rows = |service: Service| (service, Mutex::new(caches.take_rows(service.id)));
+        let services = Vec::from_iter(services.iter().map(|service| service.record.map(&mut take_rows)));
+        let [started_count, finished_count, finished_fuel] = [const { AtomicU64::new(0) }; 3];
+        self.use_workers(context, CONCURRENT_READ_COUNT, max_fuel, |context, pool, workers| {
+            let cache = &context.state.service_states.queries;
+            pool.run_blocking_jobs(share_tree(workers, context.tree), reads.into_iter(), |worker, read| {
+                // Each running query is expected to use the mean fuel of the finished ones.
+                let mean_fuel = finished_fuel.load(Ordering::Relaxed) / finished_count.load(Ordering::Relaxed).max(1);
+                if mean_fuel.saturating_mul(started_count.load(Ordering::Relaxed)) > max_fuel {
+                    return;
+                }
+                started_count.fetch_add(1, Ordering::Relaxed);
+                let (service, rows) =
+                    read.service_index.and_then(|index| services[index].as_ref()).expect("the service exists");
+                let start_fuel = worker.fuel.own_fuel;
+                read.has_overlapped = true;
+                read.speculation = worker.borrow_rows(rows, |worker, rows| {
+                    worker.run_query(cache, service, (rows, &mut WriteLog::default()), read, limits)
+                });
+                finished_count.fetch_add(1, Ordering::Relaxed);
+                finished_fuel.fetch_add(worker.fuel.own_fuel - start_fuel, Ordering::Relaxed);
+            });
+        });
+        for (service, rows) in services.into_iter().flatten() {
+            context.state.service_states.rows.return_rows(service.id, rows.into_inner());
+        }
     }
 }
 
@@ -82,25 +131,38 @@ impl Worker<'_> {
         service: &Service,
         storage: (&mut RowCache, &mut WriteLog),
         read: &Read,
-        fuel_limit: u64,
+        limits: QueryLimits,
     ) -> Option<SpeculativeQuery> {
         let call = read.request.action.get_query().filter(|_| !self.fuel.is_exhausted())?;
         let (caller, mut slots) = (build_caller(read.request), Slots::default());
         let is_public = caller == Caller::Anonymous;
-        if is_public && let Some(result) = cache.find_result(call, service, fuel_limit) {
+        if is_public && let Some(result) = cache.find_result(call, service, limits) {
             return Some(SpeculativeQuery { result, is_cacheable: false });
         }
         let method = find_query_method(self.modules.find_module(service.module_id)?.1, call)?;
         let mut transaction = TransactionState::new(&call.service, *service, &caller, &call.argument, &mut slots);
-        let hook_fuel = self.admit_request((&call.method, fuel_limit), (storage.0, storage.1), &mut transaction)?;
+        transaction.max_read_count = limits.read_count;
+        let hook_fuel = self.admit_request((&call.method, limits.fuel), (storage.0, storage.1), &mut transaction)?;
+        let hook_read_count = transaction.effects.storage.read_count;
         let result =
-            self.run_guest((service.module_id, Entry::Method(method), fuel_limit), storage, &mut transaction)?;
+            self.run_guest((service.module_id, Entry::Method(method), limits.fuel), storage, &mut transaction)?;
         let effects = &transaction.effects;
-        // A subscription of this block can change the record.
-        let is_independent = effects.log.is_empty() && !effects.has_read_record.get();
-        let (End::Replied { value, .. }, true) = (result.end, is_independent) else { return None };
+        let outcome = match result.end {
+            // A subscription of this block can change the record.
+            _ if !effects.log.is_empty() || effects.has_read_record.get() => return None,
+            End::Replied { value, .. } => CallOutcome::Replied(value),
+            // Any other failure is appended to the log of the service.
+            End::Failed { reason: reason @ FailureReason::OutOfFuel, message } if limits.is_first_pass => {
+                build_failure(reason, false, message)
+            }
+            _ => return None,
+        };
         Some(SpeculativeQuery {
-            result: QueryResult::new(CallOutcome::Replied(value), hook_fuel + result.fuel_used),
+            result: QueryResult::new(
+                outcome,
+                hook_fuel + result.fuel_used,
+                hook_read_count + effects.storage.read_count,
+            ),
             is_cacheable: is_public && !effects.depends_on_block.get(),
         })
     }

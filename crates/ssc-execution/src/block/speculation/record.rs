@@ -143,9 +143,16 @@ impl Worker<'_> {
     ) -> Option<Transaction> {
         let storage = StorageView::new(RowReader::new(&self.block.tree, &transaction.service, rows, self.budget), log);
         let mut host = TransactionHost { block: self.block, storage, ledgers: None, transaction };
-        let result = host.run_entry(self.modules.find_module(module_id)?, entry, fuel_limit).ok()?;
-        self.fuel.charge_fuel(result.fuel_used);
-        (!transaction.effects.is_abandoned).then_some(result)
+        let own_limit = fuel_limit.min(self.max_transaction_fuel);
+        let result = host.run_entry(self.modules.find_module(module_id)?, entry, own_limit).ok()?;
+        self.fuel.charge_fuel(result.fuel_used + self.compute_read_fuel(transaction));
+        let is_exact = own_limit == fuel_limit || !matches!(result.end, End::Failed { .. });
+        (is_exact && !transaction.effects.is_abandoned).then_some(result)
+    }
+
+    /// Returns what the block is charged for the reads of the last guest of `transaction`.
+    fn compute_read_fuel(&self, transaction: &TransactionState) -> u64 {
+        transaction.effects.storage.read_count * self.read_fuel
     }
 
     /// Runs the hook, if the module has one, for a request to `method`. Returns its fuel if it has admitted the request,
@@ -212,7 +219,7 @@ impl Worker<'_> {
         let admission_fuel = match task {
             Some(Task::Request(request)) => {
                 let hook = (request.operation.get_method()?, self.block.registry.limits.max_query_fuel);
-                Some(self.admit_request(hook, (rows, log), &mut transaction)?)
+                Some(self.admit_request(hook, (rows, log), &mut transaction)? + self.compute_read_fuel(&transaction))
             }
             _ => None,
         };
@@ -226,6 +233,7 @@ impl Worker<'_> {
             End::Failed { .. } => 0,
         };
         self.fuel.charge_fuel(fuel - result.fuel_used);
+        fuel += self.compute_read_fuel(&transaction);
         let effects = &mut transaction.effects;
         let counters = effects.has_read_record.get().then(|| VisibleCounters::new(service));
         let is_committed = match result.end {

@@ -2,11 +2,12 @@
 //!
 //! Usually the two overlap. The serial execution then writes the state tree, so a worker has only the row cache and
 //! stops at a miss, and a turn that no worker has started runs without a speculation. While misses are frequent, all
-//! threads instead speculate with the state tree, and the serial execution follows.
+//! threads instead speculate with the state tree, and the serial execution follows. A disk-bound replica always does so.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
+use ssc_store::count_disk_waits;
 use ssc_types::ServiceName;
 
 use super::pool::PoolAccess;
@@ -17,21 +18,25 @@ use crate::block::context::BlockContext;
 use crate::block::group_state::GroupState;
 use crate::block::speculation::prediction::{has_turn_tasks, predict_turn};
 use crate::block::turns::{TaskBudget, has_budget, run_turn, run_turns};
+use crate::resources::read_cost::CONCURRENT_READ_COUNT;
 use crate::scheduler::task::LaneId;
 use crate::scheduler::{LentTasks, QueueIndex};
-use crate::state::service_state::{MAX_COMMITTED_WRITE_COUNT, ServiceState};
+use crate::state::service_state::{MAX_COMMITTED_WRITE_COUNT, PREFETCHED_SERVICE_COUNT, ServiceState};
 use crate::state::services::Service;
 
 /// A longer wave is speculated in parts, which bounds the memory of the results.
 const MAX_JOB_COUNT: usize = 1024;
 /// The arguments and continuations that the predictions of one part read. The later turns run without a speculation.
-const MAX_PREDICTED_BYTES: u64 = 16 << 20;
+pub(super) const MAX_PREDICTED_BYTES: u64 = 16 << 20;
 /// A prediction has as many tasks as a turn runs if each uses this much fuel.
 const SHORT_TASK_FUEL: u64 = 6_000;
 /// Workers get the state tree if more than one in this many turns has missed the row cache.
 const MISS_DIVISOR: usize = 3;
 /// The serial execution polls a running job this many times before it sleeps. Most jobs end sooner than it could wake.
 const POLL_COUNT: usize = 4096;
+
+/// The workers of a disk-bound replica may use the fuel of this many blocks for the tasks of one.
+const DISK_BOUND_BLOCK_COUNT: u64 = 3;
 
 /// A worker applies the submitted writes after each this much fuel of the serial execution.
 const APPLY_INTERVAL_FUEL: u64 = 2_000_000;
@@ -51,6 +56,7 @@ struct Turn {
     state: ServiceState,
     /// Whether a read has missed the row cache, if a worker has run the turn.
     has_missed: Option<bool>,
+    disk_wait_count: usize,
 }
 
 #[derive(Default)]
@@ -172,13 +178,31 @@ impl Speculator {
         wave: &[QueueIndex],
         budget: TaskBudget,
     ) -> Result<(), ExecutionError> {
-        wave.chunks(MAX_JOB_COUNT).try_for_each(|queues| {
-            if has_budget(context, budget) && self.should_speculate(context, queues) {
-                self.speculate_turns(context, queues, budget)
-            } else {
-                run_turns(context, queues, budget)
+        for mut queues in wave.chunks(MAX_JOB_COUNT) {
+            // The reads of the serial turns can make the replica disk-bound.
+            let mut last_decision = None;
+            while !queues.is_empty() {
+                let is_disk_bound = self.is_disk_bound(context.tree);
+                if last_decision.replace(is_disk_bound) != Some(is_disk_bound)
+                    && has_budget(context, budget)
+                    && self.should_speculate(context, queues)
+                {
+                    self.speculate_turns(context, queues, budget, is_disk_bound)?;
+                    break;
+                }
+                let (first_queues, other_queues) = queues.split_at(queues.len().min(PREFETCHED_SERVICE_COUNT));
+                run_turns(context, first_queues, budget)?;
+                queues = other_queues;
             }
-        })
+        }
+        Ok(())
+    }
+
+    /// Returns what the workers may still use for the tasks of this block. An unused result of a disk-bound replica has
+    /// loaded rows that a later block needs, and a turn without a speculation reads one row at a time.
+    pub(super) fn compute_remaining_fuel(&self, context: &BlockContext) -> u64 {
+        let block_count = if self.is_disk_bound(context.tree) { DISK_BOUND_BLOCK_COUNT } else { 1 };
+        (block_count * context.limits.max_block_fuel).saturating_sub(self.task_fuel)
     }
 
     fn should_speculate(&self, context: &mut BlockContext, queues: &[QueueIndex]) -> bool {
@@ -186,11 +210,13 @@ impl Speculator {
         if context.state.injections.is_some() {
             return false;
         }
-        self.compute_min_transaction_count().is_some_and(|min_count| {
-            queues.len() >= self.get_min_service_count()
-                && self.task_fuel < context.limits.max_block_fuel
-                && has_turn_tasks(context, queues, min_count)
-        })
+        if self.compute_remaining_fuel(context) == 0 {
+            return false;
+        }
+        self.is_disk_bound(context.tree)
+            || self.compute_min_transaction_count().is_some_and(|min_count| {
+                queues.len() >= self.get_min_service_count() && has_turn_tasks(context, queues, min_count)
+            })
     }
 
     fn speculate_turns(
@@ -198,7 +224,12 @@ impl Speculator {
         context: &mut BlockContext,
         queues: &[QueueIndex],
         budget: TaskBudget,
+        is_disk_bound: bool,
     ) -> Result<(), ExecutionError> {
+        let remaining_fuel = budget.max_fuel - context.output.statistics.fuel_used;
+        if is_disk_bound {
+            self.probe_tasks(context, queues, remaining_fuel);
+        }
         let mut spare_jobs = std::mem::take(&mut self.jobs);
         spare_jobs.resize_with(spare_jobs.len().max(queues.len()), TurnJob::default);
         let jobs = &spare_jobs[..queues.len()];
@@ -206,7 +237,7 @@ impl Speculator {
         let keyed_jobs = Vec::from_iter(queues.iter().enumerate().filter_map(|(index, queue)| {
             Some((services.find_service(context.tree, scheduler.get_service(*queue)).ok()??.id, index))
         }));
-        let needs_tree = self.pool.draw_number().map_or(self.needs_tree, |number| number % 2 == 0);
+        let needs_tree = is_disk_bound || self.pool.draw_number().map_or(self.needs_tree, |number| number % 2 == 0);
         // Threads wake and run the first turns while this one prepares the others.
         let (prepares_first, prepared_count) = (needs_tree || self.pool.shuffle_seed.is_some(), &AtomicUsize::new(0));
         if prepares_first {
@@ -218,11 +249,23 @@ impl Speculator {
             }
             worker.run_turn(&jobs[index]);
         };
-        let remaining_fuel = budget.max_fuel - context.output.statistics.fuel_used;
-        let (max_fuel, mut result) = (remaining_fuel.min(context.limits.max_block_fuel - self.task_fuel), Ok(true));
-        context.state.service_states.has_write_applier = true;
-        self.task_fuel += self.use_workers(context, max_fuel, |context, pool, workers| {
-            if needs_tree {
+        let (max_fuel, mut result) = (remaining_fuel.min(self.compute_remaining_fuel(context)), Ok(true));
+        let worker_count = if is_disk_bound { CONCURRENT_READ_COUNT } else { self.pool.get_thread_count() };
+        let mut lookahead = std::mem::take(&mut self.lookahead);
+        context.state.service_states.has_write_applier = !is_disk_bound;
+        self.task_fuel += self.use_workers(context, worker_count, max_fuel, |context, pool, workers| {
+            if is_disk_bound {
+                pool.run_blocking_jobs(share_tree(workers, context.tree), jobs.iter(), |worker, job| {
+                    let ((), disk_wait_count) = count_disk_waits(|| worker.run_turn(job));
+                    job.lock_turn().disk_wait_count = disk_wait_count;
+                    worker.modules.release_forks();
+                });
+                for (service_id, index) in keyed_jobs {
+                    let turn = jobs[index].lock_turn();
+                    lookahead.observe_turn(service_id, turn.state.speculations.len(), turn.disk_wait_count);
+                }
+                result = merge_turns(context, queues, jobs, budget, pool);
+            } else if needs_tree {
                 pool.run_jobs(share_tree(workers, context.tree), keyed_jobs.into_iter(), run_job, |_| ());
                 result = merge_turns(context, queues, jobs, budget, pool);
             } else {
@@ -236,7 +279,7 @@ impl Speculator {
         });
         context.state.service_states.has_write_applier = false;
         // After an error, the jobs still hold the states of services, so they are not reused.
-        (self.needs_tree, self.jobs) = (result?, spare_jobs);
+        (self.needs_tree, self.jobs, self.lookahead) = (result?, spare_jobs, lookahead);
         Ok(())
     }
 }

@@ -27,6 +27,8 @@ pub struct Read<'a> {
     /// Whether such a query precedes this one.
     pub is_repetition: bool,
     pub speculation: Option<SpeculativeQuery>,
+    /// Whether a worker of a disk-bound replica has run it in the current pass, with or without a usable result.
+    pub has_overlapped: bool,
 }
 
 pub struct QueriedService {
@@ -105,6 +107,7 @@ pub fn plan_reads<'a>(
             shared_index: None,
             is_repetition: false,
             speculation: None,
+            has_overlapped: false,
         });
     }
     Ok(plan)

@@ -110,6 +110,8 @@ pub struct CacheBudget {
     lent_bytes: i64,
     /// The number of reads that needed the state tree, since a user has reset it.
     pub miss_count: u64,
+    /// The number of reads of all guests, since a user has reset it.
+    pub read_count: u64,
 }
 
 impl CacheBudget {
@@ -127,6 +129,7 @@ impl CacheBudget {
     /// Accounts for the pages that `share` has loaded and changed.
     pub fn merge_share(&mut self, share: &mut Self) {
         self.size_bytes += share.size_bytes - share.lent_bytes;
+        self.read_count += std::mem::take(&mut share.read_count);
         self.eviction_queue.append(&mut share.eviction_queue);
     }
 
@@ -290,6 +293,10 @@ pub struct RowReader<'a, State> {
 impl<'a, State: StateRead> RowReader<'a, State> {
     pub fn new(state: &'a State, service: &Service, cache: &'a mut RowCache, budget: &'a mut CacheBudget) -> Self {
         Self { space: KeySpace { state, service_id: service.id, storage_bytes: service.storage_bytes }, cache, budget }
+    }
+
+    pub fn add_read_count(&mut self, read_count: u64) {
+        self.budget.read_count += read_count;
     }
 
     /// Returns by how much a key in the state tree is longer than the service's key.

@@ -1,0 +1,126 @@
+//! Reads that wait for the disk overlap, change no header, and cost a block the reported read fuel.
+
+use ssc_store::{MemoryFileSystem, count_disk_waits};
+use ssc_types::*;
+
+use crate::harness::*;
+use crate::threads::compare_disk_bound_variants;
+
+const SERVICE_COUNT: usize = 400;
+const READ_FUEL: u64 = 100_000;
+
+/// Returns a group whose services have their rows in files.
+fn create_services(service_count: usize) -> (Cluster, Vec<String>) {
+    let mut cluster = Cluster::new(1, build_limits());
+    let names = Vec::from_iter((0..service_count).map(|index| format!("dev/cold/{index}")));
+    cluster.deploy_services(&names, TEST_SERVICE, ());
+    for names in names.chunks(10) {
+        for name in names {
+            cluster.submit_update(name, "replace_blob", (Bytes::from(vec![1; 2000]),));
+            cluster.submit_update(name, "append", ("x".repeat(2000),));
+        }
+        cluster.run_rounds(1);
+    }
+    (cluster, names)
+}
+
+/// Executes `payloads` on a restarted replica with a slow disk, and compares its headers with those of a fast one. Returns
+/// the number of blocks that it has read from files, without the first payload: on the calling thread, and on others.
+fn count_reads(cluster: &Cluster, payloads: &[ssc_execution::Payload]) -> (u64, u64) {
+    let snapshot = cluster.groups[0].replica.file_system.take_snapshot();
+    let [(expected_headers, _), (headers, counts)] = [None, Some(SLOW_READ_DURATION)].map(|read_duration| {
+        let file_system = MemoryFileSystem::new();
+        file_system.restore_snapshot(&snapshot);
+        file_system.set_read_duration(read_duration);
+        let mut replica = Replica::open(&cluster.registry, GroupId(0), file_system);
+        while let Some(job) = replica.executor.get_tree_mut().poll_job() {
+            replica.executor.get_tree_mut().handle_job_result(job.run()).unwrap();
+        }
+        let mut headers = vec![replica.execute_block(cluster.time, Some(&payloads[0])).header];
+        let start_count = replica.executor.get_tree().get_statistics().block_read_count;
+        let ((), serial_count) = count_disk_waits(|| {
+            headers
+                .extend(payloads[1..].iter().map(|payload| replica.execute_block(cluster.time, Some(payload)).header))
+        });
+        assert_eq!(replica.executor.is_disk_bound(), read_duration.is_some());
+        assert_eq!(replica.executor.get_speculation_counts().adopted_count > 0, read_duration.is_some());
+        let total_count = replica.executor.get_tree().get_statistics().block_read_count - start_count;
+        (headers, (serial_count as u64, total_count - serial_count as u64))
+    });
+    assert_eq!(headers, expected_headers);
+    counts
+}
+
+#[test]
+fn reads_of_updates_calls_and_queries_overlap_without_effects() {
+    let (mut cluster, names) = create_services(SERVICE_COUNT);
+    let payloads = Vec::from_iter(names[..SERVICE_COUNT / 2].chunks(50).map(|names| {
+        for names in names.chunks(5) {
+            cluster.submit_update(&names[0], "replace_blob", (Bytes::new(),));
+            cluster.submit_update(&names[1], "append_to_all", (&names[2..4], 2));
+            cluster.submit_query(&names[4], "list_lines", ());
+        }
+        std::mem::take(&mut cluster.groups[0].payload)
+    }));
+    let (serial_count, overlapped_count) = count_reads(&cluster, &payloads);
+    // Each service of the last three blocks reads at least one block.
+    assert!(overlapped_count >= 150 && serial_count <= 15, "{serial_count} serial, {overlapped_count} overlapped");
+}
+
+#[test]
+fn backlog_of_one_service_is_probed_without_effects() {
+    let (mut cluster, names) = create_services(1);
+    let set_record = |cluster: &mut Cluster, index: u32| {
+        cluster.submit_update(&names[0], "set_scores", ([((format!("{index}{}", "x".repeat(400)), 1), Some(index))],))
+    };
+    for round in 0..40 {
+        (0..40).for_each(|index| _ = set_record(&mut cluster, (round * 40 + index) * 7919 % 1000));
+        cluster.run_rounds(1);
+    }
+    cluster.drain_work();
+    assert!(
+        cluster
+            .outcomes
+            .values()
+            .flatten()
+            .all(|outcome| matches!(outcome, RequestOutcome::Completed(CallOutcome::Replied(_))))
+    );
+    let counts = compare_disk_bound_variants(&cluster);
+    assert!(counts.probe_count > 100 && counts.conflict_count == 0, "{counts:?}");
+}
+
+#[test]
+fn reported_read_fuel_is_charged_to_the_block_and_not_to_the_transaction() {
+    let (mut cluster, names) = create_services(1);
+    let read_count = 2 * cluster.registry.limits.max_transaction_fuel / READ_FUEL;
+    let [fuel, cold_fuel, later_fuel] = [0, READ_FUEL, 0].map(|read_fuel| {
+        cluster.set_read_fuel(0, read_fuel);
+        cluster.call_update::<()>(&names[0], "set_numbers", (Vec::from_iter(0..read_count), 1));
+        cluster.groups[0].statistics.fuel_used
+    });
+    assert_eq!(cold_fuel - later_fuel, read_count * READ_FUEL, "{fuel}");
+    compare_disk_bound_variants(&cluster);
+    cluster.finish_test();
+}
+
+#[test]
+fn queries_with_many_reads_are_refused_and_displace_none_with_few() {
+    let (mut cluster, names) = create_services(50);
+    for name in &names[1..] {
+        (0..20).for_each(|_| _ = cluster.submit_update(name, "append", ("x".repeat(4000),)));
+        cluster.run_rounds(1);
+    }
+    cluster.drain_work();
+    for (read_fuel, is_refused) in [(0, false), (READ_FUEL, true)] {
+        cluster.set_read_fuel(0, read_fuel);
+        let long_ids = Vec::from_iter(names[1..].iter().map(|name| cluster.submit_query(name, "list_lines", ())));
+        let short_id = cluster.submit_query(&names[0], "get_line_count", ());
+        assert_eq!(cluster.wait_for_reply::<u64>(short_id), 2);
+        let outcomes = long_ids.into_iter().map(|id| cluster.wait_for_outcome(id));
+        let refused_count =
+            outcomes.filter(|outcome| *outcome == RequestOutcome::Unknown(UnknownReason::Overloaded)).count();
+        assert!((refused_count > 0) == is_refused && refused_count < 49, "{refused_count} refused at {read_fuel}");
+    }
+    compare_disk_bound_variants(&cluster);
+    cluster.finish_test();
+}
