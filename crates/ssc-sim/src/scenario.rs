@@ -106,7 +106,7 @@ impl Scenario {
             }),
         };
         let processes = scenario.create_processes(random, keys);
-        for (index, process) in processes.iter().enumerate().filter(|_| scenario.operation_count % 3 == 0) {
+        for (index, process) in processes.iter().enumerate().filter(|_| scenario.operation_count.is_multiple_of(3)) {
             // The replicas report these durations, and no read waits.
             let duration_ms = [100, 10, 1000, 0][(index + scenario.operation_count as usize) % 4];
             process.disk.set_read_duration(Some(Duration::from_millis(duration_ms)));

@@ -128,7 +128,7 @@ pub struct TransactionState<'a> {
     /// By the hash of the callee, whose group may change during the wait.
     pub reservations: BTreeMap<u64, Reservation>,
     pub effects: Effects,
-    /// After this many reads, the next get or scan ends the guest as out of fuel.
+    /// A get or scan beyond this many reads ends the guest as out of fuel.
     pub max_read_count: u64,
 }
 
@@ -296,8 +296,8 @@ impl TransactionHost<'_, '_> {
     }
 
     #[inline]
-    fn check_read_limit(&self) -> Result<(), HostError> {
-        if self.storage.effects.read_count >= self.transaction.max_read_count {
+    fn check_read_limit(&self, next_read_count: u64) -> Result<(), HostError> {
+        if self.storage.effects.read_count + next_read_count > self.transaction.max_read_count {
             return Err(HostError::Trap(FailureReason::OutOfFuel, String::new()));
         }
         Ok(())
@@ -470,7 +470,7 @@ impl Host for TransactionHost<'_, '_> {
 
     fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError> {
         self.transaction.effects.depends_on_service.set(true);
-        self.check_read_limit()?;
+        self.check_read_limit(1)?;
         let result = self.storage.get_value(key).map_err(HostError::State);
         convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)
     }
@@ -492,9 +492,10 @@ impl Host for TransactionHost<'_, '_> {
     ) -> Result<(), HostError> {
         let range = KeyRange { start, end, direction };
         self.transaction.effects.depends_on_service.set(true);
-        self.check_read_limit()?;
-        let result = self.storage.scan_values(range, visit);
-        convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)
+        self.check_read_limit(1)?;
+        let result = self.storage.scan_values(range, self.transaction.max_read_count, visit);
+        convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)?;
+        self.check_read_limit(0)
     }
 
     fn start_call(&mut self, call: OutgoingCall<'_>) -> Result<Result<Handle, Refusal>, HostError> {

@@ -15,7 +15,7 @@ use crate::state::write_log::{StoredEntry, WriteLog};
 const MAX_SKIPPED_ENTRY_COUNT: u64 = 1 << 19;
 
 /// The size of a block of a table.
-const SCANNED_BYTES_PER_READ: usize = 4 << 10;
+const SCANNED_BYTES_PER_READ: u64 = 4 << 10;
 
 /// Returns what an entry counts against quotas, given its key in the state tree.
 pub fn compute_entry_bytes(key: &[u8], value: &[u8]) -> u64 {
@@ -112,13 +112,20 @@ impl<'a, State: StateRead> StorageView<'a, State> {
         Ok(old_length.filter(|_| !is_rewrite && last_read.is_none()).unwrap_or(0))
     }
 
-    pub fn scan_values(&mut self, key_range: KeyRange, visit: &mut ScanVisitor) -> Result<(), HostError> {
+    /// It stops as soon as the transaction has more than `max_read_count` reads.
+    pub fn scan_values(
+        &mut self,
+        key_range: KeyRange,
+        max_read_count: u64,
+        visit: &mut ScanVisitor,
+    ) -> Result<(), HostError> {
+        let max_bytes = max_read_count.saturating_sub(self.effects.read_count).saturating_mul(SCANNED_BYTES_PER_READ);
         let mut scanned_bytes = 0;
         let result = self.merge_entries(key_range, &mut |key, value| {
-            scanned_bytes += key.len() + value.len();
-            visit(key, value)
+            scanned_bytes += (key.len() + value.len()) as u64;
+            if scanned_bytes < max_bytes { visit(key, value) } else { ControlFlow::Break(()) }
         });
-        self.effects.read_count += 1 + (scanned_bytes / SCANNED_BYTES_PER_READ) as u64;
+        self.effects.read_count += 1 + scanned_bytes / SCANNED_BYTES_PER_READ;
         result
     }
 
@@ -223,7 +230,7 @@ mod tests {
                     values.push(value.to_vec());
                     ControlFlow::Break(())
                 };
-                view.scan_values(KeyRange { start: &[], end: None, direction }, &mut take_first).unwrap();
+                view.scan_values(KeyRange { start: &[], end: None, direction }, u64::MAX, &mut take_first).unwrap();
                 assert_eq!(values, [b"small"]);
             }
             let read_count = tree.get_statistics().block_read_count - start_count;
@@ -269,7 +276,7 @@ mod tests {
                 }
                 expected.truncate(max_count);
                 let mut entries = Vec::new();
-                view.scan_values(KeyRange { start: &start, end: end.as_deref(), direction }, &mut |key, value| {
+                view.scan_values(KeyRange { start: &start, end: end.as_deref(), direction }, u64::MAX, &mut |key, value| {
                     entries.push((key.to_vec(), Bytes::copy_from_slice(value)));
                     if entries.len() < max_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
                 })?;

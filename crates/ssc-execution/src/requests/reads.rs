@@ -5,7 +5,7 @@
 //! queries with the full limit, and gives each service a part of the budget for those that need it. A read that finds
 //! no budget is answered as overloaded. A query whose module is not resident is deferred, and pays for the load.
 //!
-//! While storage reads have a [charge](crate::resources::read_cost), the first pass also divides the reads that its budget
+//! While storage reads have a [charge](crate::resources::read_cost), the first pass also divides the reads that half of its budget
 //! covers equally among the queries, so those that read much displace none that read little.
 
 mod plan;
@@ -140,7 +140,7 @@ pub fn answer_reads(
     plan.group_by_service();
     plan.link_identical_queries();
     let query_count = plan.reads.iter().filter(|read| read.service_index.is_some() && !read.is_repetition).count();
-    let read_count = (context.limits.max_block_fuel / 2).checked_div(context.compute_read_fuel(query_count as u64));
+    let read_count = (context.limits.max_block_fuel / 4).checked_div(context.compute_read_fuel(query_count as u64));
     let limits = QueryLimits {
         is_first_pass: true,
         fuel: context.limits.max_query_fuel / SHORT_QUERY_DIVISOR,

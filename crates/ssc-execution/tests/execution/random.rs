@@ -360,7 +360,7 @@ pub fn run_seed(seed: u64, module: &'static [u8]) -> Cluster {
                 cluster.run_block(index, None);
             }
             if seed % 2 == 1 && round % 30 == 10 && !cluster.groups[index].is_down {
-                cluster.set_read_fuel(index, [2_000, 0, 2_000_000, 30_000][(round as usize / 30 + index) % 4]);
+                cluster.set_read_fuel(index, [2_000, 0, 2_000_000, 30_000][(round / 30 + index) % 4]);
             }
         }
         cluster.run_rounds(1);
