@@ -27,6 +27,7 @@ use crate::registry::UpdateOptions;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
+#[command(mut_arg("dry_run", |argument| argument.group("mode").help("Print the placement and change nothing")))]
 pub struct GrowArguments {
     /// All hosts, old and new, and the number of groups afterwards
     #[arg(value_name = "INVENTORY.toml", required_unless_present = "groups")]
@@ -34,9 +35,6 @@ pub struct GrowArguments {
     /// The address at which `ssc node grow` reaches this command, such as 0.0.0.0:7399
     #[arg(long, value_name = "HOST:PORT", group = "mode")]
     listen: Option<String>,
-    /// Print the placement and change nothing
-    #[arg(long, group = "mode")]
-    dry_run: bool,
     /// For benchmarks only: deal the new keys into this directory, without contacting the cluster, and exit
     #[arg(long, value_name = "DIRECTORY", group = "mode")]
     deal: Option<PathBuf>,
@@ -72,7 +70,8 @@ fn create_client(cluster: &ClusterArguments, admin_key: Option<ssc_client::Signi
 }
 
 pub async fn run_grow(arguments: GrowArguments, printer: Printer) -> Result<ExitStatus> {
-    let GrowArguments { inventory, listen, dry_run, deal, dealt, groups, rate, update } = arguments;
+    let GrowArguments { inventory, listen, deal, dealt, groups, rate, update } = arguments;
+    let dry_run = update.dry_run;
     let (cluster_path, client) =
         (update.submit.cluster.get_path().to_owned(), create_client(&update.submit.cluster, update.find_admin_key())?);
     let inventory = inventory.map(|path| Inventory::load_file(&path)).transpose()?;

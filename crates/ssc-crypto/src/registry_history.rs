@@ -134,12 +134,10 @@ fn check_signature(signed: SignedStatement) -> Result<(), RecordError> {
 /// Returns whether `record` is an update that names the members to which `certificate` hands over from `members`.
 fn authorizes_handover(record: &RegistryRecord, id: GroupId, members: &[Member], certificate: &Certificate) -> bool {
     let (RegistryRecord::Update(signed), Some(handover)) = (record, &certificate.header.handover) else { return false };
-    signed.update.changes.iter().any(|change| {
-        let RegistryChange::ReplaceMembers { group, epoch, replacements } = change else { return false };
-        let next_keys = (0..).zip(members).map(|(index, member)| {
-            replacements.iter().rfind(|entry| entry.index == index).map_or(member.key, |entry| entry.member.key)
-        });
-        (*group, *epoch) == (id, certificate.header.epoch) && next_keys.eq(handover.members.iter().map(|next| next.key))
+    let list_keys = |members: &[Member]| Vec::from_iter(members.iter().map(|member| member.key));
+    signed.update.changes.iter().filter_map(RegistryChange::find_member_change).any(|change| {
+        (change.group, change.epoch) == (id, certificate.header.epoch)
+            && change.build_next_members(members).is_some_and(|next| list_keys(&next) == list_keys(&handover.members))
     })
 }
 

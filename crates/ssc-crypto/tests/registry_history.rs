@@ -99,6 +99,28 @@ fn an_update_needs_a_threshold_of_current_operators_and_the_next_version() {
 }
 
 #[test]
+fn at_most_f_staying_members_are_excused_until_the_handover() {
+    let mut fixture = Fixture::new();
+    let replacement = build_replacement(1, 0, &[(3, 50)]).find_member_change().unwrap();
+    let build_change = |members: &[MemberIndex]| {
+        let excused_members = members.iter().copied().collect();
+        RegistryChange::ChangeMembers(MemberChange { excused_members, ..replacement.clone() })
+    };
+    let check =
+        |members| RegistryUpdate::new(&fixture.genesis, vec![build_change(members)]).check_changes(&fixture.genesis);
+    assert_eq!(check(&[0, 1, 2]), Err(RegistryError::ExcusedCount(GroupId(1), 2)));
+    assert_eq!(check(&[3]), Err(RegistryError::ExcusedMember(ReplicaId { group: GroupId(1), member: 3 })));
+    assert_eq!(check(&[7]), Err(RegistryError::ExcusedMember(ReplicaId { group: GroupId(1), member: 7 })));
+    // A signed update that skipped the check changes nothing.
+    fixture.apply_change(build_change(&[0, 1, 2]));
+    assert_eq!(fixture.history.get_registry().groups, fixture.genesis.groups);
+    fixture.apply_change(build_change(&[0, 6]));
+    assert_eq!(fixture.history.get_registry().groups[1].excused_members, [0, 6].into());
+    fixture.hand_over(1);
+    assert!(fixture.history.get_registry().groups[1].excused_members.is_empty());
+}
+
+#[test]
 fn a_handover_needs_the_key_of_the_epoch_that_it_ends() {
     let mut fixture = Fixture::new();
     let (old_shares, group) = (fixture.shares[0].clone(), GroupId(0));

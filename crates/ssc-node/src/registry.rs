@@ -87,8 +87,9 @@ impl RegistryFollower {
     /// `history` is the one that the replica has after its history file was read.
     pub(crate) fn new(id: ReplicaId, key: PublicKey, key_path: &Path, history: &RegistryHistory) -> Self {
         let registry = history.get_registry().clone();
-        let own_entry = find_own_entry(&registry, id, key).or_else(|| withdrawal::find_candidate(history, id, key));
-        let (own_address, next_probe_time) = (own_entry.map(|member| member.address.clone()), Instant::now());
+        let own_entry =
+            find_own_entry(&registry, id, key).cloned().or_else(|| withdrawal::find_candidate(history, id, key));
+        let (own_address, next_probe_time) = (own_entry.map(|member| member.address), Instant::now());
         let mut follower = Self {
             id,
             key,

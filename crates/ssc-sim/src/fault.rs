@@ -262,7 +262,7 @@ impl Simulation {
         let id = self.processes[target].config.id;
         let indices = self.list_group_processes(id.group).into_iter().chain(self.operator.iter_candidates(id.group));
         let processes = indices.map(|index| &self.processes[index]);
-        let faulty = processes.filter(|process| process.is_faulty() || process.disk_damage != DiskDamage::None);
+        let faulty = processes.filter(|process| process.uses_fault_budget());
         let members: BTreeSet<_> = faulty.map(|process| process.config.id.member).chain([id.member]).collect();
         members.len() <= self.operator.get_group(id.group).get_fault_tolerance()
     }

@@ -15,6 +15,7 @@ mod cpu;
 mod devices;
 mod disk_cases;
 mod event;
+mod excusal;
 mod export;
 mod fault;
 mod gray_failures;
@@ -106,6 +107,15 @@ pub fn run_recovery_seed(seed: u64) -> SeedReport {
         let scenario = &mut simulation.scenario;
         scenario.faults = vec![Fault::WipeWithOldKeys, Fault::GroupReadErrors, Fault::GroupPowerLoss, Fault::Crash];
         (scenario.membership_change_count, scenario.outage_group) = (3, None);
+        simulation.run_scenario()
+    })
+}
+
+/// Runs `seed` with changes of members, most of which excuse members from the key generation.
+pub fn run_excusal_seed(seed: u64) -> SeedReport {
+    run_simulation(seed, |simulation| {
+        let scenario = &mut simulation.scenario;
+        (scenario.membership_change_count, scenario.excusal_probability, scenario.outage_group) = (4, 0.7, None);
         simulation.run_scenario()
     })
 }

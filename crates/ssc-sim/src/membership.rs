@@ -6,7 +6,8 @@ use std::time::Duration;
 use ssc_crypto::{KeyGenerationPhase, RegistryHistory, SigningKey, sign_changes};
 use ssc_replica::{KeyFallback, MemberKeys, Replica, ReplicaConfig};
 use ssc_types::{
-    Epoch, Group, GroupId, Member, MemberIndex, Registry, RegistryChange, RegistryRecord, Replacement, ReplicaId,
+    Epoch, Group, GroupId, Member, MemberChange, MemberIndex, Registry, RegistryChange, RegistryRecord, Replacement,
+    ReplicaId,
 };
 
 use crate::byzantine::{Adversary, Behaviour};
@@ -103,15 +104,17 @@ impl Simulation {
                 members.push(member);
             }
         }
-        self.replace_members(group, &members);
+        let change = self.start_joining_members(group, &members);
+        let excused_members = self.draw_excused_members(&change);
+        self.sign_change(RegistryChange::ChangeMembers(MemberChange { excused_members, ..change }));
     }
 
-    fn find_process(&self, member: &Member) -> ProcessIndex {
+    pub fn find_process(&self, member: &Member) -> ProcessIndex {
         let has_key = |process: &Process| process.config.keys.identity.get_public_key() == member.key;
         self.processes.iter().position(has_key).expect("every member has a process")
     }
 
-    fn list_faulty_members(&self, group: GroupId) -> Vec<MemberIndex> {
+    pub fn list_faulty_members(&self, group: GroupId) -> Vec<MemberIndex> {
         let members = (0..).zip(&self.operator.get_group(group).members);
         members
             .filter(|(_, member)| self.processes[self.find_process(member)].is_faulty())
@@ -119,8 +122,14 @@ impl Simulation {
             .collect()
     }
 
-    /// Starts a joining process for each of `members`. In the fault phase, the old one may die or the new one be faulty.
     fn replace_members(&mut self, group: GroupId, members: &[MemberIndex]) {
+        let change = self.start_joining_members(group, members);
+        self.sign_change(RegistryChange::ChangeMembers(change));
+    }
+
+    /// Starts a joining process for each of `members`, and returns the change that names them. In the fault phase, the old
+    /// one may die or the new one be faulty.
+    pub fn start_joining_members(&mut self, group: GroupId, members: &[MemberIndex]) -> MemberChange {
         tracing::info!(time = ?self.queue.get_time(), %group, ?members, "the operator replaces members");
         let (entry, mut replacements) = (self.operator.get_group(group).clone(), Vec::new());
         let first_process = self.processes.len();
@@ -158,7 +167,7 @@ impl Simulation {
         }
         let candidates = (first_process..self.processes.len()).map(|index| (index, (group, entry.epoch)));
         self.operator.candidates.extend(candidates);
-        self.sign_change(RegistryChange::ReplaceMembers { group, epoch: entry.epoch, replacements });
+        MemberChange { replacements, ..MemberChange::new(group, entry.epoch) }
     }
 
     pub fn sign_change(&mut self, change: RegistryChange) {
@@ -208,6 +217,7 @@ impl Simulation {
                 let pending = process.config.keys.pending_secret.as_ref();
                 require!(
                     !process.is_correct()
+                        || process.excusal_epoch.is_some_and(|epoch| epoch >= certificate.header.epoch)
                         || pending.is_some_and(|pending| pending.epoch == certificate.header.epoch + 1),
                     Property::Membership,
                     "group {group} hands over to a key whose secret replica {} has not stored",
@@ -348,7 +358,7 @@ impl Simulation {
         self.wait_for_convergence()
     }
 
-    /// Waits for the open replacements, which only a faulty next member may block. Then it replaces the faulty members
+    /// Waits for the open replacements, which only a faulty next member that is not excused may block. Then it replaces the faulty members
     /// of each group that is blocked, has a destroyed member, or has a member without a share.
     pub fn finish_replacements(&mut self) -> Result<(), Violation> {
         if !self.operator.is_polling {
@@ -358,8 +368,11 @@ impl Simulation {
             self.run_for(BLOCKED_TIMEOUT)?;
             self.wait_until(Property::Membership, "the replacements", |simulation| {
                 simulation.operator.history.get_registry().groups.iter().all(|group| {
-                    let is_faulty = |member| simulation.processes[simulation.find_process(member)].is_faulty();
-                    group.next_members.as_ref().is_none_or(|members| members.iter().any(is_faulty))
+                    let is_blocking = |(index, member)| {
+                        !group.excused_members.contains(&index)
+                            && simulation.processes[simulation.find_process(member)].is_faulty()
+                    };
+                    group.next_members.as_ref().is_none_or(|members| (0..).zip(members).any(is_blocking))
                 })
             })?;
             let registry = self.operator.history.get_registry().clone();

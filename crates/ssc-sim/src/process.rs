@@ -93,6 +93,8 @@ pub struct Process {
     pub disk_damage: DiskDamage,
     /// Whether it has lost its disk while it held a key share, and has sent no rejoin since.
     pub needs_rejoin: bool,
+    /// The last epoch in which an update has excused it, until it serves in a later one. It counts against the f faults.
+    pub excusal_epoch: Option<Epoch>,
     /// Whether it may apply and sign blocks that a rollback of its group has lost.
     pub may_hold_lost_blocks: bool,
     /// Whether it has given up such blocks.
@@ -144,6 +146,7 @@ impl Process {
             cpu: Cpu::default(),
             disk_damage: DiskDamage::None,
             needs_rejoin: false,
+            excusal_epoch: None,
             may_hold_lost_blocks: false,
             has_abandoned_history: false,
             backup: None,
@@ -196,6 +199,11 @@ impl Process {
     /// Returns whether the process may never do its part again.
     pub fn is_faulty(&self) -> bool {
         self.adversary.is_some() || self.is_destroyed
+    }
+
+    /// Returns whether the process counts against the f faults of its group.
+    pub fn uses_fault_budget(&self) -> bool {
+        self.is_faulty() || self.disk_damage != DiskDamage::None || self.excusal_epoch.is_some()
     }
 
     /// Checks that a rejoin precedes the first signature after a lost disk, in whichever epoch that is.
@@ -605,6 +613,10 @@ impl Simulation {
             self.replica_checker.check_header(process.config.id, header, self.queue.get_wall_time())?;
         }
         let phase = running.replica.get_status(now).phase;
+        if phase == ReplicaPhase::Serving && process.config.keys.group_share.is_some() {
+            let epoch = process.get_epoch();
+            process.excusal_epoch.take_if(|excusal_epoch| *excusal_epoch < epoch);
+        }
         if std::mem::replace(&mut running.phase, phase) != phase {
             tracing::info!(?phase, "the phase changes");
             if process.is_correct() {
@@ -617,7 +629,7 @@ impl Simulation {
                 ReplicaPhase::Syncing if process.get_epoch() > 1 => self.count_occurrence("state_sync_across_epochs"),
                 ReplicaPhase::Syncing => self.count_occurrence("state_sync"),
                 ReplicaPhase::Recovering => {
-                    let is_expected = process.adversary.is_some() || process.disk_damage != DiskDamage::None;
+                    let is_expected = process.uses_fault_budget();
                     require!(
                         is_expected,
                         Property::Recovery,

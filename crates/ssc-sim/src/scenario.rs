@@ -49,6 +49,8 @@ pub struct Scenario {
     pub growth_count: usize,
     /// How often the operator replaces members during the fault phase.
     pub membership_change_count: usize,
+    /// The probability that such a change excuses members from the key generation.
+    pub excusal_probability: f64,
     /// The probability of a fault at each step of a key generation or a handover.
     pub membership_fault_probability: f64,
     /// The minimum one-way delay.
@@ -92,6 +94,7 @@ impl Scenario {
             moves: Default::default(),
             growth_count: 0,
             membership_change_count: random.draw_item(&[0, 0, 0, 1, 2, 4]),
+            excusal_probability: 0.0,
             membership_fault_probability: random.draw_item(&[0.0, 0.05, 0.25]),
             network_delay: random.draw_duration_us(100, 30_000),
             delay_spike_probability: random.draw_item(&[0.0, 0.001, 0.02]),

@@ -108,6 +108,7 @@ impl Simulation {
         self.recovery_duration = self.queue.get_time() - repair_time;
         self.check_stream_delay()?;
         self.check_handover_pause()?;
+        self.check_excusal()?;
         self.run_paused_move_phase()?;
         self.run_clock_phase()?;
         check_history(&self.collect_history()?)

@@ -89,13 +89,8 @@ impl Registry {
     pub fn build_restored_genesis(&self, fresh: Self) -> Self {
         let Self { cluster, operators, monitors, backup_keys, namespaces, groups, .. } = fresh;
         let groups = self.groups.iter().zip(groups);
-        let groups = groups.map(|(old, Group { key, members, .. })| Group {
-            epoch: 0,
-            key,
-            members,
-            next_members: None,
-            ..old.clone()
-        });
+        let groups = groups
+            .map(|(old, Group { key, members, .. })| Group { first_slot: old.first_slot, ..Group::new(key, members) });
         let namespaces = self.namespaces.clone().into_iter().chain(namespaces).collect();
         let (groups, update_digest) = (groups.collect(), Digest::default());
         Self { cluster, update_digest, operators, monitors, backup_keys, namespaces, groups, ..self.clone() }

@@ -87,12 +87,16 @@ pub struct Group {
     pub members: Vec<Member>,
     /// The members that the operators have chosen for the next epoch. At most f differ from `members`.
     pub next_members: Option<Vec<Member>>,
+    /// At most f of `next_members` that take no part in the key generation. Each is a member already, and counts among
+    /// the f faults of the next epoch until it has recovered its share.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub excused_members: BTreeSet<MemberIndex>,
 }
 
 impl Group {
     /// Returns a group in its first epoch. It has no slots, unless it is group 0.
     pub fn new(key: PublicKey, members: Vec<Member>) -> Self {
-        Self { first_slot: 0, epoch: 0, key, members, next_members: None }
+        Self { first_slot: 0, epoch: 0, key, members, next_members: None, excused_members: BTreeSet::new() }
     }
 
     /// Returns f, the number of faulty members that the group tolerates.
@@ -110,14 +114,6 @@ impl Group {
         let next_members = (JOINING_MEMBER_OFFSET..).zip(self.next_members.iter().flatten()).zip(&self.members);
         let joining_members = next_members.filter(|((_, next), member)| next.key != member.key);
         (0..).zip(&self.members).chain(joining_members.map(|(entry, _)| entry))
-    }
-
-    pub(crate) fn validate_next_members(&self, id: GroupId, next_members: &[Member]) -> Result<(), RegistryError> {
-        let new_count = next_members.iter().zip(&self.members).filter(|(next, member)| next.key != member.key).count();
-        if next_members.len() != self.members.len() || new_count > self.get_fault_tolerance() {
-            return Err(RegistryError::NextMembers(id, self.get_fault_tolerance()));
-        }
-        Ok(())
     }
 }
 
@@ -193,6 +189,12 @@ pub enum RegistryError {
     /// The next members change the size of the group, or too many of them are new.
     #[error("the next members of group {0} must keep its size and replace at most f = {1} members")]
     NextMembers(GroupId, usize),
+    /// An excused member is not in both epochs.
+    #[error("replica {0} cannot be excused; expected a member that stays in its group")]
+    ExcusedMember(ReplicaId),
+    /// Too few members would get a key share.
+    #[error("at most f = {1} members of group {0} can be excused; the others would hold fewer shares than a quorum")]
+    ExcusedCount(GroupId, usize),
     /// An address is malformed.
     #[error("replica {0} has address {1:?}; expected HOST:PORT")]
     Address(ReplicaId, String),
@@ -277,7 +279,11 @@ impl Registry {
                 return Err(RegistryError::SlotOrder(id, group.first_slot));
             }
             previous_slot = Some(group.first_slot);
-            group.next_members.iter().try_for_each(|members| group.validate_next_members(id, members))?;
+            group.validate_next_members(
+                id,
+                group.next_members.as_ref().unwrap_or(&group.members),
+                &group.excused_members,
+            )?;
         }
         let mut keys = BTreeSet::new();
         match self.iter_peers().find(|(_, member)| !keys.insert(member.key)) {
@@ -373,10 +379,10 @@ mod tests {
     fn build_registry(group_count: u8) -> Registry {
         let groups = (0..group_count).map(|index| Group {
             first_slot: Registry::compute_first_slot(GroupId(index.into()), group_count.into()),
-            epoch: 0,
-            key: PublicKey([index; 32]),
-            members: vec![Member { key: PublicKey([index; 32]), address: "localhost:1".into() }],
-            next_members: None,
+            ..Group::new(
+                PublicKey([index; 32]),
+                vec![Member { key: PublicKey([index; 32]), address: "localhost:1".into() }],
+            )
         });
         Registry {
             cluster: ClusterId([7; 16]),

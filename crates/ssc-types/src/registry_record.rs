@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Certificate, ClusterId, Digest, Domain, Epoch, GROUP_SIZES, Group, GroupId, Handover, MAX_GROUP_COUNT, Member,
-    MemberIndex, Operators, PublicKey, Purpose, Registry, RegistryError, Scope, Signature, Statement,
+    MemberChange, Operators, PublicKey, Purpose, Registry, RegistryError, Replacement, Scope, Signature, Statement,
 };
 
 /// The maximum size of an encoded [`RegistryRecord`].
@@ -45,7 +45,7 @@ pub enum RegistryChange {
         /// Its `HOST:PORT`.
         address: String,
     },
-    /// Sets [`Group::next_members`], unless the group has left `epoch`.
+    /// The form of [`Self::ChangeMembers`] up to protocol version 3.
     ReplaceMembers {
         /// The group.
         group: GroupId,
@@ -95,6 +95,8 @@ pub enum RegistryChange {
         /// The members of that epoch.
         members: Vec<Member>,
     },
+    /// Sets [`Group::next_members`] and [`Group::excused_members`], unless the group has left the epoch of the change.
+    ChangeMembers(MemberChange),
 }
 
 impl RegistryChange {
@@ -103,7 +105,9 @@ impl RegistryChange {
         match self {
             Self::SetNamespace { keys, .. } | Self::SetMonitors { keys } | Self::SetBackupKeys { keys } => keys.clone(),
             Self::SetOperators(operators) => operators.keys.iter().copied().collect(),
-            Self::ReplaceMembers { replacements, .. } => replacements.iter().map(|entry| entry.member.key).collect(),
+            Self::ReplaceMembers { replacements, .. } | Self::ChangeMembers(MemberChange { replacements, .. }) => {
+                replacements.iter().map(|entry| entry.member.key).collect()
+            }
             Self::AddGroup { key, members, .. } => members.iter().map(|member| member.key).chain([*key]).collect(),
             _ => Vec::new(),
         }
@@ -113,21 +117,12 @@ impl RegistryChange {
     pub fn get_required_epoch(&self) -> Option<(GroupId, Epoch)> {
         match *self {
             Self::ReplaceMembers { group, epoch, .. }
+            | Self::ChangeMembers(MemberChange { group, epoch, .. })
             | Self::CancelReplacement { group, epoch }
             | Self::SetAddress { group, epoch, .. } => Some((group, epoch)),
             _ => None,
         }
     }
-}
-
-/// A new member and the index that it takes over.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Replacement {
-    /// The index of the replaced member.
-    pub index: MemberIndex,
-    /// The new member.
-    pub member: Member,
 }
 
 /// The changes from one version of a registry to the next.
@@ -253,6 +248,7 @@ impl Group {
         let find_known = |member: &Member| known_members.iter().find(|known| known.key == member.key);
         self.members = handover.members.iter().map(|member| find_known(member).unwrap_or(member).clone()).collect();
         (self.epoch, self.key) = (self.epoch + 1, handover.key);
+        self.excused_members.clear();
     }
 }
 
@@ -321,18 +317,14 @@ impl Registry {
                 let entries = members.iter_mut().chain(next_members.iter_mut().flatten());
                 entries.filter(|member| member.key == *key).for_each(|member| member.address.clone_from(address));
             }
-            RegistryChange::ReplaceMembers { group: id, epoch, replacements } => {
-                let group = self.find_group_in_epoch(*id, *epoch)?;
-                let mut next_members = group.members.clone();
-                for Replacement { index, member } in replacements {
-                    let entry = next_members.get_mut(usize::from(*index));
-                    *entry.ok_or(RegistryError::NextMembers(*id, group.get_fault_tolerance()))? = member.clone();
-                }
-                group.validate_next_members(*id, &next_members)?;
-                group.next_members = Some(next_members);
+            RegistryChange::ReplaceMembers { .. } | RegistryChange::ChangeMembers(_) => {
+                let change = change.find_member_change().expect("both variants name members");
+                self.find_group_in_epoch(change.group, change.epoch)?.apply_member_change(&change)?;
             }
             RegistryChange::CancelReplacement { group, epoch } => {
-                self.find_group_in_epoch(*group, *epoch)?.next_members = None;
+                let group = self.find_group_in_epoch(*group, *epoch)?;
+                group.next_members = None;
+                group.excused_members.clear();
             }
             RegistryChange::ActivateProtocol { version } if *version <= self.protocol_version => {
                 return Err(RegistryError::ProtocolOrder { active: self.protocol_version, requested: *version });

@@ -2,23 +2,39 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::json;
 use ssc_client::{build_history_path, save_history};
 use ssc_node::{NodeArguments, parse_replica_id};
-use ssc_types::{Group, GroupId, Member, MemberIndex, Registry, RegistryChange, Replacement, ReplicaId};
+use ssc_types::{Group, GroupId, Member, MemberChange, MemberIndex, Registry, RegistryChange, Replacement, ReplicaId};
 
 use super::session::{HandoverGoal, Session};
 use super::submission::UpdateOptions;
 use crate::cluster::ClusterArguments;
 use crate::output::{ExitStatus, Printer};
 
+/// The changes that are still to make, and the handovers to wait for.
+type Plan = (Vec<RegistryChange>, Vec<HandoverGoal>);
+
+#[derive(Args)]
+pub struct ExcusalArguments {
+    /// A member that stays and is down; repeatable. The group generates its key without it, and it recovers its share when
+    /// it returns
+    #[arg(long, value_name = "GROUP.MEMBER", value_parser = parse_replica_id)]
+    excuse: Vec<ReplicaId>,
+    /// Allow f excused members in a group. Until one of them returns, one lost key file destroys the group key
+    #[arg(long, requires = "excuse")]
+    accept_key_loss_risk: bool,
+}
+
 #[derive(Args)]
 pub struct ReplaceArguments {
     /// A new member, as `ssc node join` prints it; at most f per group
     #[arg(value_name = "GROUP.MEMBER=KEY@HOST:PORT", required = true, value_parser = parse_new_member)]
     members: Vec<(ReplicaId, Member)>,
+    #[command(flatten)]
+    excusal: ExcusalArguments,
     #[command(flatten)]
     options: UpdateOptions,
 }
@@ -43,56 +59,87 @@ pub fn find_group(registry: &Registry, id: GroupId) -> Result<&Group> {
     registry.get_group(id).with_context(|| format!("the cluster has no group {id}"))
 }
 
-pub async fn run_node_replace(arguments: ReplaceArguments, printer: Printer) -> Result<ExitStatus> {
-    arguments.options.run_handover(printer, |registry| plan_replacements(registry, arguments.members)).await
+impl ExcusalArguments {
+    /// Returns the changes of `targets` that are still to make, and the handovers to wait for among those that are made.
+    ///
+    /// With `is_idempotent`, a target that leaves the members as they are counts as made.
+    fn plan_changes(&self, registry: &Registry, targets: Vec<MemberChange>, is_idempotent: bool) -> Result<Plan> {
+        if let Some(id) = self.excuse.iter().find(|id| targets.iter().all(|target| target.group != id.group)) {
+            bail!("replica {id} cannot be excused, because this command does not change group {}", id.group);
+        }
+        let (mut changes, mut goals) = (Vec::new(), Vec::new());
+        for mut target in targets {
+            let (id, group) = (target.group, find_group(registry, target.group)?);
+            target.excused_members =
+                self.excuse.iter().filter(|entry| entry.group == id).map(|entry| entry.member).collect();
+            if is_idempotent && target.build_next_members(&group.members).as_ref() == Some(&group.members) {
+                goals.push(HandoverGoal { epoch: group.epoch, ..target.into() });
+                continue;
+            }
+            let mut planned = group.clone();
+            planned.apply_member_change(&target)?;
+            let member_count = planned.next_members.as_ref().map_or(0, Vec::len);
+            let share_count = member_count - target.excused_members.len();
+            ensure!(
+                self.accept_key_loss_risk || share_count == member_count || share_count > member_count * 2 / 3 + 1,
+                "only {share_count} members of group {id} would hold a share of its next key, which is exactly a quorum: \
+                 until an excused member has recovered its share, one more failure stops the group, and one lost key file \
+                 destroys its key; add --accept-key-loss-risk to continue"
+            );
+            if planned == *group {
+                goals.push(target.into());
+            } else {
+                changes.push(RegistryChange::ChangeMembers(target));
+            }
+        }
+        Ok((changes, goals))
+    }
 }
 
-/// Returns the changes that are still to make, and the handovers to wait for among those that are made.
-fn plan_replacements(
-    registry: &Registry,
-    new_members: Vec<(ReplicaId, Member)>,
-) -> Result<(Vec<RegistryChange>, Vec<HandoverGoal>)> {
+pub async fn run_node_replace(arguments: ReplaceArguments, printer: Printer) -> Result<ExitStatus> {
+    let ReplaceArguments { members, excusal, options } = arguments;
+    options
+        .run_handover(printer, |registry| excusal.plan_changes(registry, build_targets(registry, members)?, true))
+        .await
+}
+
+/// Returns the change of each group that gives it `new_members`.
+fn build_targets(registry: &Registry, new_members: Vec<(ReplicaId, Member)>) -> Result<Vec<MemberChange>> {
     let mut members_by_group: BTreeMap<GroupId, BTreeMap<MemberIndex, Member>> = BTreeMap::new();
     for (id, member) in new_members {
-        ensure!(registry.get_member(id).is_some(), "the cluster has no replica {id}");
+        let current = registry.get_member(id).with_context(|| format!("the cluster has no replica {id}"))?;
+        ensure!(
+            current.key != member.key || *current == member,
+            "replica {id} has this key already; change its address with `ssc registry set-address`"
+        );
         let previous = members_by_group.entry(id.group).or_default().insert(id.member, member);
         ensure!(previous.is_none(), "replica {id} is named twice");
     }
-    let (mut changes, mut goals) = (Vec::new(), Vec::new());
-    for (id, members) in members_by_group {
-        let group = find_group(registry, id)?;
-        let mut next_members = group.members.clone();
-        for (&index, member) in &members {
-            let entry = &mut next_members[usize::from(index)];
-            ensure!(
-                entry.key != member.key || entry == member,
-                "replica {id}.{index} has this key already; change its address with `ssc registry set-address`"
-            );
-            entry.clone_from(member);
-        }
-        if next_members == group.members || Some(&next_members) == group.next_members.as_ref() {
-            let epoch = group.epoch + u32::from(next_members != group.members);
-            goals.push(HandoverGoal { group: id, epoch, members: members.into_iter().collect() });
-        } else {
-            let replacements = members.into_iter().map(|(index, member)| Replacement { index, member }).collect();
-            changes.push(RegistryChange::ReplaceMembers { group: id, epoch: group.epoch, replacements });
-        }
-    }
-    Ok((changes, goals))
+    let build_target = |(id, members): (GroupId, BTreeMap<_, _>)| {
+        let group = &registry.groups[id.to_index()];
+        let replacements = members.into_iter().map(|(index, member)| Replacement { index, member }).collect();
+        MemberChange { replacements, ..MemberChange::new(id, group.epoch) }
+    };
+    Ok(members_by_group.into_iter().map(build_target).collect())
 }
 
-pub async fn rotate_key(id: GroupId, options: UpdateOptions, printer: Printer) -> Result<ExitStatus> {
+pub async fn rotate_key(
+    id: GroupId,
+    excusal: ExcusalArguments,
+    options: UpdateOptions,
+    printer: Printer,
+) -> Result<ExitStatus> {
     let build_plan = |registry: &Registry| {
         let group = find_group(registry, id)?;
-        // Any pending handover creates a new key.
-        Ok(if group.next_members.is_some() {
-            (Vec::new(), vec![HandoverGoal { group: id, epoch: group.epoch + 1, members: Vec::new() }])
-        } else {
-            (
-                vec![RegistryChange::ReplaceMembers { group: id, epoch: group.epoch, replacements: Vec::new() }],
-                Vec::new(),
-            )
-        })
+        let target = MemberChange::new(id, group.epoch);
+        match &group.next_members {
+            // Any pending handover creates a new key.
+            Some(_) if excusal.excuse.is_empty() => Ok((Vec::new(), vec![target.into()])),
+            Some(members) if *members != group.members => {
+                bail!("group {id} has a pending change of its members; add --excuse to the command of that change")
+            }
+            _ => excusal.plan_changes(registry, vec![target], false),
+        }
     };
     options.run_handover(printer, build_plan).await
 }

@@ -96,6 +96,8 @@ pub enum RegistryCommand {
         /// The group
         group: u16,
         #[command(flatten)]
+        excusal: membership::ExcusalArguments,
+        #[command(flatten)]
         options: UpdateOptions,
     },
     /// Withdraw a replacement of members whose handover has not happened
@@ -189,7 +191,9 @@ pub async fn run_registry_command(command: RegistryCommand, printer: Printer) ->
             };
             options.run_update(printer, build_changes).await
         }
-        RegistryCommand::RotateKey { group, options } => membership::rotate_key(GroupId(group), options, printer).await,
+        RegistryCommand::RotateKey { group, excusal, options } => {
+            membership::rotate_key(GroupId(group), excusal, options, printer).await
+        }
         RegistryCommand::CancelReplacement { group, options } => {
             options.run_cancellation(GroupId(group), printer).await
         }
@@ -240,7 +244,8 @@ async fn show_registry(cluster: &ClusterArguments, printer: Printer) -> Result<E
         printer.print_text(format_args!("group {id}: epoch {}, applied version {version}{suffix}", group.epoch));
         for (member, peer) in group.iter_peers() {
             let replica = ReplicaId { group: id, member }.strip_offset();
-            let suffix = if replica.member == member { "" } else { " (joining)" };
+            let excusal = if group.excused_members.contains(&member) { " (excused)" } else { "" };
+            let suffix = if replica.member == member { excusal } else { " (joining)" };
             printer.print_text(format_args!("  {replica} {} {}{suffix}", peer.key, peer.address));
         }
     }

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use ssc_client::{load_signing_key, load_toml_file, replace_file};
-use ssc_types::{PublicKey, RegistryChange, RegistryUpdate, SignedUpdate};
+use ssc_types::{MemberChange, PublicKey, RegistryChange, RegistryUpdate, SignedUpdate};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -67,6 +67,15 @@ pub fn sign_update(signed: &mut SignedUpdate, key_paths: &[PathBuf]) -> Result<(
     record_paths.iter().try_for_each(|path| save_proposal(path, signed))
 }
 
+fn describe_member_change(change: MemberChange) -> String {
+    let MemberChange { group, epoch, replacements, excused_members } = change;
+    let members = replacements
+        .iter()
+        .map(|entry| format!(", with {} at {:?} as {group}.{}", entry.member.key, entry.member.address, entry.index));
+    let excusals = excused_members.iter().map(|member| format!(", without a key share for {group}.{member}"));
+    format!("end epoch {epoch} of group {group}{}", String::from_iter(members.chain(excusals)))
+}
+
 /// Returns the lines that tell an operator what `update` does.
 pub fn describe_update(update: &RegistryUpdate) -> Vec<String> {
     let join_keys = |keys: &mut dyn Iterator<Item = &PublicKey>| {
@@ -99,11 +108,8 @@ pub fn describe_update(update: &RegistryUpdate) -> Vec<String> {
         RegistryChange::SetAddress { group, key, address, .. } => {
             format!("set the address of member {key} of group {group} to {address:?}")
         }
-        RegistryChange::ReplaceMembers { group, epoch, replacements } => {
-            let members = replacements.iter().map(|entry| {
-                format!(", with {} at {:?} as {group}.{}", entry.member.key, entry.member.address, entry.index)
-            });
-            format!("end epoch {epoch} of group {group}{}", String::from_iter(members))
+        RegistryChange::ReplaceMembers { .. } | RegistryChange::ChangeMembers(_) => {
+            describe_member_change(change.find_member_change().expect("both variants name members"))
         }
         RegistryChange::CancelReplacement { group, epoch } => {
             format!("cancel the handover that ends epoch {epoch} of group {group}")

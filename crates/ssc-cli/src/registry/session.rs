@@ -11,7 +11,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use ssc_client::{Client, ClientSettings, SigningKey, build_history_path, save_history};
-use ssc_types::{Epoch, GroupId, Member, Registry, RegistryUpdate, ReplicaId, ReplicaPhase, ReplicaStatus};
+use ssc_types::{
+    Epoch, GroupId, Member, MemberChange, Registry, RegistryChange, RegistryUpdate, ReplicaId, ReplicaPhase,
+    ReplicaStatus,
+};
 use tokio::task::JoinSet;
 
 use crate::cluster::ClusterArguments;
@@ -136,6 +139,43 @@ impl Session {
         }
     }
 
+    /// Refuses an update with excused members if the members that vote now would leave the next epoch without a quorum.
+    ///
+    /// A member that is down or recovering at the handover cannot vote until a quorum of the next epoch certifies its rejoin.
+    pub fn check_handovers(&self, update: &RegistryUpdate) -> Result<()> {
+        let registry = self.get_registry();
+        for change in update.changes.iter().filter_map(RegistryChange::find_member_change) {
+            let (id, excused_members) = (change.group, &change.excused_members);
+            let Some(group) = registry.get_group(id).filter(|group| group.epoch == change.epoch) else { continue };
+            let Some(next_members) = change.build_next_members(&group.members) else { continue };
+            if excused_members.is_empty() {
+                continue;
+            }
+            let find_cause = |member| {
+                let replica = ReplicaId { group: id, member };
+                match self.statuses.get(&replica).map(|status| status.phase) {
+                    _ if excused_members.contains(&member) => Some(format!("replica {replica} is excused")),
+                    Some(phase) if phase.counts_for_quorum() => None,
+                    Some(phase) => Some(format!("replica {replica} is in the phase {phase}")),
+                    None => Some(format!("replica {replica} does not answer")),
+                }
+            };
+            let staying_members =
+                (0..).take(next_members.len()).filter(|index| group.is_staying(*index, &next_members));
+            let causes = Vec::from_iter(staying_members.filter_map(find_cause));
+            let (member_count, fault_tolerance) = (next_members.len(), (next_members.len() - 1) / 3);
+            ensure!(
+                causes.len() <= fault_tolerance,
+                "the handover would cost group {id} its quorum: {} of {member_count} members would vote, and it needs {}, \
+                 because {}; start or replace such a member first",
+                member_count - causes.len(),
+                member_count - fault_tolerance,
+                causes.join(", ")
+            );
+        }
+        Ok(())
+    }
+
     /// Returns why the handover of `goal` is not complete, or an error if it will not happen.
     fn find_handover_wait_reason(&self, goal: &HandoverGoal) -> Result<Option<String>> {
         let (registry, id) = (self.get_registry(), goal.group);
@@ -153,9 +193,14 @@ impl Session {
                 .iter_statuses(id)
                 .filter(|status| status.phase == ReplicaPhase::Serving)
                 .max_by_key(|status| status.height);
+            let describe_member = |&member| {
+                let replica = ReplicaId { group: id, member };
+                let is_down = members.is_some_and(|members| group.is_staying(member, members))
+                    && !self.statuses.contains_key(&replica);
+                if is_down { format!(" {replica} (down; see --excuse)") } else { format!(" {replica}") }
+            };
             let awaited =
-                status.iter().flat_map(|status| &status.awaited_members).map(|member| format!(" {id}.{member}"));
-            let awaited = String::from_iter(awaited);
+                String::from_iter(status.iter().flat_map(|status| &status.awaited_members).map(describe_member));
             let detail =
                 if awaited.is_empty() { awaited } else { format!(", and its key generation waits for{awaited}") };
             return Ok(Some(format!("group {id} has not handed over{detail}")));
@@ -250,4 +295,11 @@ pub struct HandoverGoal {
     pub group: GroupId,
     pub epoch: Epoch,
     pub members: Vec<(u8, Member)>,
+}
+
+impl From<MemberChange> for HandoverGoal {
+    fn from(change: MemberChange) -> Self {
+        let members = change.replacements.into_iter().map(|entry| (entry.index, entry.member)).collect();
+        Self { group: change.group, epoch: change.epoch.saturating_add(1), members }
+    }
 }

@@ -55,6 +55,7 @@ impl SubmitOptions {
             let update = signed.update.clone();
             if history.add_record(RegistryRecord::Update(signed))? {
                 session.check_activation(&update)?;
+                session.check_handovers(&update)?;
                 session.client.merge_history(&history);
             }
             ensure!(
@@ -66,11 +67,7 @@ impl SubmitOptions {
                     session.expect_cancellation(group, epoch);
                 }
             }
-            goals.extend(update.changes.into_iter().filter_map(|change| {
-                let RegistryChange::ReplaceMembers { group, epoch, replacements } = change else { return None };
-                let members = replacements.into_iter().map(|entry| (entry.index, entry.member)).collect();
-                Some(HandoverGoal { group, epoch: epoch.saturating_add(1), members })
-            }));
+            goals.extend(update.changes.iter().filter_map(RegistryChange::find_member_change).map(HandoverGoal::from));
         }
         session.wait_for_effect(version, &goals, Duration::from_secs(self.timeout_s.into()), printer).await
     }
@@ -84,6 +81,9 @@ pub struct UpdateOptions {
     /// Write the update to this file for `ssc registry sign` and `ssc registry submit`, and change nothing
     #[arg(long, value_name = "FILE")]
     propose: Option<PathBuf>,
+    /// Check and print the update, and neither sign nor change anything
+    #[arg(long, conflicts_with = "propose")]
+    pub dry_run: bool,
     #[command(flatten)]
     pub submit: SubmitOptions,
 }
@@ -151,6 +151,10 @@ impl UpdateOptions {
         goals: Vec<HandoverGoal>,
         printer: Printer,
     ) -> Result<ExitStatus> {
+        if changes.is_empty() && self.dry_run {
+            printer.print_result(&json!({ "update": null }), "the registry has this change already");
+            return Ok(ExitStatus::Success);
+        }
         if changes.is_empty() {
             ensure!(self.propose.is_none(), "the registry has this change already");
             return self.submit.submit_update(session, None, goals, printer).await;
@@ -163,6 +167,12 @@ impl UpdateOptions {
         let size = codec::compute_encoded_size(&signed.update);
         ensure!(size <= max_bytes, "the update has {size} bytes; the limit is {max_bytes} bytes, so split the change");
         session.check_activation(&signed.update)?;
+        session.check_handovers(&signed.update)?;
+        if self.dry_run {
+            describe_update(&signed.update).iter().for_each(|line| printer.print_text(line));
+            printer.print_json(&json!({ "update": signed.update }));
+            return Ok(ExitStatus::Success);
+        }
         if self.operator_key.is_empty() && self.propose.is_none() {
             self.operator_key.push(self.submit.cluster.get_path().with_file_name(ssc_cluster::OPERATOR_KEY_FILE));
         }

@@ -20,6 +20,7 @@ mod lifecycle;
 mod lost_work;
 #[path = "../support/markdown.rs"]
 mod markdown;
+mod member_changes;
 mod migration;
 mod monitoring;
 mod moves;

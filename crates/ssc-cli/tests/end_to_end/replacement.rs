@@ -15,14 +15,14 @@ use crate::harness::{COUNTER_MODULE, Cluster, Process, Service, wait_until};
 const INITIAL_COUNT: u64 = 1_000_000;
 
 /// A new machine, which has nothing but the original cluster file.
-struct Machine {
+pub struct Machine {
     /// The argument for `ssc node replace`.
-    member: String,
-    process: Process,
+    pub member: String,
+    pub process: Process,
     _stdout: BufReader<ChildStdout>,
 }
 
-fn start_machine(cluster: &Cluster, name: &str, replica: &str, address: &str) -> Machine {
+pub fn start_machine(cluster: &Cluster, name: &str, replica: &str, address: &str) -> Machine {
     std::fs::create_dir_all(cluster.get_path(name)).unwrap();
     std::fs::copy(cluster.get_path(".ssc/cluster.toml"), cluster.get_path(&format!("{name}/cluster.toml"))).unwrap();
     let arguments = format!("join --cluster {name}/cluster.toml --replica {replica} --address {address}");
@@ -34,7 +34,7 @@ fn start_machine(cluster: &Cluster, name: &str, replica: &str, address: &str) ->
 }
 
 /// Moves units between two counters in both directions, through one client that starts from the cluster file.
-struct Load {
+pub struct Load {
     is_stopping: Arc<AtomicBool>,
     move_count: Arc<AtomicU64>,
     /// Each returns the amount that it has moved, and its longest operation.
@@ -42,7 +42,7 @@ struct Load {
 }
 
 impl Load {
-    fn start(cluster: &Cluster, counters: &[Service; 2]) -> Self {
+    pub fn start(cluster: &Cluster, counters: &[Service; 2]) -> Self {
         counters.iter().for_each(|counter| drop(counter.call("add", json!([INITIAL_COUNT]))));
         let (client, is_stopping, move_count) = (cluster.create_client(), Arc::default(), Arc::default());
         // The amounts differ, so that errors in the two directions do not cancel out.
@@ -70,12 +70,12 @@ impl Load {
         Self { threads: [(0, 1), (1, 7)].map(start_thread).into(), is_stopping, move_count }
     }
 
-    fn wait_for_progress(&self) {
+    pub fn wait_for_progress(&self) {
         let target = self.move_count.load(Ordering::Relaxed) + 10;
         wait_until("the load makes progress", || self.move_count.load(Ordering::Relaxed) >= target);
     }
 
-    fn check_counts(self, counters: &[Service; 2]) {
+    pub fn check_counts(self, counters: &[Service; 2]) {
         self.wait_for_progress();
         self.is_stopping.store(true, Ordering::Relaxed);
         let results = Vec::from_iter(self.threads.into_iter().map(|thread| thread.join().unwrap()));
@@ -85,7 +85,7 @@ impl Load {
     }
 }
 
-fn deploy_counters(cluster: &Cluster) -> [Service<'_>; 2] {
+pub fn deploy_counters(cluster: &Cluster) -> [Service<'_>; 2] {
     [0, 1].map(|group| cluster.deploy("counter", group, COUNTER_MODULE))
 }
 

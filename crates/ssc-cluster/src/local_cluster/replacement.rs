@@ -6,7 +6,7 @@ use ssc_client::{FileError, build_history_path, load_secret_file, load_signing_k
 use ssc_crypto::{RegistryHistory, sign_changes};
 use ssc_node::load_or_create_identity;
 use ssc_replica::MemberKeys;
-use ssc_types::{Member, RegistryChange, Replacement, ReplicaId};
+use ssc_types::{Member, MemberChange, RegistryChange, Replacement, ReplicaId};
 
 use super::LocalCluster;
 use crate::{ClusterError, OPERATOR_KEY_FILE};
@@ -58,11 +58,10 @@ impl LocalCluster {
                 let is_new = |(_, member): &(_, Member)| !group.members.contains(member);
                 let replacements =
                     (0..).zip(members).filter(is_new).map(|(index, member)| Replacement { index, member });
-                changes.push(RegistryChange::ReplaceMembers {
-                    group: id,
-                    epoch: group.epoch,
+                changes.push(RegistryChange::ChangeMembers(MemberChange {
                     replacements: replacements.collect(),
-                });
+                    ..MemberChange::new(id, group.epoch)
+                }));
             }
         }
         let operator_path = self.directory.get_path().join(OPERATOR_KEY_FILE);

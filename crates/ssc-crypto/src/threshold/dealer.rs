@@ -82,7 +82,7 @@ pub fn deal_cluster(
             address: address_of(ReplicaId { group, member: index as MemberIndex }),
         });
         let first_slot = Registry::compute_first_slot(group, group_sizes.len());
-        (Group { first_slot, epoch: 0, key, members: members.collect(), next_members: None }, keys)
+        (Group { first_slot, ..Group::new(key, members.collect()) }, keys)
     };
     let (groups, keys) = (0..).map(GroupId).zip(group_sizes).map(deal_group).unzip();
     (

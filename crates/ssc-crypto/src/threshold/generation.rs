@@ -100,6 +100,7 @@ pub struct KeyGeneration {
     session_digest: Digest,
     /// The digest of `session_digest` and the messages of all closed phases.
     transcript_digest: Digest,
+    /// An excused member has an entry without keys, which no valid message has.
     announcements: BTreeMap<MemberIndex, Vec<EncryptionKey>>,
     dealings: BTreeMap<MemberIndex, Dealing>,
     confirmed_members: BTreeSet<MemberIndex>,
@@ -127,6 +128,24 @@ impl KeyGeneration {
             confirmed_members: BTreeSet::new(),
             faulty_members: BTreeSet::new(),
         }
+    }
+
+    /// Returns the new key generation without `excused_members`, which send no message and get no share.
+    ///
+    /// # Panics
+    ///
+    /// If a member has sent a message, or fewer than 2f + 1 members remain.
+    pub fn with_excused_members(mut self, excused_members: &BTreeSet<MemberIndex>) -> Self {
+        assert!(self.announcements.is_empty(), "{} members have announced", self.announcements.len());
+        self.announcements.extend(excused_members.iter().map(|member| (*member, Vec::new())));
+        let remaining_count = self.list_missing_members().len();
+        assert!(remaining_count >= compute_threshold(self.members.len()), "only {remaining_count} members remain");
+        self
+    }
+
+    /// Iterates over the argument of [`Self::with_excused_members`].
+    pub fn iter_excused_members(&self) -> impl Iterator<Item = &MemberIndex> {
+        self.announcements.iter().filter_map(|(member, keys)| keys.is_empty().then_some(member))
     }
 
     /// Returns the current phase.
@@ -204,8 +223,9 @@ impl KeyGeneration {
     /// sent it an invalid value. Such a member is one of the f faults of the new key.
     pub fn close_phase(&mut self) -> bool {
         let threshold = compute_threshold(self.members.len());
+        let announcement_count = self.announcements.len() - self.iter_excused_members().count();
         self.phase = match self.phase {
-            KeyGenerationPhase::Announcing if self.announcements.len() >= threshold => KeyGenerationPhase::Dealing,
+            KeyGenerationPhase::Announcing if announcement_count >= threshold => KeyGenerationPhase::Dealing,
             KeyGenerationPhase::Dealing if self.dealings.len() >= threshold => KeyGenerationPhase::Confirming,
             KeyGenerationPhase::Confirming if self.confirmed_members.len() >= threshold => {
                 let has_honest_dealer = self.iter_qualified_dealings().count() > threshold / 2;
@@ -231,9 +251,10 @@ impl KeyGeneration {
     }
 
     fn is_missing(&self, member: MemberIndex) -> bool {
-        let has_announced = self.announcements.contains_key(&member);
+        let announcement = self.announcements.get(&member);
+        let has_announced = announcement.is_some_and(|keys| !keys.is_empty());
         match self.phase {
-            KeyGenerationPhase::Announcing => usize::from(member) < self.members.len() && !has_announced,
+            KeyGenerationPhase::Announcing => usize::from(member) < self.members.len() && announcement.is_none(),
             KeyGenerationPhase::Dealing => has_announced && !self.dealings.contains_key(&member),
             KeyGenerationPhase::Confirming => has_announced && !self.confirmed_members.contains(&member),
             KeyGenerationPhase::Complete | KeyGenerationPhase::Failed => false,

@@ -1,7 +1,8 @@
 //! The key generation of the next epoch as replicated state, and the handover that completes it.
 //!
 //! Blocks order the messages, so all members see one transcript. No phase is ever closed without a member: a faulty
-//! leader could otherwise leave f honest members without a share, and the new key without an honest quorum.
+//! leader could otherwise leave f honest members without a share, and the new key without an honest quorum. Only the
+//! operators can excuse members.
 
 use std::sync::Arc;
 
@@ -9,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use ssc_crypto::{KeyGeneration, KeyGenerationPhase};
 use ssc_store::StateTree;
 use ssc_types::{
-    Digest, Domain, Epoch, GroupId, Handover, Height, Member, PublicKey, Registry, Scope, StateError, StateWrite,
-    Timestamp, codec,
+    Digest, Domain, Epoch, Group, GroupId, Handover, Height, Member, PublicKey, Registry, Scope, StateError,
+    StateWrite, Timestamp, codec,
 };
 
 use crate::BlockInput;
@@ -33,20 +34,23 @@ pub struct KeyGenerationAttempt {
 }
 
 impl KeyGenerationAttempt {
-    fn new(scope: Scope, members: &[Member], input: &BlockInput) -> Self {
+    fn new(scope: Scope, group: &Group, members: &[Member], input: &BlockInput) -> Self {
         let context = Digest::hash_value(Domain::KeyGeneration, &("attempt", input.height));
-        let transcript = KeyGeneration::new(scope, context, members.iter().map(|member| member.key).collect());
+        let transcript = KeyGeneration::new(scope, context, members.iter().map(|member| member.key).collect())
+            .with_excused_members(&group.excused_members);
         Self { epoch: scope.epoch, start_height: input.height, progress_time: input.time, transcript }
     }
 
     /// The first phase has no timeout, because it lasts as long as the state sync of a joining member.
-    fn can_continue(&self, members: &[Member], time: Timestamp) -> bool {
+    fn can_continue(&self, group: &Group, members: &[Member], time: Timestamp) -> bool {
         let is_live = match self.transcript.get_phase() {
             KeyGenerationPhase::Announcing => true,
             KeyGenerationPhase::Failed => false,
             _ => time.get_ms_since(self.progress_time) < ATTEMPT_TIMEOUT_MS,
         };
-        is_live && self.transcript.get_members().iter().eq(members.iter().map(|member| &member.key))
+        is_live
+            && self.transcript.get_members().iter().eq(members.iter().map(|member| &member.key))
+            && self.transcript.iter_excused_members().eq(&group.excused_members)
     }
 }
 
@@ -86,10 +90,11 @@ impl KeyGenerations {
             self.remove_attempt(tree);
             return None;
         };
-        self.attempt.take_if(|attempt| !attempt.can_continue(members, input.time));
+        self.attempt.take_if(|attempt| !attempt.can_continue(entry, members, input.time));
         let mut has_changed = self.attempt.is_none();
         let scope = Scope { epoch: input.epoch + 1, ..registry.get_scope(group) };
-        let attempt = self.attempt.get_or_insert_with(|| KeyGenerationAttempt::new(scope, members, input).into());
+        let attempt =
+            self.attempt.get_or_insert_with(|| KeyGenerationAttempt::new(scope, entry, members, input).into());
         for message in input.payloads.iter().filter_map(|payload| payload.key_generation.as_deref()) {
             let attempt = Arc::make_mut(attempt);
             if attempt.transcript.add_message(message).is_ok() {

@@ -104,13 +104,7 @@ mod tests {
 
     fn build_registry(group_sizes: &[usize]) -> Registry {
         let member = Member { key: Default::default(), address: String::new() };
-        let build_group = |&size: &usize| Group {
-            first_slot: 0,
-            epoch: 0,
-            key: member.key,
-            members: vec![member.clone(); size],
-            next_members: None,
-        };
+        let build_group = |&size: &usize| Group::new(member.key, vec![member.clone(); size]);
         Registry {
             cluster: Default::default(),
             protocol_version: ssc_types::PROTOCOL_VERSION,

@@ -17,21 +17,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the newest entry with which an update has made `key` the next member `id` in the current epoch of its group.
-pub(crate) fn find_candidate(history: &RegistryHistory, id: ReplicaId, key: PublicKey) -> Option<&Member> {
+pub(crate) fn find_candidate(history: &RegistryHistory, id: ReplicaId, key: PublicKey) -> Option<Member> {
     let current_epoch = history.get_registry().get_scope(id.group).epoch;
     let changes = history.get_records().iter().flat_map(|record| match &**record {
         RegistryRecord::Update(signed) => &signed.update.changes[..],
         _ => &[],
     });
-    let replacements = changes.flat_map(|change| match change {
-        RegistryChange::ReplaceMembers { group, epoch, replacements }
-            if (*group, *epoch) == (id.group, current_epoch) =>
-        {
-            &replacements[..]
-        }
-        _ => &[],
-    });
-    replacements.rev().find(|entry| entry.index == id.member && entry.member.key == key).map(|entry| &entry.member)
+    let replacements = changes
+        .filter_map(RegistryChange::find_member_change)
+        .filter(|change| (change.group, change.epoch) == (id.group, current_epoch))
+        .flat_map(|change| change.replacements);
+    replacements.rev().find(|entry| entry.index == id.member && entry.member.key == key).map(|entry| entry.member)
 }
 
 /// Starts a thread that waits until f + 1 members of the group of `id` have applied the version of `history`. It then

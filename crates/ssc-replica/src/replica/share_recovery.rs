@@ -1,4 +1,5 @@
-//! The recovery of the key share of a member whose key file is from before a handover.
+//! The recovery of the key share of a member that was excused from the key generation, or whose key file is from before a
+//! handover.
 //!
 //! The member may have voted with the share that it lost. Its safety record therefore says that it is recovering before it
 //! asks for the share, and it votes only after its rejoin (M4).

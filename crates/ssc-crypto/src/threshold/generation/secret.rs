@@ -49,8 +49,7 @@ impl KeyGenerationSecret {
                 Body::Announcement(keys.map(|key| key.compute_encryption_key()).collect())
             }
             KeyGenerationPhase::Dealing => {
-                let get_key =
-                    |recipient| generation.announcements.get(&recipient).map(|keys| keys[usize::from(member)]);
+                let get_key = |recipient| generation.announcements.get(&recipient)?.get(usize::from(member)).copied();
                 let keys = Vec::from_iter(members.map(get_key));
                 let seed =
                     self.derive_bytes("ssc1 key generation polynomial", &generation.transcript_digest, &[member]);

@@ -74,6 +74,23 @@ fn every_group_size_generates_a_key_across_restarts() {
 }
 
 #[test]
+fn an_excused_member_can_neither_delay_the_key_nor_derive_a_share() {
+    let mut group = TestGroup::new(7, 0);
+    let announcement = group.build_message(2);
+    group.generation = group.generation.with_excused_members(&[2, 6].into());
+    assert_eq!(group.generation.add_message(&announcement), Err(KeyGenerationError::UnexpectedSender(2)));
+    for _ in 0..3 {
+        assert_eq!(group.generation.list_missing_members(), [0, 1, 3, 4, 5]);
+        assert_eq!(group.secrets[2].build_message(&group.generation, &group.identities[2]), None);
+        group.add_messages([0, 1, 3, 4]);
+        assert!(!group.generation.close_phase());
+        group.add_messages([5]);
+    }
+    group.assert_signers([0, 1, 3, 4, 5]);
+    assert!(group.compute_share(2).is_none());
+}
+
+#[test]
 fn keys_and_messages_belong_to_one_context() {
     let [mut first, mut second] = [0, 1].map(|context| TestGroup::new(4, context));
     assert_eq!(second.generation.add_message(&first.build_message(2)), Err(KeyGenerationError::Signature(2)));

@@ -1,0 +1,181 @@
+//! Changes of the members of group 0 under load, while the command, the leader and f other members are killed in each phase.
+
+use std::collections::BTreeMap;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+use serde_json::json;
+use ssc_cluster::ClusterDirectory;
+
+use crate::harness::{Cluster, Process, wait_until};
+use crate::replacement::{Load, deploy_counters, start_machine};
+
+/// What a next member logs when it enters each phase of a handover.
+const PHASE_MESSAGES: [&str; 4] = ["Announcing", "Dealing", "Confirming", "the replica enters the epoch"];
+
+struct Member {
+    /// The directory with its cluster file.
+    directory: String,
+    log_name: String,
+    process: Option<Process>,
+}
+
+/// The processes of group 0.
+struct Group<'a> {
+    cluster: &'a Cluster,
+    members: BTreeMap<usize, Member>,
+    /// The members whose index a joining member takes over.
+    outgoing_members: Vec<Member>,
+    free_addresses: Vec<String>,
+    _reservation: ClusterDirectory,
+    start_count: usize,
+}
+
+impl<'a> Group<'a> {
+    /// Takes the `member_count` members over from `ssc dev`, which restarts none.
+    fn adopt_members(cluster: &'a Cluster, member_count: usize) -> Self {
+        let reservation = ClusterDirectory::create(cluster.get_path("unused"), &[13], 0, Default::default()).unwrap();
+        let addresses = reservation.get_registry().iter_replicas().map(|(_, member)| member.address.clone());
+        let build_member = |index| (index, Member { directory: ".ssc".into(), log_name: String::new(), process: None });
+        let mut group = Self {
+            cluster,
+            members: (0..member_count).map(build_member).collect(),
+            outgoing_members: Vec::new(),
+            free_addresses: addresses.collect(),
+            _reservation: reservation,
+            start_count: 0,
+        };
+        cluster.kill_replicas(0..member_count);
+        (0..member_count).for_each(|index| group.restart_member(index));
+        group.wait_for_members(0..member_count);
+        group
+    }
+
+    fn kill_member(&mut self, index: usize) {
+        self.members.get_mut(&index).unwrap().process.take().map(|process| process.stop(Signal::KILL));
+    }
+
+    fn restart_member(&mut self, index: usize) {
+        self.kill_member(index);
+        self.start_count += 1;
+        let member = self.members.get_mut(&index).unwrap();
+        member.log_name = format!("start{}-0.{index}", self.start_count);
+        let arguments = format!("run --cluster {}/cluster.toml --replica 0.{index}", member.directory);
+        member.process = Some(self.cluster.spawn_node(&member.log_name, &arguments));
+    }
+
+    /// Starts `ssc node join` for `index`, and returns the argument that names the new member.
+    fn join_member(&mut self, index: usize) -> String {
+        self.start_count += 1;
+        let (name, address) = (format!("machine{}", self.start_count), self.free_addresses.pop().unwrap());
+        let machine = start_machine(self.cluster, &name, &format!("0.{index}"), &address);
+        let member = Member { directory: name.clone(), log_name: name, process: Some(machine.process) };
+        self.outgoing_members.extend(self.members.insert(index, member));
+        machine.member
+    }
+
+    fn read_log(&self, index: usize) -> String {
+        let path = self.cluster.get_path(&format!(".ssc/logs/{}.log", self.members[&index].log_name));
+        std::fs::read_to_string(path).unwrap()
+    }
+
+    /// Returns as soon as possible after member `index` has logged `message` beyond `offset`. A phase lasts milliseconds.
+    fn wait_for_message(&self, index: usize, offset: usize, message: &str) {
+        let start_time = Instant::now();
+        while !self.read_log(index)[offset..].contains(message) {
+            assert!(start_time.elapsed() < Duration::from_secs(120), "member {index} has not logged {message:?}");
+            std::thread::sleep(Duration::from_micros(200));
+        }
+    }
+
+    fn wait_for_members(&self, indices: impl IntoIterator<Item = usize> + Clone) {
+        wait_until("the members serve", || {
+            let statuses = self.cluster.fetch_statuses(0);
+            indices
+                .clone()
+                .into_iter()
+                .all(|index| statuses.get(index).is_some_and(|status| status["phase"] == "serving"))
+        });
+    }
+
+    fn fetch_leader(&self) -> usize {
+        let statuses = self.cluster.fetch_statuses(0);
+        let newest = statuses.iter().filter(|status| !status.is_null()).max_by_key(|status| status["view"].as_u64());
+        newest.unwrap()["leader"].as_u64().unwrap() as usize
+    }
+
+    /// Restarts the leader and `other_count` of `candidates`, all at once.
+    fn restart_leader_and_members(&mut self, leader: usize, candidates: &[usize], other_count: usize) {
+        let others = candidates.iter().copied().filter(|index| *index != leader).take(other_count);
+        let indices = Vec::from_iter(others.chain([leader]));
+        indices.iter().for_each(|index| self.kill_member(*index));
+        indices.iter().for_each(|index| self.restart_member(*index));
+    }
+
+    /// Runs `command` until the first of `candidates` logs `message`. Then it kills the command, the leader and `other_count`
+    /// of `candidates`, starts them again, and returns the epoch in which the repeated command ends.
+    fn run_interrupted(&mut self, command: &str, message: &str, candidates: &[usize], other_count: usize) -> u64 {
+        let (leader, offset) = (self.fetch_leader(), self.read_log(candidates[0]).len());
+        let process = Process::spawn(self.cluster.build_command().args(command.split(' ')).stderr(Stdio::null()));
+        self.wait_for_message(candidates[0], offset, message);
+        self.restart_leader_and_members(leader, candidates, other_count);
+        process.stop(Signal::KILL);
+        self.cluster.run_line(&format!("{command} --timeout-s 120")).parse_json(0)["epochs"]["0"].as_u64().unwrap()
+    }
+}
+
+#[test]
+fn a_dead_member_is_replaced_while_another_is_down_despite_crashes_in_each_phase() {
+    let cluster = Cluster::start_with_limits(&[7, 1], Default::default());
+    let counters = deploy_counters(&cluster);
+    let mut group = Group::adopt_members(&cluster, 7);
+    let load = Load::start(&cluster, &counters);
+    for (round, message) in (1..).zip(PHASE_MESSAGES) {
+        [5, 6].into_iter().for_each(|index| group.kill_member(index));
+        load.wait_for_progress();
+        let command = format!("node replace {} --excuse 0.5", group.join_member(6));
+        assert_eq!(group.run_interrupted(&command, message, &[6, round as usize, 0], 2), round);
+        load.wait_for_progress();
+        // The excused member returns in every second round, so it also misses two key generations in a row.
+        if round % 2 == 0 {
+            let leader = group.fetch_leader();
+            group.restart_member(5);
+            group.wait_for_message(5, 0, "the replica recovers it from its peers");
+            group.restart_leader_and_members(leader, &[5, 6, 0], 2);
+            group.wait_for_members(0..7);
+        }
+    }
+    // Every certificate now needs the new member and the excused one.
+    [0, 1].into_iter().for_each(|index| group.kill_member(index));
+    load.check_counts(&counters);
+}
+
+#[test]
+fn an_excusal_unblocks_a_replacement_unless_it_would_cost_the_quorum() {
+    let cluster = Cluster::start(1, 4);
+    let mut group = Group::adopt_members(&cluster, 4);
+    group.kill_member(2);
+    let command = format!("node replace {}", group.join_member(3));
+    let run = |options: &str| cluster.run_line(&format!("{command} {options}"));
+    run("--excuse 0.2").assert_error(1, "add --accept-key-loss-risk");
+    run("--accept-key-loss-risk --excuse 0.1 --excuse 0.2").assert_error(1, "at most f = 1 members of group 0");
+    run("--accept-key-loss-risk --excuse 0.3").assert_error(1, "replica 0.3 cannot be excused");
+    run("--accept-key-loss-risk --excuse 1.0").assert_error(1, "does not change group 1");
+    run("--accept-key-loss-risk --excuse 0.1").assert_error(1, "replica 0.1 is excused, replica 0.2 does not answer");
+    let update = run("--accept-key-loss-risk --excuse 0.2 --dry-run").parse_json(0)["update"].take();
+    assert_eq!(update["changes"][0]["change_members"]["excused_members"], json!([2]));
+    assert_eq!(cluster.run_line("registry show").parse_json(0)["registry"]["version"], 1);
+
+    wait_until("the command names the member that is down", || {
+        let output = run("--timeout-s 1");
+        output.assert_error(6, "repeat the command");
+        output.stderr.contains("0.2 (down; see --excuse)")
+    });
+    run("--accept-key-loss-risk --excuse 0.2 --propose excusal.toml --operator-key .ssc/operator.key").parse_json(0);
+    assert_eq!(cluster.run_line("registry submit excusal.toml").parse_json(0)["epochs"], json!({"0": 1}));
+    let rotation = cluster.run_line("registry rotate-key 0 --accept-key-loss-risk --excuse 0.2");
+    assert_eq!(rotation.parse_json(0)["epochs"], json!({"0": 2}));
+    group.restart_member(2);
+    group.wait_for_members(0..4);
+}

@@ -1,0 +1,38 @@
+//! Changes of the members of a group under all faults. `SSC_MEMBERSHIP_SEEDS=A..B` selects the seeds.
+
+use std::collections::BTreeMap;
+
+use ssc_sim::{SeedRange, SeedReport, run_excusal_seed};
+
+const THREAD_COUNT: usize = 4;
+
+/// Checks that no seed has a violation, and that some seed reaches each of `expected_occurrences`.
+fn check_seeds(run_seed: fn(u64) -> SeedReport, expected_occurrences: &[&str]) {
+    let SeedRange(seeds) = std::env::var("SSC_MEMBERSHIP_SEEDS").as_deref().unwrap_or("0..32").parse().unwrap();
+    let reports: Vec<_> = std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..THREAD_COUNT).map(|index| {
+            let seeds = seeds.clone().skip(index).step_by(THREAD_COUNT);
+            scope.spawn(move || Vec::from_iter(seeds.map(run_seed)))
+        }));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    let mut counts = BTreeMap::<&str, u64>::new();
+    for (name, count) in reports.iter().flat_map(|report| &report.occurrence_counts) {
+        *counts.entry(name).or_default() += count;
+    }
+    println!("{counts:?}");
+    let violations =
+        Vec::from_iter(reports.iter().filter_map(|report| Some((report.seed, report.violation.as_ref()?))));
+    assert!(violations.is_empty(), "{violations:#?}");
+    for name in expected_occurrences {
+        assert!(counts.contains_key(name), "no seed reaches {name}");
+    }
+}
+
+#[test]
+fn groups_hand_over_without_their_excused_members() {
+    check_seeds(
+        run_excusal_seed,
+        &["excused_faulty_member", "excused_correct_member", "blocked_replacement", "recovery"],
+    );
+}
