@@ -215,6 +215,20 @@ tests:
               summary: Group 0 uses 90% of its storage capacity
               runbook: docs/runbooks.md#sscstoragefilling
 
+  - name: repeated failures of timers fire, and a single one does not
+    interval: 1m
+    input_series:
+      - { series: 'ssc_failed_timers_total{group="0",member="0"}', values: '0+1x20' }
+      - { series: 'ssc_failed_timers_total{group="1",member="0"}', values: '0x5 1x15' }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: SscTimersFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "0" }
+            exp_annotations:
+              summary: Timers of group 0 keep failing
+              runbook: docs/runbooks.md#ssctimersfailing
+
   - name: a group near its disk capacity fires, whatever a halted replica reports
     interval: 1m
     input_series:

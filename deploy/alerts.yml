@@ -164,6 +164,15 @@ groups:
           summary: Group {{ $labels.group }} uses {{ $value | humanizePercentage }} of its storage capacity
           runbook: docs/runbooks.md#sscstoragefilling
 
+      # Three failures within an hour. The median ignores a replica that counts them again in a replay.
+      - alert: SscTimersFailing
+        expr: quantile by (cluster_id, group) (0.5, increase(ssc_failed_timers_total[1h])) > 2.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Timers of group {{ $labels.group }} keep failing
+          runbook: docs/runbooks.md#ssctimersfailing
+
       # A diverged replica halts and keeps serving its metrics. The range covers a process that is then stopped.
       - alert: SscReplicaDiverged
         expr: last_over_time(ssc_phase{phase="diverged"}[6h]) == 1

@@ -3,12 +3,14 @@
 mod admission;
 pub(crate) mod commit;
 pub(crate) mod context;
+mod erasure;
 pub(crate) mod executor;
 pub(crate) mod group_state;
 mod induction;
 pub(crate) mod phases;
 pub(crate) mod record_formats;
 mod responses;
+mod scheduled_timers;
 pub(crate) mod speculation;
 mod tail_calls;
 mod tasks;

@@ -42,7 +42,9 @@ pub use self::moving::{
     read_moved_schemas, store_moved_module, store_moved_schema,
 };
 pub use self::retention::reclaim_unused;
-pub use self::upgrade::{PendingUpgrades, check_transaction_during_upgrade, run_task_during_upgrade};
+pub use self::upgrade::{
+    PendingUpgrades, check_timer_during_upgrade, check_transaction_during_upgrade, run_task_during_upgrade,
+};
 use self::upgrade::{discard_pending_upgrade, end_pending_upgrade, reject_superseded_upgrade};
 use crate::ExecutionError;
 use crate::block::context::BlockContext;

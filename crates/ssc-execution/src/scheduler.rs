@@ -28,6 +28,7 @@ mod lending;
 mod moving;
 pub(crate) mod postponement;
 mod removal;
+pub(crate) mod schedule;
 mod source_usage;
 mod stalls;
 mod start_share;

@@ -1,6 +1,7 @@
 //! The layout of the state tree, and the tables and caches that all other layers use.
 
 pub(crate) mod clock;
+pub(crate) mod erasure;
 pub(crate) mod error;
 pub(crate) mod expiring_usage;
 pub(crate) mod key_generation;

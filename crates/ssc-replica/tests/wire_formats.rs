@@ -18,6 +18,9 @@ fn message_layouts_are_unchanged() {
     tracer
         .trace_value(&mut samples, &StateEntry::NamedTimer { due_time: Timestamp(0), method, argument, name })
         .unwrap();
+    let (method, [argument, name, schedule]) = (call.method.clone(), Default::default());
+    let timer = StateEntry::ScheduledTimer { due_time: Timestamp(0), method, argument, name, schedule };
+    tracer.trace_value(&mut samples, &timer).unwrap();
     let timer = StateEntry::Timer { due_time: Timestamp(0), method: call.method, argument: Bytes::new() };
     tracer.trace_value(&mut samples, &[timer, StateEntry::Value { key: Bytes::new(), value: Bytes::new() }]).unwrap();
     macro_rules! trace_types {

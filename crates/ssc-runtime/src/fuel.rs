@@ -33,6 +33,8 @@ pub const STORAGE_WRITE: u64 = 1000;
 pub const SCAN: u64 = 3000;
 /// Each entry that a scan returns.
 pub const SCANNED_ENTRY: u64 = 100;
+/// Parsing the schedule of `set_scheduled_timer`, and finding its first occurrence.
+pub const SCHEDULE: u64 = 100_000;
 /// Each `call`, `wait_for_credit`, `sleep`, `set_timer`, `emit_event` or `revoke_subscriptions`.
 pub const MESSAGE: u64 = 1500;
 /// Each `get_credit` or `log`.

@@ -124,6 +124,18 @@ pub trait Host {
         visit: &mut ScanVisitor,
     ) -> Result<(), HostError>;
 
+    /// Removes the entries with `start <= key < end`. If `end` is given, it is greater than `start`.
+    ///
+    /// Returns the number and the size of those that it has read, which are bounded.
+    fn delete_range(&mut self, _start: &[u8], _end: Option<&[u8]>) -> Result<(usize, usize), HostError> {
+        Err(HostError::Trap(ssc_types::FailureReason::Trapped, "this host has no range deletions".into()))
+    }
+
+    /// Removes the retained events before `end_index` if the transaction commits.
+    fn purge_events(&mut self, _end_index: u64) -> Result<(), HostError> {
+        Err(HostError::Trap(ssc_types::FailureReason::Trapped, "this host retains no events".into()))
+    }
+
     /// Accepts or refuses a call, which is sent if the transaction commits.
     fn start_call(&mut self, call: OutgoingCall<'_>) -> Result<Result<Handle, Refusal>, HostError>;
 
@@ -154,6 +166,18 @@ pub trait Host {
         argument: &[u8],
         delay_ms: u64,
     ) -> Result<Result<(), Refusal>, HostError>;
+
+    /// As [`Self::set_timer`], for a named timer that recurs or has retries. It traps if `schedule` is invalid.
+    fn set_scheduled_timer(
+        &mut self,
+        _name: &[u8],
+        _method: MethodName,
+        _argument: &[u8],
+        _schedule: &[u8],
+        _delay_ms: u64,
+    ) -> Result<Result<(), Refusal>, HostError> {
+        Err(HostError::Trap(ssc_types::FailureReason::Trapped, "this host has no scheduled timers".into()))
+    }
 
     /// Cancels the timer `name` if the transaction commits. Returns whether it was pending.
     fn cancel_timer(&mut self, name: &[u8]) -> Result<bool, HostError>;

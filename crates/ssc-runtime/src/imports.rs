@@ -53,6 +53,7 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
         storage_get([key, key_length], [destination, capacity];);
         storage_put([key, key_length], [value, value_length];);
         storage_delete([key, key_length];);
+        storage_delete_range([start, start_length], [end, end_length];);
         storage_scan([start, start_length], [end, end_length]; max_count: u32, is_reverse: u32; [destination, capacity]);
         call([service, service_length], [method, method_length], [argument, length]; flags: u32, deadline_ms: u64);
         get_one_way_failure_count(;);
@@ -61,9 +62,11 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
         sleep(; duration_ms: u64);
         set_timer([method, method_length], [argument, argument_length]; delay_ms: u64);
         set_named_timer([name, name_length], [method, method_length], [argument, argument_length]; delay_ms: u64);
+        set_scheduled_timer([name, name_length], [method, method_length], [argument, length], [schedule, schedule_length]; delay_ms: u64);
         cancel_timer([name, name_length];);
         discard_refusal(;);
         emit_event([value, value_length];);
+        purge_events(; end_index: u64);
         has_been_subscribed(;);
         revoke_subscriptions(;);
         take_result(; handle: u32; [destination, capacity]);
@@ -183,6 +186,30 @@ fn storage_delete(guest: &mut Guest, key: Span) -> ImportResult<()> {
     guest.fuel.charge_cost(fuel::compute_copy_cost(read_bytes))
 }
 
+fn check_bounds(start: Span, end: Span) -> ImportResult<()> {
+    // The successor of a key of the maximum size is one byte longer.
+    check_limit("the size of a scan bound in bytes", start.length.max(end.length) as usize, MAX_KEY_BYTES + 1)
+}
+
+fn storage_delete_range(guest: &mut Guest, start: Span, end: Span) -> ImportResult<()> {
+    guest.require_update("storage_delete_range")?;
+    check_bounds(start, end)?;
+    guest.fuel.charge_cost(fuel::SCAN + fuel::STORAGE_WRITE)?;
+    let memory = &guest.instance.memory;
+    let (start, end) = (start.read_from(memory)?, Some(end.read_from(memory)?).filter(|end| !end.is_empty()));
+    if end.is_some_and(|end| end <= start) {
+        return Ok(());
+    }
+    let (row_count, bytes) = guest.host.delete_range(start, end)?;
+    guest.fuel.charge_cost(row_count as u64 * fuel::STORAGE_WRITE + fuel::compute_store_cost(bytes))
+}
+
+fn purge_events(guest: &mut Guest, end_index: u64) -> ImportResult<()> {
+    guest.require_update("purge_events")?;
+    guest.fuel.charge_cost(fuel::SCAN + fuel::STORAGE_WRITE)?;
+    Ok(guest.host.purge_events(end_index)?)
+}
+
 fn storage_scan(
     guest: &mut Guest,
     start: Span,
@@ -191,8 +218,7 @@ fn storage_scan(
     is_reverse: u32,
     destination: Span,
 ) -> ImportResult<i32> {
-    // The successor of a key of the maximum size is one byte longer.
-    check_limit("the size of a scan bound in bytes", start.length.max(end.length) as usize, MAX_KEY_BYTES + 1)?;
+    check_bounds(start, end)?;
     guest.fuel.charge_cost(if max_count == 0 { fuel::SCANNED_ENTRY } else { fuel::SCAN })?;
     let (memory, buffer) = (&guest.instance.memory, &mut guest.instance.buffer);
     let (start, end) = (start.read_from(memory)?, Some(end.read_from(memory)?).filter(|end| !end.is_empty()));
@@ -304,12 +330,25 @@ fn sleep(guest: &mut Guest, duration_ms: u64) -> ImportResult<i32> {
 }
 
 fn set_timer(guest: &mut Guest, method: Span, argument: Span, delay_ms: u64) -> ImportResult<i32> {
-    start_timer(guest, None, method, argument, delay_ms)
+    start_timer(guest, None, method, argument, None, delay_ms)
 }
 
 fn set_named_timer(guest: &mut Guest, name: Span, method: Span, argument: Span, delay_ms: u64) -> ImportResult<i32> {
     charge_timer_name(guest, "set_named_timer", name)?;
-    start_timer(guest, Some(name), method, argument, delay_ms)
+    start_timer(guest, Some(name), method, argument, None, delay_ms)
+}
+
+fn set_scheduled_timer(
+    guest: &mut Guest,
+    name: Span,
+    method: Span,
+    argument: Span,
+    schedule: Span,
+    delay_ms: u64,
+) -> ImportResult<i32> {
+    charge_timer_name(guest, "set_scheduled_timer", name)?;
+    guest.fuel.charge_cost(fuel::SCHEDULE)?;
+    start_timer(guest, Some(name), method, argument, Some(schedule), delay_ms)
 }
 
 fn start_timer(
@@ -317,6 +356,7 @@ fn start_timer(
     name: Option<Span>,
     method: Span,
     argument: Span,
+    schedule: Option<Span>,
     delay_ms: u64,
 ) -> ImportResult<i32> {
     let has_valid_name = name.is_none_or(|name| (1..=MAX_TIMER_NAME_BYTES).contains(&(name.length as usize)));
@@ -325,7 +365,14 @@ fn start_timer(
     } else if let Some(method) = parse_name(guest, method)?.filter(|_| has_valid_name) {
         let memory = &guest.instance.memory;
         let name = name.map_or(Ok(&[][..]), |name| name.read_from(memory))?;
-        guest.host.set_timer(name, method, argument.read_from(memory)?, delay_ms)?.map(|()| 0)
+        let argument = argument.read_from(memory)?;
+        let result = match schedule {
+            Some(schedule) => {
+                guest.host.set_scheduled_timer(name, method, argument, schedule.read_from(memory)?, delay_ms)
+            }
+            None => guest.host.set_timer(name, method, argument, delay_ms),
+        };
+        result?.map(|()| 0)
     } else {
         Err(Refusal::InvalidName)
     };

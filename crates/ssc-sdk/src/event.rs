@@ -16,6 +16,12 @@ pub fn emit_event<T: Encode + ?Sized>(event: &T) -> u64 {
     )
 }
 
+/// Removes the retained events before `index` if the transaction commits, or all with `u64::MAX`. A subscriber that
+/// asks for one gets a gap.
+pub fn purge_events_before(index: u64) {
+    host::purge_events(index);
+}
+
 /// Returns whether the service has ever admitted a subscriber.
 ///
 /// A service whose clients read its history with queries can skip [`emit_event`], and its storage write, until then.

@@ -54,6 +54,7 @@ declare_imports! {
     fn storage_get(key: Source, key_length: usize, destination: Destination, capacity: usize) -> i32;
     fn storage_put(key: Source, key_length: usize, value: Source, value_length: usize);
     fn storage_delete(key: Source, key_length: usize);
+    fn storage_delete_range(start: Source, start_length: usize, end: Source, end_length: usize);
     fn storage_scan(
         start: Source, start_length: usize, end: Source, end_length: usize, max_count: u32, is_reverse: u32,
         destination: Destination, capacity: usize
@@ -70,9 +71,14 @@ declare_imports! {
         name: Source, name_length: usize, method: Source, method_length: usize, argument: Source,
         argument_length: usize, delay_ms: i64
     ) -> i32;
+    fn set_scheduled_timer(
+        name: Source, name_length: usize, method: Source, method_length: usize, argument: Source,
+        argument_length: usize, schedule: Source, schedule_length: usize, delay_ms: i64
+    ) -> i32;
     fn cancel_timer(name: Source, name_length: usize) -> u32;
     fn discard_refusal();
     fn emit_event(value: Source, length: usize) -> i64;
+    fn purge_events(end_index: i64);
     fn has_been_subscribed() -> u32;
     fn revoke_subscriptions();
     fn take_result(handle: u32, destination: Destination, capacity: usize) -> i32;
@@ -224,6 +230,16 @@ pub fn delete_value(key: &[u8]) {
     unsafe { import::storage_delete(key.as_ptr(), key.len()) }
 }
 
+pub fn delete_range(start: &[u8], end: &[u8]) {
+    // SAFETY: the import only reads the two slices.
+    unsafe { import::storage_delete_range(start.as_ptr(), start.len(), end.as_ptr(), end.len()) }
+}
+
+pub fn purge_events(end_index: u64) {
+    // SAFETY: the import accesses no memory.
+    unsafe { import::purge_events(end_index as i64) }
+}
+
 /// Returns entries with `start <= key < end`, each as key length, value length (both `u32le`), key and value.
 pub fn scan_values(start: &[u8], end: &[u8], max_count: u32, is_reverse: bool) -> Vec<u8> {
     // SAFETY: the import reads the two slices and follows the protocol of `read_value`.
@@ -291,6 +307,23 @@ pub fn set_named_timer(name: &str, method: &str, argument: &[u8], delay_ms: u64)
             method.len(),
             argument.as_ptr(),
             argument.len(),
+            saturate_ms(delay_ms),
+        )
+    }
+}
+
+pub fn set_scheduled_timer(name: &str, method: &str, argument: &[u8], schedule: &[u8], delay_ms: u64) -> i32 {
+    // SAFETY: the import only reads the four slices.
+    unsafe {
+        import::set_scheduled_timer(
+            name.as_ptr(),
+            name.len(),
+            method.as_ptr(),
+            method.len(),
+            argument.as_ptr(),
+            argument.len(),
+            schedule.as_ptr(),
+            schedule.len(),
             saturate_ms(delay_ms),
         )
     }

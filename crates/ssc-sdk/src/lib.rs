@@ -59,6 +59,7 @@ mod export;
 mod handle;
 mod host;
 mod lifecycle;
+mod schedule;
 mod tail_call;
 mod timer;
 mod types;
@@ -69,10 +70,11 @@ pub use client::{Argument, Awaited, Delayed, Delivery, Multicast, NamedTimer, On
 pub use context::{get_block_time_ms, get_caller, get_device, get_service_name, get_time_ms, write_log};
 pub use credit::{AfterCredit, PendingCall, PendingSend};
 pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};
-pub use event::{emit_event, has_been_subscribed, revoke_subscriptions};
+pub use event::{emit_event, has_been_subscribed, purge_events_before, revoke_subscriptions};
 pub use lifecycle::{
     ModuleDigest, create_service, delete_service, force_delete_service, force_upgrade_service, upgrade_service,
 };
+pub use schedule::Schedule;
 pub use ssc_sdk_macros::{Key, Value, interface, ordered, service};
 pub use ssc_value::codec::{Encode as EventValue, OrderedValue};
 pub use ssc_value::{

@@ -55,7 +55,7 @@ pub fn set_timer_check(check: TimerCheck) {
     TIMER_CHECK.set(Some(check));
 }
 
-fn encode_argument(method: &str, arguments: &impl Encode) -> Vec<u8> {
+pub(crate) fn encode_argument(method: &str, arguments: &impl Encode) -> Vec<u8> {
     let argument = encode_arguments(arguments);
     if let Some(Err(error)) = TIMER_CHECK.get().map(|check| check(method, &argument)) {
         refuse_value(&format!("cannot send the argument of the timer `{method}`"), error);

@@ -209,3 +209,25 @@ fn hook_reads_the_device_the_method_and_a_parameter() {
     expect_refusal(phone.query::<()>("get_count", ()).get_outcome().unwrap_err(), "the query get_count");
     expect_refusal(phone.list_events::<String>(0).unwrap_err(), "the query authorize_subscription");
 }
+
+#[test]
+fn daily_digest_retries_until_its_room_answers_and_keeps_thirty_issues() {
+    const DAY_MS: u64 = 86_400_000;
+    let read_module =
+        |name| Module::read(format!("{}/../../examples/beryl/modules/{name}.wasm", env!("CARGO_MANIFEST_DIR")));
+    let cluster = TestCluster::new(1);
+    let room = cluster.deploy("dev/room/0", &read_module("room"), (100,));
+    let digest = cluster.deploy("dev/digest/0", &read_module("digest"), ("dev/room/0",));
+    let list_issues = || digest.query::<Vec<(u64, u64)>>("list_issues", ()).get_reply();
+    for id in 0..3 {
+        room.call::<ssc_sdk::Dynamic>("send_message", (id, ssc_sdk::Bytes::from(b"hi".to_vec()))).get_reply();
+    }
+    for _ in 0..2 {
+        cluster.inject_error("dev/room/0", "get_latest", CallError::Refused(Refusal::GroupUnavailable));
+    }
+    cluster.advance_time_ms(2 * DAY_MS);
+    let issues = Vec::from_iter(list_issues().into_iter().map(|(time_ms, count)| (time_ms % DAY_MS, count)));
+    assert_eq!(issues, [(DAY_MS / 4 + 3000, 3), (DAY_MS / 4, 0)]);
+    cluster.advance_time_ms(40 * DAY_MS);
+    assert_eq!(list_issues().len(), 30);
+}

@@ -230,6 +230,8 @@ pub enum StateEntry {
     NamedTimer { due_time: Timestamp, method: MethodName, argument: Bytes, name: Bytes },
     /// As [`Self::IdempotencyKey`], for an update that is known to have had no effect.
     KeyWithoutEffects { key_digest: Digest, binding: KeyBinding, outcome: CallOutcome },
+    /// A named timer that recurs or has retries. Only execution decodes its `schedule`.
+    ScheduledTimer { due_time: Timestamp, method: MethodName, argument: Bytes, name: Bytes, schedule: Bytes },
 }
 
 /// The provenance and the counters of an exported service.

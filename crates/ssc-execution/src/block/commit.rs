@@ -29,6 +29,7 @@ impl BlockContext<'_> {
         counters.storage_bytes = counters.storage_bytes.strict_add_signed(growth_bytes);
         service.storage_bytes = service.storage_bytes.strict_add_signed(growth_bytes);
         service.timer_count = service.timer_count.strict_add_signed(effects.timers.get_count_change());
+        service.is_erasing |= effects.storage.starts_erasure;
         self.state.service_states.commit_writes(&effects.storage);
         if effects.has_only_storage_effects() {
             return Ok(service);
@@ -102,6 +103,7 @@ impl BlockContext<'_> {
             let (handle, is_new) = (slot.handle, slot.handle > last_old_handle);
             match (&slot.state, is_new, slot.is_dropped) {
                 (SlotState::Call { .. }, ..) => return true,
+                (SlotState::TimerRun(_), ..) => return !is_ended,
                 (SlotState::ShortcutCall { .. }, _, true) => {
                     slot.state.clear_shortcut();
                     return true;

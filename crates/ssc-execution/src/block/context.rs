@@ -36,6 +36,8 @@ pub struct BlockOutput {
     pub started_timer_bytes: u64,
     /// The sequence of the timer that has started last.
     pub started_timer_sequence: u64,
+    /// The run of a scheduled timer, until its invocation takes it.
+    pub started_timer_run: Option<Box<crate::calls::invocation::TimerRun>>,
     pub speculation_counts: crate::SpeculationCounts,
 }
 

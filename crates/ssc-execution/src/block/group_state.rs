@@ -138,7 +138,7 @@ impl GroupState {
             disk: DiskState::load(tree)?,
             read_costs: ReadCosts::load(tree, &registry.groups[group.to_index()])?,
             requests: crate::requests::RequestLedger::load(tree)?,
-            services: ServiceTable::default(),
+            services: ServiceTable::load(tree)?,
             scheduler: Scheduler::load(tree)?,
             upgrades: PendingUpgrades::load(tree)?,
             invocations,
@@ -214,6 +214,7 @@ impl GroupState {
             lane_id == LaneId::Upgrade || is_lane_blocked(&self.streams, &self.disk, limits, own_group, lane_id)
         };
         if counters.deleted_service_count > 0
+            || self.services.has_erasing_services
             || self.moves.iter_uninformed_peers(registry, own_group).next().is_some()
             || self.disk.has_runnable_resumption(&self.streams, limits)
             || self.scheduler.has_runnable_task(is_blocked)

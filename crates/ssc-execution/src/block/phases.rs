@@ -41,6 +41,7 @@ pub fn execute_payloads(
     context.limit_outgoing_calls();
     reclaim_deleted_services(context)?;
     reclaim_unused(context)?;
+    context.erase_dead_entries()?;
     context.grant_all_credits()?;
     context.expire_credit_waits()?;
     context.queue_deferred_resumptions()?;

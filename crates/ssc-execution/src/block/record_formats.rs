@@ -84,6 +84,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         DeferredResume => Single, (ServiceName, InvocationKey);
         CancelledTimerCount => Single, u64;
         SegmentDeadline => Single, (Timestamp, ServiceName);
+        Erasure => Single, ServiceName;
         StartShare => Single, i64;
         MethodTimer => Prefix, (ssc_types::MethodName, Bytes);
         Storage => Prefix, ();

@@ -13,6 +13,7 @@ use crate::calls::abort::abort_invocation;
 use crate::calls::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Start, Suspension};
 use crate::calls::invocation_table::{InvocationEntry, build_blob_key};
 use crate::calls::verdict::{Verdict, VerdictInput};
+use crate::guest::error_reports::describe_error;
 use crate::guest::host::{Effects, Reservation, TransactionState};
 use crate::lifecycle::{check_transaction_during_upgrade, save_preimages};
 use crate::requests::idempotency::open_key_store;
@@ -39,6 +40,9 @@ impl BlockContext<'_> {
         let mut key = InvocationKey { service_id: step.service.id, invocation_id: 0 };
         let origin = step.frame.origin;
         let mut invocation = Invocation { service: step.name.clone(), suspension: None, slots: Slots::default() };
+        if let Some(run) = self.output.started_timer_run.take() {
+            invocation.slots.push_slot(SlotState::TimerRun(run), false);
+        }
         let method_index = if let Entry::Method(method) = step.entry { method.index } else { 0 };
         let outcome = self.run_step(step, Start { time: self.time, method_index }, &mut key, &mut invocation)?;
         if !invocation.is_finished() {
@@ -108,6 +112,7 @@ impl BlockContext<'_> {
         self.charge_fuel(self.compute_read_fuel(transaction.effects.storage.read_count));
         let slot_count = transaction.slots.entries.len() as u64;
         self.charge_fuel(fuel_used + slot_count * SLOT_FUEL + argument.len() as u64 * DATA_BYTE_FUEL);
+        self.charge_fuel(transaction.effects.compute_unmetered_fuel());
 
         // The new module may admit other subscribers.
         transaction.effects.events.revokes_subscriptions |= entry == Entry::PostUpgrade;
@@ -129,6 +134,7 @@ impl BlockContext<'_> {
             new_service.one_way_failure_count +=
                 self.report_unread_responses(name, *key, &invocation.slots, is_ended)?;
         }
+        let timer_run = if frame.origin == Origin::Timer { invocation.slots.copy_timer_run() } else { None };
         let sleep_change = self.settle_slots(*key, &mut invocation.slots, last_old_handle, is_ended);
         new_service.timer_count = new_service.timer_count.strict_add_signed(sleep_change);
         if new_service != service || (is_committed && matches!(entry, Entry::Init | Entry::PostUpgrade)) {
@@ -141,6 +147,9 @@ impl BlockContext<'_> {
                 }
                 if frame.origin == Origin::Timer {
                     self.report_timer_outcome(name, service.id, (frame.module_id, start.method_index), &outcome)?;
+                }
+                if let Some(run) = timer_run {
+                    self.finish_timer_run(name, service.id, &run, describe_error(&outcome).is_some())?;
                 }
                 Ok(Some(outcome))
             }
@@ -281,7 +290,12 @@ impl BlockContext<'_> {
         }
         let event_bytes =
             self.compute_event_usage(service, &effects.events).compute_growth_bytes(&service.events.usage);
-        match self.check_growth(limits, service, effects.get_growth_bytes() + event_bytes, frame.await_count > 0) {
+        match self.check_growth(
+            limits,
+            service,
+            effects.get_growth_bytes() + event_bytes - effects.storage.purge_bytes,
+            frame.await_count > 0,
+        ) {
             Ok(()) => verdict,
             Err(message) => frame.build_discard(FailureReason::StorageFull, message),
         }

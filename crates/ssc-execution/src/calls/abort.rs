@@ -75,11 +75,15 @@ fn end_invocation(
     }
     context.charge_fuel(invocation.slots.entries.len() as u64 * SLOT_FUEL);
     let last_handle = invocation.slots.last_handle;
+    let timer_run = invocation.slots.copy_timer_run();
     let sleep_change = context.settle_slots(key, &mut invocation.slots, last_handle, true);
     let name = &invocation.service;
     if let Some(mut service) = context.state.services.find_same_service(context.tree, name, key.service_id)? {
         service.timer_count = service.timer_count.strict_add_signed(sleep_change);
         context.state.services.set_service(name, Some(service));
+    }
+    if let Some(run) = timer_run {
+        context.finish_timer_run(name, key.service_id, &run, true)?;
     }
     let message = build_message(name);
     if suspension.frame.origin == Origin::Timer {

@@ -55,6 +55,15 @@ pub enum SlotState {
     },
     /// The last slot of an invocation that has ended with the tail call of this handle.
     TailCall(Handle),
+    /// The first slot of a run of a scheduled timer. It stays until the invocation ends.
+    TimerRun(Box<TimerRun>),
+}
+
+/// Identifies one run of a scheduled timer, also after a move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimerRun {
+    pub timer_name: Bytes,
+    pub key: TimerKey,
 }
 
 impl From<CallOutcome> for SlotState {
@@ -71,7 +80,7 @@ impl From<CallOutcome> for SlotState {
 impl SlotState {
     pub fn is_ready(&self) -> bool {
         match self {
-            Self::Call { .. } | Self::Sleep(_) | Self::CreditWait(_) => false,
+            Self::Call { .. } | Self::Sleep(_) | Self::CreditWait(_) | Self::TimerRun(_) => false,
             Self::ShortcutCall { .. } => self.get_shortcut_reply().is_some(),
             _ => true,
         }
@@ -207,6 +216,11 @@ impl Slots {
     #[inline]
     pub fn get_tail_call(&self) -> Option<Handle> {
         if let SlotState::TailCall(handle) = self.entries.last()?.state { Some(handle) } else { None }
+    }
+
+    /// Returns a copy of the run of a scheduled timer that the invocation is.
+    pub fn copy_timer_run(&self) -> Option<Box<TimerRun>> {
+        if let SlotState::TimerRun(run) = &self.entries.first()?.state { Some(run.clone()) } else { None }
     }
 
     /// Returns whether `handle` is a call whose outcome the guest has not taken or dropped.

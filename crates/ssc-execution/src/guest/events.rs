@@ -14,7 +14,8 @@ use ssc_types::{
 
 use crate::block::context::BlockContext;
 use crate::resources::capacity::RingUsage;
-use crate::state::keys::{Key, Table, read_record};
+use crate::state::erasure::{PurgedEvents, build_purge_key};
+use crate::state::keys::{Key, Table, build_storage_key, read_record};
 use crate::state::outcomes::build_rejection;
 use crate::state::restoration::compute_service_id_offset;
 use crate::state::services::Service;
@@ -287,7 +288,11 @@ impl BlockContext<'_> {
 
     fn read_backlog(&mut self, service: &Service, start_index: Option<EventIndex>) -> Result<EventBatch, StateError> {
         let end_index = service.events.next_index;
-        let ring_start_index = end_index.saturating_sub(self.limits.max_retained_event_count);
+        let mut ring_start_index = end_index.saturating_sub(self.limits.max_retained_event_count);
+        if service.is_erasing {
+            let purged_events = read_record(self.tree, &build_storage_key(service.id, &build_purge_key()))?;
+            ring_start_index = purged_events.map_or(0, |events: PurgedEvents| events.end).max(ring_start_index);
+        }
         let start_index = start_index.unwrap_or(end_index).clamp(ring_start_index, end_index);
         let mut batch = create_batch(service, start_index);
         let mut batch_bytes = 0;

@@ -28,6 +28,8 @@ use crate::guest::events::EventEffects;
 use crate::guest::service_log::LogBuffer;
 use crate::guest::storage::{StorageEffects, StorageView};
 use crate::guest::tail_reply::build_tail_reply;
+use crate::resources::cost::{INVALID_SCHEDULE_FUEL, TOMBSTONE_SEARCH_FUEL};
+use crate::scheduler::schedule::Schedule;
 use crate::scheduler::task::{CallPayload, InvocationKey, compute_task_bytes};
 use crate::scheduler::timers::{MethodTimer, TimerEffects};
 use crate::scheduler::waits::TimerKey;
@@ -72,6 +74,8 @@ pub struct Effects {
     /// Its timers and waits have the sequence numbers from 1 to this one, until the group assigns theirs.
     pub sequence_count: u64,
     pub refused_call_count: u64,
+    /// Whether it has trapped in a search for the first occurrence of a schedule.
+    pub has_invalid_schedule: bool,
     /// Whether a speculative host has given an answer that cannot be validated.
     pub is_abandoned: bool,
 }
@@ -81,6 +85,12 @@ impl Effects {
     pub fn is_empty(&self) -> bool {
         let has_events = !self.events.values.is_empty() || self.events.revokes_subscriptions;
         !self.storage.has_writes() && !has_events && self.calls.is_empty() && self.timers.is_empty()
+    }
+
+    /// Returns the fuel of host work that the block pays, because the transaction cannot predict it.
+    pub fn compute_unmetered_fuel(&self) -> u64 {
+        u64::from(self.has_invalid_schedule) * INVALID_SCHEDULE_FUEL
+            + u64::from(self.storage.tombstone_search_count) * TOMBSTONE_SEARCH_FUEL
     }
 
     pub fn get_growth_bytes(&self) -> i64 {
@@ -312,21 +322,33 @@ impl TransactionHost<'_, '_> {
     fn allocate_timer_key(
         &mut self,
         delay_ms: u64,
-        max_delay_ms: u64,
+        is_too_late: bool,
         is_replacement: bool,
     ) -> Result<TimerKey, Refusal> {
         let TransactionState { service, effects, .. } = &self.transaction;
         let timer_count = effects.count_timers(service);
         effects.has_read_record.set(true);
-        if delay_ms > max_delay_ms
-            || (timer_count >= self.block.registry.limits.max_service_timer_count && !is_replacement)
-        {
+        if is_too_late || (timer_count >= self.block.registry.limits.max_service_timer_count && !is_replacement) {
             return Err(Refusal::LimitExceeded);
         }
         Ok(TimerKey {
             due_time: self.block.timer_time.add_ms(delay_ms),
             sequence: self.transaction.effects.allocate_sequence(),
         })
+    }
+
+    /// Sets `timer` after `delay_ms`, unless `declared_delay_ms` or the number of timers exceeds its limit.
+    fn accept_timer(
+        &mut self,
+        timer: MethodTimer,
+        delay_ms: u64,
+        declared_delay_ms: u64,
+    ) -> Result<Result<(), Refusal>, HostError> {
+        let is_too_late = declared_delay_ms > self.block.registry.limits.max_timer_delay_ms;
+        // A refused timer must not cancel its predecessor.
+        let is_replacement = !timer.name.is_empty() && !is_too_late && self.cancel_timer(&timer.name)?;
+        let timer_key = self.allocate_timer_key(delay_ms, is_too_late, is_replacement);
+        Ok(timer_key.map(|timer_key| self.transaction.effects.timers.add_timer(timer_key, timer)))
     }
 
     fn accept_call(&mut self, call: OutgoingCall<'_>) -> Result<Handle, Refusal> {
@@ -406,7 +428,8 @@ impl TransactionHost<'_, '_> {
 
     fn accept_sleep(&mut self, duration_ms: u64) -> Result<Handle, Refusal> {
         self.check_handle_limit(self.transaction.slots)?;
-        let timer_key = self.allocate_timer_key(duration_ms, self.block.registry.limits.max_wait_ms, false)?;
+        let timer_key =
+            self.allocate_timer_key(duration_ms, duration_ms > self.block.registry.limits.max_wait_ms, false)?;
         self.transaction.effects.sleep_count += 1;
         Ok(self.transaction.slots.push_slot(SlotState::Sleep(timer_key), false))
     }
@@ -498,6 +521,23 @@ impl Host for TransactionHost<'_, '_> {
         self.check_read_limit(0)
     }
 
+    fn delete_range(&mut self, start: &[u8], end: Option<&[u8]>) -> Result<(usize, usize), HostError> {
+        // Later speculative transactions would not know that the service is erasing.
+        if self.ledgers.is_none() {
+            return self.abandon_speculation(Ok((0, 0)));
+        }
+        self.transaction.effects.depends_on_service.set(true);
+        self.storage.delete_range(start, end).map(|page| (page.keys.len(), page.bytes))
+    }
+
+    fn purge_events(&mut self, end_index: u64) -> Result<(), HostError> {
+        if self.ledgers.is_none() {
+            return self.abandon_speculation(Ok(()));
+        }
+        let TransactionState { service, effects, .. } = &*self.transaction;
+        Ok(self.storage.purge_events(end_index.min(service.events.next_index + effects.events.values.len() as u64))?)
+    }
+
     fn start_call(&mut self, call: OutgoingCall<'_>) -> Result<Result<Handle, Refusal>, HostError> {
         let result = self.accept_call(call);
         self.count_refusal(result)
@@ -540,13 +580,28 @@ impl Host for TransactionHost<'_, '_> {
         argument: &[u8],
         delay_ms: u64,
     ) -> Result<Result<(), Refusal>, HostError> {
-        let max_delay_ms = self.block.registry.limits.max_timer_delay_ms;
-        // A refused timer must not cancel its predecessor.
-        let is_replacement = !name.is_empty() && delay_ms <= max_delay_ms && self.cancel_timer(name)?;
-        Ok(self.allocate_timer_key(delay_ms, max_delay_ms, is_replacement).map(|timer_key| {
-            let [argument, name] = [argument, name].map(Bytes::copy_from_slice);
-            self.transaction.effects.timers.add_timer(timer_key, MethodTimer { method, argument, name });
-        }))
+        self.accept_timer(MethodTimer::new(name, method, argument), delay_ms, delay_ms)
+    }
+
+    fn set_scheduled_timer(
+        &mut self,
+        name: &[u8],
+        method: MethodName,
+        argument: &[u8],
+        schedule: &[u8],
+        delay_ms: u64,
+    ) -> Result<Result<(), Refusal>, HostError> {
+        if self.ledgers.is_none() {
+            return self.abandon_speculation(Ok(Ok(())));
+        }
+        let schedule = Schedule::parse(schedule, self.block.time.add_ms(delay_ms)).map_err(|cause| {
+            self.transaction.effects.has_invalid_schedule = true;
+            HostError::Trap(FailureReason::Trapped, format!("timer {}: {cause}", name.escape_ascii()))
+        })?;
+        let first_delay_ms = schedule.get_occurrence_time().get_ms_since(self.block.time);
+        let declared_delay_ms = delay_ms.max(schedule.get_max_delay_ms());
+        let timer = MethodTimer { schedule: Some(Box::new(schedule)), ..MethodTimer::new(name, method, argument) };
+        self.accept_timer(timer, first_delay_ms, declared_delay_ms)
     }
 
     fn cancel_timer(&mut self, name: &[u8]) -> Result<bool, HostError> {

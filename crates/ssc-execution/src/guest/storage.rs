@@ -1,5 +1,7 @@
 //! The view that one transaction has of its service's storage: the write log over the row cache and the state tree.
 
+mod erasure;
+
 use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 
@@ -36,6 +38,11 @@ pub struct StorageEffects {
     /// Its gets, its writes of a key that it has not just read, its scans, and each [`SCANNED_BYTES_PER_READ`] of those.
     /// It depends on no cache.
     pub read_count: u64,
+    /// The part of `growth_bytes` that is the record of a purge of events. No quota refuses it.
+    pub purge_bytes: i64,
+    pub tombstone_search_count: u32,
+    /// Whether they may have left a record of an erasure.
+    pub starts_erasure: bool,
 }
 
 impl StorageEffects {
@@ -71,7 +78,16 @@ impl<'a, State: StateRead> StorageView<'a, State> {
         self.effects.clone()
     }
 
+    #[inline]
     pub fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, StateError> {
+        if self.rows.is_erasing && self.find_covering_tombstone(key)?.is_some() {
+            return Ok(None);
+        }
+        self.get_entry(key)
+    }
+
+    /// Reads the value of `key`, even if it is dead.
+    fn get_entry(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, StateError> {
         let index = if self.effects.write_range.end == 0 { None } else { self.log.find_key(key).index };
         let (value, hint) = match index {
             Some(index) if index >= self.effects.write_range.start => return Ok(self.log.get_value(index)),
@@ -87,7 +103,16 @@ impl<'a, State: StateRead> StorageView<'a, State> {
 
     /// Sets the value of `key`, or deletes it if `value` is `None`. Returns the size of the old value if this
     /// transaction has neither written nor just read it, which depends on no cache.
+    #[inline]
     pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<usize, StateError> {
+        if self.rows.is_erasing && value.is_some() {
+            self.split_tombstone(key)?;
+        }
+        self.set_entry(key, value)
+    }
+
+    /// As [`Self::set_value`], but changes no range tombstone.
+    fn set_entry(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<usize, StateError> {
         let lookup = self.log.find_key(key);
         let last_read = self.last_read.filter(|_| self.last_read_key[..] == *key);
         let (old_length, stored) = match lookup.index {
@@ -121,7 +146,7 @@ impl<'a, State: StateRead> StorageView<'a, State> {
     ) -> Result<(), HostError> {
         let max_bytes = max_read_count.saturating_sub(self.effects.read_count).saturating_mul(SCANNED_BYTES_PER_READ);
         let mut scanned_bytes = 0;
-        let result = self.merge_entries(key_range, &mut |key, value| {
+        let result = self.scan_rows(key_range, &mut |key, value| {
             scanned_bytes += (key.len() + value.len()) as u64;
             if scanned_bytes < max_bytes { visit(key, value) } else { ControlFlow::Break(()) }
         });
@@ -129,9 +154,18 @@ impl<'a, State: StateRead> StorageView<'a, State> {
         result
     }
 
-    fn merge_entries(&mut self, key_range: KeyRange, visit: &mut ScanVisitor) -> Result<(), HostError> {
+    fn scan_rows(&mut self, key_range: KeyRange, visit: &mut ScanVisitor) -> Result<(), HostError> {
+        if self.rows.is_erasing {
+            return self.scan_live_rows(key_range, visit);
+        }
+        self.scan_entries(key_range, visit)?;
+        self.check_skipped_count()
+    }
+
+    /// Visits dead rows and the records of an erasure too.
+    fn scan_entries(&mut self, key_range: KeyRange, visit: &mut ScanVisitor) -> Result<(), StateError> {
         if self.effects.write_range.end == 0 {
-            return Ok(self.rows.scan_values(key_range, &mut select_all, visit)?);
+            return self.rows.scan_values(key_range, &mut select_all, visit);
         }
         let (is_forward, mut range) = (key_range.direction == Direction::Forward, self.log.iter_range(key_range));
         let mut writes = std::iter::from_fn(|| if is_forward { range.next() } else { range.next_back() }).peekable();
@@ -161,9 +195,14 @@ impl<'a, State: StateRead> StorageView<'a, State> {
         if visitor.borrow().1.is_continue() {
             let _ = merge_writes(None);
         }
+        Ok(())
+    }
+
+    fn check_skipped_count(&self) -> Result<(), HostError> {
         if self.skipped_count > MAX_SKIPPED_ENTRY_COUNT {
-            let message =
-                format!("scans skipped more than {MAX_SKIPPED_ENTRY_COUNT} entries that the transaction deleted");
+            let message = format!(
+                "scans skipped more than {MAX_SKIPPED_ENTRY_COUNT} entries that the transaction or a range deletion deleted"
+            );
             return Err(HostError::Trap(FailureReason::LimitExceeded, message));
         }
         Ok(())
@@ -235,6 +274,56 @@ mod tests {
             }
             let read_count = tree.get_statistics().block_read_count - start_count;
             assert!(start_count >= 900 && read_count < 10, "{start_count} and {read_count} reads, {direction:?}");
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(1000))]
+
+        /// The keys are prefixes and direct successors of each other, and one value fills the eager part of a deletion.
+        #[test]
+        fn range_deletions_match_an_ordered_map(
+            steps in prop::collection::vec((0..12u8, generate_key(), prop::option::of(generate_key())), 1..60),
+        ) {
+            let (mut state, mut model) = (open_tree(), BTreeMap::new());
+            let (mut states, service) = (ServiceStates::new(20_000), Service { id: 1, is_erasing: true, ..Service::default() });
+            for (index, steps) in steps.chunks(7).enumerate() {
+                states.activate_service(&mut state, service.id)?;
+                let mut view = states.begin_transaction(&state, &service)?;
+                for (kind, start, end) in steps {
+                    let end = end.as_deref().filter(|end| start[..] < **end);
+                    let is_in_range = |key: &[u8]| start[..] <= *key && end.is_none_or(|end| key < end);
+                    match kind {
+                        0..7 => {
+                            view.set_value(start, Some(&vec![index as u8; 64 << 10]))?;
+                            model.insert(start.clone(), index as u8);
+                        }
+                        7 => {
+                            view.set_value(start, None)?;
+                            model.remove(start);
+                        }
+                        8 => drop(view.erase_dead_rows((1, 1))?),
+                        _ => {
+                            view.delete_range(start, end)?;
+                            model.retain(|key, _| !is_in_range(key));
+                        }
+                    }
+                    prop_assert_eq!(view.get_value(start)?.map(|value| value[0]), model.get(start).copied());
+                    for (direction, is_whole) in DIRECTIONS.into_iter().flat_map(|value| [(value, false), (value, true)]) {
+                        let (start, end) = if is_whole { (&[][..], None) } else { (&start[..], end) };
+                        let mut rows = Vec::new();
+                        view.scan_values(KeyRange { start, end, direction }, u64::MAX, &mut |key, value| {
+                            rows.insert(if direction == Direction::Forward { rows.len() } else { 0 }, (key.to_vec(), value[0]));
+                            ControlFlow::Continue(())
+                        })?;
+                        let expected = model.clone().into_iter().filter(|(key, _)| is_whole || is_in_range(key));
+                        prop_assert_eq!(rows, Vec::from_iter(expected));
+                    }
+                }
+                let effects = view.effects;
+                states.commit_writes(&effects);
+                states.flush_writes(&mut state)?;
+            }
         }
     }
 

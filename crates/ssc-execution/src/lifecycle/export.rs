@@ -20,8 +20,9 @@ use crate::resources::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::resources::disk_space::DiskLevel;
 use crate::scheduler::timers::MethodTimer;
 use crate::scheduler::waits::TimerKey;
+use crate::state::erasure::{PurgedEvents, RESERVED_PREFIX, RangeTombstone, build_purge_key};
 use crate::state::keys::{
-    Key, Table, build_storage_end, build_storage_prefix, decode_record, join_key, read_key_number, read_record,
+    Key, Table, build_storage_key, build_storage_prefix, decode_record, join_key, read_key_number, read_record,
     scan_records,
 };
 use crate::state::services::Service;
@@ -176,7 +177,7 @@ pub(super) fn read_snapshot(
     let storage_prefix = build_storage_prefix(service.id);
     let ranges = [
         (Table::MethodTimer.build_key(&[service.id]), Table::MethodTimer.build_key(&[service.id + 1])),
-        (storage_prefix.clone(), build_storage_end(service.id)),
+        (storage_prefix.clone(), join_key(&storage_prefix, &RESERVED_PREFIX)),
         KeyStore::build_exported_key_range(service.id),
     ];
     let mut ranges = ranges.into_iter().filter(|(_, end)| cursor < &end[..]);
@@ -185,9 +186,12 @@ pub(super) fn read_snapshot(
         next_key = read_event_page(context, &service, head, cursor, &mut entries)?;
         visited_count = entries.len();
     } else if let Some((start, end)) = ranges.next() {
-        let merged;
+        let mut merged;
         (merged, next_key) = read_merged(context, id, cursor.max(&start), &end)?;
         visited_count = merged.len();
+        if start == storage_prefix {
+            visited_count += remove_dead_rows(context, &service, &mut merged)?;
+        }
         for (key, value) in merged {
             let Some(value) = value else { continue };
             if let Some(key) = key.strip_prefix(&storage_prefix[..]) {
@@ -196,13 +200,8 @@ pub(super) fn read_snapshot(
                 entries.extend(KeyStore::export_key_entry(id, &key, &value)?);
             } else if read_key_number(&key, 2) < id {
                 // The snapshot ID and the sequence numbers of timers come from one counter.
-                let MethodTimer { method, argument, name } = MethodTimer::decode(&key, &value)?;
-                let (due_time, sequence) = (Timestamp(read_key_number(&key, 1)), read_key_number(&key, 2));
-                let due_time = context.state.compute_due_block_time(TimerKey { due_time, sequence });
-                entries.push(match name.is_empty() {
-                    true => StateEntry::Timer { due_time, method, argument },
-                    false => StateEntry::NamedTimer { due_time, method, argument, name },
-                });
+                let due_time = context.state.compute_due_block_time(TimerKey::from_key(&key, 1));
+                entries.extend(MethodTimer::decode(&key, &value)?.export_entry(due_time, context.time));
             }
         }
     }
@@ -221,7 +220,11 @@ fn read_event_page(
     entries: &mut Vec<StateEntry>,
 ) -> Result<Option<Key>, StateError> {
     let mut end_index = head.next_event_index;
-    let start_index = end_index.saturating_sub(context.limits.max_retained_event_count);
+    let purge_key = build_storage_key(service.id, &build_purge_key());
+    let purged_events =
+        read_snapshot_value(context, service, &purge_key)?.map(|value| decode_record(&purge_key, &value));
+    let first_index = purged_events.transpose()?.map_or(0, |events: PurgedEvents| events.end);
+    let start_index = end_index.saturating_sub(context.limits.max_retained_event_count).max(first_index);
     match cursor.last_chunk() {
         Some(index) => end_index = end_index.min(EventIndex::from_be_bytes(*index)),
         None => entries.push(StateEntry::Head(head)),
@@ -232,12 +235,37 @@ fn read_event_page(
             return Ok(Some(Table::Event.build_key(&[index + 1])));
         }
         let key = context.build_event_key(service, index);
-        let preimage = read_record(context.tree, &build_preimage_key(service.snapshot_id, &key))?;
-        let Some(value) = preimage.map_or_else(|| context.tree.get(&key), Ok)? else { break };
+        let Some(value) = read_snapshot_value(context, service, &key)? else { break };
         bytes += measure_entry(&key, Some(&value));
         entries.push(StateEntry::Event { index, event: decode_record(&key, &value)? });
     }
     Ok(None)
+}
+
+/// Returns the value that `key` had at the time of the snapshot of `service`.
+fn read_snapshot_value(context: &BlockContext, service: &Service, key: &[u8]) -> Result<Option<Bytes>, StateError> {
+    read_record(context.tree, &build_preimage_key(service.snapshot_id, key))?.map_or_else(|| context.tree.get(key), Ok)
+}
+
+/// Removes the `rows` that were dead at the time of the snapshot of `service`, and returns the number of visited tombstones.
+fn remove_dead_rows(context: &BlockContext, service: &Service, rows: &mut Entries) -> Result<usize, StateError> {
+    let build_key = |key: &[u8]| build_storage_key(service.id, key);
+    let (prefix_length, end_key, mut visited_count) = (build_key(&[]).len(), build_key(&build_purge_key()), 0);
+    let mut cursor = rows.keys().next().map(|key| build_key(&RangeTombstone::build_search_key(&key[prefix_length..])));
+    while let Some(start_key) = cursor {
+        let tombstones;
+        (tombstones, cursor) = read_merged(context, service.snapshot_id, &start_key, &end_key)?;
+        visited_count += tombstones.len();
+        for (key, value) in tombstones {
+            let Some(value) = value else { continue };
+            let RangeTombstone { start, end } = RangeTombstone::decode(&key[prefix_length..], &value);
+            rows.range_mut(build_key(&start)..build_key(&end)).for_each(|(_, value)| *value = None);
+            if rows.range(build_key(&end)..).next().is_none() {
+                return Ok(visited_count);
+            }
+        }
+    }
+    Ok(visited_count)
 }
 
 /// Returns the first entries of a key range at the time of the snapshot, and the key after them if it has more.

@@ -23,7 +23,8 @@ use crate::guest::storage::compute_entry_bytes;
 use crate::lifecycle::reclaim::start_reclaiming;
 use crate::moves::parse_service_key;
 use crate::requests::idempotency::{KeyStore, import_known_account, open_key_store};
-use crate::resources::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
+use crate::resources::cost::{DATA_BYTE_FUEL, INVALID_SCHEDULE_FUEL, RESCHEDULE_FUEL, STATE_ENTRY_FUEL};
+use crate::scheduler::schedule::Schedule;
 use crate::scheduler::timers::MethodTimer;
 use crate::scheduler::waits::{Timer, TimerKey};
 use crate::state::keys::{Table, build_storage_prefix, decode_record, join_key, read_record, scan_records};
@@ -130,7 +131,13 @@ pub(super) fn import_page(
     let old_service = import.service;
     let mut timer_names = std::collections::BTreeSet::new();
     for (entry_index, entry) in entries.into_iter().enumerate() {
-        let timer_name = if let StateEntry::NamedTimer { name, .. } = &entry { name.clone() } else { Bytes::new() };
+        let (timer_name, schedule) = match &entry {
+            StateEntry::NamedTimer { name, .. } => (name.clone(), None),
+            StateEntry::ScheduledTimer { name, schedule, .. } => {
+                (name.clone(), Some(import_schedule(context, name, schedule)?))
+            }
+            _ => Default::default(),
+        };
         match entry {
             StateEntry::Head(ref head) => {
                 if (index, entry_index) != (0, 0) || head.next_event_index.max(head.one_way_failure_count) > MAX_COUNTER
@@ -160,7 +167,8 @@ pub(super) fn import_page(
             }
             StateEntry::KnownAccount(_) => deferred_entries.push(entry),
             StateEntry::Timer { due_time, method, argument }
-            | StateEntry::NamedTimer { due_time, method, argument, .. } => {
+            | StateEntry::NamedTimer { due_time, method, argument, .. }
+            | StateEntry::ScheduledTimer { due_time, method, argument, .. } => {
                 let max_count = context.limits.max_service_timer_count;
                 if argument.len() > MAX_PAYLOAD_BYTES || import.timers.len() as u64 >= max_count {
                     return Err(reject_page(format_args!("a timer is too large, or there are over {max_count}")));
@@ -171,7 +179,7 @@ pub(super) fn import_page(
                 let due_time = context.state.clock.convert_to_timer_time(due_time);
                 let key = TimerKey { due_time, sequence: context.state.counters.allocate_sequence() };
                 import.timers.push(key);
-                let timer = MethodTimer { method, argument, name: timer_name };
+                let timer = MethodTimer { method, argument, name: timer_name, schedule };
                 growth_bytes += timer.measure_size();
                 writes.push((key.build_method_key(import.service.id), timer.encode()));
                 if let Some((name_key, value)) = timer.build_name_record(import.service.id, key) {
@@ -215,6 +223,18 @@ pub(super) fn import_page(
     (import.page_count, import.changed_time) = (index + 1, context.state.clock.served_time);
     context.tree.put(&Table::Import.build_name_key(name), codec::encode(&import));
     Ok(SUCCESS)
+}
+
+fn import_schedule(context: &mut BlockContext, timer_name: &[u8], schedule: &[u8]) -> CommandResult<Box<Schedule>> {
+    let schedule: Box<Schedule> = codec::decode(schedule).map_err(reject_page)?;
+    if timer_name.is_empty() || schedule.run_key.is_some() || schedule.get_max_delay_ms() > MAX_COUNTER {
+        return Err(reject_page(format_args!(
+            "a scheduled timer has no name, is running, or has a delay over {MAX_COUNTER} ms"
+        )));
+    }
+    let result = schedule.find_first_time(context.time);
+    context.charge_fuel(if result.is_ok() { RESCHEDULE_FUEL } else { INVALID_SCHEDULE_FUEL });
+    result.map(|_| schedule).map_err(reject_page)
 }
 
 fn store_deferred_entry(context: &mut BlockContext, service: &Service, entry: StateEntry) -> Result<(), StateError> {

@@ -18,12 +18,12 @@ use ssc_value::schema::StepBudget;
 use self::checks::ModulePair;
 use self::pending::PendingUpgrade;
 pub use self::pending::{
-    PendingUpgrades, check_transaction_during_upgrade, discard_pending_upgrade, end_pending_upgrade,
-    run_task_during_upgrade,
+    PendingUpgrades, check_timer_during_upgrade, check_transaction_during_upgrade, discard_pending_upgrade,
+    end_pending_upgrade, run_task_during_upgrade,
 };
 pub(super) use self::plan::{LiveModule, ModuleChange, UpgradePlan};
 use self::plan::{ScanFindings, plan_upgrade};
-use self::scan::{Scan, ScanFuel, build_field_range, find_last_key};
+use self::scan::{Scan, ScanFuel, build_field_range};
 use super::deployment::Deployment;
 use super::deployment_checks::{check_upgrade_options, list_methods, read_module_code};
 use super::schema::{ModuleSchema, StorageFormats, load_schema};
@@ -31,6 +31,7 @@ use super::{CommandError, CommandResult, SUCCESS, acquire_module, build_command_
 use crate::block::context::BlockContext;
 use crate::resources::cost::{SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL, SUSPENSION_FUEL};
 use crate::scheduler::task::InvocationKey;
+use crate::state::erasure::has_live_row;
 use crate::state::keys::{Table, read_key_number, scan_records};
 use crate::state::outcomes::build_rejection;
 use crate::state::services::Service;
@@ -135,8 +136,9 @@ fn run_step(
     let mut nonempty_prefixes = BTreeSet::new();
     for prefix in BTreeSet::from_iter(formats.key_layouts.keys().chain(new.key_layouts.keys())) {
         context.charge_fuel(STATE_ENTRY_FUEL);
-        nonempty_prefixes
-            .extend(find_last_key(context.tree, &build_field_range(service.id, prefix))?.map(|_| prefix.clone()));
+        nonempty_prefixes.extend(
+            has_live_row(context.tree, service.id, build_field_range(service.id, prefix))?.then(|| prefix.clone()),
+        );
     }
     let change = ModuleChange {
         live_modules: &live_modules,
@@ -223,7 +225,7 @@ fn load_live_modules(
     let load_module = |id| {
         let can_set_timers = !suspended_ids.is_empty()
             && ssc_runtime::iter_import_names(&read_module_code(context, id)?)
-                .any(|name| matches!(name, "set_timer" | "set_named_timer"));
+                .any(|name| matches!(name, "set_timer" | "set_named_timer" | "set_scheduled_timer"));
         let schema = load_schema(context, name, id)?;
         Ok((id, LiveModule { schema, is_suspended: suspended_ids.contains(&id), can_set_timers }))
     };

@@ -50,3 +50,9 @@ pub const RING_RECORD_OVERHEAD_BYTES: u64 = 48;
 pub const SERVICE_OVERHEAD_BYTES: u64 = 512;
 /// What a controller and its index entry count against the capacity.
 pub const CONTROLLER_BYTES: u64 = 256;
+/// Finding the next occurrence of a scheduled timer, and replacing its three records.
+pub const RESCHEDULE_FUEL: u64 = 100_000;
+/// The longest search of a cron expression that matches no date.
+pub const INVALID_SCHEDULE_FUEL: u64 = 5_000_000;
+/// Finding one range tombstone, and splitting or merging it.
+pub const TOMBSTONE_SEARCH_FUEL: u64 = 3_000;

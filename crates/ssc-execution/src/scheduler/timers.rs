@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use ssc_types::{Bytes, Caller, MethodName, ServiceName, StateError, StateRead, StateWrite, codec};
+use ssc_types::{
+    Bytes, Caller, MethodName, ServiceName, StateEntry, StateError, StateRead, StateWrite, Timestamp, codec,
+};
 
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
@@ -13,9 +15,10 @@ use crate::guest::error_reports::ErrorKind;
 use crate::lifecycle::save_preimages;
 use crate::resources::cost::DATA_BYTE_FUEL;
 use crate::resources::disk_space::{DiskLevel, SMALL_STEP_BYTES};
+use crate::scheduler::schedule::Schedule;
 use crate::scheduler::task::{Origin, compute_task_bytes};
 use crate::scheduler::waits::{Timer, TimerKey};
-use crate::state::keys::{Key, Table, build_record_error, join_key, read_record};
+use crate::state::keys::{Key, Table, build_record_error, join_key, read_record, read_required};
 
 /// An upper bound of the size of a stored [`crate::scheduler::task::Task::Timer`].
 const TIMER_TASK_BYTES: u64 = 32;
@@ -27,18 +30,32 @@ pub struct MethodTimer {
     pub argument: Bytes,
     /// Empty if the timer cannot be cancelled.
     pub name: Bytes,
+    /// Present if the timer recurs or has retries. It then has a name.
+    pub schedule: Option<Box<Schedule>>,
 }
 
 impl MethodTimer {
-    /// Decodes a record of [`Table::MethodTimer`]: the method and the argument, followed by the bytes of the name.
+    pub fn new(name: &[u8], method: MethodName, argument: &[u8]) -> Self {
+        Self { method, argument: Bytes::copy_from_slice(argument), name: Bytes::copy_from_slice(name), schedule: None }
+    }
+
+    /// Decodes a record of [`Table::MethodTimer`]: the method and the argument, followed by the bytes of the name. A schedule
+    /// precedes them after the byte 0, which is the length of no method name.
     pub fn decode(key: &[u8], value: &[u8]) -> Result<Self, StateError> {
-        let ((method, argument), name) =
-            postcard::take_from_bytes(value).map_err(|error| build_record_error(key, error))?;
-        Ok(Self { method, argument, name: Bytes::copy_from_slice(name) })
+        let build_error = |error| build_record_error(key, error);
+        let (schedule, value) = match value.strip_prefix(&[0]) {
+            Some(value) => postcard::take_from_bytes(value).map_err(build_error)?,
+            None => (None, value),
+        };
+        let ((method, argument), name) = postcard::take_from_bytes(value).map_err(build_error)?;
+        Ok(Self { method, argument, name: Bytes::copy_from_slice(name), schedule })
     }
 
     pub fn encode(&self) -> Bytes {
         let mut value = Vec::with_capacity(self.method.as_str().len() + self.argument.len() + self.name.len() + 4);
+        if self.schedule.is_some() {
+            codec::encode_into(&(0u8, &self.schedule), &mut value);
+        }
         codec::encode_into(&(&self.method, &self.argument), &mut value);
         value.extend_from_slice(&self.name);
         value.into()
@@ -52,12 +69,41 @@ impl MethodTimer {
 
     /// Returns the bytes that it counts against quotas.
     pub fn measure_size(&self) -> u64 {
-        compute_task_bytes(self.argument.len() + 2 * self.name.len()).into()
+        let schedule_bytes = self.schedule.as_ref().map_or(0, |schedule| schedule.measure_size());
+        compute_task_bytes(self.argument.len() + 2 * self.name.len() + schedule_bytes).into()
+    }
+
+    /// Returns its entry in an export at the block time `time`. No export has invocations, so a current run counts as failed.
+    pub fn export_entry(self, mut due_time: Timestamp, time: Timestamp) -> Option<StateEntry> {
+        let Self { method, argument, name, schedule } = self;
+        Some(match schedule {
+            None if name.is_empty() => StateEntry::Timer { due_time, method, argument },
+            None => StateEntry::NamedTimer { due_time, method, argument, name },
+            Some(mut schedule) => {
+                if schedule.run_key.is_some() {
+                    due_time = time.add_ms(schedule.finish_run(true, time)?);
+                }
+                StateEntry::ScheduledTimer { due_time, method, argument, name, schedule: codec::encode(&schedule) }
+            }
+        })
     }
 }
 
 fn build_name_key(service_id: u64, name: &[u8]) -> Key {
     join_key(&Table::TimerName.build_key(&[service_id]), name)
+}
+
+/// Returns the pending timer `name`.
+pub fn find_named_timer(
+    state: &impl StateRead,
+    service_id: u64,
+    name: &[u8],
+) -> Result<Option<MethodTimer>, StateError> {
+    let Some((key, _)) = read_record::<(TimerKey, u64)>(state, &build_name_key(service_id, name))? else {
+        return Ok(None);
+    };
+    let key = key.build_method_key(service_id);
+    MethodTimer::decode(&key, &read_required(state, &key)?).map(Some)
 }
 
 #[derive(Debug)]
@@ -157,10 +203,13 @@ impl BlockContext<'_> {
     /// Runs a due timer, unless it was cancelled while it was queued.
     pub fn start_timer(&mut self, name: &ServiceName, service_id: u64, key: TimerKey) -> Result<(), ExecutionError> {
         self.output.started_timer_sequence = key.sequence;
-        let key = key.build_method_key(service_id);
+        let (timer_key, key) = (key, key.build_method_key(service_id));
         let Some(record) = self.tree.get(&key)? else { return Ok(self.add_cancelled_tasks(service_id, -1)?) };
         let timer = MethodTimer::decode(&key, &record)?;
         let mut service = self.state.services.find_same_service(self.tree, name, service_id)?;
+        if let Some(service) = service.filter(|_| timer.schedule.is_some()) {
+            return self.start_timer_run(name, service, timer_key, timer);
+        }
         if let Some(service) = service.as_mut().filter(|service| service.snapshot_id != 0) {
             save_preimages(self, service, std::iter::once(key.clone()))?;
         }

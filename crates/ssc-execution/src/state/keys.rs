@@ -88,6 +88,8 @@ pub enum Table {
     CancelledTimerCount = 0x3b,
     /// Lane serial, segment index → the earliest start deadline in that segment, and the name of its service.
     SegmentDeadline = 0x3c,
+    /// Name → that name, if its service may have a pending erasure. Nothing → the name whose turn was last.
+    Erasure = 0x3d,
     /// Name → the balance of fuel between the resumptions and the other lanes of its queue, unless it is 0.
     StartShare = 0x3e,
     /// Service ID, due time, sequence → the method and the argument of a timer that has not started.

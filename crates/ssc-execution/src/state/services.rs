@@ -7,12 +7,13 @@ use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use ssc_types::{ServiceName, StateError, StateRead, StateWrite, prefetch_value};
 
-use crate::state::keys::{Table, read_record};
+use crate::state::keys::{Table, read_record, scan_records};
 
 const MAX_CACHED_SERVICE_COUNT: usize = 50_000;
 
 /// A deployed service.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedService", into = "EncodedService")]
 pub struct Service {
     /// Never reused, so it tells a service from a later one of the same name.
     pub id: u64,
@@ -26,6 +27,37 @@ pub struct Service {
     pub events: crate::guest::events::EventHead,
     /// The snapshot for which its writes save preimages, or 0.
     pub snapshot_id: u64,
+    /// Whether its storage may have the records of an [erasure](crate::state::erasure).
+    pub is_erasing: bool,
+}
+
+/// The highest bit of `snapshot_id` is [`Service::is_erasing`].
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Service")]
+struct EncodedService {
+    id: u64,
+    module_id: u64,
+    storage_bytes: u64,
+    timer_count: u64,
+    one_way_failure_count: u64,
+    events: crate::guest::events::EventHead,
+    snapshot_id: u64,
+}
+
+impl From<Service> for EncodedService {
+    fn from(service: Service) -> Self {
+        let Service { id, module_id, storage_bytes, timer_count, one_way_failure_count, events, .. } = service;
+        let snapshot_id = service.snapshot_id | u64::from(service.is_erasing) << 63;
+        Self { id, module_id, storage_bytes, timer_count, one_way_failure_count, events, snapshot_id }
+    }
+}
+
+impl From<EncodedService> for Service {
+    fn from(encoded: EncodedService) -> Self {
+        let EncodedService { id, module_id, storage_bytes, timer_count, one_way_failure_count, events, .. } = encoded;
+        let (snapshot_id, is_erasing) = (encoded.snapshot_id & (u64::MAX >> 1), encoded.snapshot_id >> 63 == 1);
+        Self { id, module_id, storage_bytes, timer_count, one_way_failure_count, events, snapshot_id, is_erasing }
+    }
 }
 
 #[derive(Debug)]
@@ -45,9 +77,20 @@ pub struct ServiceTable {
     /// The entry of the last lookup. All lookups of a turn are usually for one service.
     recent_index: usize,
     changed_indices: Vec<usize>,
+    /// Whether [`Table::Erasure`] has an entry.
+    pub has_erasing_services: bool,
 }
 
 impl ServiceTable {
+    pub fn load(state: &impl StateRead) -> Result<Self, StateError> {
+        let mut table = Self::default();
+        scan_records(state, &Table::Erasure.build_key(&[]), &Table::Erasure.get_end_key(), |_, _| {
+            table.has_erasing_services = true;
+            Ok(false)
+        })?;
+        Ok(table)
+    }
+
     #[inline]
     pub fn find_service(&mut self, state: &impl StateRead, name: &ServiceName) -> Result<Option<Service>, StateError> {
         match self.find_index(name) {
@@ -125,6 +168,10 @@ impl ServiceTable {
             match &entry.service {
                 Some(service) => state.put_record(&key, service, false),
                 None => state.delete(&key),
+            }
+            if entry.service.is_some_and(|service| service.is_erasing) {
+                state.put_record(&Table::Erasure.build_name_key(&entry.name), &entry.name, false);
+                self.has_erasing_services = true;
             }
         }
         if self.entries.len() > MAX_CACHED_SERVICE_COUNT {

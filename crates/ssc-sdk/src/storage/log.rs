@@ -5,7 +5,7 @@ use std::ops::{Bound, RangeBounds};
 
 use super::{Field, Range, Value, build_key, read_value, write_value};
 
-/// A stored sequence to which entries are only appended. The first entry has index 0.
+/// A stored sequence that grows at its end, and can be truncated at its start. The first entry has index 0.
 #[derive(Debug)]
 pub struct Log<T> {
     /// The prefix alone is the key of the length.
@@ -20,7 +20,7 @@ impl<T> Field for Log<T> {
 }
 
 impl<T: Value> Log<T> {
-    /// Returns the number of entries, which is the index of the next one.
+    /// Returns the number of entries that were ever appended, which is the index of the next one.
     pub fn get_length(&self) -> u64 {
         read_value(self.prefix.as_bytes()).unwrap_or(0)
     }
@@ -31,6 +31,11 @@ impl<T: Value> Log<T> {
         write_value(&build_key(self.prefix, &index), entry);
         write_value(self.prefix.as_bytes(), &(index + 1));
         index
+    }
+
+    /// Removes the entries before `index`, at a cost that does not grow with their number. The others keep their indices.
+    pub fn truncate_before(&mut self, index: u64) {
+        self.iter_range(..index).remove_entries();
     }
 
     /// Returns the entry at `index`.

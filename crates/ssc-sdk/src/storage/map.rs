@@ -83,6 +83,19 @@ impl<K: Key, V: Value> Map<K, V> {
         host::delete_value(&build_key(self.prefix, key));
     }
 
+    /// Removes the entries whose keys are in `bounds`, at a cost that does not grow with their number.
+    pub fn remove_range(&mut self, bounds: impl RangeBounds<K>) {
+        self.iter_range(bounds).remove_entries();
+    }
+
+    /// Like [`Self::remove_range`], for the entries whose tuple keys start with `prefix`.
+    pub fn remove_prefix<P: Key>(&mut self, prefix: &P)
+    where
+        K: HasPrefix<P>,
+    {
+        self.iter_prefix(prefix).remove_entries();
+    }
+
     /// Iterates over all entries in key order.
     pub fn iter(&self) -> Range<'_, K, V> {
         self.iter_range(..)

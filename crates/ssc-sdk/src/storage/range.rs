@@ -84,6 +84,11 @@ impl<K: Key, V> Range<'_, K, V> {
         Self::new(field_prefix, start, end)
     }
 
+    /// Removes the entries of a range that has not been read.
+    pub(super) fn remove_entries(self) {
+        host::delete_range(&self.cursor.start, &self.cursor.end);
+    }
+
     /// Ends the iteration after `count` entries from either end. Unlike `take`, it reads no further entries.
     pub fn with_limit(mut self, count: u32) -> Self {
         self.cursor.remaining_count = Some(count);

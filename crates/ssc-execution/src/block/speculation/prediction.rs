@@ -69,6 +69,8 @@ pub(super) fn predict_turn(
                 Task::Timer(service_id, key) => {
                     let key = key.build_method_key(service_id);
                     let timer = MethodTimer::decode(&key, &read_required(tree, &key).ok()?).ok()?;
+                    // The slot of a run would shift the handles.
+                    timer.schedule.is_none().then_some(())?;
                     turn_bytes += timer.argument.len() as u64;
                     Input::Timer(Box::new(timer))
                 }

@@ -15,6 +15,7 @@ use crate::ExecutionError;
 use crate::block::context::BlockContext;
 use crate::calls::invocation_table::InvocationTable;
 use crate::guest::host::TransactionState;
+use crate::guest::storage::StorageEffects;
 use crate::lifecycle::release_module;
 use crate::lifecycle::schema::{ModuleSchema, read_schema};
 use crate::moves::parse_service_key;
@@ -22,6 +23,7 @@ use crate::resources::cost::{DATA_BYTE_FUEL, TASK_FUEL};
 use crate::scheduler::task::{LaneId, Task};
 use crate::scheduler::timers::MethodTimer;
 use crate::state::keys::{Table, decode_record, scan_records};
+use crate::state::services::Service;
 
 /// Beyond this number of callers with held calls, the calls of all callers are held.
 const MAX_HELD_CALLER_COUNT: usize = 1024;
@@ -195,12 +197,32 @@ pub fn check_transaction_during_upgrade(
     context: &mut BlockContext,
     transaction: &TransactionState,
 ) -> Result<(), StateError> {
+    let TransactionState { name, service, effects, .. } = transaction;
+    check_effects(context, name, service, Some(&effects.storage), effects.timers.iter_new_timers())
+}
+
+/// Passes a `timer` that gets a new key outside any transaction to the scan of its service's pending upgrade.
+pub fn check_timer_during_upgrade(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    service: &Service,
+    timer: &MethodTimer,
+) -> Result<(), StateError> {
+    check_effects(context, name, service, None, std::iter::once(timer))
+}
+
+fn check_effects<'a>(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    service: &Service,
+    storage: Option<&StorageEffects>,
+    timers: impl Iterator<Item = &'a MethodTimer>,
+) -> Result<(), StateError> {
     let PendingUpgrades { upgrades, changed_names, schemas } = &mut context.state.upgrades;
-    let upgrade = upgrades.get_mut(transaction.name).expect("the service has a pending upgrade");
-    if !upgrade.scan.checks_transactions() {
+    let Some(upgrade) = upgrades.get_mut(name).filter(|upgrade| upgrade.scan.checks_transactions()) else {
         return Ok(());
-    }
-    let module_ids = [transaction.service.module_id, upgrade.module_id];
+    };
+    let module_ids = [service.module_id, upgrade.module_id];
     for id in module_ids {
         if let Entry::Vacant(entry) = schemas.entry(id) {
             let (schema, fuel) = read_schema(context.tree, id)?;
@@ -209,14 +231,10 @@ pub fn check_transaction_during_upgrade(
         }
     }
     let [deployed, new] = module_ids.map(|id| &schemas[&id]);
-    let writes = context.state.service_states.copy_written_values(&transaction.effects.storage);
+    let writes = storage.map(|storage| context.state.service_states.copy_written_values(storage)).unwrap_or_default();
     let writes = writes.iter().map(|(key, value)| (&key[..], &value[..]));
-    let fuel = upgrade.scan.check_transaction(
-        ModulePair { deployed, new },
-        writes,
-        transaction.effects.timers.iter_new_timers(),
-    );
-    changed_names.insert(transaction.name.clone());
+    let fuel = upgrade.scan.check_transaction(ModulePair { deployed, new }, writes, timers);
+    changed_names.insert(name.clone());
     context.charge_fuel(fuel);
     Ok(())
 }

@@ -15,7 +15,8 @@ use crate::resources::cost::{DATA_BYTE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL}
 use crate::scheduler::lane::{LaneBookmark, LaneCursor};
 use crate::scheduler::task::Task;
 use crate::scheduler::timers::MethodTimer;
-use crate::state::keys::{Key, Table, build_storage_prefix, join_key, scan_records};
+use crate::state::erasure::find_stored_tombstone;
+use crate::state::keys::{Key, Table, build_storage_key, build_storage_prefix, join_key, scan_records};
 
 /// The progress and the result of a scan.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -63,7 +64,7 @@ pub fn build_field_range(service_id: u64, prefix: &str) -> (Key, Key) {
     (start, end)
 }
 
-pub fn find_last_key(state: &impl StateRead, (start, end): &(Key, Key)) -> Result<Option<Key>, StateError> {
+fn find_last_key(state: &impl StateRead, (start, end): &(Key, Key)) -> Result<Option<Key>, StateError> {
     let mut last_key = None;
     state.scan(start, end, Direction::Reverse, &mut |key, _| {
         last_key = Some(Key::from_slice(key));
@@ -143,6 +144,14 @@ impl Scan {
                         fuel.run_check(value.len(), |budget| check_timer(modules, &self.methods, &timer, budget))
                     }
                 };
+                if self.refusal.is_some()
+                    && field.is_some()
+                    && let Some(tombstone) = find_stored_tombstone(state, service_id, key)?
+                {
+                    let next_key = Bytes::copy_from_slice(&build_storage_key(service_id, &tombstone.end));
+                    (self.refusal, self.remaining_range) = (None, (next_key < end).then(|| (next_key, end.clone())));
+                    return Ok(false);
+                }
                 Ok(self.refusal.is_none())
             })?;
         }
@@ -178,11 +187,11 @@ impl Scan {
     }
 
     /// Checks the `writes` and the new `timers` of a transaction that commits. Returns the fuel of that.
-    pub fn check_transaction<'a>(
+    pub fn check_transaction<'a, 'b>(
         &mut self,
         modules: ModulePair,
         mut writes: impl Iterator<Item = (&'a [u8], &'a [u8])>,
-        mut timers: impl Iterator<Item = &'a MethodTimer>,
+        mut timers: impl Iterator<Item = &'b MethodTimer>,
     ) -> u64 {
         let budget = &mut StepBudget::default();
         let result = writes.try_for_each(|entry @ (key, _)| {

@@ -288,11 +288,18 @@ pub struct RowReader<'a, State> {
     space: KeySpace<'a, State>,
     cache: &'a mut RowCache,
     budget: &'a mut CacheBudget,
+    /// Whether some of the rows may be dead, or records of an erasure.
+    pub is_erasing: bool,
 }
 
 impl<'a, State: StateRead> RowReader<'a, State> {
     pub fn new(state: &'a State, service: &Service, cache: &'a mut RowCache, budget: &'a mut CacheBudget) -> Self {
-        Self { space: KeySpace { state, service_id: service.id, storage_bytes: service.storage_bytes }, cache, budget }
+        Self {
+            space: KeySpace { state, service_id: service.id, storage_bytes: service.storage_bytes },
+            cache,
+            budget,
+            is_erasing: service.is_erasing,
+        }
     }
 
     pub fn add_read_count(&mut self, read_count: u64) {

@@ -1,0 +1,130 @@
+//! Deletes dead rows and purged events in bounded steps; see [`crate::state::erasure`]. The services take turns.
+
+use ssc_types::{ServiceName, StateError, StateWrite};
+
+use crate::block::context::BlockContext;
+use crate::guest::storage::{StorageEffects, StorageView};
+use crate::lifecycle::reclaim::{ENTRY_COST_BYTES, STAGE_BUDGET_BYTES, read_page};
+use crate::lifecycle::save_preimages;
+use crate::resources::capacity::RingUsage;
+use crate::state::erasure::PurgedEvents;
+use crate::state::keys::{Key, Table, decode_record, join_key, read_record, scan_records};
+use crate::state::services::Service;
+
+/// What the turn of a service and each of its tombstones count against the budget.
+const STEP_COST_BYTES: u64 = 8 * ENTRY_COST_BYTES;
+
+impl BlockContext<'_> {
+    pub fn erase_dead_entries(&mut self) -> Result<(), StateError> {
+        if !self.state.services.has_erasing_services || self.compute_write_budget_bytes() == 0 {
+            return Ok(());
+        }
+        let (cursor_key, mut budget_bytes) = (Table::Erasure.build_key(&[]), STAGE_BUDGET_BYTES);
+        let mut last_name = read_record(self.tree, &cursor_key)?;
+        while budget_bytes > 0 {
+            let next_name = self.find_erasing_service(last_name.as_ref())?;
+            last_name = if next_name.is_some() { next_name } else { self.find_erasing_service(None)? };
+            let Some(name) = &last_name else { break };
+            budget_bytes = budget_bytes.saturating_sub(STEP_COST_BYTES);
+            let service = self.state.services.find_service(self.tree, name)?.filter(|service| service.is_erasing);
+            if service.map_or(Ok(true), |service| self.erase_service_entries(name, service, &mut budget_bytes))? {
+                self.tree.delete(&Table::Erasure.build_name_key(name));
+            }
+        }
+        match &last_name {
+            Some(name) => self.tree.put_record(&cursor_key, name, false),
+            None => self.tree.delete(&cursor_key),
+        }
+        self.state.services.has_erasing_services = last_name.is_some();
+        Ok(())
+    }
+
+    fn find_erasing_service(&self, last_name: Option<&ServiceName>) -> Result<Option<ServiceName>, StateError> {
+        let last_key =
+            last_name.map_or_else(|| Table::Erasure.build_key(&[]), |name| Table::Erasure.build_name_key(name));
+        let mut name = None;
+        scan_records(self.tree, &join_key(&last_key, &[0]), &Table::Erasure.get_end_key(), |key, value| {
+            name = Some(decode_record(key, value)?);
+            Ok(false)
+        })?;
+        Ok(name)
+    }
+
+    /// Returns whether nothing remains to erase.
+    fn erase_service_entries(
+        &mut self,
+        name: &ServiceName,
+        mut service: Service,
+        budget_bytes: &mut u64,
+    ) -> Result<bool, StateError> {
+        let (has_tombstones, purged_events) = self.change_storage(&mut service, |storage| {
+            while *budget_bytes > 0 {
+                let limits = (budget_bytes.div_ceil(ENTRY_COST_BYTES) as usize, *budget_bytes as usize);
+                let Some(page) = storage.erase_dead_rows(limits)? else {
+                    return Ok((false, storage.read_purged_events()?));
+                };
+                let cost_bytes = STEP_COST_BYTES + page.bytes as u64 + page.keys.len() as u64 * ENTRY_COST_BYTES;
+                *budget_bytes = budget_bytes.saturating_sub(cost_bytes);
+            }
+            Ok((true, None))
+        })?;
+        service.is_erasing = has_tombstones;
+        if let Some(events) = purged_events {
+            let events = self.erase_purged_events(&mut service, events, budget_bytes)?;
+            service.is_erasing = !events.is_empty();
+            self.change_storage(&mut service, |storage| storage.write_purged_events(events))?;
+        }
+        self.state.services.set_service(name, Some(service));
+        Ok(!service.is_erasing)
+    }
+
+    /// Deletes the oldest of `events` up to the end of the ring, and returns the rest.
+    fn erase_purged_events(
+        &mut self,
+        service: &mut Service,
+        events: PurgedEvents,
+        budget_bytes: &mut u64,
+    ) -> Result<PurgedEvents, StateError> {
+        let ring_length = self.limits.max_retained_event_count;
+        let start_index = events.start.max(service.events.next_index.saturating_sub(ring_length)).min(events.end);
+        let pass_index = start_index - start_index % ring_length;
+        let end_index = events.end.min(pass_index + ring_length);
+        let [start, end] =
+            [start_index, end_index].map(|index| Table::Event.build_key(&[service.id, index - pass_index]));
+        let page = read_page(self, &start, &end, budget_bytes)?;
+        let keys: Vec<Key> = page.entries.into_iter().map(|(key, _)| key).collect();
+        if service.snapshot_id != 0 {
+            save_preimages(self, service, keys.iter().cloned())?;
+        }
+        keys.iter().for_each(|key| self.tree.delete(key));
+        let next_index =
+            page.next_key.map_or(end_index, |key| pass_index + crate::state::keys::read_key_number(&key, 1));
+        if next_index == service.events.next_index {
+            let usage = std::mem::take(&mut service.events.usage);
+            self.add_group_bytes(RingUsage::default().compute_growth_bytes(&usage));
+        }
+        Ok(next_index..events.end)
+    }
+
+    /// Runs `change` on the storage of `service` like a transaction, and commits it.
+    fn change_storage<T>(
+        &mut self,
+        service: &mut Service,
+        change: impl FnOnce(&mut StorageView<ssc_store::StateTree>) -> Result<T, StateError>,
+    ) -> Result<T, StateError> {
+        self.state.service_states.activate_service(self.tree, service.id)?;
+        let mut storage = self.state.service_states.begin_transaction(&*self.tree, service)?;
+        let result = change(&mut storage)?;
+        let effects @ StorageEffects { growth_bytes, key_bytes, .. } = &storage.effects.clone();
+        if service.snapshot_id != 0 {
+            let keys = self.state.service_states.list_written_keys(effects);
+            save_preimages(self, service, keys.into_iter())?;
+        }
+        self.state.service_states.commit_writes(effects);
+        self.state.service_states.flush_writes(self.tree)?;
+        self.add_write_debt(*key_bytes, self.compute_write_budget_bytes());
+        self.add_group_bytes(*growth_bytes);
+        service.storage_bytes = service.storage_bytes.strict_add_signed(*growth_bytes);
+        Ok(result)
+    }
+}

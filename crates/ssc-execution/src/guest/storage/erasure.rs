@@ -1,0 +1,188 @@
+//! The storage accesses of a service that has [range tombstones](crate::state::erasure), or creates one.
+//!
+//! A transaction only adds and resizes tombstones, so that no search has to skip deleted ones.
+
+use std::ops::ControlFlow;
+
+use ssc_runtime::HostError;
+use ssc_types::{Bytes, Direction, EventIndex, ScanVisitor, StateError, StateRead, codec};
+
+use super::StorageView;
+use crate::resources::cost::ENTRY_OVERHEAD_BYTES;
+use crate::state::erasure::{PurgedEvents, RESERVED_PREFIX, RangeTombstone, build_purge_key};
+use crate::state::keys::{Key, decode_record, join_key};
+use crate::state::row_cache::KeyRange;
+
+/// A range deletion removes this many rows at once, or rows of this size. That frees more than its tombstone takes, so it
+/// succeeds at a full quota.
+const EAGER_ROW_COUNT: usize = 128;
+const EAGER_BYTES: usize = 64 << 10;
+const _: () = assert!(EAGER_ROW_COUNT * ENTRY_OVERHEAD_BYTES > 3 * RESERVED_PREFIX.len() + 2 * ENTRY_OVERHEAD_BYTES);
+/// Passing a tombstone without a row counts like skipping this many deleted entries.
+const TOMBSTONE_SKIP_COUNT: u64 = 32;
+
+/// The first rows of a range.
+#[derive(Default)]
+pub struct RowPage {
+    pub keys: Vec<Key>,
+    /// The size of their keys and values.
+    pub bytes: usize,
+    /// The first key after them.
+    pub next_key: Option<Key>,
+}
+
+impl RowPage {
+    fn visit_row(&mut self, key: &[u8], value: &[u8], (max_count, max_bytes): (usize, usize)) -> ControlFlow<()> {
+        if self.keys.len() >= max_count || self.bytes >= max_bytes {
+            self.next_key = Some(Key::from_slice(key));
+            return ControlFlow::Break(());
+        }
+        self.keys.push(Key::from_slice(key));
+        self.bytes += key.len() + value.len();
+        ControlFlow::Continue(())
+    }
+}
+
+impl<State: StateRead> StorageView<'_, State> {
+    /// Returns the first tombstone from the storage key `bound` on, or in reverse the last one before it.
+    fn find_tombstone(&mut self, bound: &[u8], direction: Direction) -> Result<Option<RangeTombstone>, StateError> {
+        let (first_key, end_key, mut tombstone) = (RangeTombstone::build_key(&[]), build_purge_key(), None);
+        let (start, end) =
+            if direction == Direction::Forward { (bound, &end_key[..]) } else { (&first_key[..], bound) };
+        self.effects.tombstone_search_count += 1;
+        self.scan_entries(KeyRange { start, end: Some(end), direction }, &mut |key, value| {
+            tombstone = Some(RangeTombstone::decode(key, value));
+            ControlFlow::Break(())
+        })?;
+        Ok(tombstone)
+    }
+
+    fn write_tombstone(&mut self, start: &[u8], end: &[u8]) -> Result<(), StateError> {
+        (self.rows.is_erasing, self.effects.starts_erasure) = (true, true);
+        self.set_entry(&RangeTombstone::build_key(end), Some(start)).map(drop)
+    }
+
+    /// Returns the tombstone that contains `key`.
+    #[cold]
+    pub(super) fn find_covering_tombstone(&mut self, key: &[u8]) -> Result<Option<RangeTombstone>, StateError> {
+        let tombstone = self.find_tombstone(&RangeTombstone::build_search_key(key), Direction::Forward)?;
+        Ok(tombstone.filter(|tombstone| tombstone.start <= key))
+    }
+
+    /// Takes `key` out of the tombstone that contains it. The caller must then replace its row.
+    #[cold]
+    pub(super) fn split_tombstone(&mut self, key: &[u8]) -> Result<(), StateError> {
+        let Some(RangeTombstone { start, end }) = self.find_covering_tombstone(key)? else { return Ok(()) };
+        self.write_tombstone(&join_key(key, &[0]), &end)?;
+        // Writes in key order usually leave no dead row behind them.
+        let range = KeyRange { start: &start, end: Some(key), direction: Direction::Forward };
+        let mut has_row = start < key && self.log.iter_range(range).next().is_some();
+        let mut find_row = |_: &[u8]| {
+            has_row = true;
+            ControlFlow::Break(())
+        };
+        self.rows.scan_values(range, &mut find_row, &mut |_, _| ControlFlow::Break(()))?;
+        if has_row { self.write_tombstone(&start, key) } else { Ok(()) }
+    }
+
+    /// Visits the rows of `range` that are not dead, and no record of an erasure.
+    #[cold]
+    pub(super) fn scan_live_rows(&mut self, range: KeyRange, visit: &mut ScanVisitor) -> Result<(), HostError> {
+        let (direction, mut flow) = (range.direction, ControlFlow::Continue(()));
+        let [mut start, mut end] = [range.start, range.end.unwrap_or(&RESERVED_PREFIX)].map(Bytes::copy_from_slice);
+        let build_bound = |key: &[u8]| match direction {
+            Direction::Forward => RangeTombstone::build_search_key(key),
+            Direction::Reverse => RangeTombstone::build_key(key),
+        };
+        let mut bound = build_bound(if direction == Direction::Forward { &start } else { &end });
+        if direction == Direction::Reverse
+            && let Some(tombstone) = self.find_tombstone(&bound, Direction::Forward)?
+        {
+            end = end.min(tombstone.start);
+        }
+        while start < end && flow.is_continue() {
+            let tombstone = self.find_tombstone(&bound, direction)?;
+            tombstone.iter().for_each(|tombstone| bound = build_bound(&tombstone.end));
+            let (gap_start, gap_end) = (start.clone(), end.clone());
+            let (gap_start, gap_end) = match (tombstone, direction) {
+                (None, _) => (std::mem::replace(&mut start, gap_end.clone()), gap_end),
+                (Some(tombstone), Direction::Forward) => {
+                    start = tombstone.end;
+                    (gap_start, gap_end.min(tombstone.start))
+                }
+                (Some(tombstone), Direction::Reverse) => {
+                    end = tombstone.start;
+                    (gap_start.max(tombstone.end), gap_end)
+                }
+            };
+            let mut has_row = false;
+            if gap_start < gap_end {
+                self.scan_entries(
+                    KeyRange { start: &gap_start, end: Some(&gap_end), direction },
+                    &mut |key, value| {
+                        (has_row, flow) = (true, visit(key, value));
+                        flow
+                    },
+                )?;
+            }
+            self.skipped_count += if !has_row && start < end { TOMBSTONE_SKIP_COUNT } else { 0 };
+            self.check_skipped_count()?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the rows from `start` to `end`, which is greater. Returns those that it has deleted at once.
+    pub fn delete_range(&mut self, start: &[u8], end: Option<&[u8]>) -> Result<RowPage, HostError> {
+        let (mut page, range) = (RowPage::default(), KeyRange { start, end, direction: Direction::Forward });
+        self.scan_values(range, u64::MAX, &mut |key, value| {
+            page.visit_row(key, value, (EAGER_ROW_COUNT, EAGER_BYTES))
+        })?;
+        page.keys.iter().try_for_each(|key| self.set_entry(key, None).map(drop))?;
+        let Some(start) = &page.next_key else { return Ok(page) };
+        let [mut start, end] = [start, end.unwrap_or(&RESERVED_PREFIX)].map(Bytes::copy_from_slice);
+        // Each tombstone in the range grows over the gap before it.
+        while start < end {
+            let other = self.find_tombstone(&RangeTombstone::build_search_key(&start), Direction::Forward)?;
+            let next_start = other.filter(|other| other.start <= end).map_or_else(|| end.clone(), |other| other.end);
+            self.write_tombstone(&start, &next_start)?;
+            self.skipped_count += TOMBSTONE_SKIP_COUNT;
+            self.check_skipped_count()?;
+            start = next_start;
+        }
+        Ok(page)
+    }
+
+    /// Deletes the first dead rows, and shortens or deletes their tombstone. Returns them, or `None` without a tombstone.
+    pub fn erase_dead_rows(&mut self, limits: (usize, usize)) -> Result<Option<RowPage>, StateError> {
+        let tombstone = self.find_tombstone(&RangeTombstone::build_key(&[]), Direction::Forward)?;
+        let Some(RangeTombstone { start, end }) = tombstone else { return Ok(None) };
+        let (mut page, range) =
+            (RowPage::default(), KeyRange { start: &start, end: Some(&end), direction: Direction::Forward });
+        if start < end {
+            self.scan_entries(range, &mut |key, value| page.visit_row(key, value, limits))?;
+        }
+        page.keys.iter().try_for_each(|key| self.set_entry(key, None).map(drop))?;
+        self.set_entry(&RangeTombstone::build_key(&end), page.next_key.as_deref())?;
+        Ok(Some(page))
+    }
+
+    pub fn read_purged_events(&mut self) -> Result<Option<PurgedEvents>, StateError> {
+        let key = build_purge_key();
+        self.get_entry(&key)?.map(|value| decode_record(&key, &value)).transpose()
+    }
+
+    /// Stores `events`, or deletes the record if the range is empty.
+    pub fn write_purged_events(&mut self, events: PurgedEvents) -> Result<(), StateError> {
+        let value = (!events.is_empty()).then(|| codec::encode(&events));
+        self.set_entry(&build_purge_key(), value.as_deref()).map(drop)
+    }
+
+    /// Purges the events before `end_index`.
+    pub fn purge_events(&mut self, end_index: EventIndex) -> Result<(), StateError> {
+        let (earlier, previous_growth_bytes) = (self.read_purged_events()?.unwrap_or(0..0), self.effects.growth_bytes);
+        self.write_purged_events(earlier.start..earlier.end.max(end_index))?;
+        self.effects.purge_bytes += self.effects.growth_bytes - previous_growth_bytes;
+        (self.rows.is_erasing, self.effects.starts_erasure) = (true, true);
+        Ok(())
+    }
+}

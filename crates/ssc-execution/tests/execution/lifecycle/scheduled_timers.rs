@@ -1,0 +1,202 @@
+//! Timers that recur or have retries.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::export::{build_finish, build_page, build_plan, read_pages};
+use super::*;
+
+pub const JOB_SERVICE: &[u8] = include_bytes!("../../../../../examples/modules/job-service.wasm");
+
+struct Jobs {
+    cluster: Cluster,
+    name: String,
+    /// The time of the last [`Self::set_job`].
+    start_time: Timestamp,
+}
+
+impl Jobs {
+    fn new() -> Self {
+        let (cluster, [name, _]) = Cluster::with_module(build_limits(), [0, 1], JOB_SERVICE);
+        Self { start_time: cluster.time, cluster, name }
+    }
+
+    fn set_job(&mut self, timing: (u64, bool), retry_count: u32, run: (u64, Option<u64>)) {
+        self.cluster.call_update::<Result<(), ()>>(&self.name, "set_job", (timing, (), retry_count, run)).unwrap();
+        self.start_time = self.cluster.time;
+    }
+
+    fn set_failure(&mut self, failure: Option<&str>) {
+        self.cluster.call_update::<()>(&self.name, "set_failure", (failure,));
+    }
+
+    fn cancel_job(&mut self) -> bool {
+        self.cluster.call_update(&self.name, "cancel_job", ())
+    }
+
+    fn run_until_ms(&mut self, elapsed_ms: u64) {
+        self.cluster.run_rounds(self.start_time.add_ms(elapsed_ms).get_ms_since(self.cluster.time) / BLOCK_INTERVAL_MS);
+    }
+
+    fn list_runs(&mut self) -> Vec<(u64, u64)> {
+        self.cluster.call_query(&self.name, "list_runs", ())
+    }
+
+    fn list_run_offsets(&mut self) -> Vec<u64> {
+        self.list_runs().iter().map(|(_, time_ms)| time_ms - self.start_time.0).collect()
+    }
+
+    fn count_failures(&mut self) -> u64 {
+        self.cluster.describe_moved_service(&self.name).errors.failed_timer_count
+    }
+
+    fn finish_test(mut self, is_pending: bool) {
+        assert_eq!(self.cancel_job(), is_pending);
+        self.cluster.finish_test();
+    }
+}
+
+#[test]
+fn no_failure_ends_a_recurring_timer() {
+    for failure in ["Panic", "Error", "EndlessLoop"] {
+        let mut jobs = Jobs::new();
+        jobs.set_failure(Some(failure));
+        jobs.set_job((1000, true), 0, (0, None));
+        jobs.run_until_ms(2500);
+        jobs.set_failure(None);
+        jobs.run_until_ms(4500);
+        assert_eq!((jobs.list_run_offsets(), jobs.count_failures()), (vec![3000, 4000], 2));
+        jobs.finish_test(true);
+    }
+}
+
+#[test]
+fn timer_for_a_missing_method_keeps_failing() {
+    let mut jobs = Jobs::new();
+    jobs.cluster.run_update(&jobs.name, "set_missing_job", (1000,));
+    jobs.run_until_ms(3500);
+    assert_eq!(jobs.count_failures(), 3);
+    jobs.finish_test(true);
+}
+
+#[test]
+fn retries_back_off_and_end() {
+    for (is_recurring, expected) in
+        [(false, vec![1000, 1150, 1400, 1650]), (true, vec![1000, 1150, 1400, 1650, 2000, 2150])]
+    {
+        let mut jobs = Jobs::new();
+        jobs.set_failure(Some("Panic"));
+        jobs.set_job((1000, is_recurring), 3, (0, Some(50)));
+        jobs.run_until_ms(2300);
+        assert_eq!(jobs.list_run_offsets(), expected);
+        jobs.finish_test(is_recurring);
+    }
+}
+
+#[test]
+fn success_ends_the_retries() {
+    let mut jobs = Jobs::new();
+    jobs.set_failure(Some("Error"));
+    jobs.set_job((1000, false), 9, (0, None));
+    jobs.run_until_ms(1150);
+    jobs.set_failure(None);
+    jobs.run_until_ms(3000);
+    assert_eq!((jobs.list_run_offsets(), jobs.count_failures()), (vec![1300], 2));
+    jobs.finish_test(false);
+}
+
+#[test]
+fn occurrences_in_an_outage_cause_one_run_and_those_in_a_run_none() {
+    let mut jobs = Jobs::new();
+    jobs.set_job((1000, true), 0, (0, Some(1500)));
+    jobs.cluster.time = jobs.start_time.add_ms(100_175);
+    jobs.run_until_ms(104_500);
+    assert_eq!(jobs.list_run_offsets(), [100_200, 102_000, 104_000]);
+    jobs.finish_test(true);
+}
+
+#[test]
+fn cron_timer_runs_at_its_minutes() {
+    let mut jobs = Jobs::new();
+    let mut set_cron = |cron| jobs.cluster.run_update(&jobs.name, "set_job", ((0, false), cron, 0, (0, ())));
+    set_cron("18-19,21 * * * *");
+    let outcome = format!("{:?}", set_cron("0 0 31 4 *"));
+    assert!(outcome.contains("timer job: the cron expression") && outcome.contains("matches no date"), "{outcome}");
+    jobs.run_until_ms(400_000);
+    assert_eq!(jobs.list_runs(), [18, 19, 21].map(|minute| (0, minute * 60_000)));
+    jobs.finish_test(true);
+}
+
+#[test]
+fn interval_beyond_the_limit_is_refused() {
+    let mut jobs = Jobs::new();
+    let arguments = ((jobs.cluster.registry.limits.max_timer_delay_ms + 1, true), (), 0, (0, ()));
+    let result: Result<(), String> = jobs.cluster.call_update(&jobs.name, "set_job", arguments);
+    assert_eq!(result, Err("LimitExceeded".into()));
+    jobs.finish_test(false);
+}
+
+#[test]
+fn end_of_a_run_does_not_change_the_timer_that_has_replaced_its_own() {
+    let mut jobs = Jobs::new();
+    jobs.set_job((100, false), 0, (1, Some(1000)));
+    jobs.run_until_ms(200);
+    jobs.set_job((2000, false), 0, (2, None));
+    jobs.run_until_ms(2500);
+    assert_eq!(jobs.list_runs()[1..], [(2, jobs.start_time.0 + 2000)]);
+    jobs.finish_test(false);
+}
+
+#[test]
+fn deletion_removes_a_running_timer() {
+    let mut jobs = Jobs::new();
+    jobs.set_job((100, true), 1, (0, Some(1000)));
+    jobs.run_until_ms(200);
+    jobs.cluster.submit_delete(&jobs.name);
+    jobs.cluster.finish_test();
+}
+
+#[test]
+fn export_continues_the_schedule() {
+    for sleep_ms in [None, Some(900)] {
+        let mut jobs = Jobs::new();
+        jobs.set_job((1000, true), 0, (0, sleep_ms));
+        jobs.run_until_ms(1100);
+        let Jobs { cluster, name, .. } = &mut jobs;
+        let snapshot =
+            cluster.call_command::<SnapshotDescription>(name, Command::StartExport { allows_incomplete: true });
+        let pages = read_pages(cluster, name, snapshot.id, |_| ());
+        let plan = build_plan(&snapshot, &pages, true);
+        cluster.run_command("dev/copy", Command::StartImport(plan.clone()));
+        (0..pages.len()).for_each(|index| cluster.call_command("dev/copy", build_page(&plan, &pages, index)));
+        cluster.call_command::<()>("dev/copy", build_finish(&plan));
+        assert!(jobs.cancel_job());
+        jobs.name = "dev/copy".into();
+        jobs.run_until_ms(3500);
+        assert_eq!(jobs.list_run_offsets(), [1000, 2000, 3000]);
+        jobs.finish_test(true);
+    }
+}
+
+#[test]
+fn recurring_timer_survives_random_failures_moves_and_upgrades() {
+    for seed in read_seeds(6) {
+        let (mut jobs, mut random) = (Jobs::new(), ChaCha8Rng::seed_from_u64(seed));
+        let sleep_ms = random.random_range(0..8) * 100;
+        jobs.set_job((300, true), random.random_range(0..3), (0, Some(sleep_ms)));
+        for step in 0..16 {
+            match random.random_range(0..4) {
+                0 => jobs.set_failure([None, Some("Panic"), Some("Error")][random.random_range(0..3)]),
+                1 => jobs.cluster.move_service(&jobs.name, 1 - jobs.cluster.route_name(&jobs.name).0),
+                2 => jobs.cluster.deploy_services(&[jobs.name.clone()], copy_module(JOB_SERVICE, step % 2), ()),
+                _ => jobs.cluster.run_rounds(random.random_range(0..40)),
+            }
+        }
+        jobs.cluster.run_rounds(80);
+        let offsets = [jobs.list_run_offsets(), vec![jobs.cluster.time.get_ms_since(jobs.start_time)]].concat();
+        let gaps = Vec::from_iter(offsets.windows(2).map(|pair| pair[1] - pair[0]));
+        assert!(gaps.len() > 1 && gaps.iter().all(|gap| *gap < sleep_ms + 600), "seed {seed}: {offsets:?}");
+        assert!(gaps[..gaps.len() - 1].iter().all(|gap| *gap > sleep_ms), "seed {seed}: {offsets:?}");
+        jobs.finish_test(true);
+    }
+}
