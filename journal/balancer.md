@@ -31,7 +31,8 @@ A dominant service weighs more than its load, so that its group keeps headroom. 
 | With two dominant services in one group, a plan moved all neighbours and then one of the two to the same destination | Seed 220 of the model | An inevitable large move comes first |
 | That rule then moved the largest service | 1,000 seeds of the model | It prefers any other |
 
-Before the last fix, seed 282 returned one service to its first group within 11 minutes. After that fix, only the 24 seeds of the test were run. The cooldown bounds such returns, and does not exclude them.
+Seed 282 returned 30 services to their first group after 3 minutes. Errors of measurement had filled their destination up to the tolerance, and their first group had ended its cooldown with the most room.
+Slots now return within an hour only from twice the tolerance. Seeds 0 to 999 then pass all checks of the test.
 
 ## Measurements
 

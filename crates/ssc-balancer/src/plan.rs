@@ -21,6 +21,8 @@ const MIN_SIZE_SCALE: f64 = (1 << 20) as f64;
 const FILLED_GROUP_FRACTION: f64 = 0.9;
 /// About how long a move takes beside its copy.
 const MOVE_OVERHEAD_S: f64 = 1.0;
+/// Slots return to a group that they have left only from one whose excess is this multiple of the tolerance.
+const RETURN_TOLERANCE_MULTIPLE: f64 = 2.0;
 /// With this many contiguous ranges, a plan divides none, so that the route tables keep room for single services.
 const MAX_RANGE_COUNT: usize = SLOT_COUNT / 4;
 
@@ -98,6 +100,8 @@ struct Group {
     scale: Usage,
     copy_budget_bytes: f64,
     free_bytes: f64,
+    /// The recent moves out of the group.
+    departures: Vec<SlotMove>,
 }
 
 impl Group {
@@ -160,6 +164,7 @@ impl Planner {
                 true => 0.0,
                 false => limits.max_added_bytes,
             },
+            departures: Vec::new(),
         });
         let may_divide_ranges = hosts.chunk_by(PartialEq::eq).count() < MAX_RANGE_COUNT;
         Self {
@@ -174,6 +179,13 @@ impl Planner {
     /// Keeps the slots of `slots` out of all further moves.
     pub fn exclude_slots(&mut self, slots: &SlotMove) {
         self.hosts[slots.get_indices()].fill(None);
+    }
+
+    /// Records an earlier move, which is undone only for an excess that errors of measurement cannot explain.
+    pub fn record_departure(&mut self, slots: SlotMove) {
+        if let Some(group) = self.groups.get_mut(slots.source.to_index()) {
+            group.departures.push(slots);
+        }
     }
 
     /// `candidates` has indices of groups, each with a dimension. Those above the tolerance are reduced to half of it.
@@ -223,6 +235,7 @@ impl Planner {
         let needs_large_move = large_usages.clone().count() > 1
             && large_usages.sum::<f64>() > source.target[dimension] + tolerance * source.scale[dimension];
         let largest_unit = *units.iter().flatten().max_by(|a, b| a.usage[dimension].total_cmp(&b.usage[dimension]))?;
+        let allows_return = source.get_excess(dimension) > RETURN_TOLERANCE_MULTIPLE * tolerance;
         for (destination_id, destination) in destinations {
             let room = get_room(destination);
             let difference =
@@ -243,7 +256,11 @@ impl Planner {
                 let lowers_maximum = usage[dimension] < difference - tolerance / 2.0 * source.scale[dimension];
                 let is_valid =
                     gain > tolerance * tolerance / 2.0 && lowers_maximum && usage[SIZE] <= destination.free_bytes;
-                if is_valid && best.is_none_or(|(other, _)| rank > other) {
+                let overlaps = |slots: &SlotMove| slots.first_slot <= last && first <= slots.last_slot;
+                if is_valid
+                    && best.is_none_or(|(other, _)| rank > other)
+                    && (allows_return || !destination.departures.iter().any(overlaps))
+                {
                     let slots =
                         SlotMove { source: source_id, destination: destination_id, first_slot: first, last_slot: last };
                     best = Some((rank, PlannedMove { slots, usage }));

@@ -6,6 +6,8 @@
 //!   noise and short bursts move nothing.
 //! - A group that has given slots away accepts none during a cooldown, which doubles whenever the group has to give away
 //!   slots soon after it has accepted some. Every cycle of moves has such a group, so an oscillating load is not followed.
+//! - Errors of measurement can fill a destination slightly beyond the tolerance. That never returns slots to a group that they
+//!   have left within an hour; it takes twice the tolerance.
 //! - A *round* has a bounded number of moves and bytes per group, and the next one uses only later measurements.
 
 #[cfg(test)]
@@ -63,11 +65,19 @@ pub struct Policy {
     groups: Vec<GroupHistory>,
     /// Each with the end of its [`FAILURE_DELAY`].
     failed_moves: Vec<(SlotMove, Duration)>,
+    /// The moves of the last [`MAX_COOLDOWN`], each with the time at which it is forgotten.
+    recent_moves: Vec<(SlotMove, Duration)>,
 }
 
 impl Policy {
     pub fn new(settings: PlanSettings) -> Self {
-        Self { settings, intervals: VecDeque::new(), groups: Vec::new(), failed_moves: Vec::new() }
+        Self {
+            settings,
+            intervals: VecDeque::new(),
+            groups: Vec::new(),
+            failed_moves: Vec::new(),
+            recent_moves: Vec::new(),
+        }
     }
 
     /// Forgets all intervals, because the next one does not continue them.
@@ -123,6 +133,8 @@ impl Policy {
         });
         let mut planner = Planner::new(&Weights::from_loads(&loads), limits, layout, self.settings);
         self.failed_moves.iter().for_each(|(slots, _)| planner.exclude_slots(slots));
+        self.recent_moves.retain(|(_, end_time)| now < *end_time);
+        self.recent_moves.iter().for_each(|(slots, _)| planner.record_departure(*slots));
         let hot_indices = Vec::from_iter(self.iter_hot_indices());
         let moves = planner.plan_moves(hot_indices.iter().map(|index| (*index, WEIGHT)).collect());
         for index in hot_indices {
@@ -139,6 +151,7 @@ impl Policy {
     /// Records that the round of `moves` has ended at `now`.
     pub fn finish_round(&mut self, now: Duration, moves: &[SlotMove], failed_parts: &[SlotMove]) {
         self.failed_moves.extend(failed_parts.iter().map(|slots| (*slots, now + FAILURE_DELAY)));
+        self.recent_moves.extend(moves.iter().map(|slots| (*slots, now + MAX_COOLDOWN)));
         moves.iter().for_each(|slots| self.start_cooldown(now, slots));
     }
 

@@ -214,7 +214,8 @@ fn falsify_report(report: &MemberReport, random: &mut ChaCha8Rng) -> MemberRepor
 
 #[test]
 fn any_skew_is_balanced_within_a_minute_and_noise_then_moves_little() {
-    for seed in SEEDS {
+    // In seed 282, a destination ends at the tolerance.
+    for seed in SEEDS.chain([282]) {
         let mut model = Model::generate(seed);
         model.run_for(Duration::from_secs(60));
         let (imbalance, round_count) = (model.compute_imbalance(), model.rounds.len());
@@ -288,6 +289,17 @@ fn oscillating_load_is_followed_ever_more_rarely() {
         // Each of the two groups doubles its cooldown six times.
         assert!(times_s.len() <= 12, "period_s = {period_s}: the direction changed at {times_s:?}");
     }
+}
+
+#[test]
+fn service_returns_if_the_load_has_changed() {
+    let mut model = Model::new(1, 2, 0, 0.0);
+    [0.5, 1.0].into_iter().for_each(|factor| model.add_service(Some(GroupId(0)), factor * GROUP_LOAD));
+    model.add_service(Some(GroupId(1)), 0.1 * GROUP_LOAD);
+    model.run_for(2 * MIN_COOLDOWN);
+    (model.services[1].load, model.services[2].load) = (0.1 * GROUP_LOAD, GROUP_LOAD);
+    model.run_for(2 * MIN_COOLDOWN);
+    assert_eq!(model.services[0].hosts, [0, 1, 0].map(GroupId));
 }
 
 #[test]
