@@ -28,3 +28,8 @@ The table has p50 / p99 in ms as one generator saw them. The histories were not 
 The figures at 1x and 10x are from one or two periods each, and the backlog at 10x carries over between them, so only 5x supports a choice. There, one `fdatasync` per block,
 fewer wake-ups and the pause change nothing. Lingering gains about a tenth, and costs `post` 30 ms. A leader that pulls the slices shortens `chat` by another tenth, and one that
 only serves them loses. No group changed its view, and the objective was still missed at 1x, so view changes are not needed for that tail.
+
+## Where does the time of a transfer go, with tail calls and the balancer?
+
+On one machine a message delay is a few microseconds, and no host loses time to its neighbours, so it cannot show which stages and which hosts make the tail. A build that traces
+each stage runs 1x, 5x and 10x, and rotates through the candidate designs: streams at the leader, relayed batches, and overlapping blocks.
