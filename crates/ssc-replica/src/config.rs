@@ -41,9 +41,11 @@ pub struct ReplicaSettings {
     pub queueing_delay: Duration,
     /// The number of requests whose clients may wait for an outcome.
     pub max_waiter_count: usize,
-    /// The number of signatures from which a batch is verified by f + 1 members, whose attestations the others accept.
-    /// For smaller batches, the attestations cost more than they save; see `journal/ingress.md`.
+    /// The number of signatures from which a batch is worth the packets of a follower's attestation.
     pub min_attested_signature_count: u32,
+    /// The number of signatures from which the leader, too, waits for attestations instead of verifying a batch.
+    /// That costs a message delay; see `journal/proposal-attestations.md`.
+    pub min_large_batch_signature_count: u32,
     /// How much log is kept below the newest checkpoint, so that a lagging peer needs no state sync.
     pub log_retention_bytes: u64,
     /// How long work may wait without a certified block before clients are told that the group is unavailable.
@@ -69,7 +71,8 @@ impl Default for ReplicaSettings {
             queue_cost_us: 40_000,
             queueing_delay: Duration::from_millis(150),
             max_waiter_count: 1 << 18,
-            min_attested_signature_count: 64,
+            min_attested_signature_count: 12,
+            min_large_batch_signature_count: 64,
             log_retention_bytes: 32 << 20,
             stall_timeout: Duration::from_millis(1800),
             consensus: ConsensusSettings::default(),

@@ -219,7 +219,8 @@ fn draw_settings(random: &mut Random) -> ReplicaSettings {
     settings.consensus.resend_interval = random.draw_duration_ms(200, 500);
     settings.consensus.heartbeat_interval = random.draw_duration_ms(3000, 10_000);
     settings.consensus.broadcasts_votes = settings.consensus.heartbeat_interval.as_millis().is_multiple_of(4);
-    settings.min_attested_signature_count = [1, 1, 2, 64][settings.consensus.resend_interval.as_millis() as usize % 4];
+    (settings.min_attested_signature_count, settings.min_large_batch_signature_count) =
+        [(1, 1), (1, 64), (1, 2), (12, 64)][settings.consensus.resend_interval.as_millis() as usize % 4];
     settings.consensus.rejoin_interval = random.draw_duration_ms(500, 5000);
     randomize_fields! { random,
         settings.batch_cost_us => 30, 1000;

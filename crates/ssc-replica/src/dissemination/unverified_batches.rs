@@ -8,7 +8,7 @@ use std::time::Duration;
 use ssc_crypto::verify_signatures;
 use ssc_types::{ClusterId, Digest, GroupId, MemberIndex, MonotonicTime};
 
-use crate::dissemination::attestations::Attestations;
+use crate::dissemination::attestations::{Attestations, Verifiers};
 use crate::dissemination::batch::{Batch, collect_statements};
 
 /// How long, and up to which total cost, small batches wait for others with which they can be verified.
@@ -37,10 +37,11 @@ enum Stage {
 pub(crate) struct ReceivedBatch {
     pub sender: MemberIndex,
     pub batch: Arc<Batch>,
-    /// Empty for a small batch, which every member verifies.
-    pub verifiers: Vec<MemberIndex>,
+    pub verifiers: Verifiers,
     stage: Stage,
     arrival_time: MonotonicTime,
+    /// Whether a block or the next proposal waits for it, or for a later batch of its sender.
+    is_needed: bool,
     /// When the wait for attestations ends, if the batch is needed.
     wait_deadline: Option<MonotonicTime>,
 }
@@ -49,7 +50,7 @@ impl ReceivedBatch {
     fn get_deadline(&self) -> Option<MonotonicTime> {
         match self.stage {
             Stage::Delegated => self.wait_deadline.into_iter().chain([self.arrival_time + MAX_ATTESTATION_WAIT]).min(),
-            Stage::Queued if self.verifiers.is_empty() => Some(self.arrival_time + MAX_VERIFICATION_DELAY),
+            Stage::Queued if self.verifiers == Verifiers::All => Some(self.arrival_time + MAX_VERIFICATION_DELAY),
             Stage::Queued => Some(self.arrival_time),
             Stage::Verifying | Stage::Valid => None,
         }
@@ -104,6 +105,11 @@ impl UnverifiedBatches {
         self.entries.iter().any(|entry| matches!(entry.stage, Stage::Queued | Stage::Verifying))
     }
 
+    /// Returns whether a batch waits for the leader to attest it, so that a silent leader is noticed as if it were pooled.
+    pub fn awaits_proposal(&self) -> bool {
+        self.iter_stage(Stage::Delegated).any(|entry| matches!(entry.verifiers, Verifiers::LeaderAnd(_)))
+    }
+
     /// Returns whether a proposal waits for a verification. It waits for one only, because batches may keep arriving.
     pub fn poll_proposal_wait(&mut self) -> bool {
         !std::mem::take(&mut self.has_just_verified) && self.has_pending_verification()
@@ -114,25 +120,25 @@ impl UnverifiedBatches {
         self.iter_stage(Stage::Delegated).map(|entry| entry.sender)
     }
 
-    pub fn insert_batch(
-        &mut self,
-        now: MonotonicTime,
-        sender: MemberIndex,
-        batch: Arc<Batch>,
-        verifiers: Vec<MemberIndex>,
-    ) {
-        let is_verifier = verifiers.is_empty() || verifiers.contains(&self.own_member);
+    pub fn insert_batch(&mut self, now: MonotonicTime, sender: MemberIndex, batch: Arc<Batch>, verifiers: Verifiers) {
+        let is_verifier = verifiers == Verifiers::All || verifiers.get_attesters().contains(&self.own_member);
         let stage = if is_verifier { Stage::Queued } else { Stage::Delegated };
-        self.entries.push(ReceivedBatch { sender, batch, verifiers, stage, arrival_time: now, wait_deadline: None });
+        self.entries.push(ReceivedBatch {
+            sender,
+            batch,
+            verifiers,
+            stage,
+            arrival_time: now,
+            is_needed: false,
+            wait_deadline: None,
+        });
     }
 
     /// Marks the batches as valid that f + 1 members attest, or that satisfy `is_certified`.
     pub fn mark_proved_batches(&mut self, mut is_certified: impl FnMut(&Digest) -> bool) {
         for entry in self.entries.iter_mut().filter(|entry| matches!(entry.stage, Stage::Delegated | Stage::Queued)) {
             let digest = &entry.batch.digest;
-            if is_certified(digest)
-                || (!entry.verifiers.is_empty() && self.attestations.reaches_threshold(digest, |_| false))
-            {
+            if is_certified(digest) || self.attestations.reaches_threshold(digest, |_| false) {
                 entry.stage = Stage::Valid;
             }
         }
@@ -148,19 +154,29 @@ impl UnverifiedBatches {
         self.entries.extract_if(.., is_ready).collect()
     }
 
+    /// Marks the batches that satisfy `is_needed`, and the earlier ones of their senders.
+    pub fn mark_needed_batches(&mut self, mut is_needed: impl FnMut(&Digest) -> bool) {
+        let mut needed_sender_mask = 0u32;
+        for entry in self.entries.iter_mut().rev() {
+            needed_sender_mask |= u32::from(is_needed(&entry.batch.digest)) << entry.sender;
+            entry.is_needed = needed_sender_mask >> entry.sender & 1 == 1;
+        }
+    }
+
     /// Ends the wait for attestations that are overdue, or whose verifiers are no longer among `connected_peers`.
-    pub fn expire_waits(
-        &mut self,
-        now: MonotonicTime,
-        connected_peers: &[MemberIndex],
-        mut is_needed: impl FnMut(&Digest) -> bool,
-    ) {
+    pub fn expire_waits(&mut self, now: MonotonicTime, leader: MemberIndex, connected_peers: &[MemberIndex]) {
         let signature_count: u32 = self.entries.iter().map(|entry| entry.batch.signature_count).sum();
         for entry in self.entries.iter_mut().filter(|entry| entry.stage == Stage::Delegated) {
-            if entry.wait_deadline.is_none() && is_needed(&entry.batch.digest) {
-                entry.wait_deadline = Some(now + BASE_WAIT + signature_count * WAIT_PER_SIGNATURE);
+            let expects_leader = matches!(entry.verifiers, Verifiers::LeaderAnd(_));
+            if entry.wait_deadline.is_none() && entry.is_needed {
+                let wait =
+                    if expects_leader { Duration::ZERO } else { BASE_WAIT + signature_count * WAIT_PER_SIGNATURE };
+                entry.wait_deadline = Some(now + wait);
             }
-            let is_expected = |member| entry.verifiers.contains(&member) && connected_peers.contains(&member);
+            let is_expected = |member| {
+                (entry.verifiers.get_attesters().contains(&member) || (expects_leader && member == leader))
+                    && connected_peers.contains(&member)
+            };
             if entry.is_overdue(now) || !self.attestations.reaches_threshold(&entry.batch.digest, is_expected) {
                 entry.stage = Stage::Queued;
             }
@@ -174,16 +190,10 @@ impl UnverifiedBatches {
 
     /// A verification has a fixed cost, so small batches are collected until one is needed, or until `batch_count`
     /// have arrived.
-    pub fn is_verification_due(
-        &self,
-        now: MonotonicTime,
-        batch_count: usize,
-        mut is_needed: impl FnMut(&Digest) -> bool,
-    ) -> bool {
+    pub fn is_verification_due(&self, now: MonotonicTime, batch_count: usize) -> bool {
         let is_complete = self.entries.len() >= batch_count
             || self.iter_stage(Stage::Queued).map(|entry| entry.batch.cost_us).sum::<u64>() >= MAX_UNVERIFIED_COST_US;
-        self.iter_stage(Stage::Queued)
-            .any(|entry| is_complete || entry.is_overdue(now) || is_needed(&entry.batch.digest))
+        self.iter_stage(Stage::Queued).any(|entry| is_complete || entry.is_overdue(now) || entry.is_needed)
     }
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {

@@ -37,7 +37,8 @@ impl Replica {
             self.load_certified_blocks(now)?;
             self.store_complete_blocks(now);
             self.report_locked_headers(now);
-            let has_work = !self.pool.is_empty() || self.has_runnable_work(now);
+            let has_work =
+                !self.pool.is_empty() || self.unverified_batches.awaits_proposal() || self.has_runnable_work(now);
             self.consensus.set_has_work(now, has_work);
             while let Some((recipient, message)) = self.log_writer.poll_durable_message(&self.log.log) {
                 self.send_consensus_message(now, recipient, message);

@@ -116,7 +116,12 @@ impl Replica {
                 // The sender repeats its lock in the answer to the next probe.
                 let _ = self.consensus.handle_message(now, member, message);
             }
-            PeerMessage::Consensus(message) => self.consensus.handle_message(now, member, message)?,
+            PeerMessage::Consensus(message) => {
+                if let ssc_consensus::Message::Proposal { block, .. } = &message {
+                    self.observe_proposal(member, block);
+                }
+                self.consensus.handle_message(now, member, message)?
+            }
             PeerMessage::Batch(encoded) => self.handle_batch(now, member, encoded)?,
             PeerMessage::OfferBatch { digest, certified_height } => self.handle_offer(member, digest, certified_height),
             PeerMessage::GetBatches { block, digests } => self.serve_batches(now, member, block, &digests),

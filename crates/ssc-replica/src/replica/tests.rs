@@ -44,6 +44,7 @@ struct Group {
     rewrite_message: MessageRewriter,
     /// By member.
     execution_counts: [usize; 4],
+    verification_counts: [usize; 4],
     /// The member whose log writes do not finish, and those writes.
     stalled_disk: Option<(usize, Vec<Job>)>,
     /// If set, it collects all jobs of member 3.
@@ -79,6 +80,7 @@ impl Group {
             dropped_message_count: 0,
             rewrite_message: Box::new(|_, _, _| {}),
             execution_counts: [0; 4],
+            verification_counts: [0; 4],
             stalled_disk: None,
             held_jobs: None,
             request_count: 0,
@@ -137,6 +139,7 @@ impl Group {
                     (Action::RunJob(job), _) if let (3, Some(jobs)) = (index, &mut self.held_jobs) => jobs.push(job),
                     (Action::RunJob(job), _) => {
                         self.execution_counts[index] += usize::from(job.get_lane() == JobLane::Execution);
+                        self.verification_counts[index] += usize::from(job.get_lane() == JobLane::Verification);
                         self.replicas[index].handle_job_result(now, job.run());
                     }
                     (Action::TrySaveKeys(_), _) => self.replicas[index].handle_key_save(true),
@@ -288,8 +291,9 @@ fn verification_does_not_wait_for_the_batch_of_a_member_on_standby() {
         let mut group = Group::start();
         let (now, request) = (group.get_now(), group.build_query(0));
         let batch = group.build_batch(request);
-        group.deliver_message(&PeerMessage::Batch(batch.encoded));
         let replica = &mut group.replicas[1];
+        // Every member verifies a batch of the leader.
+        replica.handle_peer_message(now, build_id(0), codec::encode(&PeerMessage::Batch(batch.encoded))).unwrap();
         replica.set_cpu_contention(0.1);
         replica.handle_load_report(
             2,
@@ -325,6 +329,7 @@ fn the_sender_of_an_invalid_batch_is_ignored_for_a_while() {
         assert_eq!(group.replicas[1].unverified_batches.iter_entries().count(), expected_count, "after {delay:?}");
         let now = group.get_now();
         let replica = &mut group.replicas[1];
+        replica.unverified_batches.expire_waits(now.monotonic, 0, &[]);
         let batches = replica.unverified_batches.start_verification();
         let job = VerificationJob { batches, cluster: replica.config.registry.cluster, group: GroupId(0) };
         replica.handle_verdicts(now, job.run());

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use ssc_consensus::Block;
 use ssc_types::{Bytes, Digest, MemberIndex, Now};
 
 use super::Replica;
 use crate::action::Work;
-use crate::dissemination::batch::Batch;
+use crate::dissemination::attestations::Verifiers;
+use crate::dissemination::batch::{Batch, BatchList};
 use crate::dissemination::message::PeerMessage;
 use crate::dissemination::unverified_batches::{ReceivedBatch, VerificationJob};
 use crate::error::PeerError;
@@ -41,18 +43,32 @@ impl Replica {
         Ok(())
     }
 
-    /// A small batch has no verifiers. Nor has a fetched one, which the other members did not get from `sender`.
-    fn choose_verifiers(&self, now: Now, sender: MemberIndex, batch: &Batch) -> Vec<MemberIndex> {
-        if batch.signature_count < self.config.settings.min_attested_signature_count
-            || self.window.is_fetching(&batch.digest)
-        {
-            return Vec::new();
+    /// Records that `proposer` attests the batches of `block`. An honest member proposes only batches of its pool.
+    pub(super) fn observe_proposal(&mut self, proposer: MemberIndex, block: &Block) {
+        if let Ok(list) = BatchList::decode(&block.payload, &self.config.registry.limits) {
+            let digests = Vec::from_iter(list.batches.iter().map(|reference| reference.digest));
+            self.unverified_batches.attestations.handle_message(proposer, &digests);
         }
+    }
+
+    fn choose_verifiers(&self, now: Now, sender: MemberIndex, batch: &Batch) -> Verifiers {
+        let (own_member, leader, settings) = (self.config.id.member, self.get_leader().member, &self.config.settings);
+        // The proposal directly follows a batch of the leader. The other members did not get a fetched batch from `sender`.
+        if sender == leader || self.window.is_fetching(&batch.digest) {
+            return Verifiers::All;
+        }
+        let is_large = batch.signature_count >= settings.min_large_batch_signature_count;
         let is_eligible = |member| {
-            (member == self.config.id.member || self.is_in_own_epoch(member))
-                && (member == self.get_leader().member || !self.is_standby(member))
+            (member == own_member || self.is_in_own_epoch(member))
+                && if member == leader { is_large } else { !self.is_standby(member) }
         };
-        self.unverified_batches.attestations.choose_verifiers(now.monotonic, sender, is_eligible)
+        let mut members = self.unverified_batches.attestations.list_successors(now.monotonic, sender, is_eligible);
+        if is_large {
+            return Verifiers::Successors(members);
+        }
+        members.truncate(self.config.get_group().get_fault_tolerance() - 1);
+        let is_worthwhile = members.is_empty() || batch.signature_count >= settings.min_attested_signature_count;
+        if is_worthwhile && own_member != leader { Verifiers::LeaderAnd(members) } else { Verifiers::All }
     }
 
     fn reject_batch(&mut self, now: Now, sender: MemberIndex, digest: &Digest) {
@@ -61,9 +77,10 @@ impl Replica {
     }
 
     fn accept_valid_batches(&mut self, now: Now) {
-        for ReceivedBatch { sender, batch, mut verifiers, .. } in self.unverified_batches.take_valid_batches() {
-            verifiers.retain(|&member| member != self.config.id.member);
-            self.unverified_batches.attestations.record_misses(now.monotonic, &batch.digest, &verifiers);
+        for ReceivedBatch { sender, batch, verifiers, .. } in self.unverified_batches.take_valid_batches() {
+            let mut attesters = verifiers.get_attesters().to_vec();
+            attesters.retain(|&member| member != self.config.id.member);
+            self.unverified_batches.attestations.record_misses(now.monotonic, &batch.digest, &attesters);
             batch.payload.slices.iter().for_each(|slice| self.exchange.observe_slice(now, sender, slice));
             self.window.add_batch(&batch);
             self.pool.insert(now.monotonic, sender, batch);
@@ -80,11 +97,12 @@ impl Replica {
     }
 
     fn is_verification_due(&mut self, now: Now) -> bool {
-        let (is_leader, peers) = (self.get_leader() == self.config.id, self.outbox.get_connected_peers());
+        let (leader, peers) = (self.get_leader().member, self.outbox.get_connected_peers());
+        let is_leader = leader == self.config.id.member;
         let batch_count = if self.pacer.is_eager() { 0 } else { self.iter_batch_senders().count() };
-        let mut is_needed = |digest: &Digest| is_leader || self.window.find_demand(digest).is_some();
-        self.unverified_batches.expire_waits(now.monotonic, peers, &mut is_needed);
-        let is_due = self.unverified_batches.is_verification_due(now.monotonic, batch_count, is_needed);
+        self.unverified_batches.mark_needed_batches(|digest| is_leader || self.window.find_demand(digest).is_some());
+        self.unverified_batches.expire_waits(now.monotonic, leader, peers);
+        let is_due = self.unverified_batches.is_verification_due(now.monotonic, batch_count);
         if let Some(deadline) = self.unverified_batches.get_next_deadline().filter(|_| !is_due) {
             self.wake_at(deadline);
         }
@@ -105,23 +123,30 @@ impl Replica {
         }
     }
 
-    /// The leader also attests the batches that it has verified instead of a late verifier, so that no voter has to.
+    /// Attests the valid batches of which this replica is a verifier to the members that can use that.
     pub(super) fn handle_verdicts(&mut self, now: Now, verdicts: Vec<(Digest, bool)>) {
-        let (is_leader, mut digests) = (self.get_leader() == self.config.id, Vec::new());
+        let (leader, mut attested) = (self.get_leader().member, Vec::new());
         for (digest, is_valid) in verdicts {
             let ReceivedBatch { sender, verifiers, .. } =
                 self.unverified_batches.finish_verification(&digest, is_valid);
             if is_valid {
-                let is_attester = verifiers.iter().any(|&member| is_leader || member == self.config.id.member);
-                digests.extend(is_attester.then_some(digest));
+                if verifiers.get_attesters().contains(&self.config.id.member) {
+                    attested.push((digest, sender, matches!(verifiers, Verifiers::Successors(_))));
+                }
             } else {
                 tracing::warn!(sender, "a batch has an invalid signature");
                 self.reject_batch(now, sender, &digest);
             }
         }
         self.accept_valid_batches(now);
-        if !digests.is_empty() {
-            self.outbox.broadcast(&PeerMessage::Attestation(digests));
+        for peer in self.outbox.get_connected_peers().to_vec() {
+            let useful = attested
+                .iter()
+                .filter(|(_, sender, is_for_leader)| peer != *sender && (peer != leader || *is_for_leader));
+            let digests = Vec::from_iter(useful.map(|(digest, ..)| *digest));
+            if !digests.is_empty() {
+                self.outbox.send_member(peer, &PeerMessage::Attestation(digests));
+            }
         }
     }
 }
