@@ -26,6 +26,7 @@ const UNKNOWN_REASONS = [
   "OutcomeWithheld",
   "RetryExpired",
   "ServiceMoving",
+  "HttpQuotaExceeded",
 ] as const;
 
 export type RejectionReason = (typeof REJECTION_REASONS)[number];

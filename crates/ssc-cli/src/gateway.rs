@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use clap::builder::RangedU64ValueParser;
 use serde_json::json;
-use ssc_gateway::{AllowedOrigins, ClusterKeys, Gateway, GatewaySettings, TlsFiles};
+use ssc_gateway::{AllowedOrigins, ClusterKeys, Gateway, GatewaySettings, ServiceDomain, TlsFiles};
 use ssc_types::Registry;
 
 use crate::cluster::ClusterArguments;
@@ -36,6 +36,9 @@ pub struct GatewayArguments {
     /// Let web pages of this origin use the gateway, or those of all origins with '*'; repeatable
     #[arg(long, value_name = "ORIGIN")]
     allow_origin: Vec<String>,
+    /// Serve the #[http] methods of the service a/b at the host a--b.DOMAIN, which is its own origin
+    #[arg(long, value_name = "DOMAIN")]
+    service_domain: Option<ServiceDomain>,
     /// The requests per second of one client address; 0 for no limit
     #[arg(long, value_name = "N", default_value_t = GatewaySettings::default().rate_limit.map_or(0, u32::from))]
     rate_limit: u32,
@@ -69,6 +72,7 @@ impl GatewayArguments {
             address: self.listen,
             tls: self.tls_certificate.zip(self.tls_key).map(|(certificate, key)| TlsFiles { certificate, key }),
             allowed_origins: AllowedOrigins::List(self.allow_origin),
+            service_domain: self.service_domain,
             rate_limit: NonZeroU32::new(self.rate_limit),
             trusted_proxies: self.trusted_proxy,
             max_body_bytes: self.max_body_bytes,
@@ -112,6 +116,7 @@ pub async fn bind_local_gateway(registry: Arc<Registry>, port: u16) -> Result<Ga
     let settings = GatewaySettings {
         address: (Ipv4Addr::LOCALHOST, port).into(),
         allowed_origins: AllowedOrigins::Loopback,
+        service_domain: Some("localhost".parse()?),
         rate_limit: None,
         max_client_connection_count: u32::MAX,
         descriptor_limit: ssc_node::raise_descriptor_limit(),

@@ -328,6 +328,9 @@ impl Client {
             RequestOutcome::Unknown(UnknownReason::OutcomeWithheld) => {
                 return Err(ClientError::OutcomeWithheld { group });
             }
+            RequestOutcome::Unknown(UnknownReason::HttpQuotaExceeded) => {
+                return Err(ClientError::HttpQuotaExceeded { group });
+            }
             RequestOutcome::Unknown(reason) => reason.to_string(),
         };
         Err(ClientError::Unknown { group, reference: get_reference(), cause })

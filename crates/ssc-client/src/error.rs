@@ -42,6 +42,12 @@ pub enum ClientError {
         /// The group of the request.
         group: GroupId,
     },
+    /// One block has refused the anonymous update. Another copy of it may still run, so this proves no more than [`Self::Unknown`].
+    #[error("group {group}: {}", ssc_types::UnknownReason::HttpQuotaExceeded)]
+    HttpQuotaExceeded {
+        /// The group of the request.
+        group: GroupId,
+    },
     /// The request may have run, or may still run. Submit the same request again, or look it up.
     #[error("the outcome of the request to group {group} is unknown: {cause}")]
     Unknown {

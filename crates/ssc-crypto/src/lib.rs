@@ -1,5 +1,6 @@
 //! Signatures, group keys and Merkle proofs.
 
+mod guest_signatures;
 mod hashing;
 mod key_wrap;
 mod merkle;
@@ -10,6 +11,7 @@ mod test_records;
 mod threshold;
 mod verification;
 
+pub use guest_signatures::*;
 pub use hashing::*;
 pub use key_wrap::WrappingKey;
 pub use merkle::*;

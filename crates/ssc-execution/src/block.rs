@@ -96,6 +96,10 @@ pub struct BlockStatistics {
     pub shortcut_reply_count: u64,
     /// Requests that were answered as overloaded.
     pub overloaded_request_count: u64,
+    /// Anonymous updates that were accepted.
+    pub http_update_count: u64,
+    /// Anonymous updates that were refused for their quota.
+    pub refused_http_update_count: u64,
     /// Transactions, queries included.
     pub transaction_count: u64,
     /// Calls that those transactions made.

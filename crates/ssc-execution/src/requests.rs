@@ -4,6 +4,7 @@ pub(crate) mod authorization;
 pub mod delegated_updates;
 pub(crate) mod delegation;
 pub(crate) mod diagnostics;
+pub(crate) mod http_quota;
 pub(crate) mod idempotency;
 pub mod ledger;
 pub(crate) mod query_cache;
@@ -27,7 +28,7 @@ pub const MAX_INLINE_OUTCOME_BYTES: u64 = 1 << 10;
 
 /// Checks all that does not depend on state or time, except for the signature itself.
 pub fn validate_request(request: &Request) -> Result<(), RequestError> {
-    if request.authentication.is_none() && request.action.get_query().is_none() {
+    if request.authentication.is_none() && request.action.requires_signature() {
         return Err(RequestError::MissingSignature);
     }
     if let Some((authentication, delegation)) = request.authentication.as_ref().zip(request.get_delegation()) {

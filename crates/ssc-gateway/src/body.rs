@@ -57,11 +57,20 @@ fn charge_bytes(permit: &mut BodyPermit, size_bytes: usize) -> Result<(), HttpEr
     }
 }
 
+pub(crate) async fn read_body(body: Body, context: &Context, address: IpAddr) -> Result<BufferedBody, HttpError> {
+    read_limited_body(body, context, address, usize::MAX).await
+}
+
 /// Charges the client at `address` for bytes as they arrive, so that announcing a large body reserves nothing.
-pub(crate) async fn read_body(mut body: Body, context: &Context, address: IpAddr) -> Result<BufferedBody, HttpError> {
-    let settings = &context.settings;
-    let check_size = |size| match size > settings.max_body_bytes as u64 {
-        true => Err(HttpError::BodyTooLarge(settings.max_body_bytes)),
+pub(crate) async fn read_limited_body(
+    mut body: Body,
+    context: &Context,
+    address: IpAddr,
+    max_bytes: usize,
+) -> Result<BufferedBody, HttpError> {
+    let (settings, max_bytes) = (&context.settings, max_bytes.min(context.settings.max_body_bytes));
+    let check_size = |size| match size > max_bytes as u64 {
+        true => Err(HttpError::BodyTooLarge(max_bytes)),
         false => Ok(()),
     };
     let read_frames = async {

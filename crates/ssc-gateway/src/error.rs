@@ -24,6 +24,9 @@ pub enum GatewayError {
     /// An allowed origin is malformed.
     #[error("invalid origin {0:?}: expected SCHEME://HOST[:PORT] without a path, or *")]
     Origin(String),
+    /// The service domain is malformed.
+    #[error("invalid service domain {0:?}: expected a domain name without a scheme, a port or a wildcard")]
+    ServiceDomain(String),
     /// The process may open too few descriptors.
     #[error("the limit of {limit} descriptors is below the minimum of {min_limit}; see ulimit -n")]
     DescriptorLimit {
@@ -47,6 +50,8 @@ pub(crate) enum HttpError {
     Forbidden(String),
     #[error("no such route; see /v1/openapi.json")]
     NotFound,
+    #[error("{0}")]
+    NoHandler(String),
     #[error("the route does not support this HTTP method; see /v1/openapi.json")]
     MethodNotAllowed,
     #[error("the body did not arrive within {0:?}")]
@@ -55,6 +60,12 @@ pub(crate) enum HttpError {
     BodyTooLarge(usize),
     #[error("the client address exceeds its rate limit")]
     RateLimited(Duration),
+    #[error("{0}")]
+    QuotaExceeded(String),
+    #[error("{0}")]
+    ServiceFailed(String),
+    #[error("{0}")]
+    InvalidResponse(String),
     #[error("{0}")]
     Unavailable(String),
     #[error("{0}")]
@@ -65,6 +76,7 @@ impl From<ClientError> for HttpError {
     fn from(error: ClientError) -> Self {
         match error {
             ClientError::Invalid(_) => Self::InvalidRequest(error.to_string()),
+            ClientError::HttpQuotaExceeded { .. } => Self::QuotaExceeded(error.to_string()),
             // The cause may name the address of a replica.
             ClientError::Unavailable { group, .. } => {
                 tracing::debug!(%error, "responding with 503");
@@ -84,11 +96,14 @@ impl HttpError {
         let (status, code, retry_after_s) = match self {
             Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request", None),
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden", None),
-            Self::NotFound => (StatusCode::NOT_FOUND, "not_found", None),
+            Self::NotFound | Self::NoHandler(_) => (StatusCode::NOT_FOUND, "not_found", None),
             Self::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", None),
             Self::BodyTimeout(_) => (StatusCode::REQUEST_TIMEOUT, "body_timeout", None),
             Self::BodyTooLarge(_) => (StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", None),
             Self::RateLimited(delay) => (StatusCode::TOO_MANY_REQUESTS, "rate_limited", Some(delay.as_secs() + 1)),
+            Self::QuotaExceeded(_) => (StatusCode::TOO_MANY_REQUESTS, "quota_exceeded", Some(1)),
+            Self::ServiceFailed(_) => (StatusCode::INTERNAL_SERVER_ERROR, "service_failed", None),
+            Self::InvalidResponse(_) => (StatusCode::BAD_GATEWAY, "invalid_response", None),
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable", Some(1)),
             Self::OutcomeUnknown(_) => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", Some(1)),
         };

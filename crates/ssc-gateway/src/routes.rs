@@ -30,6 +30,7 @@ use crate::inputs::{
     check_inputs,
 };
 use crate::route_certificates::{RouteParameters, fetch_route_certificate};
+use crate::service_http::route_service_request;
 use crate::subscriptions::{convert_transient_errors, relay_subscription, stream_public_events};
 use crate::warnings::WarningThrottle;
 use crate::{ClusterKeys, GatewaySettings};
@@ -68,6 +69,12 @@ impl Context {
             subscriber_warning: Default::default(),
             start_time: Instant::now(),
         }
+    }
+
+    /// Counts a request against the rate limit of `address`.
+    pub(crate) fn admit_request(&self, address: IpAddr) -> Result<(), HttpError> {
+        let Some(rate) = self.settings.rate_limit else { return Ok(()) };
+        self.clients.admit_request(address, rate, self.start_time.elapsed()).map_err(HttpError::RateLimited)
     }
 }
 
@@ -122,6 +129,7 @@ pub(crate) fn build_router(context: Arc<Context>) -> Router {
         .layer(middleware::map_request_with_state(context.clone(), identify_client))
         .layer(middleware::map_response(add_common_headers))
         .layer(cors)
+        .layer(middleware::from_fn_with_state(context.clone(), route_service_request))
         .with_state(context)
 }
 
@@ -130,13 +138,14 @@ async fn add_common_headers(response: Response) -> impl IntoResponse {
     ([(header::CACHE_CONTROL, "no-store"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")], response)
 }
 
-async fn identify_client(
-    State(context): State<Arc<Context>>,
-    Extension(PeerAddress(peer)): Extension<PeerAddress>,
-    mut request: Request,
-) -> Request {
+pub(crate) fn identify_client_address(context: &Context, request: &Request) -> IpAddr {
+    let &PeerAddress(peer) = request.extensions().get().expect("the connection adds its peer");
     let hops = request.headers().get_all("x-forwarded-for").iter().map(|value| value.to_str().unwrap_or_default());
-    let address = find_client_address(peer, hops, &context.settings.trusted_proxies);
+    find_client_address(peer, hops, &context.settings.trusted_proxies)
+}
+
+async fn identify_client(State(context): State<Arc<Context>>, mut request: Request) -> Request {
+    let address = identify_client_address(&context, &request);
     request.extensions_mut().insert(ClientAddress(address));
     request
 }
@@ -147,9 +156,7 @@ async fn admit_client(
     request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
-    if let Some(rate) = context.settings.rate_limit {
-        context.clients.admit_request(address, rate, context.start_time.elapsed()).map_err(HttpError::RateLimited)?;
-    }
+    context.admit_request(address)?;
     Ok(next.run(request).await)
 }
 
@@ -276,8 +283,8 @@ pub(crate) fn decode_request(
         let cluster = registry.cluster;
         return Err(build_invalid_error(format!("a signature is invalid for group {group} of cluster {cluster}")));
     }
-    if request.authentication.is_none() && request.action.get_query().is_none() {
-        return Err(build_invalid_error("only a query or a subscription may be unsigned"));
+    if request.authentication.is_none() && request.action.requires_signature() {
+        return Err(build_invalid_error("only a query, a subscription or an HTTP request may be unsigned"));
     }
     Ok((prepared, permit))
 }

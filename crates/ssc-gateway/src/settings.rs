@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ssc_types::MAX_REQUEST_BYTES;
 
-use crate::{AllowedOrigins, GatewayError};
+use crate::{AllowedOrigins, GatewayError, ServiceDomain};
 
 /// The descriptors for the standard streams, the listener, the pollers and name resolution.
 const BASE_DESCRIPTOR_COUNT: u64 = 32;
@@ -25,6 +25,8 @@ pub struct GatewaySettings {
     pub tls: Option<TlsFiles>,
     /// The web pages that may read responses.
     pub allowed_origins: AllowedOrigins,
+    /// The domain under which each service has its own origin.
+    pub service_domain: Option<ServiceDomain>,
     /// The requests per second of one client address, or `None` for no limit.
     pub rate_limit: Option<NonZeroU32>,
     /// The reverse proxies whose `X-Forwarded-For` header names the client address.
@@ -49,6 +51,7 @@ impl Default for GatewaySettings {
             address: (Ipv4Addr::LOCALHOST, 8470).into(),
             tls: None,
             allowed_origins: AllowedOrigins::List(Vec::new()),
+            service_domain: None,
             rate_limit: NonZeroU32::new(200),
             trusted_proxies: Vec::new(),
             max_body_bytes: MAX_REQUEST_BYTES,

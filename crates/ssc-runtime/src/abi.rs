@@ -51,6 +51,7 @@ pub const IMPORTS: &[(&str, &[ValType], &[ValType])] = &[
     ("suspend", &[I32; 3], &[]),
     ("reply", &[I32; 3], &[]),
     ("reply_with_call", &[I32; 3], &[]),
+    ("verify_signature", &[I32; 7], &[I32]),
     ("log", &[I32; 2], &[]),
     ("abort", &[I32; 2], &[]),
 ];

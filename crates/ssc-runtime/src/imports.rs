@@ -12,6 +12,7 @@ use wasmtime::{Engine, Linker};
 use crate::guest::{
     Guest, Interruption, PendingResult, RequestedEnd, Span, StoreState, check_limit, create_trap, run_import,
 };
+use crate::signatures::verify_signature;
 use crate::{
     Handle, HandleResult, MAX_KEY_BYTES, MAX_MEMORY_BYTES, MAX_MESSAGE_BYTES, MAX_REPLY_PREFIX_BYTES, MAX_SCAN_BYTES,
     MAX_TIMER_NAME_BYTES, MAX_VALUE_BYTES, MAX_WAIT_HANDLES, OutgoingCall, PAGE_BYTES, WaitMode, abi, fuel,
@@ -74,6 +75,7 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
         suspend(; handles: u32, handle_count: u32, mode: u32);
         reply([value, value_length]; is_error: u32);
         reply_with_call([prefix, prefix_length]; handle: u32);
+        verify_signature([key, key_length], [message, message_length], [signature, length]; algorithm: u32);
         log([message, message_length];);
         abort([message, message_length];);
         grow_memory(; added_pages: u32);

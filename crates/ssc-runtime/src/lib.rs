@@ -33,6 +33,7 @@ mod optimized;
 mod profile;
 mod rewrite;
 mod runtime;
+mod signatures;
 mod stored_code;
 mod transaction;
 mod validate;

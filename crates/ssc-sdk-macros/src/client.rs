@@ -13,7 +13,7 @@ const RESERVED_NAMES: [&str; 6] =
 pub fn generate_client(visibility: &Visibility, name: &Ident, methods: &[Method]) -> Result<TokenStream> {
     let client = format_ident!("{name}Client");
     let summary = format!("The typed client of `{name}`. A method sends its call at once.");
-    let methods = methods.iter().filter(|method| method.kind.is_callable()).map(generate_method);
+    let methods = methods.iter().filter(|method| method.kind.is_callable() && !method.is_http).map(generate_method);
     let methods = methods.collect::<Result<Vec<_>>>()?;
     let call_deliveries = [quote!(::ssc_sdk::Awaited), quote!(::ssc_sdk::OneWay)];
     Ok(quote! {

@@ -31,6 +31,7 @@ fn parse_method(item: &mut TraitItem) -> Result<Method> {
         && function.default.is_none()
         && let Some(method) = Method::parse(&mut function.attrs, &mut function.sig)?
         && method.kind.is_callable()
+        && !method.is_http
     {
         return Ok(method);
     }

@@ -3,6 +3,7 @@
 mod authorization;
 mod client;
 mod description;
+mod http;
 mod interface;
 mod key;
 mod method;
@@ -26,6 +27,7 @@ use syn::{Error, Item, parse_macro_input};
 /// | `#[update]` | `&mut self` or `&self`, may be `async` | for a signed request, a call or a timer |
 /// | `#[query]` | `&self` | as a certified read, or for a call |
 /// | `#[authorize]` | `&self`, and optionally a `Request` | before each request of a client; `true` or `Ok(())` admits it |
+/// | `#[http]` | `&self` for GET and HEAD, `&mut self` for other methods | for an `HttpRequest` through the gateway |
 /// | `#[init]` | `&mut self` | when the service is created |
 /// | `#[post_upgrade]` | `&mut self` | when this module replaces another |
 ///

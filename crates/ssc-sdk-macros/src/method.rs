@@ -5,6 +5,7 @@ use quote::{quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::{Attribute, Error, Fields, FnArg, Ident, Pat, Result, ReturnType, Signature, Type, parse_quote};
 
+use crate::http::take_http_kind;
 use crate::tokens::{make_static, name_lifetimes};
 use crate::value::definition::Record;
 
@@ -56,6 +57,8 @@ pub struct Method {
     pub kind: Kind,
     pub identifier: Ident,
     pub is_async: bool,
+    /// Whether it has `#[http]`. Clients and interfaces omit such a method.
+    pub is_http: bool,
     pub parameter_identifiers: Vec<Ident>,
     /// They are encoded like the fields of an `array` struct.
     pub parameters: Record,
@@ -66,7 +69,12 @@ pub struct Method {
 impl Method {
     /// Returns the method if `attributes` mark it, and removes that mark and the options of its parameters.
     pub fn parse(attributes: &mut Vec<Attribute>, signature: &mut Signature) -> Result<Option<Self>> {
-        let Some(kind) = Kind::take_from(attributes)? else { return Ok(None) };
+        let (kind, is_http) = match (Kind::take_from(attributes)?, take_http_kind(attributes, signature)?) {
+            (None, None) => return Ok(None),
+            (Some(kind), None) => (kind, false),
+            (None, Some(kind)) => (kind, true),
+            (Some(_), Some(_)) => return Err(Error::new_spanned(&signature.ident, "a method has only one kind")),
+        };
         check_signature(kind, signature)?;
         if let Some(attribute) = attributes.iter().find(|attribute| attribute.path().is_ident("cfg")) {
             return Err(Error::new_spanned(attribute, "#[cfg] is not supported on a method of a service"));
@@ -94,9 +102,11 @@ impl Method {
             kind,
             identifier: signature.ident.clone(),
             is_async: signature.asyncness.is_some(),
+            is_http,
             parameter_identifiers,
             parameters: Record::parse(&signature.ident, &Fields::Named(parse_quote!({ #(#fields),* })), true)?,
             reply_type: match &signature.output {
+                _ if is_http => parse_quote!(::ssc_sdk::http::HttpResult),
                 ReturnType::Default => parse_quote!(()),
                 ReturnType::Type(_, reply_type) => (**reply_type).clone(),
             },
@@ -105,7 +115,11 @@ impl Method {
     }
 
     pub fn get_name(&self) -> String {
-        self.identifier.unraw().to_string()
+        if self.is_http {
+            format!("__http_{}", self.kind.get_attribute_name())
+        } else {
+            self.identifier.unraw().to_string()
+        }
     }
 
     /// Returns a slice expression with the encoded names of the parameters.

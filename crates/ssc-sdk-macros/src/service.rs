@@ -84,7 +84,11 @@ fn take_methods(item: &mut ItemImpl) -> Result<Vec<Method>> {
         if function.sig.receiver().is_none() {
             return Err(Error::new_spanned(&function.sig, "expected &self or &mut self as the first parameter"));
         }
-        if method.get_name().starts_with("__") {
+        if method.is_http && methods.iter().any(|other| other.get_name() == method.get_name()) {
+            let message = "a service has at most one #[http] method with &self, and one with &mut self";
+            return Err(Error::new_spanned(&method.identifier, message));
+        }
+        if !method.is_http && method.get_name().starts_with("__") {
             return Err(Error::new_spanned(&method.identifier, "method names that start with `__` are reserved"));
         }
         if !method.kind.is_callable() && methods.iter().any(|other| other.kind == method.kind) {
@@ -180,9 +184,16 @@ fn generate_export(service: &Ident, method: &Method) -> TokenStream {
     let reply_type = &method.reply_type;
     let send_reply = quote_spanned!(reply_type.span()=> ::ssc_sdk::macro_support::send_reply::<#reply_type>);
     let await_suffix = method.is_async.then(|| quote!(.await));
+    let mut call = quote!(service.#identifier(#(#values),*) #await_suffix);
+    if method.is_http {
+        call = quote_spanned! {identifier.span()=> {
+            #(let #values: ::ssc_sdk::HttpRequest = #values;)*
+            ::ssc_sdk::http::IntoHttpResult::into_http_result(#call)
+        }};
+    }
     let run_method = quote! {
         let mut service = <#service as #support::Storage>::open();
-        let reply = service.#identifier(#(#values),*) #await_suffix;
+        let reply = #call;
         if #support::ReplyProbe(&reply).send_tail_call() {
             // Dropping the reply would release the handle of its call.
             let _ = ::core::mem::ManuallyDrop::new(reply);

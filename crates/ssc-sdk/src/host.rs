@@ -86,6 +86,10 @@ declare_imports! {
     fn suspend(handles: *const u32, count: usize, mode: u32);
     fn reply(value: Source, length: usize, is_error: u32);
     fn reply_with_call(prefix: Source, length: usize, handle: u32);
+    fn verify_signature(
+        key: Source, key_length: usize, message: Source, message_length: usize, signature: Source,
+        signature_length: usize, algorithm: u32
+    ) -> i32;
     fn log(message: Source, length: usize);
     fn abort(message: Source, length: usize);
 }
@@ -363,6 +367,22 @@ pub fn reply(value: &[u8], is_error: bool) {
 pub fn reply_with_call(prefix: &[u8], handle: u32) {
     // SAFETY: the import only reads `prefix`.
     unsafe { import::reply_with_call(prefix.as_ptr(), prefix.len(), handle) }
+}
+
+/// Returns 1 for a valid signature, 0 for an invalid one and -1 for an invalid key.
+pub fn verify_signature(algorithm: u32, key: &[u8], message: &[u8], signature: &[u8]) -> i32 {
+    // SAFETY: the import only reads the three slices.
+    unsafe {
+        import::verify_signature(
+            key.as_ptr(),
+            key.len(),
+            message.as_ptr(),
+            message.len(),
+            signature.as_ptr(),
+            signature.len(),
+            algorithm,
+        )
+    }
 }
 
 pub fn write_log(message: &str) {

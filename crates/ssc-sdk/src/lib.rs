@@ -41,6 +41,7 @@
 // The macros name this crate.
 extern crate self as ssc_sdk;
 
+pub mod http;
 pub mod schema;
 pub mod storage;
 
@@ -60,6 +61,7 @@ mod handle;
 mod host;
 mod lifecycle;
 mod schedule;
+mod signature;
 mod tail_call;
 mod timer;
 mod types;
@@ -71,10 +73,12 @@ pub use context::{get_block_time_ms, get_caller, get_device, get_service_name, g
 pub use credit::{AfterCredit, PendingCall, PendingSend};
 pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};
 pub use event::{emit_event, has_been_subscribed, purge_events_before, revoke_subscriptions};
+pub use http::{HttpRequest, HttpResponse};
 pub use lifecycle::{
     ModuleDigest, create_service, delete_service, force_delete_service, force_upgrade_service, upgrade_service,
 };
 pub use schedule::Schedule;
+pub use signature::{SignatureAlgorithm, SignatureError, verify_signature};
 pub use ssc_sdk_macros::{Key, Value, interface, ordered, service};
 pub use ssc_value::codec::{Encode as EventValue, OrderedValue};
 pub use ssc_value::{

@@ -72,7 +72,7 @@ impl fmt::Display for ServiceName {
 #[derive(Clone, Debug, Serialize, Deserialize, Value)]
 #[value(closed)]
 pub enum Caller {
-    /// The sender of an unsigned query.
+    /// The sender of an unsigned query or of an HTTP request.
     Anonymous,
     /// The holder of a key, whose signature the group has verified.
     User(PublicKey),

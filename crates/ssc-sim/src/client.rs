@@ -138,7 +138,11 @@ impl Simulation {
     fn prepare_request(&mut self, operation: usize) -> usize {
         let (scenario, record) = (&self.scenario, &mut self.clients.records[operation]);
         let action = record.operation.build_action(scenario);
-        let is_signed = !matches!(action, Action::Query(_)) || self.random.draw_bool(0.2);
+        let is_signed = match action {
+            Action::Query(_) => self.random.draw_bool(0.2),
+            Action::Update(_) => action.requires_signature(),
+            _ => true,
+        };
         let max_lifetime_ms = scenario.registry.limits.max_request_lifetime_ms * 3 / 4;
         let may_expire = self.is_fault_phase && self.random.draw_bool(0.1);
         let lifetime_ms = if may_expire { self.random.draw_scaled(5, 2000) } else { max_lifetime_ms };
@@ -295,6 +299,10 @@ impl Simulation {
                 self.send_request(tag, delay);
             }
             (RequestOutcome::Unknown(UnknownReason::Overloaded | UnknownReason::ServiceMoving), _) => {
+                self.retry_attempt(tag)
+            }
+            (RequestOutcome::Unknown(UnknownReason::HttpQuotaExceeded), _) => {
+                self.count_occurrence("http_quota_exceeded");
                 self.retry_attempt(tag)
             }
             (RequestOutcome::Unknown(UnknownReason::ExpiryTooLate), _) if !is_from_clock_step => {

@@ -74,6 +74,8 @@ pub struct Invocation {
     /// It emits each of its journal entries as an event.
     pub emits_events: bool,
     pub has_unknown_method: bool,
+    /// A client sends it unsigned, as a gateway sends an HTTP request.
+    pub is_anonymous: bool,
     pub delivery: Delivery,
     /// The delay of a timer. For a call, the start deadline relative to the time of the call, or 0 for none.
     pub delay_ms: u32,

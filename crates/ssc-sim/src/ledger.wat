@@ -84,7 +84,7 @@
       (select (i32.const 4) (i32.const 5) (i32.eq (i32.load8_u offset=19 (local.get $reply)) (i32.const 0x52)))
       (i32.load offset=8 (local.get $reply)) (i32.const 0) (i32.const 0)))
 
-  (func (export "ssc_update_run")
+  (func (export "ssc_update_run") (export "ssc_update___http_update")
     (local $length i32) (local $record i32) (local $remaining i32) (local $handle i32) (local $offset i32)
     (local.set $length (call $get_argument (i32.const 1024) (i32.const 100000)))
     (call $load_head)

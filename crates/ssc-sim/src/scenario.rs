@@ -192,6 +192,7 @@ fn draw_limits(random: &mut Random) -> Limits {
         limits.max_block_reply_bytes => 200, 100_000;
         limits.max_queued_request_bytes => 4000, 200_000;
         limits.max_service_timer_count => 1, 16;
+        limits.max_http_update_rate => 1, 4;
         limits.max_retained_event_count => 2, 64;
         limits.max_credit_waiter_count => 2, 16;
         limits.callee_credit_count => 2, 64;

@@ -141,7 +141,8 @@ impl Operation {
                 argument: Default::default(),
             },
             Self::Update { ref invocation, .. } | Self::KeyedUpdate { ref invocation, .. } => {
-                Action::Update(build_call(&names[invocation.service], "run", invocation.encode_argument(names)))
+                let method = if invocation.is_anonymous { ssc_types::HTTP_UPDATE_METHOD } else { "run" };
+                Action::Update(build_call(&names[invocation.service], method, invocation.encode_argument(names)))
             }
             Self::Read(service) => Action::Query(build_call(&names[service], "read", Vec::new())),
             Self::ListJournal(service) => Action::Query(build_call(&names[service], "list", Vec::new())),
@@ -199,7 +200,11 @@ impl Workload {
             _ => {
                 let invocation = self.draw_invocation(random, scenario, service, 0, self.last_id + MAX_TREE_SIZE);
                 if is_transient || random.draw_bool(0.75) {
-                    return Operation::Update { invocation, must_run: false };
+                    let is_anonymous = invocation.id.is_multiple_of(4);
+                    return Operation::Update {
+                        invocation: Invocation { is_anonymous, ..invocation },
+                        must_run: false,
+                    };
                 }
                 self.keyed_updates.push(invocation.clone());
                 Operation::KeyedUpdate { invocation, is_retry: false }
@@ -260,6 +265,9 @@ impl Simulation {
         let is_paused = record.is_rejected_for(RejectionReason::ServicePaused);
         match &record.operation {
             Operation::Update { .. } if is_paused => self.count_occurrence("update_while_paused"),
+            Operation::Update { invocation, .. } if invocation.is_anonymous && record.get_reply().is_some() => {
+                self.count_occurrence("anonymous_update")
+            }
             Operation::KeyedUpdate { is_retry: true, .. } if !is_paused => self.count_occurrence("keyed_retry"),
             Operation::Deploy { .. } if format!("{:?}", record.get_outcome()).contains("--drain-timeout-ms") => {
                 self.count_occurrence("drain_timeout")

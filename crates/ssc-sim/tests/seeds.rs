@@ -14,6 +14,8 @@ fn fixed_seeds_keep_all_promises_and_reach_the_rare_states() {
     ];
     let workload_names = [
         "keyed_retry",
+        "anonymous_update",
+        "http_quota_exceeded",
         "shortcut_reply",
         "payment_before_revocation",
         "refused_device",

@@ -1,8 +1,10 @@
 //! Requests to one service, and their outcomes.
 
+use std::convert::identity;
 use std::marker::PhantomData;
 
-use ssc_sdk::{CallError, Delivery, Encode, PublicKey, Value};
+use ssc_sdk::http::{HttpResult, QUERY_METHOD, UPDATE_METHOD};
+use ssc_sdk::{CallError, Delivery, Encode, HttpRequest, HttpResponse, PublicKey, Value};
 use ssc_types::{
     AUTHORIZATION_METHOD, Action, CallOutcome, Grant, MethodCall, RequestOutcome, ServiceName, SubscriptionRequest,
     UnknownReason, codec,
@@ -43,7 +45,7 @@ impl TestService {
         Self { sender: Sender { idempotency_key: Some(parse_name(key)), ..self.sender }, ..self }
     }
 
-    /// Sends unsigned requests, of which a group accepts only queries.
+    /// Sends unsigned requests, of which a group accepts only queries and HTTP requests.
     pub fn with_anonymous_caller(self) -> Self {
         Self { sender: Sender { account: None, ..self.sender }, ..self }
     }
@@ -58,6 +60,35 @@ impl TestService {
     #[track_caller]
     pub fn query<T>(&self, method: &str, arguments: impl Encode) -> Response<T> {
         self.deliver_query(method, &encode_arguments(&arguments))
+    }
+
+    /// Sends `request` to the `#[http]` method as an anonymous caller, and joins the chunks of the body. Unlike a gateway, it
+    /// filters no header and evaluates neither ranges nor conditions. Panics if the method does not reply at once.
+    #[track_caller]
+    pub fn send_http_request(&self, mut request: HttpRequest) -> HttpResponse {
+        let mut response = self.start_http_request(&request).get_reply().unwrap_or_else(identity);
+        let total_bytes = response.get_total_bytes();
+        response.locate_body(&request).expect("the body is invalid");
+        while (response.body.len() as u64) < total_bytes {
+            request.set_chunk_range(response.body.len() as u64..total_bytes);
+            let next = self.start_http_request(&request).get_reply().unwrap_or_else(identity);
+            let chunk = response.accept_chunk(&request, next).expect("a further chunk is invalid");
+            response.body.extend_from_slice(&chunk);
+        }
+        response
+    }
+
+    /// Like [`Self::send_http_request`], for a method that waits or fails. The reply has only the first chunk.
+    #[track_caller]
+    pub fn start_http_request(&self, request: &HttpRequest) -> Response<HttpResult> {
+        let service = self.clone().with_anonymous_caller();
+        if request.is_query() {
+            let mut request = request.clone();
+            request.method = "GET".into();
+            service.query(QUERY_METHOD, (request,))
+        } else {
+            service.call(UPDATE_METHOD, (request.clone(),))
+        }
     }
 
     /// Subscribes as the caller, and returns the retained events from `start_index` on, or why the service refuses.
@@ -131,6 +162,11 @@ impl<T> Response<T> {
     /// Returns whether the idempotency key of the request exists, and the service does not admit its device.
     pub fn is_withheld(&self) -> bool {
         self.outcome.get() == Some(&RequestOutcome::Unknown(UnknownReason::OutcomeWithheld))
+    }
+
+    /// Returns whether the request is an anonymous update beyond `max_http_update_rate`.
+    pub fn is_quota_exceeded(&self) -> bool {
+        self.outcome.get() == Some(&RequestOutcome::Unknown(UnknownReason::HttpQuotaExceeded))
     }
 
     #[track_caller]

@@ -90,6 +90,8 @@ pub struct Limits {
     pub reclaim_delay_ms: u64,
     /// The size of the retained outcomes of a group. Large replies may use half of it, and those of one service a quarter.
     pub max_outcome_bytes: u64,
+    /// The anonymous updates of one service per second, and as a burst. Each 16 KiB of an argument count as another.
+    pub max_http_update_rate: u64,
 }
 
 impl Default for Limits {
@@ -130,6 +132,7 @@ impl Default for Limits {
             group_storage_bytes: 1 << 40,
             reclaim_delay_ms: 3_600_000,
             max_outcome_bytes: 16 << 30,
+            max_http_update_rate: 1_000,
         }
     }
 }
@@ -272,6 +275,7 @@ define_limits! {
     group_storage_bytes: 1, 1 << 56, Mutable;
     reclaim_delay_ms: 1, 1 << 40, Mutable;
     max_outcome_bytes: 1, 1 << 56, Mutable;
+    max_http_update_rate: 1, 1_000_000, Mutable;
 }
 
 impl Limits {

@@ -152,6 +152,9 @@ pub enum UnknownReason {
     /// The command needs the whole queue of a service that has just moved. It has not run, and may be sent again.
     #[error("the service is moving, and its previous group has yet to forward its queued calls")]
     ServiceMoving,
+    /// The block has not accepted this anonymous update, which may be sent again.
+    #[error("the quota of the service for anonymous updates is exhausted")]
+    HttpQuotaExceeded,
 }
 
 impl RequestOutcome {

@@ -26,6 +26,9 @@ define_byte_array!(
     32
 );
 
+/// The only method that an unsigned update may name. A service opts in by exporting it.
+pub const HTTP_UPDATE_METHOD: &str = "__http_update";
+
 /// A method of a service and its CBOR argument.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MethodCall {
@@ -38,7 +41,7 @@ pub struct MethodCall {
     pub argument: Bytes,
 }
 
-/// What a request asks the group to do. Only a query or a subscription may be unsigned.
+/// What a request asks the group to do. Most actions [need a signature](Self::requires_signature).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {
     /// Runs an update method at most once.
@@ -139,9 +142,17 @@ impl Action {
         }
     }
 
-    /// Returns the query method that a query or a subscription runs. Only such an action may be unsigned.
+    /// Returns the query method that a query or a subscription runs.
     pub fn get_query(&self) -> Option<&MethodCall> {
         self.get_call().filter(|_| !matches!(self, Self::Update(_)))
+    }
+
+    /// Returns whether the action is anything but a query, a subscription or an update of [`HTTP_UPDATE_METHOD`].
+    pub fn requires_signature(&self) -> bool {
+        match self {
+            Self::Update(call) => call.method.as_str() != HTTP_UPDATE_METHOD,
+            _ => self.get_query().is_none(),
+        }
     }
 
     /// Returns whether the action is answered in the block that orders it, and has no record of its outcome.
@@ -234,12 +245,12 @@ pub struct Request {
     pub expiry: Timestamp,
     /// What to do.
     pub action: Action,
-    /// `None` for a public query.
+    /// `None` for a public query or an anonymous update.
     pub authentication: Option<Authentication>,
 }
 
 impl Request {
-    /// Returns the account that sends the request, or `None` for a public query.
+    /// Returns the account that sends the request, or `None` if it is unsigned.
     pub fn get_sender(&self) -> Option<&PublicKey> {
         let signer = &self.authentication.as_ref()?.signer;
         Some(self.get_delegation().map_or(signer, |delegation| &delegation.terms.account))
@@ -307,7 +318,7 @@ impl RequestId {
 /// Who started an invocation.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Caller {
-    /// The sender of a public query.
+    /// The sender of an unsigned request.
     Anonymous,
     /// The holder of a key.
     User(PublicKey),

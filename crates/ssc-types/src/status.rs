@@ -125,6 +125,10 @@ pub struct ReplicaCounters {
     pub shortcut_reply_count: u64,
     /// Requests that certified blocks answered as overloaded.
     pub overloaded_request_count: u64,
+    /// Anonymous updates that certified blocks accepted.
+    pub http_update_count: u64,
+    /// Anonymous updates that certified blocks refused for their quota.
+    pub refused_http_update_count: u64,
     /// The fuel that certified blocks used, that of queries included.
     pub fuel_used: u64,
     /// Transactions in certified blocks, queries included.

@@ -51,7 +51,8 @@ fn generate_bindings(wasm: &[u8]) -> Result<String> {
     let class_name = type_names.add_name(format!("{service}Calls"));
     let mapper = TypeMapper::new(&schema, &mut type_names);
     let mut methods = String::new();
-    for (index, method) in schema.methods.iter().enumerate().filter(|(_, method)| method.kind.is_callable()) {
+    let has_binding = |method: &Method| method.kind.is_callable() && !method.name.starts_with("__");
+    for (index, method) in schema.methods.iter().enumerate().filter(|(_, method)| has_binding(method)) {
         let description = descriptions.iter().find(|description| description.name == method.name);
         let comment = format_comment(description.map_or("", |description| &description.documentation), "  ");
         let name = method_names.add_name(convert_name(&method.name).unwrap_or_else(|| format!("method{index}")));

@@ -2,6 +2,7 @@
 
 mod connections;
 mod inputs;
+mod service_http;
 
 use std::io::{BufRead, Read, Write};
 use std::net::{Shutdown, TcpStream};

@@ -153,6 +153,11 @@ fn the_gateway_page_works_as_written() {
 }
 
 #[test]
+fn the_http_page_works_as_written() {
+    follow_page("http.md", "app", 5);
+}
+
+#[test]
 fn the_services_page_works_as_written() {
     follow_page("services.md", "app", 25);
 }

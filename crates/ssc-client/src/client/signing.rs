@@ -77,6 +77,11 @@ impl Client {
         Ok(self.run_signed(Some(key), group, Action::Update(call), idempotency_key, on_prepared).await?.0)
     }
 
+    /// Runs an unsigned update of [`ssc_types::HTTP_UPDATE_METHOD`] at most once.
+    pub async fn run_anonymous_update(&self, call: MethodCall) -> Result<CertifiedOutcome, ClientError> {
+        Ok(self.run_signed(None, self.route_service(&call.service), Action::Update(call), None, |_| {}).await?.0)
+    }
+
     /// Like [`Self::prepare_request`], for an update that may have an idempotency key.
     pub fn prepare_keyed_request(
         &self,

@@ -11,6 +11,7 @@ use crate::calls::abort::accept_abort;
 use crate::lifecycle::{list_owned_namespaces, may_manage, pin_module, reject_unauthorized, upload_module};
 use crate::moves::{find_foreign_route, run_move_action};
 use crate::requests::delegation::{build_caller, has_wrong_signer, reject_expired_delegation};
+use crate::requests::http_quota::HttpQuota;
 use crate::requests::idempotency::qualify_expiry;
 use crate::requests::validate_request;
 use crate::scheduler::task::{Operation, QueuedRequest, RequestOrigin, Task};
@@ -80,10 +81,10 @@ impl<'a> Admission<'a> {
             self.diagnostic_queries.push((origin, request));
             return Ok(());
         }
-        let (Some(sender), false) = (request.get_sender(), request.action.is_read()) else {
+        if request.action.is_read() {
             self.reads.push((origin, request));
             return Ok(());
-        };
+        }
         match context.state.requests.find_completion(context.tree, &origin)? {
             Some(false) => {}
             Some(true) => self.reads.push((origin, request)),
@@ -92,19 +93,15 @@ impl<'a> Admission<'a> {
                 let outcome = qualify_expiry(context, request, outcome)?;
                 context.output.replies.push_reply(&origin, outcome);
             }
-            None => accept_request(context, origin, sender, request)?,
+            None => accept_request(context, origin, request)?,
         }
         Ok(())
     }
 }
 
 /// Queues a new request, or answers it at once.
-fn accept_request(
-    context: &mut BlockContext,
-    origin: RequestOrigin,
-    sender: &PublicKey,
-    request: &Request,
-) -> Result<(), StateError> {
+fn accept_request(context: &mut BlockContext, origin: RequestOrigin, request: &Request) -> Result<(), StateError> {
+    let Some(sender) = request.get_sender() else { return accept_anonymous_update(context, origin, &request.action) };
     context.state.requests.insert_request(&origin);
     // Owners can still delete and repair their services.
     if !context
@@ -204,5 +201,39 @@ fn accept_upload(
         let outcome = upload_module(context, wasm, &namespaces)?;
         context.complete_request(origin, outcome);
     }
+    Ok(())
+}
+
+/// Queues a new unsigned update within its quota, or answers it at once.
+#[cold]
+fn accept_anonymous_update(
+    context: &mut BlockContext,
+    origin: RequestOrigin,
+    action: &Action,
+) -> Result<(), StateError> {
+    let Action::Update(call) = action else { unreachable!("a valid unsigned request is a read or an update") };
+    if context.state.requests.usage.is_below_half()
+        && let Some(route) = find_foreign_route(context, action)
+    {
+        context.state.requests.insert_request(&origin);
+        context.complete_moved_request(&origin, route);
+        return Ok(());
+    }
+    let service_id = context.state.services.find_service(context.tree, &call.service)?.map(|service| service.id);
+    let quota = HttpQuota {
+        limits: context.limits,
+        scheduler: &context.state.scheduler,
+        outcomes: &context.state.requests.usage,
+    };
+    if !quota.admit_update(context.tree, service_id, call)? {
+        context.output.statistics.refused_http_update_count += 1;
+        context.output.replies.push_reply(&origin, RequestOutcome::Unknown(UnknownReason::HttpQuotaExceeded));
+        return Ok(());
+    }
+    context.output.statistics.http_update_count += 1;
+    context.state.requests.insert_request(&origin);
+    let (operation, argument) = (Operation::Update(call.method.clone()), call.argument.clone());
+    let request = QueuedRequest { origin, caller: Caller::Anonymous, accepted_time: context.time, operation, argument };
+    context.state.scheduler.push_task(&call.service, Task::Request(request));
     Ok(())
 }

@@ -218,7 +218,7 @@ pub fn run_keyed_update(
     let (account, is_device) = match caller {
         Caller::User(account) => (account, false),
         Caller::Device { account, .. } => (account, true),
-        Caller::Anonymous | Caller::Service(_) => unreachable!("an update is signed"),
+        Caller::Anonymous | Caller::Service(_) => unreachable!("an update with an idempotency key is signed"),
     };
     context.charge_fuel(RECORD_FUEL + call.argument.len() as u64 * DATA_BYTE_FUEL);
     let Some(service) = context.state.services.find_service(context.tree, name)? else {

@@ -71,6 +71,11 @@ impl OutcomeUsage {
         self.get_bytes() < self.bounds.max_bytes + if has_headroom { self.bounds.max_bytes / 8 } else { 0 }
     }
 
+    /// Returns whether an anonymous update may leave a record.
+    pub fn is_below_half(&self) -> bool {
+        self.get_bytes() < self.bounds.max_bytes.div_ceil(2)
+    }
+
     /// Counts a record with an outcome of `outcome_bytes` until `retention_end`.
     pub fn count_outcome(&mut self, outcome_bytes: u64, retention_end: Timestamp) {
         self.all.add_amount(RECORD_OVERHEAD_BYTES + outcome_bytes, retention_end, self.bounds.max_lifetime_ms);

@@ -34,8 +34,8 @@ impl From<RuntimeError> for ExecutionError {
 /// Why a request is invalid in every state. The messages enter headers.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
-    /// A request other than a query has no signature.
-    #[error("only a query or a subscription may be unsigned")]
+    /// The action requires a signature.
+    #[error("only a query, a subscription or an HTTP request may be unsigned")]
     MissingSignature,
     /// The delegation does not cover the request.
     #[error(transparent)]

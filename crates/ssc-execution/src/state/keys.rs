@@ -34,6 +34,8 @@ pub enum Table {
     IdempotentRequest = 0x0b,
     /// Service ID, event index modulo `max_retained_event_count` → event.
     Event = 0x0d,
+    /// Service ID, or nothing for missing services → when its quota of anonymous updates is unused again. It expires.
+    HttpQuota = 0x0e,
     /// Name hash → the start indices that can refer to the events of an earlier service of that name.
     AmbiguousIndices = 0x74,
     /// Index → a record of the registry, in the order of execution.

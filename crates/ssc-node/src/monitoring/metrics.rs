@@ -115,6 +115,8 @@ impl DetailsCollector {
             ("declined_requests", "Requests that this replica declined", counters.declined_request_count),
             ("shed_requests", "Those that it declined for lack of capacity", counters.shed_request_count),
             ("overloaded_requests", "Requests that blocks answered as overloaded", counters.overloaded_request_count),
+            ("http_updates", "Anonymous updates that blocks accepted", counters.http_update_count),
+            ("refused_http_updates", "Anonymous updates beyond their quota", counters.refused_http_update_count),
             ("throttled_blocks", "Blocks whose execution waited for the disk", counters.throttled_block_count),
             ("synced_bytes", "State files fetched from peers", counters.synced_bytes),
         ] {

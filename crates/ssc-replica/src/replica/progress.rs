@@ -185,6 +185,8 @@ impl Replica {
             self.counters.shortcut_reply_count += block.statistics.shortcut_reply_count;
             self.counters.failed_timer_count += block.statistics.failed_timer_count;
             self.counters.overloaded_request_count += block.statistics.overloaded_request_count;
+            self.counters.http_update_count += block.statistics.http_update_count;
+            self.counters.refused_http_update_count += block.statistics.refused_http_update_count;
             self.counters.fuel_used += fuel;
             self.counters.transaction_count += block.statistics.transaction_count;
             self.counters.sent_call_count += block.statistics.sent_call_count;

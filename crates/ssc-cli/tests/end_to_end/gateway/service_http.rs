@@ -1,0 +1,184 @@
+//! Ordinary HTTP requests to `#[http]` methods.
+
+use std::io::{Read, Write};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use rustix::process::{Signal, kill_process};
+use serde_json::json;
+use ssc_types::Limits;
+
+use super::{Gateway, Response};
+use crate::harness::{COUNTER_MODULE, Cluster, wait_until};
+
+const HTTP_MODULE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/modules/http-service.wasm");
+
+fn build_prefix(service: &str) -> String {
+    format!("/v1/http/{}", service.replace('/', ":"))
+}
+
+/// Returns the body of `/large` after `count` updates.
+fn build_large_body(count: u64, total_bytes: u64) -> Vec<u8> {
+    Vec::from_iter((0..total_bytes).map(|offset| (count + offset / 100_000) as u8))
+}
+
+impl Response {
+    fn get_text(&self) -> &str {
+        str::from_utf8(&self.body).unwrap()
+    }
+}
+
+#[test]
+fn service_gets_the_request_and_sets_only_what_its_origin_owns() {
+    let cluster = Cluster::start(1, 1);
+    let (service, gateway) = (cluster.deploy("http", 0, HTTP_MODULE), Gateway::open_dev(&cluster));
+    let (prefix, host) = (build_prefix(&service.name), format!("{}.localhost", service.name.replace('/', "--")));
+    let send = |method: &str, path: &str, headers: &str, body: &[u8]| {
+        gateway.send_request(&format!("{method} {prefix}{path}"), headers, body)
+    };
+    let send_to_host =
+        |path: &str, headers: &str| gateway.send_request(&format!("GET http://{host}{path}"), headers, "");
+
+    let headers = "X-A: 1\r\nCookie: a=1\r\nAuthorization: Basic YTpi\r\nX-Forwarded-For: 127.0.0.2\r\n";
+    let response = send("PATCH", "/a%2Fb?c=%20", headers, b"\xff\0");
+    assert_eq!(response.body, b"Anonymous PATCH /a%2Fb c=%20 [(\"host\", \"localhost\"), (\"x-a\", \"1\")]\n\xff\0");
+    let policies =
+        ["content-security-policy", "x-content-type-options", "cache-control"].map(|name| response.find_header(name));
+    assert_eq!(policies, [Some("sandbox"), Some("nosniff"), Some("no-store")]);
+    assert!(send("GET", "/", "Authorization: Bearer b\r\n", b"").get_text().contains("Bearer b"));
+    let response = send_to_host("/v1/cluster", headers);
+    assert!(
+        response.get_text().starts_with("Anonymous GET /v1/cluster") && response.get_text().contains("a=1"),
+        "{response:?}"
+    );
+    assert_eq!(response.find_header("content-security-policy"), None);
+    assert_eq!(send_to_host("/header?set-cookie=a=1", "").find_header("set-cookie"), Some("a=1"));
+    assert_eq!(send_to_host("/header?set-cookie=a=1;Domain=localhost", "").status, 502);
+    assert_eq!(send("GET", "/", "Origin: http://localhost\r\n", b"").find_header("access-control-allow-origin"), None);
+    assert_eq!(
+        send("GET", "/header?cache-control=max-age=60", "", b"").find_header("cache-control"),
+        Some("max-age=60")
+    );
+    assert!(send("GET", "/header?content-security-policy=default-src", "", b"").head.contains("policy: sandbox"));
+    assert_eq!(send("GET", "/status?204", "", b"").body, b"");
+
+    let max_body = vec![b'a'; 960 << 10];
+    assert!(send("POST", "/", &format!("X-A: {}\r\n", "a".repeat(30_000)), &max_body).body.ends_with(&max_body));
+    for (response, expected_status, expected_text) in [
+        (send("POST", "/", "", &[&max_body[..], b"a"].concat()), 413, "983040 bytes"),
+        (send("GET", "/", "", b"a"), 400, "takes no body"),
+        (send("POST", "/panic", "", b""), 500, "asks for a panic"),
+        (send("GET", "/header?set-cookie=a=1", "", b""), 502, "own origin"),
+        (send("GET", "/header?content-length=1", "", b""), 502, "content-length"),
+        (send("GET", "/status?101", "", b""), 502, "status 101"),
+        (gateway.send_request("POST /v1/http/dev:missing/", "", ""), 404, "no service dev/missing"),
+        (gateway.send_request("GET /v1/http/dev/a", "", ""), 404, "NAMESPACE:PATH"),
+    ] {
+        assert!(
+            response.parse_json(expected_status)["message"].as_str().unwrap().contains(expected_text),
+            "{response:?}"
+        );
+    }
+    assert_eq!((send("PUT", "/refuse", "", b"").status, service.query("get_count", json!([]))), (409, json!(2)));
+    let counter = build_prefix(&cluster.deploy("counter", 0, COUNTER_MODULE).name);
+    assert!(
+        gateway
+            .send_request(&format!("POST {counter}/add"), "", "[1]")
+            .get_text()
+            .contains("no #[http] method for POST")
+    );
+    cluster.run(&["service", "pause", &service.name, "--json"]).parse_json(0);
+    assert_eq!([send("POST", "/", "", b"").status, send("GET", "/", "", b"").status], [503, 200]);
+}
+
+#[test]
+fn large_body_supports_ranges_and_conditions_and_never_mixes_versions() {
+    let cluster = Cluster::start(1, 4);
+    let (service, gateway) = (cluster.deploy("http", 0, HTTP_MODULE), Gateway::open_dev(&cluster));
+    let (prefix, body) = (build_prefix(&service.name), build_large_body(0, 5_000_000));
+    for (headers, expected_status, expected_range) in [
+        ("", 200, 0..5_000_000),
+        ("Range: bytes=99999-2000000\r\n", 206, 99_999..2_000_001),
+        ("Range: bytes=-700000\r\nIf-Range: \"0\"\r\n", 206, 4_300_000..5_000_000),
+        ("Range: bytes=5-9\r\nIf-Range: \"9\"\r\n", 200, 0..5_000_000),
+        ("Range: bytes=5000000-\r\n", 416, 0..0),
+        ("If-None-Match: \"0\"\r\n", 304, 0..0),
+        ("If-None-Match: \"9\"\r\n", 200, 0..5_000_000),
+    ] {
+        let response = gateway.send_request(&format!("GET {prefix}/large?5000000"), headers, "");
+        assert_eq!((response.status, response.body.len()), (expected_status, expected_range.len()), "{headers}");
+        assert!(response.body == body[expected_range.clone()], "{headers}");
+        let content_range = format!("bytes {}-{}/5000000", expected_range.start, expected_range.end.saturating_sub(1));
+        assert_eq!(response.find_header("content-range") == Some(&content_range), expected_status == 206, "{headers}");
+    }
+    let response = gateway.send_request(&format!("HEAD {prefix}/large?5000000"), "", "");
+    let values =
+        ["content-length", "etag", "accept-ranges", "cache-control"].map(|name| response.find_header(name).unwrap());
+    assert_eq!((values, response.body.len()), (["5000000", "\"0\"", "bytes", "no-cache"], 0));
+    assert_eq!(gateway.send_request(&format!("GET {prefix}/large?0"), "", "").find_header("content-length"), Some("0"));
+
+    // The socket buffers hold far less than this body, so the update precedes most of its queries.
+    let (mut stream, mut bytes) = (gateway.connect(), vec![0]);
+    write!(stream, "GET {prefix}/large?4000000000 HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+    stream.read_exact(&mut bytes).unwrap();
+    service.call("increment_count", json!([]));
+    stream.take(200_000_000).read_to_end(&mut bytes).unwrap();
+    let received = &bytes[bytes.windows(4).position(|window| window == b"\r\n\r\n").unwrap() + 4..];
+    assert!(received == build_large_body(0, received.len() as u64) && bytes.len() < 200_000_000);
+}
+
+#[test]
+fn update_beyond_the_quota_gets_status_429() {
+    let cluster = Cluster::start_with_limits(&[1], Limits { max_http_update_rate: 1, ..Limits::default() });
+    let (service, gateway) = (cluster.deploy("http", 0, HTTP_MODULE), Gateway::open_dev(&cluster));
+    let route = format!("POST {}/", build_prefix(&service.name));
+    // It takes the quota of a minute.
+    assert_eq!(gateway.send_request(&route, "", vec![0; 960 << 10]).status, 200);
+    let response = gateway.send_request(&route, "", "");
+    assert_eq!(
+        (&response.parse_json(429)["error"], response.find_header("retry-after")),
+        (&json!("quota_exceeded"), Some("1"))
+    );
+    assert_eq!(service.call("increment_count", json!([])), 2);
+}
+
+#[test]
+fn requests_survive_kills_moves_and_upgrades() {
+    let cluster = Cluster::start(2, 4);
+    let (service, gateway) = (cluster.deploy("http", 0, HTTP_MODULE), Gateway::open_dev(&cluster));
+    let prefix = build_prefix(&service.name);
+    let (is_done, confirmed_count, unknown_count) = (AtomicBool::new(false), AtomicU64::new(0), AtomicU64::new(0));
+    let get_confirmed_count = || confirmed_count.load(Ordering::SeqCst);
+    let run_client = |path: &str| {
+        while !is_done.load(Ordering::SeqCst) {
+            let response = gateway.send_request(&format!("POST {prefix}{path}"), "", "");
+            assert!([200, 429, 503, 504].contains(&response.status), "{response:?} {}", response.get_text());
+            if response.status == 200 { &confirmed_count } else { &unknown_count }.fetch_add(1, Ordering::SeqCst);
+            let min_count = get_confirmed_count();
+            let response = gateway.send_request(&format!("GET {prefix}/count"), "", "");
+            assert!(response.status > 502 || response.get_text().parse::<u64>().unwrap() >= min_count, "{response:?}");
+        }
+    };
+    let inject_faults = || {
+        for (group, destination) in [(0, "1"), (1, "0")] {
+            kill_process(cluster.replica_pids[4 * group + 1], Signal::KILL).unwrap();
+            for command in [
+                &["service", "move", &service.name, "--group", destination][..],
+                &["deploy", &service.name, HTTP_MODULE],
+            ] {
+                cluster.run(&[command, &["--json"]].concat()).parse_json(0);
+                let count = get_confirmed_count();
+                wait_until("further updates are confirmed", || get_confirmed_count() > count + 20);
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for path in ["/", "/", "/sleep?50", "/sleep?200"] {
+            scope.spawn(|| run_client(path));
+        }
+        let result = scope.spawn(inject_faults).join();
+        is_done.store(true, Ordering::SeqCst);
+        result.unwrap();
+    });
+    let count = service.query("get_count", json!([])).as_u64().unwrap();
+    assert!((get_confirmed_count()..=get_confirmed_count() + unknown_count.load(Ordering::SeqCst)).contains(&count));
+}

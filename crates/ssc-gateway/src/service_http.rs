@@ -1,0 +1,163 @@
+//! Ordinary HTTP requests to the `#[http]` methods of services. `docs/http.md` describes them.
+//!
+//! The gateway verifies the certificate of each reply, but the response carries no proof.
+
+mod chunks;
+mod conditions;
+mod header_filter;
+mod target;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use ssc_sdk::codec::{self, Destination, ValueSource};
+use ssc_sdk::http::{HttpResult, QUERY_METHOD, UPDATE_METHOD};
+use ssc_sdk::{HttpRequest, HttpResponse};
+use ssc_types::{CallOutcome, FailureReason, MAX_PAYLOAD_BYTES, MethodCall, RejectionReason, ServiceName};
+
+use self::conditions::Conditions;
+use self::header_filter::{add_gateway_headers, filter_request_headers, filter_response_headers};
+pub use self::target::ServiceDomain;
+use self::target::{Target, find_target};
+use crate::body::read_limited_body;
+use crate::error::HttpError;
+use crate::routes::{Context, build_invalid_error, identify_client_address};
+
+/// It leaves room for the largest head in the argument.
+const MAX_BODY_BYTES: usize = MAX_PAYLOAD_BYTES - (64 << 10);
+
+/// Answers a request for a service, which the routes of the gateway and their CORS settings never see.
+pub(crate) async fn route_service_request(
+    State(context): State<Arc<Context>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let target = match find_target(request.uri(), request.headers(), context.settings.service_domain.as_ref()) {
+        None => return next.run(request).await,
+        Some(target) => target,
+    };
+    let has_own_origin = target.as_ref().is_ok_and(|target| target.has_own_origin);
+    let result = async {
+        let address = identify_client_address(&context, &request);
+        context.admit_request(address)?;
+        Box::pin(serve_request(context, address, target?, request)).await
+    };
+    let mut response = result.await.into_response();
+    add_gateway_headers(response.headers_mut(), has_own_origin);
+    response
+}
+
+/// The `#[http]` methods of a service, as one client uses them.
+struct Endpoint {
+    context: Arc<Context>,
+    address: IpAddr,
+    service: ServiceName,
+}
+
+impl Endpoint {
+    async fn send_request(&self, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
+        let argument = codec::encode(&[request], Destination::Argument).map_err(build_invalid_error)?.into();
+        let method = if request.is_query() { QUERY_METHOD } else { UPDATE_METHOD };
+        let call =
+            MethodCall { service: self.service.clone(), method: method.parse().expect("the name is valid"), argument };
+        let client = self.context.client.with_flow(self.context.clients.compute_flow(self.address));
+        let certified = if request.is_query() {
+            client.query(None, call).await?
+        } else {
+            client.run_anonymous_update(call).await?
+        };
+        match certified.outcome {
+            CallOutcome::Replied(value) => match codec::decode::<HttpResult>(&value, ValueSource::Service) {
+                Ok(Ok(response) | Err(response)) => Ok(response),
+                Err(error) => Err(build_response_error(error)),
+            },
+            CallOutcome::Rejected(rejection) => Err(match rejection.reason {
+                RejectionReason::NoSuchService => HttpError::NoHandler(rejection.message),
+                RejectionReason::NoSuchMethod => HttpError::NoHandler(format!(
+                    "service {} has no #[http] method for {}",
+                    self.service, request.method
+                )),
+                RejectionReason::NotAuthorized => HttpError::Forbidden(rejection.message),
+                RejectionReason::ServicePaused => HttpError::Unavailable(rejection.message),
+                _ => HttpError::ServiceFailed(rejection.to_string()),
+            }),
+            CallOutcome::Failed(failure) if failure.reason == FailureReason::StorageFull && !failure.has_committed => {
+                Err(HttpError::Unavailable(failure.to_string()))
+            }
+            CallOutcome::Failed(failure) => Err(HttpError::ServiceFailed(failure.to_string())),
+        }
+    }
+}
+
+fn build_response_error(cause: impl std::fmt::Display) -> HttpError {
+    HttpError::InvalidResponse(format!("the service has returned an invalid response: {cause}"))
+}
+
+fn build_request(head: &Parts, target: &Target) -> Result<HttpRequest, HttpError> {
+    let mut request =
+        HttpRequest::new(if head.method == Method::HEAD { "GET" } else { head.method.as_str() }, &target.path);
+    request.query = head.uri.query().unwrap_or_default().into();
+    request.headers = filter_request_headers(&head.headers, target.has_own_origin)?;
+    Ok(request)
+}
+
+async fn serve_request(
+    context: Arc<Context>,
+    address: IpAddr,
+    target: Target,
+    request: Request,
+) -> Result<Response, HttpError> {
+    let (head, body) = request.into_parts();
+    if head.method == Method::CONNECT {
+        return Err(HttpError::MethodNotAllowed);
+    }
+    let mut request = build_request(&head, &target)?;
+    let mut body = read_limited_body(body, &context, address, MAX_BODY_BYTES).await?;
+    request.body.0 = std::mem::take(&mut body.bytes);
+    // The body is held in the request and in its argument.
+    let permit = body.into_permit(request.body.len())?;
+    let conditions = request.is_query().then(|| Conditions::parse(&head.headers));
+    if let Some(conditions) = &conditions {
+        if !request.body.is_empty() {
+            return Err(build_invalid_error(format!("a {} request takes no body", head.method)));
+        }
+        request.set_chunk_range(if head.method == Method::HEAD { 0..0 } else { conditions.predict_range() });
+    }
+    let endpoint = Endpoint { context, address, service: target.service };
+    let first = endpoint.send_request(&request).await?;
+    drop(permit);
+
+    let status = StatusCode::from_u16(first.status).ok().filter(|status| (200..600).contains(&status.as_u16()));
+    let mut status =
+        status.ok_or_else(|| build_response_error(format!("status {} is not in 200 to 599", first.status)))?;
+    let mut headers = filter_response_headers(&first.headers, target.has_own_origin).map_err(build_response_error)?;
+    let first_range = first.locate_body(&request).map_err(build_response_error)?;
+    let mut range = 0..first.get_total_bytes();
+    if let Some(conditions) = conditions.filter(|_| status == StatusCode::OK) {
+        (status, range) = conditions.select_response(&mut headers, range.end, head.method == Method::GET);
+    }
+    let has_content = !matches!(status, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED);
+    if has_content {
+        headers.insert(header::CONTENT_LENGTH, HeaderValue::from(range.end - range.start));
+    }
+    let body = if has_content && head.method != Method::HEAD {
+        chunks::build_body(endpoint, request, first, first_range, range)?
+    } else {
+        Body::empty()
+    };
+    Ok((status, headers, body).into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn sdk_exports_the_update_that_a_group_admits_unsigned() {
+        assert_eq!(super::UPDATE_METHOD, ssc_types::HTTP_UPDATE_METHOD);
+    }
+}

@@ -1,0 +1,89 @@
+//! The body of a response. A further chunk is queried only when the connection takes it, so a response holds about two.
+//!
+//! All its bytes belong to the `ETag` in its head. Otherwise it ends in an error, which closes the connection before the announced
+//! length.
+
+use std::ops::Range;
+use std::pin::Pin;
+use std::task::{self, Poll, ready};
+
+use axum::body::{Body, Bytes, HttpBody};
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
+use hyper::body::{Frame, SizeHint};
+use ssc_sdk::{HttpRequest, HttpResponse};
+
+use super::{Endpoint, build_response_error};
+use crate::body::charge_response;
+use crate::error::HttpError;
+
+/// Returns the bytes in `range` of the body of which `first`, the response to `request`, has `first_range`.
+pub(super) fn build_body(
+    endpoint: Endpoint,
+    request: HttpRequest,
+    mut first: HttpResponse,
+    first_range: Range<u64>,
+    range: Range<u64>,
+) -> Result<Body, HttpError> {
+    let mut prefix = Bytes::new();
+    if first_range.contains(&range.start) {
+        let locate = |offset: u64| (offset.min(first_range.end) - first_range.start) as usize;
+        prefix = charge_response(&endpoint.context, endpoint.address, std::mem::take(&mut first.body.0))?
+            .slice(locate(range.start)..locate(range.end));
+    }
+    let remaining_range = range.start + prefix.len() as u64..range.end;
+    if remaining_range.is_empty() {
+        return Ok(prefix.into());
+    }
+    first.body = Default::default();
+    let reader = ChunkReader { endpoint, request, first, remaining_range };
+    let chunks =
+        stream::try_unfold(reader, async |mut reader| Ok(reader.read_chunk().await?.map(|chunk| (chunk, reader))));
+    let chunks = chunks.inspect_err(|error| tracing::debug!(%error, "aborting a chunked response"));
+    let chunks = stream::iter((!prefix.is_empty()).then_some(Ok(prefix))).chain(chunks).boxed();
+    Ok(Body::new(ChunkedBody { chunks, remaining_bytes: range.end - range.start }))
+}
+
+struct ChunkReader {
+    endpoint: Endpoint,
+    request: HttpRequest,
+    first: HttpResponse,
+    remaining_range: Range<u64>,
+}
+
+impl ChunkReader {
+    async fn read_chunk(&mut self) -> Result<Option<Bytes>, HttpError> {
+        if self.remaining_range.is_empty() {
+            return Ok(None);
+        }
+        self.request.set_chunk_range(self.remaining_range.clone());
+        let next = self.endpoint.send_request(&self.request).await?;
+        let chunk = self.first.accept_chunk(&self.request, next).map_err(build_response_error)?;
+        self.remaining_range.start += chunk.len() as u64;
+        charge_response(&self.endpoint.context, self.endpoint.address, chunk.0).map(Some)
+    }
+}
+
+/// Its exact size tells it from a subscription.
+struct ChunkedBody {
+    chunks: BoxStream<'static, Result<Bytes, HttpError>>,
+    remaining_bytes: u64,
+}
+
+impl HttpBody for ChunkedBody {
+    type Data = Bytes;
+    type Error = HttpError;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut task::Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, HttpError>>> {
+        let chunk = ready!(self.chunks.poll_next_unpin(context)).transpose()?;
+        self.remaining_bytes -= chunk.as_ref().map_or(0, Bytes::len) as u64;
+        Poll::Ready(chunk.map(Frame::data).map(Ok))
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.remaining_bytes)
+    }
+}
