@@ -78,7 +78,7 @@ fn build_batch_lists() -> Vec<Vec<u8>> {
 
 fn build_hellos() -> Vec<Vec<u8>> {
     [None, Some(ReplicaId { group: GroupId(0), member: 0 })]
-        .map(|id| encode_hello(&REGISTRY.clone().into(), id.map(|id| (id, 1))).into())
+        .map(|id| encode_hello(&REGISTRY.clone().into(), id, (ssc_types::PROTOCOL_VERSION, 1)).into())
         .into()
 }
 
@@ -136,9 +136,10 @@ fn check_frames(input: &[u8]) {
 /// A hello authenticates only the replica whose key was proved.
 fn check_hello(input: &[u8]) {
     let (proved_id, member) = REGISTRY.iter_replicas().next().unwrap();
-    let Ok((replica, _)) = decode_hello(REGISTRY.cluster, Some(1), input) else { return };
+    let Ok(hello) = decode_hello(REGISTRY.cluster, ssc_types::PROTOCOL_VERSION, input) else { return };
+    let replica = hello.replica.map(|(id, _)| id);
     if let Ok(crate::Remote::Replica(id)) =
-        (Claim { replica, proved_key: Some(member.key) }).authenticate(&REGISTRY, None, None)
+        (Claim { replica, proved_key: Some(member.key), rules: (hello.version, 1) }).authenticate(&REGISTRY, None, None)
     {
         assert_eq!(id, proved_id);
     }

@@ -50,8 +50,13 @@ impl Driver {
         let mut settings = ReplicaSettings::default();
         (settings.log.min_segment_bytes, settings.tree.cache_bytes) = (4 << 10, 64 << 10);
         let keys = keys[GROUP.to_index()][usize::from(member)].clone();
-        let config =
-            ReplicaConfig { registry: registry.clone().into(), id: get_sender_id(member), keys: keys.into(), settings };
+        let config = ReplicaConfig {
+            protocol_version: ssc_types::PROTOCOL_VERSION,
+            registry: registry.clone().into(),
+            id: get_sender_id(member),
+            keys: keys.into(),
+            settings,
+        };
         let (file_system, now) = (Arc::new(MemoryFileSystem::new()), Now { monotonic: TIME_STEP, wall: START_TIME });
         Replica::initialize(file_system.clone(), &config).unwrap();
         let mut replica = Replica::open(config, file_system, RandomSource::from_seed([member; 32]), now).unwrap();

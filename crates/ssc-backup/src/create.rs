@@ -266,6 +266,25 @@ async fn pin_checkpoint(source: &GroupSource<'_, impl ClusterAccess>, mut rotati
     Ok(Pin { checkpoint: source.try_members(&mut rotation, request_pin).await?, rotation })
 }
 
+/// Checks that this build can execute the blocks after each checkpoint of `pins`, as a restore must.
+fn check_versions(history: &ssc_crypto::RegistryHistory, pins: &[Pin]) -> Result<()> {
+    for (group, pin) in (0..).map(GroupId).zip(pins) {
+        let (version, build_version) =
+            (history.get_registry().get_group_version(group), ssc_execution::get_build_version());
+        ensure!(
+            version == build_version,
+            "group {group} runs protocol version {version}, but this binary has version {build_version}; finish the \
+             upgrade, and use the `ssc` of the new version"
+        );
+        if history.find_upgrade(group).is_some_and(|upgrade| pin.checkpoint.height <= upgrade.checkpoint.height) {
+            anyhow::bail!(
+                "group {group} has no checkpoint of protocol version {version} yet; repeat the backup in 10 s"
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Returns `None` if the cluster has gained a group before the cut, or an added one has started.
 async fn copy_groups(
     sources: &[GroupSource<'_, impl ClusterAccess>],
@@ -279,6 +298,7 @@ async fn copy_groups(
         collect_results(join_all(iter_started_sources(sources).map(GroupSource::check_streams)).await)?;
         Ok::<_, Failures>(compare_stream_heads(sources).await?)
     };
+    check_versions(&sources[0].cluster.get_history(), pins)?;
     // A repair during the cut hides a break from the second check, and a rollback hides it from the first.
     check_streams().await?;
     let cut = copy_logs(sources, &mut logs).await?;
@@ -289,6 +309,7 @@ async fn copy_groups(
     if history.get_registry().groups.len() != sources.len() {
         return Ok(None);
     }
+    check_versions(&history, pins)?;
     for source in sources.iter().filter(|source| source.genesis_header.is_some()) {
         if has_started(sources, source.group).await? {
             return Ok(None);

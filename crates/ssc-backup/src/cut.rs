@@ -23,12 +23,15 @@ pub(crate) struct Window {
 
 /// Returns the lowest candidates that include all their dependencies. Returns `None` if a slice could come from a candidate
 /// without naming a known header: that of a block without a certificate, or of a descendant of a handover.
+/// A frozen state is no cut either, because only the next protocol version continues it.
 pub(crate) fn select_cut(windows: &[&Window]) -> Option<Vec<Certificate>> {
     let mut indices = BTreeMap::<Dependency, usize>::new();
     for (group, window) in (0..).zip(windows) {
         for (index, candidate) in window.candidates.iter().enumerate() {
-            let certificate =
-                candidate.certificate.as_ref().filter(|certificate| certificate.header.handover.is_none())?;
+            let certificate = candidate
+                .certificate
+                .as_ref()
+                .filter(|certificate| certificate.header.handover.is_none() && !certificate.header.is_frozen())?;
             indices.insert((GroupId(group), certificate.header.compute_body_digest()), index);
         }
     }

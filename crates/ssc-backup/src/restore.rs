@@ -137,6 +137,7 @@ impl GroupRestore<'_> {
     /// Applies the registry records that the group had yet to order, and brings all of its state into tables. The blocks
     /// for that have the time of the cut, and a size that makes a checkpoint due. Returns the last header.
     fn execute_to_checkpoint(&self, mut executor: Executor) -> Result<(StateTree, Header)> {
+        executor.abandon_upgrade();
         loop {
             while let Some(job) = executor.get_tree_mut().poll_job() {
                 executor.get_tree_mut().handle_job_result(job.run())?;

@@ -13,7 +13,7 @@ use ssc_types::Registry;
 
 const DEFAULT_CLUSTER_PATH: &str = ".ssc/cluster.toml";
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct ClusterArguments {
     /// The cluster file
     #[arg(long, env = "SSC_CLUSTER", value_name = "FILE", default_value = DEFAULT_CLUSTER_PATH)]

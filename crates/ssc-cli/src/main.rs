@@ -152,6 +152,8 @@ enum ClusterCommand {
     Grow(growth::GrowArguments),
     /// Propose moves that even out the measured load and disk use of the groups, and run them with --apply or --watch
     Rebalance(growth::RebalanceArguments),
+    /// Take the groups to the next protocol version, one after the other, while the cluster serves
+    Upgrade(registry::UpgradeArguments),
     /// Write the systemd units of each host of an inventory
     Units(fleet::ClusterUnitsArguments),
     /// Say what a group that lost more than f disks can lose, and with --confirm restart it
@@ -272,6 +274,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Cluster(ClusterCommand::Export(arguments)) => gateway::run_cluster_export(arguments),
         Command::Cluster(ClusterCommand::Init(arguments)) => block_on(fleet::run_cluster_init(arguments, printer)),
         Command::Cluster(ClusterCommand::Deal(arguments)) => block_on(fleet::run_cluster_deal(arguments, printer)),
+        Command::Cluster(ClusterCommand::Upgrade(arguments)) => block_on(registry::run_upgrade(arguments, printer)),
         Command::Cluster(ClusterCommand::Units(arguments)) => fleet::run_cluster_units(arguments, printer),
         Command::Cluster(ClusterCommand::Recover(arguments)) => block_on(recover::run_recover(arguments, printer)),
         Command::Cluster(ClusterCommand::Grow(arguments)) => block_on(growth::run_grow(arguments, printer)),

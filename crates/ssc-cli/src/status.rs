@@ -62,16 +62,12 @@ fn format_status(status: &ReplicaStatus) -> String {
     let ReplicaStatus { phase, epoch, view, height, registry_version, protocol_version, .. } = status;
     let to_mib = |bytes: u64| bytes as f64 / f64::from(1 << 20);
     let role = if status.leader == status.replica.member { "leader" } else { "follower" };
-    let protocol = match *status.supported_protocol_versions.end() {
-        newest_version if newest_version == *protocol_version => protocol_version.to_string(),
-        newest_version => format!("{protocol_version} of {newest_version}"),
-    };
     let sync_progress = status.sync.filter(|_| status.phase == ssc_types::ReplicaPhase::Syncing).map(|sync| {
         let (missing_mib, total_mib) = (to_mib(sync.missing_bytes), to_mib(sync.total_bytes));
         format!("  {missing_mib:.1} of {total_mib:.1} MiB missing for height {}", sync.checkpoint_height)
     });
     format!(
-        "{phase:11}  {role:8}  {epoch:5}  {view:6}  {height:9}  {:5}  {registry_version:8}  {protocol:>8}  {:9.1}{}",
+        "{phase:11}  {role:8}  {epoch:5}  {view:6}  {height:9}  {:5}  {registry_version:8}  {protocol_version:8}  {:9.1}{}",
         status.connected_peers.len(),
         to_mib(status.state_bytes),
         sync_progress.unwrap_or_default()

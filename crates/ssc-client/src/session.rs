@@ -7,6 +7,7 @@ pub(crate) mod events;
 mod member;
 mod pacing;
 mod receive;
+mod restart;
 mod retry;
 mod sequence_map;
 
@@ -163,6 +164,7 @@ pub(crate) struct Session {
     events: EventStreams,
     latency: LatencyEstimate,
     budget: RetryBudget,
+    restart: restart::Restart,
     /// Statements whose signature was verified, indexed by height modulo the length.
     verified_statements: Vec<Option<Statement>>,
     /// The last decline or connection error, for error messages.
@@ -199,6 +201,7 @@ impl Session {
             events: EventStreams::default(),
             latency: LatencyEstimate::default(),
             budget: RetryBudget::new(now),
+            restart: Default::default(),
             verified_statements: vec![None; CERTIFICATE_CACHE_SIZE],
             last_failure: "no replica has answered".into(),
             queue_wakers: Vec::new(),
@@ -211,6 +214,9 @@ impl Session {
             if registry.get_member(member.id) != self.registry.get_member(member.id) {
                 (member.redial_time, member.failure_count, member.has_mismatch) = (now, 0, false);
             }
+        }
+        if registry.get_group_version(self.group) > self.registry.get_group_version(self.group) {
+            self.restart.record_upgrade(now);
         }
         self.registry = registry;
     }

@@ -225,6 +225,7 @@ impl ClusterDirectory {
         let path = self.get_data_path(id);
         let file_system = open_data_directory(&path).map_err(|error| FileError::new(&path, error))?;
         let config = ReplicaConfig {
+            protocol_version: ssc_replica::get_build_version(),
             registry: self.registry.clone().into(),
             id,
             keys: keys.clone().into(),

@@ -230,7 +230,13 @@ impl HostDirectory {
         let (_, history) = load_replica_history(&self.cluster_path, &key_path)?;
         let registry = find_replica_genesis(&history, &self.cluster_path, id)?;
         let keys = load_replica_keys(&registry, &self.cluster_path, id, &key_path)?;
-        Ok(ReplicaConfig { registry, id, keys, settings: Default::default() })
+        Ok(ReplicaConfig {
+            registry,
+            id,
+            protocol_version: ssc_replica::get_build_version(),
+            keys,
+            settings: Default::default(),
+        })
     }
 }
 

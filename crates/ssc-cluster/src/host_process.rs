@@ -35,7 +35,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<(), NodeError> {
 }
 
 fn run_replicas(arguments: NodeArguments) -> Result<(), NodeError> {
-    if let Some(parent_pid) = arguments.parent_pid {
+    if let Some(parent_pid) = arguments.parent_pid.filter(|_| !ssc_node::is_trial_process()) {
         exit_with_parent(parent_pid).map_err(|cause| NodeError::from_system("follow the parent process", cause))?;
     }
     ensure_initialized(&arguments.cluster)?;

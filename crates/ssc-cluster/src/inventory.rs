@@ -267,6 +267,7 @@ impl Inventory {
             version: 1,
             update_digest: Default::default(),
             protocol_version: PROTOCOL_VERSION,
+            activated_version: None,
             operators: Operators::new(self.operator_keys.iter().copied()),
             monitors: self.monitor_keys.clone(),
             backup_keys: self.backup_keys.clone(),

@@ -121,6 +121,9 @@ fn build_command(executable: &Path, arguments: &NodeArguments, directory: &HostD
             command.arg("--metrics-token-file").arg(path);
         }
     }
+    if let Some(path) = &arguments.release_dir {
+        command.arg("--release-dir").arg(path);
+    }
     command.args(arguments.threads.map(|count| format!("--threads={count}")));
     command.args(arguments.memory_bytes.map(|bytes| format!("--memory-bytes={bytes}")));
     command.args(arguments.read_latency_us.map(|latency_us| format!("--read-latency-us={latency_us}")));

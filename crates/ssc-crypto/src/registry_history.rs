@@ -134,6 +134,9 @@ fn check_signature(signed: SignedStatement) -> Result<(), RecordError> {
 /// Returns whether `record` is an update that names the members to which `certificate` hands over from `members`.
 fn authorizes_handover(record: &RegistryRecord, id: GroupId, members: &[Member], certificate: &Certificate) -> bool {
     let (RegistryRecord::Update(signed), Some(handover)) = (record, &certificate.header.handover) else { return false };
+    if certificate.header.is_upgrade() && signed.update.find_next_release(id, certificate.header.epoch).is_none() {
+        return false;
+    }
     let list_keys = |members: &[Member]| Vec::from_iter(members.iter().map(|member| member.key));
     signed.update.changes.iter().filter_map(RegistryChange::find_member_change).any(|change| {
         (change.group, change.epoch) == (id, certificate.header.epoch)
@@ -219,6 +222,11 @@ impl RegistryHistory {
         });
         let trusted = self.trusted_handovers.iter().filter(move |trusted| trusted.group == group);
         recorded.chain(trusted.map(|trusted| &trusted.certificate))
+    }
+
+    /// Returns the header with which `group` has handed over to its current protocol version, if it has.
+    pub fn find_upgrade(&self, group: GroupId) -> Option<&ssc_types::Header> {
+        self.iter_handovers(group).map(|certificate| &certificate.header).rfind(|header| header.is_upgrade())
     }
 
     /// Returns the key at which [`Self::iter_handovers`] starts.

@@ -218,7 +218,7 @@ fn changes_are_checked_before_they_are_signed() {
     for operators in [Operators::default(), Operators { threshold: 1, ..registry.operators.clone() }] {
         assert!(matches!(check(RegistryChange::SetOperators(operators)), Err(RegistryError::Operators { .. })));
     }
-    assert!(matches!(check(RegistryChange::ActivateProtocol { version: 0 }), Err(RegistryError::ProtocolOrder { .. })));
+    assert!(matches!(check(RegistryChange::ActivateProtocol { version: 0 }), Err(RegistryError::Upgrade(_))));
 }
 
 #[test]

@@ -14,6 +14,8 @@ mod scheduled_timers;
 pub(crate) mod speculation;
 mod tail_calls;
 mod tasks;
+#[cfg(feature = "test-release")]
+mod test_release;
 pub(crate) mod transaction;
 pub(crate) mod turns;
 pub(crate) mod waves;

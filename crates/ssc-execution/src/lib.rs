@@ -45,7 +45,7 @@ mod resources;
 mod scheduler;
 mod state;
 
-pub use block::executor::{Executor, ExecutorStatus, compute_genesis_header};
+pub use block::executor::{Executor, ExecutorStatus, build_start_header, compute_genesis_header};
 pub use block::record_formats::visit_record_formats;
 pub use block::speculation::SpeculationCounts;
 pub use block::*;
@@ -62,4 +62,5 @@ pub use ssc_runtime::CodeCache;
 pub use state::error::*;
 pub use state::key_generation::KeyGenerationAttempt;
 pub use state::key_owner::{KeyOwner, find_key_owner, is_storage_key};
+pub use state::protocol_version::get_build_version;
 pub use state::restoration::delete_cluster_records;

@@ -8,6 +8,7 @@ pub(crate) mod key_generation;
 pub(crate) mod key_owner;
 pub(crate) mod keys;
 pub(crate) mod outcomes;
+pub(crate) mod protocol_version;
 pub(crate) mod restoration;
 pub(crate) mod row_cache;
 pub(crate) mod service_state;

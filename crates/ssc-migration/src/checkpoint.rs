@@ -78,6 +78,15 @@ pub fn write_files(
     Executor::open(registry.clone(), member.id.group, tree).context("the converted state does not open")?;
     // The initial safety record says that the member has signed nothing since the block from which consensus starts.
     let keys = MemberKeys::from_identity(member.identity.clone());
-    Replica::initialize(file_system, &ReplicaConfig { registry, id: member.id, keys, settings: Default::default() })?;
+    Replica::initialize(
+        file_system,
+        &ReplicaConfig {
+            registry,
+            id: member.id,
+            protocol_version: ssc_types::PROTOCOL_VERSION,
+            keys,
+            settings: Default::default(),
+        },
+    )?;
     Ok(checkpoint)
 }

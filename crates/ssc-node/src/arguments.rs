@@ -62,6 +62,9 @@ pub struct NodeArguments {
     /// Delay each read of the data directory by this time, as on a slow disk without a page cache
     #[arg(long, hide = true)]
     pub read_latency_us: Option<u32>,
+    /// The directory with the binary ssc-vN of each later protocol version N [default: that of this binary]
+    #[arg(long, env = "SSC_RELEASE_DIR", value_name = "DIRECTORY")]
+    pub release_dir: Option<PathBuf>,
     /// Let the parent process cut the connections, through standard input
     #[arg(long, hide = true)]
     pub enable_partitions: bool,

@@ -8,9 +8,9 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ssc_replica::Replica;
+use ssc_replica::{Replica, get_build_version};
 use ssc_store::{FileSystem, Log, LogSettings, MemoryFileSystem, OsFileSystem, is_blob_name, is_log_name};
-use ssc_types::{Digest, PROTOCOL_VERSION};
+use ssc_types::{Digest, FIRST_UPGRADABLE_VERSION, PROTOCOL_VERSION};
 
 /// The marker of the release with protocol version 3.
 pub const VERSION_3_MARKER_NAME: &str = "protocol-3-1e6c2f9adebdd702";
@@ -29,13 +29,17 @@ pub enum DirectoryVersion {
     Migrating,
     /// A build with the execution rules of this one.
     Current,
+    /// A release with this other version, which an upgrade connects with that of this build.
+    Upgradable(u32),
     /// Another build, with the name of its marker.
     Other(String),
 }
 
 /// Returns a digest of the results of a reference workload, which a test of `ssc-execution` keeps current.
 pub fn get_execution_fingerprint() -> u64 {
-    u64::from_str_radix(include_str!("execution_fingerprint.txt").trim(), 16).expect("the fingerprint is hexadecimal")
+    let fingerprint = u64::from_str_radix(include_str!("execution_fingerprint.txt").trim(), 16);
+    // The release for tests has other rules.
+    fingerprint.expect("the fingerprint is hexadecimal") ^ u64::from(get_build_version() - PROTOCOL_VERSION)
 }
 
 /// Returns the name of the subdirectory in which `ssc migrate` keeps the files of protocol `version`.
@@ -52,15 +56,17 @@ fn is_backup_name(name: &str) -> bool {
 }
 
 fn build_marker_name() -> String {
-    format!("{MARKER_PREFIX}{PROTOCOL_VERSION}-{:016x}", get_execution_fingerprint())
+    format!("{MARKER_PREFIX}{}-{:016x}", get_build_version(), get_execution_fingerprint())
 }
 
 /// Returns whether `name` is the version marker of any build.
 pub fn is_marker_name(name: &str) -> bool {
-    let fields = name.strip_prefix(MARKER_PREFIX).and_then(|suffix| suffix.split_once('-'));
-    fields.is_some_and(|(version, fingerprint)| {
-        version.parse::<u32>().is_ok() && <[u8; 8] as hex::FromHex>::from_hex(fingerprint).is_ok()
-    })
+    parse_marker_version(name).is_some()
+}
+
+fn parse_marker_version(name: &str) -> Option<u32> {
+    let (version, fingerprint) = name.strip_prefix(MARKER_PREFIX)?.split_once('-')?;
+    <[u8; 8] as hex::FromHex>::from_hex(fingerprint).ok().and(version.parse().ok())
 }
 
 /// Returns the version of the data directory at `path`.
@@ -72,13 +78,15 @@ pub fn read_directory_version(path: &Path) -> io::Result<DirectoryVersion> {
     let mut names = Vec::new();
     for entry in entries {
         let name = entry?.file_name().to_string_lossy().into_owned();
-        if is_marker_name(&name) {
+        if let Some(version) = parse_marker_version(&name) {
             return Ok(if name == build_marker_name() {
                 DirectoryVersion::Current
             } else if name == VERSION_2_MARKER_NAME {
                 DirectoryVersion::Released(2)
             } else if name == VERSION_3_MARKER_NAME {
                 DirectoryVersion::Released(3)
+            } else if version >= FIRST_UPGRADABLE_VERSION && version != get_build_version() {
+                DirectoryVersion::Upgradable(version)
             } else {
                 DirectoryVersion::Other(name)
             });
@@ -138,6 +146,12 @@ pub(crate) fn check_directory_version(path: &Path) -> io::Result<DirectoryVersio
     let cause = match read_directory_version(path)? {
         DirectoryVersion::Released(version) => describe_upgrade(version),
         DirectoryVersion::Migrating => "its migration is unfinished; repeat `ssc migrate`".into(),
+        DirectoryVersion::Upgradable(version) => {
+            format!(
+                "it has protocol version {version}, but this build runs version {}; run ssc-v{version}",
+                get_build_version()
+            )
+        }
         DirectoryVersion::Other(name) => format!(
             "a build with other execution rules wrote it ({name}), and this build has {}; run the build that wrote it",
             build_marker_name()
@@ -157,10 +171,29 @@ pub fn write_version_marker(file_system: &OsFileSystem) -> io::Result<()> {
 pub fn open_data_directory(path: &Path) -> io::Result<OsFileSystem> {
     let file_system = OsFileSystem::open(path)?;
     check_directory_version(path)?;
-    if !path.join(build_marker_name()).try_exists()? {
-        write_version_marker(&file_system)?;
+    claim_data_directory(path, &file_system)?;
+    Ok(file_system)
+}
+
+/// As [`open_data_directory`], but also for a directory of an earlier version that can upgrade. It changes no marker.
+pub(crate) fn lock_data_directory(path: &Path) -> io::Result<OsFileSystem> {
+    let file_system = OsFileSystem::open(path)?;
+    if !matches!(read_directory_version(path)?, DirectoryVersion::Upgradable(version) if version < get_build_version())
+    {
+        check_directory_version(path)?;
     }
     Ok(file_system)
+}
+
+/// Gives the locked directory at `path` the marker of this build, which atomically replaces that of an earlier version.
+pub(crate) fn claim_data_directory(path: &Path, file_system: &OsFileSystem) -> io::Result<()> {
+    if path.join(build_marker_name()).try_exists()? {
+        return Ok(());
+    }
+    match file_system.list_files()?.into_iter().find(|name| is_marker_name(name)) {
+        Some(name) => file_system.rename_file(&name, &build_marker_name()).and_then(|()| file_system.sync_directory()),
+        None => write_version_marker(file_system),
+    }
 }
 
 /// Moves the checkpoint, the log and the state files at `path` to a new subdirectory. They hold acknowledged updates up

@@ -40,6 +40,9 @@ pub enum NodeError {
     /// A write needs more space than the disk has. A running process waits for space instead of ending.
     #[error("the disk is full, and the replica waits for space: {0}")]
     DiskFull(String),
+    /// The group runs this later protocol version, whose binary takes over the process.
+    #[error("the group runs protocol version {0}")]
+    LaterVersion(u32),
     /// A thread panicked.
     #[error("thread {thread} panicked: {message}")]
     Panic {
@@ -64,6 +67,9 @@ impl NodeError {
         match &error {
             ReplicaError::Store(StoreError::Io { cause, .. }) if is_out_of_space(cause) => {
                 Self::DiskFull(error.to_string())
+            }
+            &ReplicaError::OtherVersion { group_version, build_version } if group_version > build_version => {
+                Self::LaterVersion(group_version)
             }
             _ => convert(error),
         }

@@ -27,6 +27,7 @@ use crate::monitoring::{DetailsRequests, has_diverged, record_divergence, serve_
 use crate::peers::{PeerChange, Peers};
 use crate::process::{measure_process, measure_thread_cpu_time};
 use crate::registry::RegistryFollower;
+use crate::release::TrialRunner;
 
 /// An admin command costs far more than its few bytes, which are all that the read budget of a round counts.
 const MAX_ADMIN_COMMAND_COUNT: u32 = 64;
@@ -73,8 +74,9 @@ pub(crate) struct EventLoop {
     replica: Replica,
     follower: RegistryFollower,
     key_file: KeyFile,
-    /// Why the keys could not be stored. No later action is performed.
-    key_error: Option<NodeError>,
+    trial_runner: TrialRunner,
+    /// Why no later action is performed: the keys could not be stored, or the protocol version has ended.
+    stop_cause: Option<NodeError>,
     contention: ContentionMeter,
     /// Whether the replica got input since it last advanced. A round with only keep-alives does not advance it.
     has_input: bool,
@@ -98,7 +100,7 @@ impl EventLoop {
         lanes: Lanes,
         replica: Replica,
         follower: RegistryFollower,
-        (data_path, key_file): (PathBuf, KeyFile),
+        (data_path, key_file, trial_runner): (PathBuf, KeyFile, TrialRunner),
         details_requests: Option<DetailsRequests>,
     ) -> Self {
         let peers = follower.connect_group(&mut endpoint);
@@ -114,7 +116,8 @@ impl EventLoop {
             migration_backup: MigrationBackup::find(&data_path),
             data_path,
             key_file,
-            key_error: None,
+            trial_runner,
+            stop_cause: None,
             status: None,
             admin_command_counts: HashMap::default(),
             details_requests,
@@ -161,13 +164,17 @@ impl EventLoop {
                 tracing::error!("{error}");
                 Ok(Some(self.halt_replica(ReplicaPhase::DiskFull).0))
             }
-            Err(error) => Err(error),
-            Ok(()) => {
+            Err(error) if !matches!(error, NodeError::LaterVersion(_)) => Err(error),
+            result => {
+                // The peers need the certificate of an upgrade.
+                self.endpoint.flush();
                 // Peers and clients fail over as soon as the connections close.
                 drop(self.endpoint);
                 // The log then has no torn tail. Any other job is safe to interrupt.
                 self.lanes.stop(|lane| lane == JobLane::Log);
-                Ok(None)
+                // The end of the process frees the caches faster.
+                std::mem::forget(self.replica);
+                result.map(|()| None)
             }
         }
     }
@@ -197,6 +204,10 @@ impl EventLoop {
         let start_cpu_time =
             tracing::enabled!(target: "ssc_node::slow", tracing::Level::DEBUG).then(measure_thread_cpu_time);
         self.handle_job_results(now)?;
+        if let Some(result) = self.trial_runner.poll_result() {
+            self.replica.handle_trial_result(now, result);
+            self.has_input = true;
+        }
         while let Some(event) = self.endpoint.poll_event() {
             self.follow_registry(now);
             self.handle_event(now, event);
@@ -225,7 +236,7 @@ impl EventLoop {
             self.replica.advance(now).map_err(|error| NodeError::from_replica(error, NodeError::Replica))?;
         }
         self.perform_actions(now);
-        self.key_error.take().map_or(Ok(()), Err)?;
+        self.stop_cause.take().map_or(Ok(()), Err)?;
         self.key_file.retry_due_write(start_time);
         self.peers.start_due_dials(self.clock.convert_to_instant(now), &mut self.endpoint);
         self.follower.start_due_probe(start_time, &mut self.endpoint);
@@ -395,7 +406,7 @@ impl EventLoop {
     fn perform_actions(&mut self, now: Now) {
         // A message may depend on a record that the replica has just created.
         self.follow_registry(now);
-        while self.key_error.is_none()
+        while self.stop_cause.is_none()
             && let Some(action) = self.replica.poll_action()
         {
             match action {
@@ -418,8 +429,12 @@ impl EventLoop {
                     self.peers.release_peer(&mut self.endpoint, peer);
                     self.report_peer_changes(now);
                 }
-                Action::SaveKeys(keys) => self.key_error = self.key_file.save_keys(&keys).err(),
+                Action::SaveKeys(keys) => self.stop_cause = self.key_file.save_keys(&keys).err(),
                 Action::TrySaveKeys(keys) => self.replica.handle_key_save(self.key_file.try_save_keys(&keys)),
+                Action::TryRelease(version) => {
+                    self.trial_runner.start_trial(version, self.data_path.clone(), self.endpoint.get_waker())
+                }
+                Action::SwitchRelease(version) => self.stop_cause = Some(NodeError::LaterVersion(version)),
                 Action::RunJob(job) => self.lanes.submit_job(job),
             }
         }

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use ssc_types::{Registry, ReplicaId, ReplicaPhase, ReplicaStatus, SUPPORTED_PROTOCOL_VERSIONS, Timestamp};
+use ssc_types::{Registry, ReplicaId, ReplicaPhase, ReplicaStatus, Timestamp};
 
 use crate::NodeError;
 use crate::halt::HaltedNode;
@@ -56,8 +56,7 @@ pub(crate) fn build_unopened_status(id: ReplicaId, registry: &Registry) -> Repli
         broken_streams: Vec::new(),
         clock: Default::default(),
         registry_version: registry.version,
-        protocol_version: registry.protocol_version,
-        supported_protocol_versions: SUPPORTED_PROTOCOL_VERSIONS,
+        protocol_version: ssc_replica::get_build_version(),
     }
 }
 

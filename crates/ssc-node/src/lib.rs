@@ -27,6 +27,7 @@ mod peers;
 mod ports;
 mod process;
 mod registry;
+mod release;
 mod replay;
 mod resource_limits;
 mod snapshot_detector;
@@ -52,4 +53,5 @@ pub use process::{
     disable_core_dumps, exit_with_parent, get_thread_affinity, raise_descriptor_limit, set_thread_affinity,
 };
 pub use registry::{find_replica_genesis, load_or_create_identity, load_replica_history};
+pub use release::is_trial_process;
 pub use replay::{Divergence, KeyReport, ReplayArguments, ReplayReport, replay_data_directory};

@@ -14,7 +14,7 @@ use ssc_replica::{MemberKeys, Replica, ReplicaConfig, ReplicaError, ReplicaSetti
 use ssc_transport::{Endpoint, EndpointSettings};
 use ssc_types::{Registry, ReplicaId};
 
-use crate::data_directory::open_data_directory;
+use crate::data_directory::{DirectoryVersion, claim_data_directory, lock_data_directory, read_directory_version};
 use crate::error::is_out_of_space;
 use crate::event_loop::{Clock, EventLoop};
 use crate::full_disk::{SpaceWaiter, build_unopened_status};
@@ -28,6 +28,7 @@ use crate::monitoring::{BearerToken, DetailsRequests, start_monitoring_server};
 use crate::partition::start_partition_listener;
 use crate::process::STACK_BYTES;
 use crate::registry::{RegistryFollower, find_replica_genesis, load_replica_history};
+use crate::release::{self, Releases, TrialRunner};
 use crate::resource_limits::{DescriptorBudget, raise_address_space_limit};
 use crate::threads::ThreadBudget;
 use crate::write_check::check_data_directory;
@@ -37,8 +38,24 @@ use crate::{NodeArguments, NodeError, raise_descriptor_limit};
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Runs replica `id` in this process until SIGINT or SIGTERM.
+/// Runs replica `id` in this process until SIGINT or SIGTERM, or until the binary of a later version takes it over.
 pub fn run_replica_process(arguments: NodeArguments, id: ReplicaId) -> Result<(), NodeError> {
+    release::check_expected_version()?;
+    let (releases, is_signalled) = (Releases::new(&arguments), Arc::new(AtomicBool::new(false)));
+    let build_error = |cause| NodeError::from_system("handle signals", cause);
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, is_signalled.clone()).map_err(build_error)?;
+    }
+    let result = run_own_version(arguments, id);
+    let Err(NodeError::LaterVersion(version)) = result else { return result };
+    // The next binary would not learn of a signal that this one handles.
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_default(signal, Arc::new(true.into())).map_err(build_error)?;
+    }
+    if is_signalled.load(Ordering::Relaxed) { Ok(()) } else { Err(releases.switch_to(version)) }
+}
+
+fn run_own_version(arguments: NodeArguments, id: ReplicaId) -> Result<(), NodeError> {
     let mut signals =
         Signals::new([SIGINT, SIGTERM]).map_err(|cause| NodeError::from_system("handle signals", cause))?;
     // A write beyond the file size limit then fails with an error, like one to a full disk.
@@ -46,6 +63,17 @@ pub fn run_replica_process(arguments: NodeArguments, id: ReplicaId) -> Result<()
         .map_err(|cause| NodeError::from_system("handle signals", cause))?;
     raise_address_space_limit()?;
     let (mut config, history) = load_config(&arguments, id)?;
+    if release::run_requested_trial(&config)? {
+        return Ok(());
+    }
+    let mut version =
+        release::find_key_version(&config.keys, &config).max(history.get_registry().get_group_version(id.group));
+    if let Ok(DirectoryVersion::Upgradable(directory_version)) = read_directory_version(&arguments.get_data_path(id)) {
+        version = version.max(directory_version);
+    }
+    if version > config.protocol_version {
+        return Err(NodeError::LaterVersion(version));
+    }
     let endpoint = create_endpoint(&mut config)?;
     if arguments.enable_partitions {
         start_partition_listener(endpoint.get_partition_switch())
@@ -106,6 +134,10 @@ impl NodeArguments {
     pub fn get_key_path(&self, id: ReplicaId) -> std::path::PathBuf {
         self.host.key_file.clone().unwrap_or_else(|| build_key_path(get_cluster_directory(self), id))
     }
+
+    fn get_data_path(&self, id: ReplicaId) -> std::path::PathBuf {
+        self.host.data_dir.clone().unwrap_or_else(|| build_data_path(get_cluster_directory(self), id))
+    }
 }
 
 fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfig, RegistryHistory), FileError> {
@@ -118,13 +150,16 @@ fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfi
     size_caches(&mut settings, arguments, history.get_registry(), id);
     settings.tree.sleep = Some(std::thread::sleep);
     settings.sync.max_bytes_per_s = arguments.sync_bytes_per_s;
-    Ok((ReplicaConfig { registry, id, keys, settings }, history))
+    Ok((ReplicaConfig { registry, id, protocol_version: ssc_replica::get_build_version(), keys, settings }, history))
 }
 
 /// Divides the descriptors between the state files of `config` and the connections of the returned endpoint.
 fn create_endpoint(config: &mut ReplicaConfig) -> Result<Endpoint, NodeError> {
-    let mut settings =
-        EndpointSettings { execution_fingerprint: crate::get_execution_fingerprint(), ..Default::default() };
+    let mut settings = EndpointSettings {
+        protocol_version: config.protocol_version,
+        execution_fingerprint: crate::get_execution_fingerprint(),
+        ..Default::default()
+    };
     let (descriptor_limit, registry) = (raise_descriptor_limit(), &config.registry);
     let member_count = registry.groups[config.id.group.to_index()].members.len();
     let budget = DescriptorBudget::divide_limit(descriptor_limit, member_count, registry.iter_replicas().count())?;
@@ -147,8 +182,7 @@ fn run_replica(
 ) -> Result<(), NodeError> {
     let (id, clock) = (config.id, Clock::start());
     let (key, key_path) = (config.keys.identity.get_public_key(), arguments.get_key_path(id));
-    let data_path =
-        arguments.host.data_dir.clone().unwrap_or_else(|| build_data_path(get_cluster_directory(arguments), id));
+    let data_path = arguments.get_data_path(id);
     let (mut space_waiter, mut details_requests, mut is_listening) = (SpaceWaiter::default(), None, false);
     let mut history = history.clone();
     loop {
@@ -174,7 +208,7 @@ fn run_replica(
             let lanes =
                 Lanes::start(&endpoint.get_waker(), ThreadBudget::detect(arguments, history.get_registry(), id))
                     .map_err(|cause| NodeError::from_system("start a job lane", cause))?;
-            let files = (data_path.clone(), key_file);
+            let files = (data_path.clone(), key_file, TrialRunner::new(Releases::new(arguments)));
             match EventLoop::new(clock, endpoint, lanes, replica, follower, files, details_requests).run(is_stopping)? {
                 Some(node) => node,
                 None => return Ok(()),
@@ -201,9 +235,12 @@ fn open_replica(
     clock: Clock,
     is_stopping: &AtomicBool,
 ) -> Result<(Replica, KeyFile), NodeError> {
-    let file_system = retry_while_held(ErrorKind::WouldBlock, || open_data_directory(data_path)).map_err(|error| {
+    let convert_error = |error| {
         if is_out_of_space(&error) { NodeError::DiskFull(error.to_string()) } else { NodeError::DataDirectory(error) }
-    })?;
+    };
+    let file_system =
+        retry_while_held(ErrorKind::WouldBlock, || lock_data_directory(data_path)).map_err(convert_error)?;
+    release::remove_trial_directory(data_path);
     let host_replica_count = crate::memory::count_host_replicas(history.get_registry(), config.id);
     config.settings.modules.code_cache =
         crate::code_directory::open_code_cache(data_path, config.id, host_replica_count);
@@ -211,7 +248,11 @@ fn open_replica(
     config.keys =
         load_replica_keys(&config.registry, &arguments.cluster, config.id, &arguments.get_key_path(config.id))?;
     let file_system = Arc::new(file_system);
-    let key_file = KeyFile::open(arguments.get_key_path(config.id), file_system.clone(), &mut config.keys)?;
+    let mut key_file = KeyFile::open(arguments.get_key_path(config.id), file_system.clone(), &mut config.keys)?;
+    if release::adopt_upgrade(&mut config, history)? {
+        key_file.save_keys(&config.keys)?;
+    }
+    claim_data_directory(data_path, &file_system).map_err(convert_error)?;
     check_data_directory(data_path, &*file_system)?;
     let file_system: Arc<dyn ssc_store::FileSystem> = match arguments.read_latency_us {
         Some(latency_us) => {

@@ -66,6 +66,11 @@ pub enum Action {
     /// Like [`Action::SaveKeys`], but the replica continues after a failure. Pass the result to
     /// [`crate::Replica::handle_key_save`].
     TrySaveKeys(Box<MemberKeys>),
+    /// Has the binary of this protocol version run [`crate::Replica::try_upgrade`] on a copy of the checkpoint, in the
+    /// background. Pass the result to [`crate::Replica::handle_trial_result`].
+    TryRelease(u32),
+    /// Ends the replica, and starts the binary of this protocol version on its key file and data directory.
+    SwitchRelease(u32),
 }
 
 /// Jobs of one lane run in order, and never wait for a job of another lane.

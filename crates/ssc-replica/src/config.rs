@@ -16,6 +16,8 @@ pub struct ReplicaConfig {
     pub registry: ssc_crypto::Genesis,
     /// This replica.
     pub id: ReplicaId,
+    /// The protocol version of its binary, which is [`crate::get_build_version`] outside the simulator.
+    pub protocol_version: u32,
     /// Its secret keys.
     pub keys: MemberKeys,
     /// Its local settings.

@@ -25,6 +25,16 @@ pub enum ReplicaError {
          2f + 1 other members serve, start with an empty data directory"
     )]
     StaleKeyFile(ssc_types::Epoch, ssc_types::Epoch),
+    /// The key file shows that the group runs another protocol version than the binary.
+    #[error(
+        "the group runs protocol version {group_version}, but this binary executes version {build_version}; start ssc-v{group_version}"
+    )]
+    OtherVersion {
+        /// The version of the group.
+        group_version: u32,
+        /// The version of the binary.
+        build_version: u32,
+    },
     /// A replay has no state to start from.
     #[error("the checkpoint is damaged: {0}")]
     DamagedCheckpoint(String),

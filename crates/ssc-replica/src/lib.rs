@@ -37,4 +37,4 @@ pub use membership::member_keys::{MemberKeys, PendingSecret};
 pub use ordering::load_balancer::LoadReport;
 pub use replica::{ControllerStatus, Replica};
 pub use ssc_execution::DiskReport;
-pub use ssc_execution::{KeyOwner, is_storage_key};
+pub use ssc_execution::{KeyOwner, get_build_version, is_storage_key};

@@ -2,3 +2,4 @@
 
 pub(crate) mod key_fallback;
 pub(crate) mod member_keys;
+pub(crate) mod release_trials;

@@ -25,6 +25,7 @@ mod syncing;
 #[cfg(test)]
 mod tests;
 mod throttling;
+mod upgrade;
 mod verification;
 
 use std::sync::Arc;
@@ -79,6 +80,7 @@ pub struct Replica {
 
     registry: registry::KnownRegistry,
     membership: epochs::Membership,
+    upgrade: upgrade::Upgrade,
     availability: availability::Availability,
     clients: Clients,
     exchange: StreamExchange,
@@ -125,6 +127,11 @@ impl Replica {
     ) -> Result<Self, ReplicaError> {
         let ReplicaConfig { registry, id, settings, .. } = &config;
         let history = config.keys.restore_history(registry.clone(), *id).ok_or(ReplicaError::NotAMember(*id))?;
+        let (group_version, build_version) =
+            (history.get_registry().get_group_version(id.group), config.protocol_version);
+        if group_version != build_version {
+            return Err(ReplicaError::OtherVersion { group_version, build_version });
+        }
         let mut random = ChaCha20Rng::from_rng(&mut random_source);
         let (state, checkpoint, open_error) = State::open(&file_system, &config, now)?;
         let log_settings = ssc_store::LogSettings { seed: random.random(), ..settings.log };
@@ -184,6 +191,7 @@ impl Replica {
             durations: ReplicaDurations::default(),
             registry: registry::KnownRegistry::new(registry.clone(), history.clone()),
             membership,
+            upgrade: Default::default(),
             availability: availability::Availability::new(now.monotonic),
             clients: Clients::new(settings, group.members.len()),
             exchange: StreamExchange::new(history.get_registry().clone(), *id, settings.exchange.clone(), now),

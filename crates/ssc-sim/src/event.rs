@@ -57,6 +57,12 @@ pub enum Event {
     },
     /// The operator signs a membership change.
     ChangeMembers,
+    UpgradeGroup,
+    FinishTrial {
+        process: ProcessIndex,
+        incarnation: u32,
+        result: Result<ssc_types::Release, String>,
+    },
     /// The operator adds a group.
     AddGroup,
     /// The operator moves slots from the first group to the second, once the first has applied the update.

@@ -30,6 +30,7 @@ mod process;
 mod random;
 mod scenario;
 mod simulation;
+mod upgrade;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -116,6 +117,17 @@ pub fn run_excusal_seed(seed: u64) -> SeedReport {
     run_simulation(seed, |simulation| {
         let scenario = &mut simulation.scenario;
         (scenario.membership_change_count, scenario.excusal_probability, scenario.outage_group) = (4, 0.7, None);
+        simulation.run_scenario()
+    })
+}
+
+/// Upgrades all groups under the faults of `seed`. Some seeds also excuse members or add groups meanwhile.
+pub fn run_upgrade_seed(seed: u64) -> SeedReport {
+    run_simulation(seed, |simulation| {
+        let scenario = &mut simulation.scenario;
+        (scenario.has_upgrade, scenario.outage_group) = (true, None);
+        scenario.excusal_probability = if seed.is_multiple_of(2) { 0.7 } else { 0.0 };
+        scenario.growth_count = usize::from(seed.is_multiple_of(5));
         simulation.run_scenario()
     })
 }

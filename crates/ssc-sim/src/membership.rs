@@ -171,8 +171,12 @@ impl Simulation {
     }
 
     pub fn sign_change(&mut self, change: RegistryChange) {
+        self.sign_changes(vec![change]);
+    }
+
+    pub fn sign_changes(&mut self, changes: Vec<RegistryChange>) {
         let keys = std::slice::from_ref(&self.scenario.user_key);
-        let record = sign_changes(self.operator.history.get_registry(), vec![change], keys);
+        let record = sign_changes(self.operator.history.get_registry(), changes, keys);
         assert_eq!(self.operator.history.add_record(record), Ok(true), "the operator signs valid updates");
         if !std::mem::replace(&mut self.operator.is_polling, true) {
             self.queue.schedule_after(Duration::ZERO, Event::PollRegistry);
@@ -210,6 +214,10 @@ impl Simulation {
             let handover = certificate.header.handover.as_ref().expect("the record has a handover");
             tracing::info!(%group, epoch = certificate.header.epoch + 1, height = handover.height, "handover");
             self.count_occurrence("handover");
+            if certificate.header.is_upgrade() {
+                self.count_occurrence("upgrade");
+                self.check_trials(handover.members.iter().map(|member| self.find_process(member)))?;
+            }
             if certificate.header.height > handover.height {
                 self.count_occurrence("handover_proved_by_descendant");
             }

@@ -75,7 +75,7 @@ impl MoveStep {
     }
 }
 
-/// Checks that only another order or a clock step has kept a move from finishing, and the requests that overlap moves.
+/// Checks that only another order, an upgrade or a clock step has kept a move from finishing, and the requests that overlap moves.
 pub fn check_moves(records: &[Record]) -> Result<(), Violation> {
     let mut time_reads = Vec::new();
     for record in records {
@@ -86,7 +86,9 @@ pub fn check_moves(records: &[Record]) -> Result<(), Violation> {
                 let phase = record.get_reply().map(|reply| decode_cbor::<MoveStatus>(reply).phase);
                 let is_expected = match &phase {
                     Some(MovePhase::Failed(cause)) => {
-                        cause.contains("cancelled") || (step.has_clock_step && cause.contains("must not decrease"))
+                        cause.contains("cancelled")
+                            || cause.contains("upgraded")
+                            || (step.has_clock_step && cause.contains("must not decrease"))
                     }
                     Some(_) => true,
                     None => record.is_rejected_for(RejectionReason::Conflict),

@@ -173,6 +173,8 @@ impl Simulation {
             }
             let [low, high] = pair.map(|index| &self.processes[index]);
             if !self.network.open_connections.contains_key(&pair)
+                && (low.config.id.group != high.config.id.group
+                    || low.config.protocol_version == high.config.protocol_version)
                 && let Some(ids) = high.authenticate_peer(low).zip(low.authenticate_peer(high))
             {
                 self.open_connection(pair, ids.into());

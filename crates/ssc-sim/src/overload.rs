@@ -104,6 +104,7 @@ impl Simulation {
                 ReplicaConfig {
                     registry: registry.clone().into(),
                     id,
+                    protocol_version: ssc_types::PROTOCOL_VERSION,
                     keys: MemberKeys::from(keys),
                     settings: settings.clone(),
                 },

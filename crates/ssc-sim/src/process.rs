@@ -39,6 +39,7 @@ pub enum Input {
     BackupCommand(ClientId, ssc_types::BackupCommand),
     JobResult(Box<JobResult>),
     History(RegistryHistory),
+    TrialResult(Result<ssc_types::Release, String>),
 }
 
 /// What a crash loses.
@@ -85,6 +86,8 @@ pub struct Process {
     pub key_backups: Vec<MemberKeys>,
     /// The registry records that its node has stored.
     pub history: RegistryHistory,
+    /// Whether the next binary has ever opened its checkpoint.
+    pub has_passed_trial: bool,
     /// Whether the machine is lost for good.
     pub is_destroyed: bool,
     pub adversary: Option<Adversary>,
@@ -139,6 +142,7 @@ impl Process {
             has_used_key_fallback: false,
             has_damaged_key_fallback: false,
             has_damaged_key_fallback_in_backup: false,
+            has_passed_trial: false,
             is_destroyed: false,
             config,
             adversary,
@@ -255,13 +259,22 @@ impl Simulation {
         let genesis = process.history.build_genesis(process.config.id.group);
         let is_same = genesis.is_some_and(|genesis| *genesis == *process.config.registry);
         require!(is_same, Property::Agreement, "replica {} derives another genesis than its group", process.config.id);
-        let Ok(key_fallback) = process.open_key_fallback() else {
+        let Ok(mut key_fallback) = process.open_key_fallback() else {
             self.queue.schedule_after(self.random.draw_duration_ms(20, 1000), Event::Repair(Repair::Restart(index)));
             return Ok(());
         };
+        let epoch = process.get_epoch();
+        process.select_binary();
+        if process.get_epoch() > epoch {
+            key_fallback.record_key_file_write(&process.config.keys, true);
+            let epoch = process.get_epoch();
+            process.adversary.iter_mut().for_each(|adversary| adversary.scope.epoch = epoch);
+        }
         let random_source = RandomSource::from_seed(self.random.draw_bytes());
         match Replica::open(process.config.clone(), Arc::new(process.disk.clone()), random_source, now) {
             Ok(mut replica) => {
+                let is_behind_upgrade = replica.get_status(now).phase == ReplicaPhase::Syncing
+                    && process.config.protocol_version > ssc_types::PROTOCOL_VERSION;
                 replica.merge_history(now, &process.history);
                 replica.set_threads(process.cpu.thread_count, process.cpu.thread_count.get() > 1);
                 replica.set_cpu_contention(process.cpu.contention);
@@ -279,6 +292,9 @@ impl Simulation {
                     phase: ReplicaPhase::Starting,
                     awaited_count: 0,
                 }));
+                if is_behind_upgrade {
+                    self.count_occurrence("sync_after_upgrade");
+                }
                 self.schedule_step(index, Duration::ZERO);
                 self.schedule_connection_update(self.scenario.network_delay * 4);
                 Ok(())
@@ -424,6 +440,13 @@ impl Simulation {
         if has_new_records {
             self.close_refused_connections(index, &mut running, now);
         }
+        if running
+            .replica
+            .get_applied_header()
+            .is_some_and(|header| Some(header.height) != height && header.is_frozen())
+        {
+            self.handle_frozen_block(index);
+        }
         self.observe_replica(index, &mut running, now)?;
         self.observe_controllers(&mut running);
         let deadline = if has_new_records { Some(now.monotonic) } else { running.replica.get_next_deadline() };
@@ -507,6 +530,7 @@ impl Simulation {
             }
             Input::JobResult(result) => replica.handle_job_result(now, *result),
             Input::History(history) => replica.merge_history(now, &history),
+            Input::TrialResult(result) => replica.handle_trial_result(now, result),
         }
         Ok(())
     }
@@ -550,6 +574,8 @@ impl Simulation {
                 self.save_keys(index, &mut running.key_fallback, *keys, true)?;
                 running.replica.handle_key_save(true);
             }
+            Action::TryRelease(version) => self.start_trial(index, version)?,
+            Action::SwitchRelease(_) => self.switch_release(index),
             Action::RunJob(job) if job.get_lane().is_cpu_bound() => self.start_cpu_job(index, running, job),
             Action::RunJob(job) => {
                 let (lane, process) = (job.get_lane(), &self.processes[index]);

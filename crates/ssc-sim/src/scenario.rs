@@ -51,6 +51,8 @@ pub struct Scenario {
     pub membership_change_count: usize,
     /// The probability that such a change excuses members from the key generation.
     pub excusal_probability: f64,
+    /// Whether the operator upgrades all groups, starting in the fault phase.
+    pub has_upgrade: bool,
     /// The probability of a fault at each step of a key generation or a handover.
     pub membership_fault_probability: f64,
     /// The minimum one-way delay.
@@ -95,6 +97,7 @@ impl Scenario {
             growth_count: 0,
             membership_change_count: random.draw_item(&[0, 0, 0, 1, 2, 4]),
             excusal_probability: 0.0,
+            has_upgrade: false,
             membership_fault_probability: random.draw_item(&[0.0, 0.05, 0.25]),
             network_delay: random.draw_duration_us(100, 30_000),
             delay_spike_probability: random.draw_item(&[0.0, 0.001, 0.02]),
@@ -146,8 +149,13 @@ impl Scenario {
                     Adversary::new(random, behaviour, keys.identity.clone(), genesis.get_scope(group))
                 });
                 let id = ReplicaId { group, member: member as u8 };
-                let config =
-                    ReplicaConfig { registry: genesis.clone(), id, keys: keys.into(), settings: settings.clone() };
+                let config = ReplicaConfig {
+                    registry: genesis.clone(),
+                    id,
+                    protocol_version: genesis.get_group_version(group),
+                    keys: keys.into(),
+                    settings: settings.clone(),
+                };
                 let twin = adversary.as_ref().and_then(Adversary::create_twin);
                 processes.extend(twin.map(|twin| Process::initialize(config.clone(), Some(twin))));
                 processes.push(Process::initialize(config, adversary));

@@ -98,6 +98,7 @@ impl Simulation {
         self.finish_growth()?;
         self.wait_for_operations("the operations of the fault phase")?;
         self.finish_replacements()?;
+        self.finish_upgrades()?;
         let service_count = self.scenario.permanent_service_count;
         for service in 0..service_count {
             let operation = self.workload.create_transfer(service, (service + 1) % service_count);
@@ -207,6 +208,7 @@ impl Simulation {
         self.schedule_growth();
         self.schedule_workload();
         self.schedule_membership_changes();
+        self.schedule_upgrades();
         self.queue.schedule_after(self.random.draw_up_to(self.scenario.mean_fault_interval), Event::InjectFault);
         self.run_for(self.scenario.fault_phase_duration)
     }
@@ -343,6 +345,8 @@ impl Simulation {
                 Event::UpdateConnections => self.update_connections(),
                 Event::SubmitOperation { operation, attempt } => self.submit_operation(operation, attempt),
                 Event::ChangeMembers => self.change_members(),
+                Event::UpgradeGroup => self.upgrade_random_group(),
+                Event::FinishTrial { process, incarnation, result } => self.finish_trial(process, incarnation, result),
                 Event::AddGroup => self.add_group(),
                 Event::MoveShare(source, destination) => self.move_share(source, destination),
                 Event::PollRegistry => self.poll_registry(),

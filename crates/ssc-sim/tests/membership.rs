@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ssc_sim::{SeedRange, SeedReport, run_excusal_seed};
+use ssc_sim::{SeedRange, SeedReport, run_excusal_seed, run_upgrade_seed};
 
 const THREAD_COUNT: usize = 4;
 
@@ -34,5 +34,13 @@ fn groups_hand_over_without_their_excused_members() {
     check_seeds(
         run_excusal_seed,
         &["excused_faulty_member", "excused_correct_member", "blocked_replacement", "recovery"],
+    );
+}
+
+#[test]
+fn groups_upgrade_to_a_release_with_other_rules() {
+    check_seeds(
+        run_upgrade_seed,
+        &["upgrade", "complete_upgrade", "failed_trial", "fault_while_frozen", "sync_after_upgrade", "Twin"],
     );
 }

@@ -17,7 +17,7 @@ use ssc_types::{
 
 use crate::endpoint::Probe;
 use crate::frame::{CLIENT_LIMIT_CODE, Frame, FrameDecoder, KEEP_ALIVE_CODE, SendQueue};
-use crate::hello::{Claim, MAX_HELLO_BYTES, decode_hello, encode_hello};
+use crate::hello::{Claim, Hello, MAX_HELLO_BYTES, Rules, decode_hello, encode_hello};
 use crate::tls::{ServerConfigs, Session, get_proved_key};
 use crate::{ConnectionId, Event, EventKind, Remote, Signal, TransportError};
 
@@ -36,7 +36,7 @@ pub(crate) struct Context {
     pub(crate) history: RegistryHistory,
     /// The ID and the key of the local replica.
     pub(crate) identity: Option<(ReplicaId, PublicKey)>,
-    pub(crate) execution_fingerprint: u64,
+    pub(crate) rules: Rules,
     pub(crate) probes: Vec<Probe>,
     /// By member of the local group, its key and the epoch of that group in its last verified hello.
     pub(crate) member_epochs: BTreeMap<MemberIndex, (PublicKey, Epoch)>,
@@ -269,13 +269,18 @@ impl Connection {
                 }
                 (Some(Frame::Message(hello)), None) => {
                     let registry = context.history.get_registry();
-                    let fingerprint = context.identity.map(|_| context.execution_fingerprint);
-                    let (replica, mut position) = decode_hello(registry.cluster, fingerprint, &hello)?;
+                    let Hello { replica, mut position, version, .. } =
+                        decode_hello(registry.cluster, context.rules.0, &hello)?;
+                    let (replica, fingerprint) = replica.unzip();
                     // A newer version may have added groups.
                     let is_newer = position.version > registry.version;
                     let group_count = if is_newer { ssc_types::MAX_GROUP_COUNT } else { registry.groups.len() };
                     position.epochs.retain(|group, _| group.to_index() < group_count);
-                    let claim = Claim { replica, proved_key: get_proved_key(session) };
+                    let claim = Claim {
+                        replica,
+                        proved_key: get_proved_key(session),
+                        rules: (version, fingerprint.unwrap_or(0)),
+                    };
                     self.hello = Some((claim, RecordCursor { position, index: 0, invalid_record_count: 0 }));
                     let Some(remote) = self.authenticate(context)? else { continue };
                     (remote, EventKind::Connected)
@@ -321,6 +326,7 @@ impl Connection {
 
     fn verify_claim(&self, context: &Context) -> Result<Remote, TransportError> {
         let (claim, _) = self.hello.as_ref().ok_or(TransportError::MalformedHello)?;
+        claim.check_rules(context.identity.map(|(id, _)| id), context.rules)?;
         claim.authenticate(context.history.get_registry(), context.identity, self.dialed_replica)
     }
 
@@ -335,6 +341,8 @@ impl Connection {
             Ok(Remote::Replica(id)) if expects_records && id != id.strip_offset() => {}
             Ok(remote) => self.remote = Some(remote),
             Err(_) if expects_records => {}
+            // A member that has missed an upgrade learns of it from the records, and then closes the connection.
+            Err(TransportError::ExecutionMismatch { expected, actual }) if actual.0 < expected.0 => {}
             Err(error) => return Err(error),
         }
         if let (Some(Remote::Replica(id)), Some((Claim { proved_key: Some(key), .. }, cursor))) =
@@ -449,10 +457,7 @@ fn shorten_retransmission_timeout(socket: &TcpStream) {
 
 /// Hands the hello to TLS, which sends it together with the end of the handshake.
 fn start_session(mut session: rustls::Connection, context: &Context, is_probe: bool) -> io::Result<Session> {
-    let hello = encode_hello(
-        &context.history,
-        context.identity.filter(|_| !is_probe).map(|(id, _)| (id, context.execution_fingerprint)),
-    );
+    let hello = encode_hello(&context.history, context.identity.filter(|_| !is_probe).map(|(id, _)| id), context.rules);
     // `write_socket` bounds the buffered records.
     session.set_buffer_limit(None);
     session.writer().write_all(&[&(hello.len() as u32).to_le_bytes()[..], &hello].concat())?;

@@ -102,7 +102,7 @@ impl Endpoint {
         let context = Context {
             history,
             identity: identity.map(|(id, key)| (id, key.get_public_key())),
-            execution_fingerprint: settings.execution_fingerprint,
+            rules: (settings.protocol_version, settings.execution_fingerprint),
             probes: Vec::new(),
             member_epochs: Default::default(),
             probe_config: build_client_config(None)?,

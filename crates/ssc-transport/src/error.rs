@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ssc_types::{ClusterId, ReplicaId};
 
-use crate::{PROTOCOL_VERSION, Remote};
+use crate::{OLDEST_PEER_VERSION, Remote};
 
 /// Why a connection failed or was closed.
 #[derive(Debug, thiserror::Error)]
@@ -36,22 +36,27 @@ pub enum TransportError {
     /// The first frame is not a hello.
     #[error("the first frame is not a valid hello; the remote side does not use the ssc protocol")]
     MalformedHello,
-    /// The remote side uses another version of the protocol.
+    /// The two sides have no protocol version in common.
     #[error(
-        "the remote side uses protocol version {0}; expected version {PROTOCOL_VERSION}; run one release on both sides, \
-         and upgrade an older cluster with `ssc migrate`"
+        "the remote side needs protocol version {remote_version}; expected versions {OLDEST_PEER_VERSION} to {own_version}; see docs/upgrading.md"
     )]
-    VersionMismatch(u16),
-    /// The remote replica would compute other headers.
+    VersionMismatch {
+        /// The newest local version.
+        own_version: u32,
+        /// The nearest version of the remote side.
+        remote_version: u32,
+    },
+    /// The remote member of the own group would compute other headers.
     #[error(
-        "the remote replica has execution rules with fingerprint {actual:016x}; expected {expected:016x}; run one \
-         release on all replicas, and let `ssc migrate` finish before they start"
+        "the remote replica has execution rules of version {} with fingerprint {:016x}; expected version {} with {:016x}; \
+         run one release on all members of a group, and let `ssc migrate` finish before they start",
+        .actual.0, .actual.1, .expected.0, .expected.1
     )]
     ExecutionMismatch {
-        /// The local fingerprint.
-        expected: u64,
-        /// The fingerprint in the hello.
-        actual: u64,
+        /// The local protocol version and fingerprint.
+        expected: (u32, u64),
+        /// Those in the hello.
+        actual: (u32, u64),
     },
     /// The remote side belongs to another cluster.
     #[error("the remote side belongs to cluster {actual}; expected cluster {expected}; check the cluster file")]
@@ -108,7 +113,7 @@ impl TransportError {
         matches!(
             self,
             Self::MalformedHello
-                | Self::VersionMismatch(_)
+                | Self::VersionMismatch { .. }
                 | Self::ExecutionMismatch { .. }
                 | Self::ClusterMismatch { .. }
                 | Self::ReplicaMismatch { .. }

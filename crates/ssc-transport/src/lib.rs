@@ -35,6 +35,6 @@ pub use endpoint::{Endpoint, Partition, PartitionSwitch};
 pub use error::TransportError;
 pub use event::{ConnectionId, Event, EventKind, Remote};
 pub use frame::{Priority, Signal};
-pub use hello::PROTOCOL_VERSION;
+pub use hello::OLDEST_PEER_VERSION;
 pub use mio::Waker;
 pub use settings::{EndpointSettings, RESERVED_CLIENT_COUNT};

@@ -37,7 +37,9 @@ pub struct EndpointSettings {
     pub max_total_replica_bytes: usize,
     /// The key that the endpoint of a client proves in each handshake. Without one, the client is anonymous.
     pub client_key: Option<SigningKey>,
-    /// The fingerprint of the execution rules of a replica. Two replicas connect only if theirs are equal.
+    /// The protocol version of the local side. Two members of a group connect only if theirs are equal.
+    pub protocol_version: u32,
+    /// The fingerprint of the execution rules of a replica, for which the same holds.
     pub execution_fingerprint: u64,
 }
 
@@ -52,6 +54,7 @@ impl Default for EndpointSettings {
             max_total_client_bytes: 128 << 20,
             max_total_replica_bytes: 256 << 20,
             client_key: None,
+            protocol_version: ssc_types::PROTOCOL_VERSION,
             execution_fingerprint: 0,
         }
     }

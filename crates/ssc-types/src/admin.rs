@@ -44,6 +44,11 @@ pub enum AdminCommand {
     },
     /// Asks for [`AdminReply::RecoveryStatus`].
     GetRecoveryStatus,
+    /// Has the binary of the next protocol version open a copy of the checkpoint. Asks for [`AdminReply::Trial`].
+    TryNextRelease {
+        /// A random number that identifies the trial. Repeat the command with it to poll the result.
+        trial_id: u64,
+    },
 }
 
 /// What an [`AdminCommand::Drain`] does. A replica drains while it has a holder.
@@ -62,7 +67,9 @@ impl AdminCommand {
     pub fn get_required_role(&self) -> AdminRole {
         match self {
             Self::GetDetails | Self::GetRecoveryStatus => AdminRole::Developer,
-            Self::SetDraining(_) | Self::ForceRejoin { .. } | Self::Drain { .. } => AdminRole::Operator,
+            Self::SetDraining(_) | Self::ForceRejoin { .. } | Self::Drain { .. } | Self::TryNextRelease { .. } => {
+                AdminRole::Operator
+            }
         }
     }
 }
@@ -81,6 +88,8 @@ pub enum AdminReply {
     Data(crate::Bytes),
     /// The result of [`AdminCommand::GetRecoveryStatus`].
     RecoveryStatus(RecoveryStatus),
+    /// The release that has passed [`AdminCommand::TryNextRelease`], or why none has. It is `None` until the trial ends.
+    Trial(Option<Result<crate::Release, String>>),
 }
 
 /// What the restart of a halted group must know about a member beside its phase.

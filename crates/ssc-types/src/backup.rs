@@ -89,11 +89,26 @@ impl Registry {
     pub fn build_restored_genesis(&self, fresh: Self) -> Self {
         let Self { cluster, operators, monitors, backup_keys, namespaces, groups, .. } = fresh;
         let groups = self.groups.iter().zip(groups);
-        let groups = groups
-            .map(|(old, Group { key, members, .. })| Group { first_slot: old.first_slot, ..Group::new(key, members) });
+        let groups = groups.map(|(old, Group { key, members, .. })| Group {
+            first_slot: old.first_slot,
+            protocol_version: old.protocol_version,
+            ..Group::new(key, members)
+        });
         let namespaces = self.namespaces.clone().into_iter().chain(namespaces).collect();
         let (groups, update_digest) = (groups.collect(), Digest::default());
-        Self { cluster, update_digest, operators, monitors, backup_keys, namespaces, groups, ..self.clone() }
+        // All groups of a backup have one version, which may not be activated yet.
+        let activated_version = self.groups[0].protocol_version;
+        Self {
+            cluster,
+            update_digest,
+            activated_version,
+            operators,
+            monitors,
+            backup_keys,
+            namespaces,
+            groups,
+            ..self.clone()
+        }
     }
 
     /// Returns whether this is the registry with which its cluster was created, and not an exported one.

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Domain, Epoch, Height, Member, PublicKey, Signature, Timestamp, View};
 
+/// The reply root of the blocks between the last state of a protocol version and its handover. No Merkle tree has it.
+pub const FROZEN_REPLY_ROOT: Digest = Digest(*b"ssc: state frozen for an upgrade");
+
 /// Names the complete state of a group at one height.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CheckpointId {
@@ -68,6 +71,16 @@ impl Header {
     /// root, and no certificate exists for it.
     pub fn is_migration(&self) -> bool {
         self.height > 0 && self.checkpoint.height == self.height
+    }
+
+    /// Returns whether the block executes nothing, because an ancestor has frozen the state for an upgrade.
+    pub fn is_frozen(&self) -> bool {
+        self.reply_root == FROZEN_REPLY_ROOT
+    }
+
+    /// Returns whether the block hands over to the next protocol version, which starts from [`Self::checkpoint`].
+    pub fn is_upgrade(&self) -> bool {
+        self.handover.is_some() && self.is_frozen()
     }
 
     /// Returns the fields that a client needs beside the reply root.

@@ -72,6 +72,7 @@ impl Group {
         let next_members = next_members.ok_or(RegistryError::NextMembers(change.group, self.get_fault_tolerance()))?;
         self.validate_next_members(change.group, &next_members, &change.excused_members)?;
         (self.next_members, self.excused_members) = (Some(next_members), change.excused_members.clone());
+        self.next_release = None;
         Ok(())
     }
 

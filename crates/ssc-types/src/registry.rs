@@ -13,12 +13,9 @@ use crate::{
 pub const GROUP_SIZES: [usize; 5] = [1, 4, 7, 10, 13];
 /// The maximum number of groups of a cluster.
 pub const MAX_GROUP_COUNT: usize = 1024;
-/// The newest version of all that determines a header: the fuel table, the limits of modules, the records of the state,
-/// the file formats and the merge plan. New clusters start with it. Execution follows [`Registry::get_protocol_version`].
+/// The version of all that determines a header: the fuel table, the limits of modules, the records of the state, the
+/// file formats and the merge plan. New clusters start with it, and this build executes no other.
 pub const PROTOCOL_VERSION: u32 = 4;
-
-/// The protocol versions that this build can execute. An update activates one in all groups.
-pub const SUPPORTED_PROTOCOL_VERSIONS: std::ops::RangeInclusive<u32> = 4..=PROTOCOL_VERSION;
 /// The maximum length of an address: a DNS name, a colon and a port.
 pub const MAX_ADDRESS_BYTES: usize = 259;
 /// The maximum number of operator keys.
@@ -91,12 +88,27 @@ pub struct Group {
     /// the f faults of the next epoch until it has recovered its share.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub excused_members: BTreeSet<MemberIndex>,
+    /// The protocol version of the epoch, unless it is the first one of the cluster. See [`Registry::get_group_version`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protocol_version: Option<u32>,
+    /// The release that runs the next epoch, if the pending handover is an upgrade.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_release: Option<crate::Release>,
 }
 
 impl Group {
     /// Returns a group in its first epoch. It has no slots, unless it is group 0.
     pub fn new(key: PublicKey, members: Vec<Member>) -> Self {
-        Self { first_slot: 0, epoch: 0, key, members, next_members: None, excused_members: BTreeSet::new() }
+        Self {
+            first_slot: 0,
+            epoch: 0,
+            key,
+            members,
+            next_members: None,
+            excused_members: BTreeSet::new(),
+            protocol_version: None,
+            next_release: None,
+        }
     }
 
     /// Returns f, the number of faulty members that the group tolerates.
@@ -128,9 +140,12 @@ pub struct Registry {
     /// The digest of the update that created `version`, or zero at the genesis.
     #[serde(default)]
     pub update_digest: Digest,
-    /// The [`PROTOCOL_VERSION`] with which the cluster was created, or that an update has activated.
+    /// The [`PROTOCOL_VERSION`] with which the cluster was created.
     #[serde(default = "get_first_protocol_version")]
     pub protocol_version: u32,
+    /// The protocol version of the last complete upgrade. See [`Self::get_protocol_version`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub activated_version: Option<u32>,
     /// The keys that sign updates.
     #[serde(default)]
     pub operators: Operators,
@@ -210,14 +225,9 @@ pub enum RegistryError {
     /// A change names a group that does not exist, or the same group at both ends of a stream.
     #[error("the cluster has no stream between group {0} and group {1}")]
     UnknownStream(GroupId, GroupId),
-    /// A change does not increase the protocol version.
-    #[error("protocol version {requested} is not above the active version {active}")]
-    ProtocolOrder {
-        /// The version of the registry.
-        active: u32,
-        /// The version of the change.
-        requested: u32,
-    },
+    /// A change of a protocol version does not fit.
+    #[error(transparent)]
+    Upgrade(#[from] crate::UpgradeError),
     /// A key has small order.
     #[error(transparent)]
     SmallOrderKey(#[from] crate::SmallOrderKeyError),
@@ -230,12 +240,6 @@ pub enum RegistryError {
 }
 
 impl Registry {
-    /// Returns the protocol version that the groups run. An offline migration changes neither the cluster file nor the
-    /// signed records, so it can be above [`Self::protocol_version`].
-    pub fn get_protocol_version(&self) -> u32 {
-        self.protocol_version.max(*SUPPORTED_PROTOCOL_VERSIONS.start())
-    }
-
     /// Checks the invariants on which the other methods rely.
     pub fn validate(&self) -> Result<(), RegistryError> {
         if !(1..=PROTOCOL_VERSION).contains(&self.protocol_version) {
@@ -388,6 +392,7 @@ mod tests {
             cluster: ClusterId([7; 16]),
             version: 1,
             protocol_version: PROTOCOL_VERSION,
+            activated_version: None,
             update_digest: Digest::default(),
             operators: Operators::new([PublicKey([9; 32])]),
             monitors: Vec::new(),

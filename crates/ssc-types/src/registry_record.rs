@@ -61,7 +61,7 @@ pub enum RegistryChange {
         /// Its epoch.
         epoch: Epoch,
     },
-    /// Sets [`Registry::protocol_version`]. In each group it takes effect in the block that orders the update.
+    /// Sets [`Registry::activated_version`], once all groups run that version.
     ActivateProtocol {
         /// The protocol version.
         version: u32,
@@ -97,6 +97,15 @@ pub enum RegistryChange {
     },
     /// Sets [`Group::next_members`] and [`Group::excused_members`], unless the group has left the epoch of the change.
     ChangeMembers(MemberChange),
+    /// Sets [`Group::next_release`], unless the group has left `epoch`. It follows a change that keeps all members.
+    UpgradeGroup {
+        /// The group.
+        group: GroupId,
+        /// The epoch that the handover ends.
+        epoch: Epoch,
+        /// The release of the next epoch.
+        release: crate::Release,
+    },
 }
 
 impl RegistryChange {
@@ -119,6 +128,7 @@ impl RegistryChange {
             Self::ReplaceMembers { group, epoch, .. }
             | Self::ChangeMembers(MemberChange { group, epoch, .. })
             | Self::CancelReplacement { group, epoch }
+            | Self::UpgradeGroup { group, epoch, .. }
             | Self::SetAddress { group, epoch, .. } => Some((group, epoch)),
             _ => None,
         }
@@ -211,6 +221,7 @@ impl RegistryUpdate {
         let mut registry = registry.clone();
         self.changes.iter().try_for_each(|change| registry.apply_change(change))?;
         registry.validate_structure()?;
+        registry.validate_versions()?;
         registry.validate_addresses()
     }
 
@@ -232,10 +243,12 @@ impl RegistryUpdate {
         })
     }
 
-    /// Returns the protocol version that the update activates.
-    pub fn find_activated_version(&self) -> Option<u32> {
-        self.changes.iter().rev().find_map(|change| match change {
-            RegistryChange::ActivateProtocol { version } => Some(*version),
+    /// Returns the release to which the update takes `id` at the end of `last_epoch`.
+    pub fn find_next_release(&self, id: GroupId, last_epoch: Epoch) -> Option<&crate::Release> {
+        self.changes.iter().find_map(|change| match change {
+            RegistryChange::UpgradeGroup { group, epoch, release } if (*group, *epoch) == (id, last_epoch) => {
+                Some(release)
+            }
             _ => None,
         })
     }
@@ -247,7 +260,7 @@ impl Group {
         let known_members = [self.next_members.take().unwrap_or_default(), std::mem::take(&mut self.members)].concat();
         let find_known = |member: &Member| known_members.iter().find(|known| known.key == member.key);
         self.members = handover.members.iter().map(|member| find_known(member).unwrap_or(member).clone()).collect();
-        (self.epoch, self.key) = (self.epoch + 1, handover.key);
+        (self.epoch, self.key, self.next_release) = (self.epoch + 1, handover.key, None);
         self.excused_members.clear();
     }
 }
@@ -270,6 +283,9 @@ impl Registry {
             }
             RegistryRecord::Handover(group, certificate) => {
                 let handover = certificate.header.handover.as_ref().expect("a verified record has a handover");
+                if certificate.header.is_upgrade() {
+                    self.groups[group.to_index()].protocol_version = Some(self.get_group_version(*group) + 1);
+                }
                 self.groups[group.to_index()].apply_handover(handover);
             }
         }
@@ -307,7 +323,8 @@ impl Registry {
                 if !GROUP_SIZES.contains(&members.len()) {
                     return Err(RegistryError::GroupSize(*group, members.len()));
                 }
-                self.groups.push(Group::new(*key, members.clone()));
+                self.groups
+                    .push(Group { protocol_version: self.activated_version, ..Group::new(*key, members.clone()) });
             }
             RegistryChange::SetMonitors { keys } => self.monitors.clone_from(keys),
             RegistryChange::SetBackupKeys { keys } => self.backup_keys.clone_from(keys),
@@ -323,19 +340,17 @@ impl Registry {
             }
             RegistryChange::CancelReplacement { group, epoch } => {
                 let group = self.find_group_in_epoch(*group, *epoch)?;
-                group.next_members = None;
+                (group.next_members, group.next_release) = (None, None);
                 group.excused_members.clear();
             }
-            RegistryChange::ActivateProtocol { version } if *version <= self.protocol_version => {
-                return Err(RegistryError::ProtocolOrder { active: self.protocol_version, requested: *version });
-            }
-            RegistryChange::ActivateProtocol { version } => self.protocol_version = *version,
+            RegistryChange::UpgradeGroup { group, epoch, release } => self.set_next_release(*group, *epoch, release)?,
+            RegistryChange::ActivateProtocol { version } => self.activate_version(*version)?,
             RegistryChange::SetLimit { name, value } => self.limits.change_limit(name, *value)?,
         }
         Ok(())
     }
 
-    fn find_group_in_epoch(&mut self, id: GroupId, epoch: Epoch) -> Result<&mut Group, RegistryError> {
+    pub(crate) fn find_group_in_epoch(&mut self, id: GroupId, epoch: Epoch) -> Result<&mut Group, RegistryError> {
         let group = self.groups.get_mut(id.to_index()).filter(|group| group.epoch == epoch);
         group.ok_or(RegistryError::UnknownEpoch(id, epoch))
     }

@@ -1,7 +1,6 @@
 //! What a replica reports about itself: a public status, and details that need an admin key. Neither is certified.
 
 use std::fmt;
-use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -309,10 +308,8 @@ pub struct ReplicaStatus {
     pub sync: Option<SyncProgress>,
     /// The version of its registry.
     pub registry_version: u64,
-    /// The protocol version that its group runs.
+    /// The protocol version of its binary.
     pub protocol_version: u32,
-    /// The protocol versions that its binary can run.
-    pub supported_protocol_versions: RangeInclusive<u32>,
 }
 
 impl ReplicaStatus {

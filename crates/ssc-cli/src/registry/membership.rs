@@ -15,14 +15,14 @@ use crate::cluster::ClusterArguments;
 use crate::output::{ExitStatus, Printer};
 
 /// The changes that are still to make, and the handovers to wait for.
-type Plan = (Vec<RegistryChange>, Vec<HandoverGoal>);
+pub(super) type Plan = (Vec<RegistryChange>, Vec<HandoverGoal>);
 
 #[derive(Args)]
 pub struct ExcusalArguments {
     /// A member that stays and is down; repeatable. The group generates its key without it, and it recovers its share when
     /// it returns
     #[arg(long, value_name = "GROUP.MEMBER", value_parser = parse_replica_id)]
-    excuse: Vec<ReplicaId>,
+    pub(super) excuse: Vec<ReplicaId>,
     /// Allow f excused members in a group. Until one of them returns, one lost key file destroys the group key
     #[arg(long, requires = "excuse")]
     accept_key_loss_risk: bool,
@@ -60,10 +60,20 @@ pub fn find_group(registry: &Registry, id: GroupId) -> Result<&Group> {
 }
 
 impl ExcusalArguments {
+    /// Returns the arguments that concern `group`.
+    pub(super) fn select_group(&self, group: GroupId) -> Self {
+        Self { excuse: self.excuse.iter().copied().filter(|id| id.group == group).collect(), ..*self }
+    }
+
     /// Returns the changes of `targets` that are still to make, and the handovers to wait for among those that are made.
     ///
     /// With `is_idempotent`, a target that leaves the members as they are counts as made.
-    fn plan_changes(&self, registry: &Registry, targets: Vec<MemberChange>, is_idempotent: bool) -> Result<Plan> {
+    pub(super) fn plan_changes(
+        &self,
+        registry: &Registry,
+        targets: Vec<MemberChange>,
+        is_idempotent: bool,
+    ) -> Result<Plan> {
         if let Some(id) = self.excuse.iter().find(|id| targets.iter().all(|target| target.group != id.group)) {
             bail!("replica {id} cannot be excused, because this command does not change group {}", id.group);
         }

@@ -6,6 +6,7 @@ mod proposal;
 mod session;
 mod stream_repair;
 mod submission;
+mod upgrade;
 
 use std::path::PathBuf;
 
@@ -22,6 +23,7 @@ pub use self::session::Session;
 pub use self::stream_repair::{RepairArguments, run_stream_repair};
 use self::submission::SubmitOptions;
 pub use self::submission::UpdateOptions;
+pub use self::upgrade::{UpgradeArguments, run_upgrade};
 use crate::cluster::ClusterArguments;
 use crate::output::{ExitStatus, Printer};
 
@@ -107,14 +109,6 @@ pub enum RegistryCommand {
         #[command(flatten)]
         options: UpdateOptions,
     },
-    /// Activate a protocol version that the installed binaries of all replicas support
-    Activate {
-        /// The protocol version
-        #[arg(id = "protocol_version", value_name = "VERSION")]
-        version: u32,
-        #[command(flatten)]
-        options: UpdateOptions,
-    },
     /// Print a proposal and add signatures to it; this needs no network
     Sign {
         /// The file that --propose wrote
@@ -197,13 +191,6 @@ pub async fn run_registry_command(command: RegistryCommand, printer: Printer) ->
         RegistryCommand::CancelReplacement { group, options } => {
             options.run_cancellation(GroupId(group), printer).await
         }
-        RegistryCommand::Activate { version, options } => {
-            let build_changes = |registry: &Registry| {
-                let is_change = registry.get_protocol_version() != version;
-                Ok(Vec::from_iter(is_change.then_some(RegistryChange::ActivateProtocol { version })))
-            };
-            options.run_update(printer, build_changes).await
-        }
         RegistryCommand::Sign { file, operator_key } => {
             let mut signed = load_proposal(&file)?;
             describe_update(&signed.update).iter().for_each(|line| printer.print_text(line));
@@ -241,6 +228,8 @@ async fn show_registry(cluster: &ClusterArguments, printer: Printer) -> Result<E
     for ((id, group), version) in registry.iter_groups().zip(applied_versions) {
         let version = version.map_or("unknown".into(), |version| version.to_string());
         let suffix = if group.next_members.is_some() { ", handover pending" } else { "" };
+        let suffix = format!(", protocol version {}{suffix}", registry.get_group_version(id))
+            + &group.next_release.as_ref().map_or(String::new(), |release| format!(" to {release}"));
         printer.print_text(format_args!("group {id}: epoch {}, applied version {version}{suffix}", group.epoch));
         for (member, peer) in group.iter_peers() {
             let replica = ReplicaId { group: id, member }.strip_offset();

@@ -114,7 +114,10 @@ pub fn describe_update(update: &RegistryUpdate) -> Vec<String> {
         RegistryChange::CancelReplacement { group, epoch } => {
             format!("cancel the handover that ends epoch {epoch} of group {group}")
         }
-        RegistryChange::ActivateProtocol { version } => format!("activate protocol version {version}"),
+        RegistryChange::UpgradeGroup { group, release, .. } => format!("let group {group} continue in {release}"),
+        RegistryChange::ActivateProtocol { version } => {
+            format!("record that all groups run protocol version {version}")
+        }
     };
     let title = format!("update to version {} of cluster {}:", update.version, update.cluster);
     std::iter::once(title).chain(update.changes.iter().map(|change| format!("  {}", describe_change(change)))).collect()

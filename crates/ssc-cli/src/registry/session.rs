@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use serde_json::json;
 use ssc_client::{Client, ClientSettings, SigningKey, build_history_path, save_history};
 use ssc_types::{
@@ -117,26 +117,6 @@ impl Session {
 
     fn has_answering_quorum(&self, group: GroupId) -> bool {
         self.iter_statuses(group).count() >= self.get_registry().groups[group.to_index()].get_quorum_size()
-    }
-
-    /// Refuses an activation unless a quorum of each group answers and every answer supports its version.
-    pub fn check_activation(&self, update: &RegistryUpdate) -> Result<()> {
-        let Some(version) = update.find_activated_version() else { return Ok(()) };
-        let mut outdated =
-            self.statuses.iter().filter(|(_, status)| !status.supported_protocol_versions.contains(&version));
-        if let Some((replica, ReplicaStatus { supported_protocol_versions: supported, .. })) = outdated.next() {
-            bail!(
-                "cannot activate protocol version {version}: {} replicas do not support it, such as replica {replica}, \
-                 which supports versions {} to {}; install the new release on them first",
-                1 + outdated.count(),
-                supported.start(),
-                supported.end()
-            );
-        }
-        match self.get_registry().iter_groups().find(|(group, _)| !self.has_answering_quorum(*group)) {
-            Some((group, _)) => bail!("cannot activate protocol version {version}: no quorum of group {group} answers"),
-            None => Ok(()),
-        }
     }
 
     /// Refuses an update with excused members if the members that vote now would leave the next epoch without a quorum.

@@ -19,7 +19,7 @@ use super::session::{HandoverGoal, Session};
 use crate::cluster::ClusterArguments;
 use crate::output::{ExitStatus, Printer};
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct SubmitOptions {
     #[command(flatten)]
     pub cluster: ClusterArguments,
@@ -54,7 +54,6 @@ impl SubmitOptions {
         if let Some(signed) = signed {
             let update = signed.update.clone();
             if history.add_record(RegistryRecord::Update(signed))? {
-                session.check_activation(&update)?;
                 session.check_handovers(&update)?;
                 session.client.merge_history(&history);
             }
@@ -73,7 +72,7 @@ impl SubmitOptions {
     }
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct UpdateOptions {
     /// The key file of an operator; repeatable [default without --propose: operator.key beside the cluster file]
     #[arg(long, value_name = "FILE")]
@@ -89,6 +88,11 @@ pub struct UpdateOptions {
 }
 
 impl UpdateOptions {
+    /// Returns whether the update is only written to a file.
+    pub fn is_proposal(&self) -> bool {
+        self.propose.is_some()
+    }
+
     /// Returns the first operator key, or `None` if the update is only proposed.
     pub fn load_first_key(&self) -> Result<Option<ssc_client::SigningKey>> {
         self.propose.is_none().then(|| self.submit.cluster.load_operator_key(self.operator_key.first())).transpose()
@@ -166,7 +170,6 @@ impl UpdateOptions {
         let max_bytes = MAX_RECORD_BYTES - 2 - 96 * registry.operators.keys.len();
         let size = codec::compute_encoded_size(&signed.update);
         ensure!(size <= max_bytes, "the update has {size} bytes; the limit is {max_bytes} bytes, so split the change");
-        session.check_activation(&signed.update)?;
         session.check_handovers(&signed.update)?;
         if self.dry_run {
             describe_update(&signed.update).iter().for_each(|line| printer.print_text(line));

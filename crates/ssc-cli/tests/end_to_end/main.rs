@@ -39,4 +39,5 @@ mod stored_cluster;
 mod systemd;
 mod tutorial;
 mod unreadable_log;
+mod upgrade;
 mod values;

@@ -2,9 +2,8 @@
 
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
-use ssc_client::load_signing_key;
 use ssc_cluster::ClusterDirectory;
-use ssc_types::{GroupId, Limits, RegistryChange, SUPPORTED_PROTOCOL_VERSIONS};
+use ssc_types::{GroupId, Limits};
 
 use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, TEST_MODULE, wait_until};
 
@@ -44,7 +43,7 @@ impl Cluster {
         self.run_line(&format!("key generate {name}.key")).parse_json(0)["public_key"].as_str().unwrap().into()
     }
 
-    fn show_registry(&self) -> Value {
+    pub fn show_registry(&self) -> Value {
         self.run_line("registry show").parse_json(0)
     }
 
@@ -147,30 +146,6 @@ fn streams_and_old_cluster_files_find_a_group_whose_only_address_has_changed() {
     cluster.kill_replicas(0..1);
     let query = format!("query {} get_count --cluster .ssc/current.toml", recipient.name);
     assert_eq!(cluster.run_line(&query).parse_json(0)["reply"], 3);
-}
-
-#[tokio::test]
-async fn a_version_that_the_replicas_lack_is_not_activated() {
-    let cluster = Cluster::start(1, 4);
-    let (active, next) = (*SUPPORTED_PROTOCOL_VERSIONS.end(), SUPPORTED_PROTOCOL_VERSIONS.end() + 1);
-    assert_eq!(cluster.run_line(&format!("registry activate {active}")).parse_json(0)["version"], 1);
-    cluster.run_line(&format!("registry activate {}", active - 1)).assert_error(1, "is not above the active version");
-    cluster.run_line(&format!("registry activate {next}")).assert_error(1, "4 replicas do not support it");
-
-    // The update arrives as it would at a group that was down during an upgrade.
-    let (client, operator) =
-        (cluster.create_client(), load_signing_key(cluster.get_path(".ssc/operator.key")).unwrap());
-    let (mut history, changes) = (client.get_history(), vec![RegistryChange::ActivateProtocol { version: next }]);
-    history.add_record(ssc_crypto::sign_changes(history.get_registry(), changes, &[operator])).unwrap();
-    client.merge_history(&history);
-    for (id, _) in history.get_registry().iter_replicas() {
-        client.get_status(id).await.unwrap();
-        let read_log = || std::fs::read_to_string(cluster.get_path(&format!(".ssc/logs/{id}.log"))).unwrap();
-        wait_until("the replica names the version", || read_log().contains(&format!("version {next} is activated")));
-    }
-    assert_eq!(cluster.deploy("counter", 0, COUNTER_MODULE).call("add", json!([1])), 1);
-    let report = cluster.show_registry();
-    assert_eq!((&report["registry"]["version"], &report["applied_versions"]), (&json!(2), &json!([1])));
 }
 
 #[test]

@@ -228,6 +228,12 @@ impl Member {
         }
     }
 
+    /// Keeps the next redial delay and the next diversion from doubling more than `max_count` times.
+    pub(super) fn limit_backoffs(&mut self, max_count: u32) {
+        (self.failure_count, self.decline_count) =
+            (self.failure_count.min(max_count), self.decline_count.min(max_count));
+    }
+
     pub(super) fn record_suspicion(&mut self, now: Instant) {
         self.next_probe_time.get_or_insert(now + PROBE_INTERVAL);
     }

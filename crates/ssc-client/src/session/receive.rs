@@ -25,6 +25,9 @@ const MAX_CAUSE_LENGTH: usize = 300;
 
 impl Session {
     pub(crate) fn handle_event(&mut self, now: Instant, endpoint: &mut Endpoint, member: usize, event: EventKind) {
+        if self.restart.is_active(now) {
+            self.members[member].limit_backoffs(super::restart::MAX_RESTART_BACKOFF_COUNT);
+        }
         match event {
             EventKind::Connected => self.members[member].handle_connected(endpoint),
             EventKind::Closed(error) => {
@@ -141,6 +144,7 @@ impl Session {
         let latency = attempts.map(|attempt| now - attempt.send_time).min().unwrap_or_default();
         let is_slow = self.is_latency_slow(latency);
         self.members[member].record_reply(now, latency, is_slow);
+        self.restart.record_reply(now);
         let (height, time) = (replies.header.height, replies.header.time);
         let mut single_proofs = self.split_reply_proof(member, &replies).into_iter();
         for reply in replies.replies {

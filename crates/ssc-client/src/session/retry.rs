@@ -21,6 +21,7 @@ use ssc_transport::{Endpoint, Priority, compute_backoff};
 use ssc_types::{ClientMessage, FLOW_INDEX_SHIFT};
 
 use super::member::{Attempt, Member};
+use super::restart::MAX_RESTART_BACKOFF_COUNT;
 use super::{MemberSet, OperationId, Phase, Rotation, Session};
 
 /// First attempts move to the next member after this time or [`ROTATION_BYTES`].
@@ -75,7 +76,7 @@ impl Session {
         let decliners = self.collect_decliners(now, id);
         let is_confirmed = decliners.count_ones() >= self.get_witness_count();
         let member = match self.find_healthy_member(now, endpoint, decliners) {
-            None if self.settings.fail_fast && is_confirmed => {
+            None if is_confirmed && self.fails_fast(now) => {
                 self.finish_as_unavailable(id);
                 return true;
             }
@@ -94,7 +95,7 @@ impl Session {
         }
         // Another group may know new addresses, while other replicas have taken over the old ones.
         let is_unreachable = self.registry.groups.len() == 1 && self.members.iter().all(|member| member.has_mismatch)
-            || self.settings.fail_fast && !self.members.iter().any(|member| member.is_connecting());
+            || self.fails_fast(now) && !self.members.iter().any(|member| member.is_connecting());
         if is_unreachable {
             self.finish_as_unavailable(id);
         }
@@ -159,14 +160,17 @@ impl Session {
     }
 
     pub(super) fn drain_queues(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        let needs_token = !self.restart.is_active(now);
         while let Some(&id) = self.retry_queue.front() {
             if let Some(operation) = self.operations.get(&id) {
                 let member = self.find_best_member(now, endpoint, operation.tried_members);
-                let Some(member) = member.filter(|_| self.budget.has_token()) else { break };
+                let Some(member) = member.filter(|_| !needs_token || self.budget.has_token()) else { break };
                 if operation.tried_members & 1 << member != 0 {
                     self.get_operation(id).tried_members = 0;
                 }
-                self.budget.consume_token();
+                if needs_token {
+                    self.budget.consume_token();
+                }
                 self.send_attempt(now, endpoint, id, member);
             }
             self.retry_queue.pop_front();
@@ -263,14 +267,16 @@ impl Session {
         // Fewer than f + 1 declines may all be lies, so a member that is merely suspected or not yet connected counts.
         let has_alternative =
             self.members.iter().any(|member| member.is_connecting() || member.can_send(now, endpoint));
-        if self.settings.fail_fast && !may_be_running && (is_confirmed || !has_alternative) {
+        if self.fails_fast(now) && !may_be_running && (is_confirmed || !has_alternative) {
             return self.finish_as_unavailable(id);
         }
         self.start_backoff(now, id);
     }
 
     pub(super) fn start_backoff(&mut self, now: Instant, id: OperationId) {
+        let max_count = if self.restart.is_active(now) { MAX_RESTART_BACKOFF_COUNT } else { u32::MAX };
         let operation = self.get_operation(id);
+        operation.backoff_count = operation.backoff_count.min(max_count);
         let backoff = compute_backoff(INITIAL_BACKOFF, MAX_BACKOFF, operation.backoff_count);
         operation.backoff_count += 1;
         operation.phase = Phase::BackingOff;

@@ -114,7 +114,6 @@ fn build_status(replica: ReplicaId) -> ReplicaStatus {
         sync: None,
         registry_version: 1,
         protocol_version: PROTOCOL_VERSION,
-        supported_protocol_versions: SUPPORTED_PROTOCOL_VERSIONS,
     }
 }
 

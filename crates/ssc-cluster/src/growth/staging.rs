@@ -107,7 +107,13 @@ impl StagedKeys {
                     .filter(|genesis| keys.restore_history(genesis.clone(), id).is_some());
                 let key_path = build_key_path(&self.host_path, id);
                 let Some(registry) = genesis.filter(|_| !key_path.exists()) else { continue };
-                let config = ReplicaConfig { registry, id, keys, settings: Default::default() };
+                let config = ReplicaConfig {
+                    registry,
+                    id,
+                    protocol_version: ssc_replica::get_build_version(),
+                    keys,
+                    settings: Default::default(),
+                };
                 [data_path, &self.host_path.join("keys")].iter().try_for_each(|path| create_directory(path, 0o700))?;
                 // A copy of the staged key may have voted on another machine.
                 let may_have_voted = fetch_heights(client, &[id]).await.get(&id.group) > Some(&0);

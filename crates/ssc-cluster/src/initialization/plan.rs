@@ -116,6 +116,8 @@ pub fn compute_fingerprint(registry: &Registry) -> Digest {
         version,
         update_digest,
         protocol_version,
+        // The groups of a restored cluster have the same value.
+        activated_version: _,
         operators,
         monitors,
         namespaces,

@@ -90,6 +90,7 @@ pub fn deal_cluster(
             cluster,
             version: 1,
             protocol_version: ssc_types::PROTOCOL_VERSION,
+            activated_version: None,
             update_digest: Default::default(),
             operators: Default::default(),
             monitors: Vec::new(),

@@ -2,15 +2,19 @@
 
 mod monitoring;
 mod status;
+mod upgrade;
 
 use std::sync::Arc;
 
 use ssc_crypto::{Genesis, MerkleTree, RegistryHistory};
 use ssc_messaging::StreamSnapshot;
 use ssc_store::{BlockInfo, StateTree};
-use ssc_types::{Digest, Domain, GroupId, Header, MIN_CLOCK_STEP_MS, Registry, ServiceName, Timestamp, codec};
+use ssc_types::{
+    Digest, Domain, FROZEN_REPLY_ROOT, GroupId, Header, MIN_CLOCK_STEP_MS, Registry, ServiceName, Timestamp, codec,
+};
 
 pub use self::status::ExecutorStatus;
+pub use self::upgrade::build_start_header;
 use crate::block::context::{BlockContext, BlockOutput};
 use crate::block::group_state::{GroupState, OpenCalls};
 use crate::block::speculation::{SpeculationCounts, Speculator};
@@ -45,6 +49,8 @@ pub struct Executor {
     genesis: Genesis,
     history: RegistryHistory,
     group: GroupId,
+    protocol_version: u32,
+    is_upgrade_abandoned: bool,
     tree: StateTree,
     modules: ModuleCache,
     speculator: Speculator,
@@ -63,14 +69,22 @@ pub struct Executor {
 impl Executor {
     /// Continues from the checkpoint at which `tree` was opened, or from the genesis.
     pub fn open(genesis: impl Into<Genesis>, group: GroupId, tree: StateTree) -> Result<Self, ExecutionError> {
-        let genesis = genesis.into();
+        Self::open_with_version(genesis.into(), (group, crate::get_build_version()), tree)
+    }
+
+    /// As [`Self::open`], for a simulator in which the processes have different builds.
+    pub fn open_with_version(
+        genesis: Genesis,
+        (group, protocol_version): (GroupId, u32),
+        mut tree: StateTree,
+    ) -> Result<Self, ExecutionError> {
         let header = match tree.get_checkpoint_annotation() {
             Some(annotation) => decode_record(b"checkpoint annotation", &annotation)?,
             None => compute_genesis_header(&genesis, group),
         };
         assert_eq!(header.height, tree.get_height(), "the tree must be at its checkpoint");
-        let state = GroupState::load(&genesis, group, &tree, None)?;
-        state.check_protocol_version()?;
+        let state = GroupState::load(&genesis, (group, protocol_version), &tree, None)?;
+        tree.set_frozen(state.frozen.is_some());
         let streams = state.streams.get_snapshot();
         let next_work_time = state.compute_next_work_time(state.history.get_registry(), group);
         let speculator = Speculator::new(&tree);
@@ -79,6 +93,8 @@ impl Executor {
             clock: state.clock,
             genesis,
             group,
+            protocol_version,
+            is_upgrade_abandoned: false,
             tree,
             modules: ModuleCache::new()?,
             speculator,
@@ -192,8 +208,13 @@ impl Executor {
         let BlockInput { height, log_bytes, .. } = *input;
         let executes_nothing = input.executes_nothing || handover.is_some();
         let clock = self.compute_next_clock(input);
-        let served_time = if executes_nothing { self.clock.served_time } else { clock.served_time };
+        let is_frozen = self.state.as_ref().is_some_and(|state| state.frozen.is_some());
+        if !executes_nothing && self.tree.is_handover_due() {
+            handover = self.build_upgrade_handover(input);
+        }
+        let served_time = if executes_nothing || is_frozen { self.clock.served_time } else { clock.served_time };
         self.tree.begin_block(BlockInfo { height, time: served_time, log_bytes, executes_nothing });
+        let (executes_nothing, previous_registry) = (executes_nothing || is_frozen, self.get_registry().clone());
         if input.payloads.iter().any(|payload| !payload.records.is_empty()) {
             self.last_record_height = height;
         }
@@ -204,14 +225,13 @@ impl Executor {
             let _ = self.roll_back(&self.header.clone());
             return Err(error);
         }
-        if let Some(state) = self.state.as_mut().filter(|_| !executes_nothing) {
-            let input = &BlockInput { time: clock.timer_time, ..*input };
+        if !executes_nothing {
             handover =
-                state.key_generations.apply_block(&mut self.tree, self.history.get_registry(), self.group, input);
+                self.advance_key_generation(&BlockInput { time: clock.timer_time, ..*input }, &previous_registry);
         }
         let summary = self.tree.finish_block();
         self.modules.finish_block();
-        if self.modules.is_preloading() {
+        if self.modules.is_preloading() || self.state.as_ref().is_some_and(GroupState::is_ending_version) {
             self.tree.skip_job_pauses();
         }
         let read_count =
@@ -240,7 +260,7 @@ impl Executor {
             parent_header_digest: self.header.compute_digest(),
             state_digest: summary.state_digest,
             checkpoint: summary.checkpoint,
-            reply_root: reply_root.unwrap_or_else(|| reply_tree.get_root()),
+            reply_root: is_frozen.then_some(FROZEN_REPLY_ROOT).or(reply_root).unwrap_or_else(|| reply_tree.get_root()),
             stream_root: self.streams.get_root(),
             handover,
         };
@@ -352,7 +372,12 @@ impl Executor {
     }
 
     fn load_state(&mut self, open_calls: Option<OpenCalls>) -> Result<(), ExecutionError> {
-        let state = self.state.insert(GroupState::load(&self.genesis, self.group, &self.tree, open_calls)?);
+        let state = self.state.insert(GroupState::load(
+            &self.genesis,
+            (self.group, self.protocol_version),
+            &self.tree,
+            open_calls,
+        )?);
         self.streams = state.streams.get_snapshot();
         self.clock = state.clock;
         self.history = state.history.clone();
@@ -375,8 +400,12 @@ impl Executor {
         state.outbox.begin_block(&input.block_digest);
         state.apply_registry_records(tree, input.payloads)?;
         let registry = &state.history.get_registry().clone();
+        #[cfg(feature = "test-release")]
+        let registry = &crate::block::test_release::adapt_limits(state.protocol_version, registry);
         let mut context =
             BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, output };
+        #[cfg(feature = "test-release")]
+        crate::block::test_release::send_greetings(&mut context)?;
         crate::block::phases::execute_payloads(&mut context, speculator, input.payloads, needs_replies)?;
         self.streams = state.streams.finish_block(tree, state.clock.timer_time)?;
         self.clock = state.clock;

@@ -8,9 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use ssc_messaging::{CreditWaiters, Credits, Streams};
 use ssc_store::StateTree;
-use ssc_types::{
-    GroupId, Limits, Registry, RouteTable, SUPPORTED_PROTOCOL_VERSIONS, StateError, StateRead, StateWrite, Timestamp,
-};
+use ssc_types::{GroupId, Limits, Registry, RouteTable, StateError, StateRead, StateWrite, Timestamp};
 
 pub use self::open_calls::OpenCalls;
 use crate::calls::call_deadlines::CallDeadlines;
@@ -30,7 +28,8 @@ use crate::scheduler::postponement::TimerJumps;
 use crate::scheduler::task::LaneId;
 use crate::scheduler::waits::TimerKey;
 use crate::state::clock::GroupClock;
-use crate::state::keys::{Table, build_record_error, decode_record};
+use crate::state::keys::{Table, decode_record};
+use crate::state::protocol_version::{FrozenState, strip_version};
 use crate::state::service_state::ServiceStates;
 use crate::state::services::ServiceTable;
 
@@ -72,19 +71,10 @@ impl Counters {
     }
 }
 
-/// Checks the version first, because another version may have another layout.
-fn decode_counters(key: &[u8], value: &[u8]) -> Result<Counters, StateError> {
-    match postcard::take_from_bytes(value).map_err(|error| build_record_error(key, error))? {
-        (version, content) if SUPPORTED_PROTOCOL_VERSIONS.contains(&version) => decode_record(key, content),
-        (version, _) => Err(StateError::Io(format!(
-            "it has protocol version {version}, but this build supports only versions {} to {}",
-            SUPPORTED_PROTOCOL_VERSIONS.start(),
-            SUPPORTED_PROTOCOL_VERSIONS.end()
-        ))),
-    }
-}
-
 pub struct GroupState {
+    /// The version of the executor. The registry in the state has it only once a block has ordered the handover.
+    pub protocol_version: u32,
+    pub frozen: Option<FrozenState>,
     pub history: ssc_crypto::RegistryHistory,
     pub key_generations: crate::state::key_generation::KeyGenerations,
     pub counters: Counters,
@@ -117,18 +107,21 @@ impl GroupState {
     /// that of the invocations.
     pub fn load(
         genesis: &ssc_crypto::Genesis,
-        group: GroupId,
+        (group, protocol_version): (GroupId, u32),
         tree: &StateTree,
         open_calls: Option<OpenCalls>,
     ) -> Result<Self, StateError> {
         let key = Table::Counters.build_key(&[]);
-        let counters =
-            tree.get(&key)?.map_or_else(|| Ok(Counters::default()), |value| decode_counters(&key, &value))?;
-        let history = self::registry::load_history(genesis, tree)?;
+        // The version comes first, because another version may have another layout.
+        let decode_counters = |value: &[u8]| decode_record(&key, strip_version(&key, value, protocol_version)?);
+        let counters = tree.get(&key)?.map_or_else(|| Ok(Counters::default()), |value| decode_counters(&value))?;
+        let history = self::registry::load_history(genesis, tree, protocol_version)?;
         let registry = &history.get_registry().clone();
         let OpenCalls { invocations, credits, waiters } =
             open_calls.map_or_else(|| OpenCalls::load(registry, tree), Ok)?;
         Ok(Self {
+            protocol_version,
+            frozen: FrozenState::load(tree)?,
             history,
             key_generations: crate::state::key_generation::KeyGenerations::load(tree)?,
             clock: GroupClock::load(tree, counters.block_time)?,
@@ -178,9 +171,7 @@ impl GroupState {
         self.upgrades.finish_block(tree);
         self.clock.write_record(tree);
         self.timer_jumps.write_record(tree);
-        // It is the activated version, so that installing a newer build changes no write.
-        let version = self.history.get_registry().get_protocol_version();
-        tree.put_record(&Table::Counters.build_key(&[]), &(version, &self.counters), false);
+        tree.put_record(&Table::Counters.build_key(&[]), &(self.protocol_version, &self.counters), false);
     }
 
     /// Marks the groups that have left a message unacknowledged for too long, and clears the others.
@@ -202,6 +193,11 @@ impl GroupState {
         }
     }
 
+    /// Returns whether an upgrade needs only further blocks to hand over.
+    pub fn is_ending_version(&self) -> bool {
+        self.frozen.is_some() || (self.key_generations.has_waiting_key() && !self.moves.has_unfinished_batch())
+    }
+
     /// Returns the block time at which the timer `key` fires.
     pub fn compute_due_block_time(&self, key: TimerKey) -> Timestamp {
         self.clock.convert_to_block_time(self.timer_jumps.compute_due_time(&self.clock, key))
@@ -215,6 +211,7 @@ impl GroupState {
         };
         if counters.deleted_service_count > 0
             || self.services.has_erasing_services
+            || self.is_ending_version()
             || self.moves.iter_uninformed_peers(registry, own_group).next().is_some()
             || self.disk.has_runnable_resumption(&self.streams, limits)
             || self.scheduler.has_runnable_task(is_blocked)
@@ -258,17 +255,4 @@ pub fn is_lane_blocked(streams: &Streams, disk: &DiskState, limits: &Limits, own
     group != own_group
         && (streams.get_unacknowledged_response_bytes(group) >= max_bytes
             || !disk.has_response_space(streams, limits, group))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn state_of_another_version_is_refused_by_name_whatever_its_layout() {
-        assert_eq!(
-            decode_counters(&[], &[5, 0xff]).unwrap_err().to_string(),
-            "cannot read the state: it has protocol version 5, but this build supports only versions 4 to 4"
-        );
-    }
 }

@@ -39,6 +39,8 @@ impl BlockContext<'_> {
         let (mut verified_caller, mut message_count, mut route_pages) = (None, 0, InductedPages::default());
         for (message_index, message) in (induction.start_index..).zip(induction.messages.clone()) {
             match MessageKind::classify_message(&message) {
+                #[cfg(feature = "test-release")]
+                MessageKind::Responses if super::test_release::induct_greeting(self, &message) => {}
                 MessageKind::Calls if !self.may_induct_calls(source, &message) => break,
                 MessageKind::Move if !has_move_message_space(self, source, &message)? => break,
                 MessageKind::Calls | MessageKind::Responses => {

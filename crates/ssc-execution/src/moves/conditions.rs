@@ -134,3 +134,19 @@ pub(super) fn accept_conditions(
     }
     Ok(result)
 }
+
+/// Returns why no batch may start between this group and `peer`. A batch copies records without converting them, and
+/// delays the upgrade of both groups.
+pub(super) fn find_version_conflict(context: &BlockContext, peer: ssc_types::GroupId) -> Option<String> {
+    let (registry, own_group) = (context.registry, context.group);
+    if let Some(id) = [own_group, peer].into_iter().find(|id| registry.groups[id.to_index()].next_release.is_some()) {
+        return Some(format!("group {id} is being upgraded; repeat the move afterwards"));
+    }
+    let (own_version, peer_version) = (context.state.protocol_version, registry.get_group_version(peer));
+    (own_version != peer_version).then(|| {
+        format!(
+            "group {own_group} runs protocol version {own_version}, and group {peer} version {peer_version}; repeat the \
+             move after both are upgraded"
+        )
+    })
+}

@@ -272,8 +272,11 @@ fn handle_offer(context: &mut BlockContext, mut batch: IncomingBatch) -> Result<
 
 fn check_offer(
     context: &mut BlockContext,
-    IncomingBatch { offer, .. }: &IncomingBatch,
+    IncomingBatch { offer, source, .. }: &IncomingBatch,
 ) -> Result<Result<(), String>, StateError> {
+    if let Some(cause) = super::conditions::find_version_conflict(context, *source) {
+        return Ok(Err(cause));
+    }
     let (moves, names) = (&context.state.moves, &offer.names);
     if !has_permit(context, offer.range)? || names.compute_intersection(&offer.range.into()) != *names {
         return Ok(Err("no owner or operator has permitted these names there".into()));

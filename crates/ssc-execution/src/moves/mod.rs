@@ -189,6 +189,10 @@ impl Moves {
     pub fn has_incoming_batch(&self) -> bool {
         !self.incoming.is_empty()
     }
+
+    pub fn has_unfinished_batch(&self) -> bool {
+        !self.incoming.is_empty() || !self.outgoing.is_empty()
+    }
 }
 
 /// Answers the groups whose calls this block has forwarded, and the sources of moves.

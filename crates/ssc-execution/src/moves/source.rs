@@ -134,6 +134,11 @@ pub fn advance_moves(context: &mut BlockContext) -> Result<(), StateError> {
             _ if outgoing.batch.members.len() > MAX_MEMBER_COUNT => {
                 Err(format!("new services have grown a batch beyond {MAX_MEMBER_COUNT}; repeat the move"))
             }
+            Stage::Scanning | Stage::Announcing
+                if let Some(cause) = super::conditions::find_version_conflict(context, outgoing.status.destination) =>
+            {
+                Err(cause)
+            }
             Stage::Scanning => Ok(scan_services(context, &mut outgoing, &mut scan_budget)?),
             Stage::Announcing => run_with_staged_keys(context, &mut outgoing, offer_batch)?,
             Stage::Copying => advance_copy(context, &mut outgoing)?,

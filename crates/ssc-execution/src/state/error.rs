@@ -12,14 +12,6 @@ pub enum ExecutionError {
     /// The Wasm engine failed.
     #[error(transparent)]
     Runtime(RuntimeError),
-    /// The operators have activated a protocol version that this build cannot execute.
-    #[error(
-        "protocol version {0} is activated, but this build supports only versions {min} to {max}; install a release \
-         that supports it",
-        min = ssc_types::SUPPORTED_PROTOCOL_VERSIONS.start(),
-        max = ssc_types::SUPPORTED_PROTOCOL_VERSIONS.end()
-    )]
-    UnsupportedProtocol(u32),
 }
 
 impl From<RuntimeError> for ExecutionError {

@@ -77,12 +77,14 @@ impl KeyGenerations {
     }
 
     /// Applies the messages of a block, and returns the handover if they complete the key. An invalid one is a no-op.
+    /// A complete key waits for a block in which `may_finish` returns true.
     pub fn apply_block(
         &mut self,
         tree: &mut StateTree,
         registry: &Registry,
         group: GroupId,
         input: &BlockInput,
+        may_finish: impl FnOnce(&mut StateTree) -> bool,
     ) -> Option<Handover> {
         let entry = &registry.groups[group.to_index()];
         // The record of a handover enters the registry only after the next epoch has begun.
@@ -101,7 +103,7 @@ impl KeyGenerations {
                 (attempt.progress_time, has_changed) = (input.time, true);
             }
         }
-        let Some(key) = attempt.transcript.get_group_key() else {
+        let Some(key) = attempt.transcript.get_group_key().filter(|_| may_finish(tree)) else {
             if has_changed {
                 tree.put(&build_attempt_key(), codec::encode(attempt));
             }
@@ -114,7 +116,12 @@ impl KeyGenerations {
         Some(Handover { height, view, block_digest, key, members: members.clone() })
     }
 
-    fn remove_attempt(&mut self, tree: &mut StateTree) {
+    /// Returns whether the attempt has generated its key.
+    pub fn has_waiting_key(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| attempt.transcript.get_group_key().is_some())
+    }
+
+    pub fn remove_attempt(&mut self, tree: &mut StateTree) {
         if self.attempt.take().is_some() {
             tree.delete(&build_attempt_key());
         }

@@ -40,7 +40,7 @@ pub enum Table {
     AmbiguousIndices = 0x74,
     /// Index → a record of the registry, in the order of execution.
     Registry = 0x0f,
-    /// 0 → the key generation in progress. 1 → the newest completed one.
+    /// 0 → the key generation in progress. 1 → the newest completed one. 2 → the handover of a frozen state.
     KeyGeneration = 0x70,
     /// Nothing → the limits that were lowered. Invocation ID → the sequence of its timer, if that has earlier limits.
     EarlierLimits = 0x77,

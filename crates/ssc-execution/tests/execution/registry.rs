@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ssc_crypto::{SigningKey, deal_cluster, sign_changes, sign_handover};
-use ssc_execution::{ExecutionError, Payload};
+use ssc_execution::Payload;
 use ssc_types::*;
 
 use crate::harness::*;
@@ -73,18 +73,4 @@ fn a_handover_ends_the_validity_of_the_old_key_for_slices() {
     cluster.run_block(1, Some(Payload { slices, ..Payload::default() }));
     assert_eq!(cluster.groups[1].statistics.inducted_message_count, 1);
     cluster.verify_replay(0);
-}
-
-#[test]
-fn a_build_stops_before_the_block_that_activates_a_version_that_it_lacks() {
-    let mut cluster = Cluster::new(1, build_limits());
-    let version = SUPPORTED_PROTOCOL_VERSIONS.end() + 1;
-    let record = sign_change(&cluster.registry, RegistryChange::ActivateProtocol { version });
-    let replica = &mut cluster.groups[0].replica;
-    let error = replica.try_execute_block(cluster.time, Some(&build_payload(&[&record]))).unwrap_err();
-    assert_eq!(error, ExecutionError::UnsupportedProtocol(version));
-    assert!(
-        error.to_string().starts_with(&format!("protocol version {version} is activated, but this build supports"))
-    );
-    assert_eq!((replica.executor.get_header().height, replica.executor.get_registry().version), (0, 1));
 }

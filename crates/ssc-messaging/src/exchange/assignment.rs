@@ -108,6 +108,7 @@ mod tests {
         Registry {
             cluster: Default::default(),
             protocol_version: ssc_types::PROTOCOL_VERSION,
+            activated_version: None,
             version: 1,
             update_digest: Default::default(),
             operators: Default::default(),

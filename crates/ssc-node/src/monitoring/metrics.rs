@@ -61,12 +61,7 @@ impl DetailsCollector {
             ("height", "The highest certified block that is executed", status.height),
             ("checkpoint_height", "The newest durable checkpoint", status.checkpoint_height),
             ("registry_version", "The version of the registry", status.registry_version),
-            ("protocol_version", "The active protocol version", status.protocol_version.into()),
-            (
-                "max_protocol_version",
-                "The newest one of the binary",
-                (*status.supported_protocol_versions.end()).into(),
-            ),
+            ("protocol_version", "The protocol version of the binary", status.protocol_version.into()),
             ("admission_percent", "The admission limits, relative to the settings", (*admission_percent).into()),
             (
                 "broken_streams",

@@ -39,6 +39,17 @@ impl MemberKeys {
         Self { identity, group_share: None, pending_secret: None, handovers: Vec::new() }
     }
 
+    /// Takes over the handovers of `group` from `history`, which has more of them, and erases the secrets of ended epochs.
+    pub fn adopt_handovers(&mut self, history: &RegistryHistory, group: ssc_types::GroupId) {
+        self.pending_secret.take_if(|pending| pending.epoch < history.get_registry().get_scope(group).epoch);
+        (self.group_share, self.handovers) = (None, history.iter_handovers(group).cloned().collect());
+    }
+
+    /// Returns the header with which the group has handed over to its current protocol version, if it has.
+    pub(crate) fn find_upgrade(&self) -> Option<&ssc_types::Header> {
+        self.handovers.iter().map(|certificate| &certificate.header).rfind(|header| header.is_upgrade())
+    }
+
     /// Returns `genesis` with the handovers, or `None` if they or the share do not belong to replica `id` of it.
     pub fn restore_history(&self, genesis: impl Into<RegistryHistory>, id: ReplicaId) -> Option<RegistryHistory> {
         let mut history = genesis.into();

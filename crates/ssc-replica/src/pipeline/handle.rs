@@ -19,6 +19,8 @@ pub(crate) enum Command {
     InstallModule(CompileResult),
     FinishTreeJob(TreeJobResult),
     ChangePins(PinCommand),
+    /// Makes the checkpoint of a frozen state durable.
+    PublishLastCheckpoint,
 }
 
 /// Keeps files or the log for a peer that syncs.
@@ -156,6 +158,7 @@ impl ExecutorHandle {
                 Command::Commit(header) => executor.commit_block(&header),
                 Command::InstallModule(result) => executor.handle_compile_result(result),
                 Command::ChangePins(command) => executor.get_tree_mut().run_pin_command(command),
+                Command::PublishLastCheckpoint => executor.get_tree_mut().publish_last_checkpoint(),
                 Command::FinishTreeJob(result) => {
                     executor.get_tree_mut().handle_job_result(result)?;
                     self.background_status = BackgroundStatus::new(executor);

@@ -2,7 +2,7 @@
 
 use ssc_types::{
     AdminCommand, AdminError, AdminIdentity, AdminReply, MemberIndex, Now, PublicKey, RecoveryStatus, ReplicaDetails,
-    ReplicaPhase, ReplicaStatus, SUPPORTED_PROTOCOL_VERSIONS, ServiceName, SyncProgress,
+    ReplicaPhase, ReplicaStatus, ServiceName, SyncProgress,
 };
 
 use super::Replica;
@@ -31,6 +31,7 @@ impl Replica {
                 is_forced: self.consensus.is_forced(),
                 unconfirmed_checkpoint_count: self.count_unconfirmed_start_checkpoints() as u64,
             })),
+            AdminCommand::TryNextRelease { trial_id } => Ok(self.poll_commanded_trial(trial_id)),
             AdminCommand::SetDraining(false) => {
                 self.set_draining(now, false);
                 Ok(AdminReply::Progress { is_finished: false })
@@ -119,8 +120,7 @@ impl Replica {
                 insufficient_rates.map(|_| SyncProgress { insufficient_rates, ..SyncProgress::default() })
             }),
             registry_version: registry.version,
-            protocol_version: registry.get_protocol_version(),
-            supported_protocol_versions: SUPPORTED_PROTOCOL_VERSIONS,
+            protocol_version: self.config.protocol_version,
         }
     }
 

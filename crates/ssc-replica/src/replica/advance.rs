@@ -29,6 +29,9 @@ impl Replica {
             self.consensus.handle_timeout(now);
         }
         self.run_consensus(now)?;
+        if self.advance_switch(now)? {
+            return Ok(());
+        }
         self.end_deferrals(now);
         self.recheck_forked_members(now);
         self.check_abandonment();
@@ -75,6 +78,7 @@ impl Replica {
             .into_iter()
             .flatten()
             .min()
+            .filter(|_| !self.upgrade.has_ended_version())
     }
 
     pub(super) fn wake_at(&mut self, time: MonotonicTime) {

@@ -66,7 +66,9 @@ impl Replica {
     }
 
     pub(super) fn get_phase(&self, now: Now) -> ReplicaPhase {
-        if self.state.get_pipeline().is_none() {
+        if self.upgrade.has_ended_version() {
+            return ReplicaPhase::Starting;
+        } else if self.state.get_pipeline().is_none() {
             return ReplicaPhase::Syncing;
         }
         let has_quorum = self.is_quorum_connected();

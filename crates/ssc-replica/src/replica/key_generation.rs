@@ -74,6 +74,9 @@ impl Replica {
         {
             return;
         }
+        if !self.check_next_release(now, attempt.start_height) {
+            return;
+        }
         // An empty data directory may be a lost one, unless the first share derives from a secret that is not drawn yet.
         if self.consensus.get_safety_record().is_recovering
             && self.needs_new_secret(&attempt)

@@ -28,6 +28,9 @@ const MIN_OVERLAPPING_BLOCK_COST_US: u64 = 10_000;
 impl Replica {
     /// Feeds consensus and performs its actions until it has none.
     pub(super) fn run_consensus(&mut self, now: Now) -> Result<(), ReplicaError> {
+        if self.upgrade.has_ended_version() {
+            return Ok(());
+        }
         // A share waits for all earlier records, so it precedes the batches of the next block.
         self.report_locked_headers(now);
         loop {

@@ -67,6 +67,9 @@ impl Replica {
 
     /// Handles an encoded [`PeerMessage`] from the authenticated replica `peer`.
     pub fn handle_peer_message(&mut self, now: Now, peer: ReplicaId, message: Bytes) -> Result<(), PeerError> {
+        if self.upgrade.has_ended_version() {
+            return Ok(());
+        }
         let message = codec::decode(&message)?;
         if peer.group != self.config.id.group {
             return self.dispatch_peer_message(now, peer, message);

@@ -68,7 +68,7 @@ impl Replica {
 
     /// Starts the job for the next block, if there is one and the executor is free.
     pub(super) fn start_execution(&mut self, now: Now) -> Result<(), ReplicaError> {
-        if self.is_awaiting_checkpoint_retry(now) {
+        if self.upgrade.has_ended_version() || self.is_awaiting_checkpoint_retry(now) {
             return Ok(());
         }
         if let Some(key) = self.poll_executable_block(now) {
@@ -158,6 +158,9 @@ impl Replica {
             }
             if header.checkpoint != pipeline.get_applied_header().checkpoint {
                 self.log_writer.observe_checkpoint_certificate(&self.log.log);
+            }
+            if header.is_frozen() && !pipeline.get_applied_header().is_frozen() {
+                tracing::info!(height = header.height, "the state is frozen for an upgrade");
             }
             let block = pipeline.apply_block();
             self.follow_applied_history(now, block.header.height, &block.history);

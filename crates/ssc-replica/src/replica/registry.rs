@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ssc_crypto::RegistryHistory;
 use ssc_execution::Payload;
-use ssc_types::{Certificate, Height, MonotonicTime, Now, Registry, RegistryRecord, SUPPORTED_PROTOCOL_VERSIONS};
+use ssc_types::{Certificate, Height, MonotonicTime, Now, Registry};
 
 use super::Replica;
 use crate::dissemination::batch::MAX_BATCH_RECORD_COUNT;
@@ -30,13 +30,6 @@ impl KnownRegistry {
     pub fn new(genesis: ssc_crypto::Genesis, history: RegistryHistory) -> Self {
         Self { history, applied: genesis.into(), submission_time: None }
     }
-}
-
-/// Returns the registry version of `record` if it activates a protocol version that this build lacks.
-fn find_unsupported_update(record: &RegistryRecord) -> Option<u64> {
-    let RegistryRecord::Update(signed) = record else { return None };
-    let is_supported = SUPPORTED_PROTOCOL_VERSIONS.contains(&signed.update.find_activated_version()?);
-    (!is_supported).then_some(signed.update.version)
 }
 
 impl Replica {
@@ -68,9 +61,6 @@ impl Replica {
 
     fn handle_history_change(&mut self, now: Now) {
         let registry = self.registry.history.get_registry();
-        if !SUPPORTED_PROTOCOL_VERSIONS.contains(&registry.get_protocol_version()) {
-            tracing::error!("{}", ssc_execution::ExecutionError::UnsupportedProtocol(registry.get_protocol_version()));
-        }
         self.exchange.set_registry(now, registry.clone());
         self.registry.submission_time = Some(now.monotonic);
         self.wake_at(now.monotonic);
@@ -92,27 +82,19 @@ impl Replica {
         if applied.get_records().len() <= self.registry.applied.get_records().len() {
             return;
         }
-        let (version, protocol_version) =
-            (applied.get_registry().version, applied.get_registry().get_protocol_version());
-        tracing::info!(height, version, protocol_version, "the state has a new registry");
+        tracing::info!(height, version = applied.get_registry().version, "the state has a new registry");
         self.registry.applied = applied.clone();
         self.merge_history(now, applied);
         self.registry.submission_time = Some(now.monotonic);
     }
 
     /// Broadcasts the records that the certified state lacks. They precede the slices that need them.
-    ///
-    /// An activation that this build does not support is left out, so a group that lacks the new build keeps running.
     pub(super) fn submit_registry_records(&mut self, now: Now) {
         if !self.availability.is_serving || !self.registry.submission_time.is_some_and(|time| self.check_due(now, time))
         {
             return;
         }
-        let missing = || self.registry.history.iter_missing(self.registry.applied.get_position());
-        let end_version = missing().find_map(|record| find_unsupported_update(record)).unwrap_or(u64::MAX);
-        let records = missing().filter(
-            |record| !matches!(&***record, RegistryRecord::Update(signed) if signed.update.version >= end_version),
-        );
+        let records = self.registry.history.iter_missing(self.registry.applied.get_position());
         // A faulty group can give the state another chain than the history, and its records must not displace others.
         let records = self.registry.applied.select_valid_records(records, MAX_BATCH_RECORD_COUNT);
         self.registry.submission_time = (!records.is_empty()).then(|| now.monotonic + RESUBMISSION_INTERVAL);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_consensus::Phase;
-use ssc_execution::{ExecutionError, ExecutorStatus};
+use ssc_execution::{ExecutionError, ExecutorStatus, build_start_header};
 use ssc_store::{
     FileSystem, ServeJob, StateSync, StateTree, StoreError, SyncJobResult, SyncRequest, SyncResponse,
     has_readable_checkpoint, read_sync_target,
@@ -60,7 +60,21 @@ impl State {
         if let Some(error) = &open_error {
             tracing::warn!(%error, "the checkpoint is damaged; the replica fetches the state from its peers");
         }
-        let annotation = tree.get_checkpoint_annotation();
+        let mut annotation = tree.get_checkpoint_annotation();
+        if let Some(upgrade) = config.keys.find_upgrade()
+            && let start = build_start_header(upgrade)
+            && tree.get_height() < start.height
+        {
+            // This build cannot execute the blocks that lead from an earlier state to the last one of their version.
+            if tree.get_durable_checkpoint() != upgrade.checkpoint {
+                tracing::info!(checkpoint_height = upgrade.checkpoint.height, "state sync starts after the upgrade");
+                drop(tree);
+                let (settings, limits) = (config.settings.sync.clone(), &config.registry.limits);
+                let sync = StateSync::new(file_system.clone(), upgrade.checkpoint, settings, limits);
+                return Ok((Self::Syncing(Box::new(sync)), start, open_error));
+            }
+            annotation = Some(codec::encode(&start));
+        }
         match (Pipeline::open(tree, config), annotation) {
             (Ok(pipeline), _) => {
                 let header = pipeline.get_applied_header().clone();

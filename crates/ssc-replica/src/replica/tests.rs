@@ -89,6 +89,7 @@ impl Group {
         let now = group.get_now();
         for (index, keys) in keys.remove(0).into_iter().enumerate() {
             let config = ReplicaConfig {
+                protocol_version: ssc_types::PROTOCOL_VERSION,
                 registry: registry.clone().into(),
                 id: build_id(index),
                 keys: keys.into(),

@@ -115,6 +115,13 @@ impl ReplicaChecker {
         for (parent, child) in
             parent.zip(Some(header)).into_iter().chain(Some(header).zip(headers.get(&(header.height + 1))))
         {
+            // The next version starts from the last state, and has its own header for the block of the handover.
+            if child.is_upgrade() {
+                let is_linked =
+                    parent.is_frozen() && (parent.checkpoint, parent.epoch) == (child.checkpoint, child.epoch);
+                require!(is_linked, Property::Agreement, "{child:?} does not hand over the state of {parent:?}");
+                continue;
+            }
             let is_linked = child.parent_header_digest == parent.compute_digest()
                 && child.epoch == parent.epoch + Epoch::from(parent.handover.is_some());
             require!(

@@ -60,6 +60,8 @@ pub(super) struct Checkpointer {
     pub written_bytes: u64,
     /// The newest checkpoint that a committed header names.
     certified: CheckpointId,
+    /// Whether a certificate names the last checkpoint that was taken, although no committed header does.
+    pub is_newest_certified: bool,
     frozen: Option<Frozen>,
     /// The step of each merge of `newest`, by level index.
     steps: BTreeMap<usize, Progress>,
@@ -75,6 +77,7 @@ impl Checkpointer {
             retention,
             written_bytes: 0,
             certified: durable.id,
+            is_newest_certified: false,
             frozen: None,
             steps: BTreeMap::new(),
             is_exclusive_job_in_flight: false,
@@ -163,6 +166,9 @@ impl Checkpointer {
     fn poll_exclusive_task(&mut self) -> Option<Task> {
         if self.is_exclusive_job_in_flight {
             return None;
+        }
+        if self.is_newest_certified && self.frozen.is_none() {
+            self.certified = self.newest.id;
         }
         let id = Some(self.certified).filter(|certified| *certified > self.durable);
         let is_seal_interrupted = self.frozen.as_ref().is_some_and(|frozen| frozen.is_seal_interrupted);

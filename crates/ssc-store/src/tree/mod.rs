@@ -32,6 +32,7 @@ mod retention;
 mod schedule;
 mod size_scale;
 mod transfer;
+mod upgrade;
 mod write_buffer;
 mod write_digest;
 mod write_set;
@@ -265,6 +266,9 @@ impl StateTree {
 
     /// Returns false while the next executing block has to wait for jobs.
     pub fn is_ready_for_block(&self) -> bool {
+        if self.schedule.is_handover_due() {
+            return self.checkpointer.durable == self.chain.named_checkpoint;
+        }
         self.checkpointer.get_frozen_memtable().is_none() || !self.schedule.is_naming_due(&self.limits, self.chain.time)
     }
 
@@ -336,7 +340,7 @@ impl StateTree {
             let memtable = Memtable::take_entries(buffers.map(|buffer| &mut buffer.memtable));
             let forecast = self.schedule.compute_forecast(&self.limits, self.chain.time);
             self.checkpointer.freeze(memtable, self.chain, forecast, &self.schedule);
-            self.schedule = Schedule::after_checkpoint(forecast);
+            self.schedule.start_interval(forecast);
             self.uncommitted_blocks.back_mut().expect("the block is uncommitted").has_frozen_memtable = true;
         }
         drop(shared_buffer);

@@ -35,11 +35,23 @@ const PHASE_PER_GROUP: u64 = 40_503;
 /// The writes have paused if a checkpoint is taken with less than this fraction of those that cause one.
 const PAUSE_DIVISOR: u64 = 16;
 
+/// Where the tree is in the end of its protocol version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    Open,
+    /// The open block takes the last checkpoint.
+    Freezing,
+    Frozen,
+}
+
 /// The progress since the last checkpoint was taken.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Schedule {
     /// No header has named that checkpoint yet.
-    has_unnamed_checkpoint: bool,
+    pub has_unnamed_checkpoint: bool,
+    pub stage: Stage,
+    /// If set, the next checkpoint is named after this time at the latest.
+    pub max_naming_delay_ms: Option<u64>,
     /// That checkpoint is named, and has no merge in progress.
     pub has_finished_merges: bool,
     /// The block time from which that checkpoint is named regardless of the writes.
@@ -71,6 +83,8 @@ impl Schedule {
     pub fn after_checkpoint(forecast: Forecast) -> Self {
         Self {
             has_unnamed_checkpoint: true,
+            stage: Stage::Open,
+            max_naming_delay_ms: None,
             has_finished_merges: false,
             naming_time: forecast.naming_time,
             checkpoint_time: NEVER,
@@ -87,13 +101,27 @@ impl Schedule {
         }
     }
 
+    /// Records that the checkpoint with `forecast` was taken.
+    pub fn start_interval(&mut self, forecast: Forecast) {
+        let stage = if self.stage == Stage::Open { Stage::Open } else { Stage::Frozen };
+        *self = Self { stage, ..Self::after_checkpoint(forecast) };
+    }
+
+    /// Returns whether the block that has named the last checkpoint is committed before the next one can be prepared.
+    pub fn is_handover_due(&self) -> bool {
+        self.stage == Stage::Frozen && self.executing_block_count > 2 * MIN_NAMING_DELAY_BLOCKS
+    }
+
     /// Returns the forecast for a checkpoint that is taken at block time `time`.
     pub fn compute_forecast(&self, limits: &Limits, time: Timestamp) -> Forecast {
         let table_bytes = self.get_state_bytes();
         let flush_ms = REVIEW_DELAY_MS.saturating_mul(self.memtable_bytes) / self.get_flush_bytes(limits);
         let naming_time = time.add_ms(flush_ms.clamp(STEP_INTERVAL_MS, REVIEW_DELAY_MS));
+        let naming_time = if can_hold_garbage(limits, table_bytes) { naming_time } else { NEVER };
         Forecast {
-            naming_time: if can_hold_garbage(limits, table_bytes) { naming_time } else { NEVER },
+            naming_time: self
+                .max_naming_delay_ms
+                .map_or(naming_time, |delay_ms| naming_time.min(time.add_ms(delay_ms))),
             table_bytes,
             size_scale: self.size_scale,
             follows_pause: !self.has_reached_fraction(limits, PAUSE_DIVISOR),
@@ -184,7 +212,9 @@ impl Schedule {
 
     /// Returns whether a checkpoint is taken after the executing block that has just finished at `time`.
     pub fn is_checkpoint_due(&self, limits: &Limits, time: Timestamp) -> bool {
-        !self.has_unnamed_checkpoint && (self.has_reached_fraction(limits, 1) || time >= self.checkpoint_time)
+        self.stage != Stage::Frozen
+            && !self.has_unnamed_checkpoint
+            && (self.has_reached_fraction(limits, 1) || time >= self.checkpoint_time)
     }
 
     /// Records that `block` has finished, and has left `buffers`.

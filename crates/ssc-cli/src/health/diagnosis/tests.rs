@@ -24,7 +24,6 @@ fn build_replica(group: u16, member: u8) -> ReplicaDetails {
         sync: None,
         registry_version: 1,
         protocol_version: 1,
-        supported_protocol_versions: 1..=1,
     };
     let process = ProcessUsage { disk_total_bytes: 100, disk_available_bytes: 50, ..Default::default() };
     ReplicaDetails { process, ..status.into() }

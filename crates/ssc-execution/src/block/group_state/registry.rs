@@ -4,16 +4,19 @@ use std::sync::Arc;
 
 use ssc_crypto::{Genesis, RegistryHistory};
 use ssc_store::StateTree;
-use ssc_types::{RegistryRecord, SUPPORTED_PROTOCOL_VERSIONS, StateError, StateWrite, codec};
+use ssc_types::{RegistryRecord, StateError, StateWrite, codec};
 
 use crate::block::group_state::GroupState;
 use crate::state::keys::{Table, decode_record, scan_records};
 use crate::{ExecutionError, Payload};
 
 /// Returns `genesis` with the records in `tree`.
-pub fn load_history(genesis: &Genesis, tree: &StateTree) -> Result<RegistryHistory, StateError> {
+#[cfg_attr(not(feature = "test-release"), expect(unused_variables))]
+pub fn load_history(genesis: &Genesis, tree: &StateTree, protocol_version: u32) -> Result<RegistryHistory, StateError> {
     let mut history = RegistryHistory::from(genesis.clone());
     scan_records(tree, &Table::Registry.build_key(&[]), &Table::Registry.get_end_key(), |key, value| {
+        #[cfg(feature = "test-release")]
+        let value = crate::block::test_release::unwrap_registry_record(protocol_version, value)?;
         history.restore_record(Arc::new(decode_record(key, value)?));
         Ok(true)
     })?;
@@ -47,20 +50,15 @@ impl GroupState {
             self.call_windows.set_group_count(registry.groups.len());
             self.outbox.set_group_count(registry.groups.len());
         }
-        self.check_protocol_version()
+        Ok(())
     }
 
     /// Applies and stores `record` without verifying it.
     pub fn store_registry_record(&mut self, tree: &mut StateTree, record: Arc<RegistryRecord>) {
-        tree.put_new(&Table::Registry.build_key(&[self.history.get_records().len() as u64]), codec::encode(&record));
+        let value = codec::encode(&record);
+        #[cfg(feature = "test-release")]
+        let value = crate::block::test_release::wrap_registry_record(self.protocol_version, value);
+        tree.put_new(&Table::Registry.build_key(&[self.history.get_records().len() as u64]), value);
         self.history.restore_record(record);
-    }
-
-    /// Fails if this build would compute other headers than the group.
-    pub fn check_protocol_version(&self) -> Result<(), ExecutionError> {
-        match self.history.get_registry().get_protocol_version() {
-            version if SUPPORTED_PROTOCOL_VERSIONS.contains(&version) => Ok(()),
-            version => Err(ExecutionError::UnsupportedProtocol(version)),
-        }
     }
 }

@@ -34,6 +34,7 @@ impl Network {
         let (registry, mut keys) = deal_cluster(&[member_count], |_| String::new(), [1; 32]);
         let registry = Arc::new(Registry { limits: Limits { flush_log_bytes: 2048, ..Limits::default() }, ..registry });
         let configs = Vec::from_iter(keys.remove(0).into_iter().enumerate().map(|(index, keys)| ReplicaConfig {
+            protocol_version: ssc_types::PROTOCOL_VERSION,
             registry: registry.clone().into(),
             id: build_id(index),
             keys: keys.into(),

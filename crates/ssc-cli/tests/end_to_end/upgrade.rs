@@ -1,0 +1,281 @@
+//! `ssc cluster upgrade` to the release for tests, which this binary runs if `SSC_TEST_RELEASE` is set.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use ssc_types::PROTOCOL_VERSION;
+
+use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, SSC, TEST_MODULE, wait_until};
+use crate::hosts::Hosts;
+
+const NEXT_VERSION: u32 = PROTOCOL_VERSION + 1;
+/// At 2 groups: 200 operations/s for 25 s.
+const WORKLOAD: &str = r#"
+seed = 7
+population = { users = 6000, profiles = 180, feeds = 180, rooms = 120, payments = 1, preload_bytes_per_service = 1024 }
+
+[[phase]]
+duration_s = 25
+rate = 6000
+operation = [
+    { kind = "set_profile", weight = 10 },
+    { kind = "chat", weight = 10 },
+    { kind = "transfer", weight = 10 },
+    { kind = "read_profile", weight = 10 },
+]
+"#;
+
+/// Four hosts, each with its own release directory.
+struct Fleet {
+    hosts: Hosts,
+    processes: [Option<Process>; 4],
+}
+
+impl Fleet {
+    fn start() -> Self {
+        let mut fleet = Self { hosts: Hosts::create(), processes: Default::default() };
+        (0..4).for_each(|host| drop(fleet.hosts.run_on_host(host, &["node", "init"]).parse_json(0)));
+        (0..4).for_each(|host| fleet.start_host(host, false));
+        fleet.hosts.wait_until_serving(&[0, 1, 2, 3]);
+        fleet
+    }
+
+    fn get_cluster(&self) -> &Cluster {
+        &self.hosts.cluster
+    }
+
+    /// With `is_replaced`, the operator has installed the next release as `ssc`.
+    fn start_host(&mut self, host: usize, is_replaced: bool) {
+        let log_file =
+            fs::File::options().create(true).append(true).open(self.get_cluster().get_path(&format!("h{host}.log")));
+        let mut command = self.get_cluster().build_command();
+        command.args(["node", "run", "--cluster", &format!(".ssc/hosts/h{host}/cluster.toml")]);
+        command.args(["--release-dir", &format!(".ssc/hosts/h{host}")]).stderr(log_file.unwrap());
+        self.processes[host] = Some(Process::spawn(command.envs(is_replaced.then_some(("SSC_TEST_RELEASE", "1")))));
+    }
+
+    fn kill_host(&mut self, host: usize) {
+        self.processes[host].take().unwrap().stop(Signal::KILL);
+    }
+
+    /// Installs a shell script as the next binary of `host`.
+    fn install_script(&self, host: usize, script: &str) {
+        let path = self.get_cluster().get_path(&format!(".ssc/hosts/h{host}/ssc-v{NEXT_VERSION}"));
+        // A file that this process has open for writing is inherited by the children of other tests, and cannot be executed.
+        fs::write(path.with_extension("source"), format!("#!/bin/sh\n{script}\n")).unwrap();
+        fs::set_permissions(path.with_extension("source"), fs::Permissions::from_mode(0o755)).unwrap();
+        let mut command = std::process::Command::new("cp");
+        assert!(
+            command
+                .arg("--remove-destination")
+                .arg(path.with_extension("source"))
+                .arg(path)
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+
+    fn install_release(&self, host: usize) {
+        self.install_script(host, &format!("SSC_TEST_RELEASE=1 exec '{SSC}' \"$@\""));
+    }
+
+    fn run_upgrade(&self, options: &str) -> Output {
+        self.get_cluster().run_line(format!("cluster upgrade {NEXT_VERSION} {options}").trim_end())
+    }
+
+    fn spawn_upgrade(&self, options: &[&str]) -> Process {
+        let mut command = self.get_cluster().build_command();
+        Process::spawn(command.args(["cluster", "upgrade", &NEXT_VERSION.to_string(), "--json"]).args(options))
+    }
+
+    fn count_log_lines(&self, group: usize, text: &str) -> usize {
+        let logs = (0..4).map(|host| fs::read_to_string(self.get_cluster().get_path(&format!("h{host}.log"))).unwrap());
+        let is_match = |line: &&str| line.starts_with(&format!("[{group}.")) && line.contains(text);
+        logs.map(|log| log.lines().filter(is_match).count()).sum()
+    }
+
+    fn wait_for_versions(&self, expected: [u32; 2]) {
+        wait_until("all replicas serve in their versions", || {
+            let is_current =
+                |status: &Value, version| status["phase"] == "serving" && status["protocol_version"] == version;
+            (0..2).all(|group| {
+                self.get_cluster().fetch_statuses(group).iter().all(|status| is_current(status, expected[group]))
+            })
+        });
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        for host in (0..4).filter(|_| std::thread::panicking()) {
+            let log = fs::read_to_string(self.get_cluster().get_path(&format!("h{host}.log"))).unwrap_or_default();
+            let lines = Vec::from_iter(log.lines());
+            eprintln!("--- h{host}\n{}", lines[lines.len().saturating_sub(40)..].join("\n"));
+        }
+    }
+}
+
+#[test]
+fn unusable_binary_on_one_host_stops_the_upgrade_before_any_group_changes() {
+    let mut fleet = Fleet::start();
+    (0..3).for_each(|host| fleet.install_release(host));
+    fleet.run_upgrade("").assert_error(1, &format!("replica 1.3: ./.ssc/hosts/h3/ssc-v{NEXT_VERSION}: No such file"));
+    fleet.install_script(3, "echo 'cannot convert the state' >&2; exit 1");
+    fleet.run_upgrade("").assert_error(1, "cannot convert the state");
+    fleet.install_script(3, &format!("exec '{SSC}' \"$@\""));
+    fleet
+        .run_upgrade("")
+        .assert_error(1, &format!("has protocol version {PROTOCOL_VERSION}; expected version {NEXT_VERSION}"));
+    fleet.install_script(3, "printf 0123 > \"$SSC_TRIAL_DIRECTORY/fingerprint\"");
+    fleet.run_upgrade("").assert_error(1, "fingerprint 0123: replica 0.3, replica 1.3");
+    fleet.install_release(3);
+    assert_eq!(fleet.run_upgrade("--dry-run").parse_json(0)["groups"], json!([0, 1]));
+    fleet.run_upgrade("--group 2").assert_error(1, "the cluster has no group 2");
+    fleet.kill_host(2);
+    fleet.run_upgrade("--group 0").assert_error(1, "replica 0.2: ");
+    fleet.run_upgrade("--excuse 0.2 --excuse 1.2").assert_error(1, "--accept-key-loss-risk");
+    let cluster = fleet.get_cluster();
+    cluster.run_line(&format!("cluster upgrade {}", NEXT_VERSION + 1)).assert_error(1, "for all groups first");
+    cluster.run_line(&format!("cluster upgrade {}", PROTOCOL_VERSION - 1)).assert_error(1, "there is no downgrade");
+    assert_eq!(cluster.show_registry()["registry"]["version"], 1);
+
+    // The binary disappears between the check of the command and that of the member.
+    fleet.start_host(2, false);
+    fleet.wait_for_versions([PROTOCOL_VERSION; 2]);
+    fleet.run_upgrade("--propose upgrade.json --operator-key .ssc/operator.key").parse_json(0);
+    fleet.install_script(3, "exit 1");
+    let cluster = fleet.get_cluster();
+    let mut submission = Process::spawn(cluster.build_command().args(["registry", "submit", "upgrade.json"]));
+    wait_until("member 3 has repeated its trial", || fleet.count_log_lines(0, "has failed its trial") >= 5);
+    assert_eq!(cluster.fetch_statuses(0)[0]["awaited_members"], json!([3]));
+    assert!(!submission.has_exited());
+    assert_eq!(cluster.deploy("counter", 0, COUNTER_MODULE).call("add", json!([1])), 1);
+    cluster.run_line("registry cancel-replacement 0").parse_json(0);
+    fleet.wait_for_versions([PROTOCOL_VERSION; 2]);
+}
+
+#[test]
+fn versions_coexist_and_members_that_missed_the_upgrade_follow() {
+    let mut fleet = Fleet::start();
+    (0..4).for_each(|host| fleet.install_release(host));
+    fleet.get_cluster().run_line("registry set-limits max_timer_delay_ms=1000000").parse_json(0);
+    let names = [0, 1].map(|group| fleet.get_cluster().deploy("lines", group, TEST_MODULE).name);
+    // The next release allows only half of the delay.
+    let allows_long_timer = |fleet: &Fleet, group| {
+        fleet.get_cluster().open_service("lines", group).run("call", "set_timers", json!([600_000, false])).exit_code
+            == Some(0)
+    };
+    assert!(allows_long_timer(&fleet, 0));
+    assert_eq!(fleet.run_upgrade("--group 0").parse_json(0)["outdated_groups"], json!([1]));
+    fleet.wait_for_versions([NEXT_VERSION, PROTOCOL_VERSION]);
+    assert_eq!([0, 1].map(|group| allows_long_timer(&fleet, group)), [false, true]);
+    let cluster = fleet.get_cluster();
+    cluster
+        .run_line(&format!("service move {} --group 0", names[1]))
+        .assert_error(1, "repeat the move after both are upgraded");
+    let key = cluster.run_line("key generate .ssc/backup.key").parse_json(0)["public_key"].take();
+    cluster.run_line(&format!("registry set-backup-keys {}", key.as_str().unwrap())).parse_json(0);
+    cluster.run_line("backup create --store store").assert_error(1, "finish the upgrade");
+
+    fleet.kill_host(3);
+    fleet.run_upgrade("--excuse 1.3 --accept-key-loss-risk").parse_json(0);
+    assert!(!allows_long_timer(&fleet, 1));
+    // Host 3 returns with only the next release, and has no record of the upgrade of group 1.
+    fleet.start_host(3, true);
+    fleet.wait_for_versions([NEXT_VERSION; 2]);
+    // Host 2 loses its data, and still starts the previous binary.
+    fleet.kill_host(2);
+    wait_until("the data is deleted", || {
+        fs::remove_dir_all(fleet.get_cluster().get_path(".ssc/hosts/h2/data")).is_ok()
+    });
+    fleet.start_host(2, false);
+    fleet.wait_for_versions([NEXT_VERSION; 2]);
+    // Every quorum now needs both.
+    fleet.kill_host(0);
+    let cluster = fleet.get_cluster();
+    cluster.run_line(&format!("service move {} --group 0", names[1])).parse_json(0);
+    assert_eq!(cluster.show_registry()["registry"]["activated_version"], NEXT_VERSION);
+    assert_eq!(fleet.run_upgrade("").parse_json(0)["outdated_groups"], json!([]));
+
+    // The next release backs the cluster up, and restores it in its own version.
+    let run_next_release = |cluster: &Cluster, line: &str| -> Output {
+        cluster
+            .build_command()
+            .env("SSC_TEST_RELEASE", "1")
+            .args(line.split(' '))
+            .arg("--json")
+            .output()
+            .unwrap()
+            .into()
+    };
+    let mut backup = run_next_release(cluster, "backup create --store store");
+    wait_until("the groups have checkpoints of the next version", || {
+        backup = run_next_release(cluster, "backup create --store store");
+        !backup.stderr.contains("has no checkpoint of protocol version")
+    });
+    let (id, mut restored) = (backup.parse_json(0)["backup"].take(), Cluster::prepare());
+    let [store_path, source_path] =
+        ["store", ".ssc/cluster.toml"].map(|path| cluster.get_path(path).display().to_string());
+    let line =
+        format!("backup restore {} --store {store_path} --source {source_path} --local .ssc", id.as_str().unwrap());
+    run_next_release(&restored, &line).parse_json(0);
+    restored.dev_environment.push(("SSC_TEST_RELEASE", "1".into()));
+    restored.start_dev(&[]);
+    assert_eq!(restored.open_service("lines", 1).list_lines(), cluster.open_service("lines", 1).list_lines());
+}
+
+/// Kills the command and the host of a leader once a member of group 0 logs the first of `texts`, and likewise for group 1.
+fn upgrade_under_load(texts: [&str; 2]) {
+    let mut fleet = Fleet::start();
+    (0..4).for_each(|host| fleet.install_release(host));
+    let (cluster, log_path) = (fleet.get_cluster(), fleet.get_cluster().get_path("bench.log"));
+    fs::write(cluster.get_path("workload.toml"), WORKLOAD).unwrap();
+    let mut command = cluster.build_command();
+    command.args(["bench", "workload.toml", "--cluster", ".ssc/cluster.toml", "--json"]);
+    let mut bench = Process::spawn(command.stderr(fs::File::create(&log_path).unwrap()));
+    let stdout = bench.take_stdout();
+    let report = std::thread::spawn(|| serde_json::from_reader::<_, Value>(stdout).unwrap());
+    wait_until("the load starts", || fs::read_to_string(&log_path).unwrap().lines().any(|line| line == "running"));
+
+    for (group, text) in texts.into_iter().enumerate() {
+        let leader = fleet.get_cluster().fetch_statuses(group)[0]["leader"].as_u64().unwrap() as usize;
+        let upgrade = fleet.spawn_upgrade(&["--group", &group.to_string()]);
+        wait_until(text, || fleet.count_log_lines(group, text) > 0);
+        upgrade.stop(Signal::KILL);
+        fleet.kill_host(leader);
+        // The group serves without that member, in one version or the other.
+        let counter = fleet.get_cluster().deploy("counter", group as u16, COUNTER_MODULE);
+        assert_eq!(counter.call("add", json!([1])), 1);
+        fleet.start_host(leader, false);
+        fleet.hosts.wait_until_serving(&[0, 1, 2, 3]);
+        fleet.run_upgrade(&format!("--group {group}")).parse_json(0);
+        fleet.wait_for_versions([NEXT_VERSION, PROTOCOL_VERSION + group as u32]);
+    }
+
+    let report = report.join().unwrap();
+    assert_eq!(bench.wait_for_exit().exit_code, Some(0), "{report}");
+    for field in ["violation_count", "unanswered_count", "unknown_update_count"] {
+        assert_eq!(report[field], 0, "{field}: {report}");
+    }
+    for class in report["phases"][0]["operations"].as_array().unwrap() {
+        assert!(class["offered"].as_u64() > Some(0) && class["completed"] == class["offered"], "{class}");
+    }
+}
+
+#[test]
+fn kills_during_the_trial_and_the_key_generation_fail_no_request() {
+    upgrade_under_load(["has passed its trial", "phase=Dealing"]);
+}
+
+#[test]
+fn kills_before_and_during_the_freeze_fail_no_request() {
+    upgrade_under_load(["phase=Confirming", "the state is frozen"]);
+}
+
+#[test]
+fn kills_at_the_handover_and_in_the_next_binary_fail_no_request() {
+    upgrade_under_load(["has handed over to a later version", "has_key_share=true"]);
+}

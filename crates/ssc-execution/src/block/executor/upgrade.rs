@@ -1,0 +1,112 @@
+//! The end of one protocol version, and the start of the next one from its last checkpoint.
+//!
+//! **Invariant: no executor runs a block of another version.** The block that completes the key of an upgrade freezes the
+//! state. Its descendants execute nothing, and the last of them hands over. The next version skips them all.
+
+use ssc_crypto::Genesis;
+use ssc_store::StateTree;
+use ssc_types::{GroupId, Handover, Header, StateError, StateWrite, codec};
+
+use super::Executor;
+use crate::block::group_state::GroupState;
+use crate::state::keys::decode_record;
+use crate::state::protocol_version::{FrozenState, start_version};
+use crate::{BlockInput, ExecutionError};
+
+/// Converts a state of the version before `version`. It must depend on that state alone. Its writes stay in memory, and
+/// the group pauses meanwhile, so a release converts a large table in later blocks instead.
+fn convert_state(tree: &mut StateTree, version: u32) -> Result<(), StateError> {
+    start_version(tree, version)?;
+    #[cfg(feature = "test-release")]
+    crate::block::test_release::convert_state(tree)?;
+    Ok(())
+}
+
+/// Returns the header that stands for the handover block in the next version. `upgrade` has the handover, and may be
+/// that of any descendant, so no other field of it is used.
+pub fn build_start_header(upgrade: &Header) -> Header {
+    let Handover { height, view, block_digest, .. } = *upgrade.handover.as_ref().expect("an upgrade has a handover");
+    let Header { epoch, checkpoint, reply_root, stream_root, .. } = *upgrade;
+    let handover = upgrade.handover.clone();
+    Header { epoch, view, height, block_digest, checkpoint, reply_root, stream_root, handover, ..Header::default() }
+}
+
+impl Executor {
+    /// Continues in `version` from the handover of `upgrade`. `tree` has opened at the checkpoint that it names.
+    pub fn open_after_upgrade(
+        genesis: Genesis,
+        (group, version): (GroupId, u32),
+        mut tree: StateTree,
+        upgrade: &Header,
+    ) -> Result<Self, ExecutionError> {
+        assert_eq!(tree.get_durable_checkpoint(), upgrade.checkpoint, "the tree must be at the last checkpoint");
+        let annotation = tree.get_checkpoint_annotation().expect("the last checkpoint follows a block");
+        let (parent, start): (Header, _) =
+            (decode_record(b"checkpoint annotation", &annotation)?, build_start_header(upgrade));
+        tree.begin_upgrade(start.height);
+        convert_state(&mut tree, version)?;
+        tree.finish_upgrade(|summary| {
+            let parent_header_digest = parent.compute_digest();
+            codec::encode(&Header {
+                time: parent.time,
+                parent_header_digest,
+                state_digest: summary.state_digest,
+                ..start
+            })
+        });
+        Self::open_with_version(genesis, (group, version), tree)
+    }
+
+    /// Checks that `version` can convert and load `tree`, which has opened at any checkpoint of the version before.
+    pub fn try_upgrade(
+        genesis: &Genesis,
+        (group, version): (GroupId, u32),
+        mut tree: StateTree,
+    ) -> Result<(), ExecutionError> {
+        tree.begin_upgrade(tree.get_height() + 1);
+        convert_state(&mut tree, version)?;
+        tree.finish_block();
+        GroupState::load(genesis, (group, version), &tree, None)?;
+        // The Wasm engine must start on this host too.
+        crate::ModuleCache::new().map(drop)
+    }
+
+    /// Lets the following blocks execute as if no upgrade were pending, for a restore into another cluster.
+    pub fn abandon_upgrade(&mut self) {
+        self.is_upgrade_abandoned = true;
+        self.state.iter_mut().for_each(|state| state.frozen = None);
+        self.tree.set_frozen(false);
+    }
+
+    /// Returns the handover of the frozen state, for the block `input`.
+    pub(super) fn build_upgrade_handover(&self, input: &BlockInput) -> Option<Handover> {
+        let FrozenState { key, members } = self.state.as_ref()?.frozen.clone()?;
+        Some(Handover { height: input.height, view: input.view, block_digest: input.block_digest, key, members })
+    }
+
+    /// Applies the key generation messages of the open block `input`. Returns its handover, unless that is an upgrade.
+    /// `previous_registry` is that of its parent.
+    pub(super) fn advance_key_generation(
+        &mut self,
+        input: &BlockInput,
+        previous_registry: &ssc_types::Registry,
+    ) -> Option<Handover> {
+        let (state, registry, index) = (self.state.as_mut()?, self.history.get_registry(), self.group.to_index());
+        let release = &registry.groups[index].next_release;
+        // A member sends the messages of an attempt only after it has tried the release of that attempt.
+        if *release != previous_registry.groups[index].next_release {
+            state.key_generations.remove_attempt(&mut self.tree);
+        }
+        // A move copies records without converting them.
+        let may_freeze = !self.is_upgrade_abandoned && !state.moves.has_unfinished_batch();
+        let may_finish = |tree: &mut StateTree| release.is_none() || (may_freeze && tree.try_freeze());
+        let mut handover = state.key_generations.apply_block(&mut self.tree, registry, self.group, input, may_finish);
+        if let Some(Handover { key, members, .. }) = handover.take_if(|_| release.is_some()) {
+            self.tree.put_record(&FrozenState::build_key(), state.frozen.insert(FrozenState { key, members }), true);
+        }
+        if release.is_some() || previous_registry.groups[index].next_release.is_some() {
+            self.next_work_time = state.compute_next_work_time(registry, self.group);
+        }
+        handover
+    }
+}
