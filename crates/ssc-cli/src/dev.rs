@@ -11,10 +11,13 @@ use ssc_balancer::{Balancer, BalancerEvent};
 use ssc_cluster::{ClusterDirectory, ClusterError, LocalCluster, LocalClusterOptions};
 use ssc_store::LockedFile;
 use ssc_types::{Limits, Registry};
+use ssc_worker::{Endpoint, load_endpoints};
 
+use crate::cluster::ClusterArguments;
 use crate::gateway::bind_local_gateway;
 use crate::output::{ExitStatus, Printer, print_diagnostic, print_error};
 use crate::signal::StopSignals;
+use crate::worker::create_worker;
 
 const DEFAULT_GROUP_COUNT: u16 = 2;
 const DEFAULT_GROUP_SIZE: u8 = 4;
@@ -41,6 +44,9 @@ pub struct DevArguments {
     /// Do not run `ssc cluster rebalance --watch`, so that services stay in their groups under load
     #[arg(long)]
     no_balancer: bool,
+    /// Also run `ssc worker` with this configuration file and the developer key
+    #[arg(long, value_name = "CONFIG")]
+    worker: Option<PathBuf>,
 }
 
 impl DevArguments {
@@ -107,11 +113,12 @@ pub async fn start_cluster(directory: ClusterDirectory) -> Result<LocalCluster> 
 
 pub async fn run_dev(arguments: DevArguments, printer: Printer) -> Result<ExitStatus> {
     let mut signals = StopSignals::install()?;
+    let endpoints = arguments.worker.as_deref().map(load_endpoints).transpose()?;
     let _lock = lock_directory(&arguments.data_dir)?;
     let directory = arguments.open_or_create_directory()?;
     // Dropping the cluster stops its replicas.
     tokio::select! {
-        result = serve_cluster(directory, &arguments, printer) => result?,
+        result = serve_cluster(directory, endpoints, &arguments, printer) => result?,
         () = signals.wait_for_signal() => {}
     }
     printer.print_result(&json!({ "event": "stopped" }), "stopped");
@@ -119,7 +126,12 @@ pub async fn run_dev(arguments: DevArguments, printer: Printer) -> Result<ExitSt
 }
 
 /// Returns only an error.
-async fn serve_cluster(directory: ClusterDirectory, arguments: &DevArguments, printer: Printer) -> Result<()> {
+async fn serve_cluster(
+    directory: ClusterDirectory,
+    endpoints: Option<Vec<Endpoint>>,
+    arguments: &DevArguments,
+    printer: Printer,
+) -> Result<()> {
     let cluster = start_cluster(directory).await?;
     // The replicas listen first, so that the gateway cannot take one of their ports.
     let bind_gateway = |port| bind_local_gateway(cluster.get_registry().clone(), port);
@@ -136,6 +148,11 @@ async fn serve_cluster(directory: ClusterDirectory, arguments: &DevArguments, pr
     let gateway_url = gateway.get_url();
     fs::write(&url_path, format!("{gateway_url}\n")).with_context(|| format!("cannot write {}", url_path.display()))?;
     tokio::spawn(gateway.serve_connections());
+    if let Some(endpoints) = endpoints {
+        let arguments = ClusterArguments::from(cluster.get_directory().get_cluster_path());
+        let worker = create_worker(endpoints, &arguments, arguments.load_key(&None)?)?;
+        tokio::spawn(worker.serve_calls(std::future::pending()));
+    }
     print_ready(&cluster, &gateway_url, printer);
     let balancer = (!arguments.no_balancer).then(|| create_balancer(&cluster));
     let run_balancer = async {

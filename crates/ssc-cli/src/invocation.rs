@@ -68,6 +68,8 @@ pub enum Wait {
     Call(CallWait),
     Sleep { remaining_ms: u64 },
     Credit { group: GroupId, remaining_ms: u64 },
+    Signal { name: String, remaining_ms: u64 },
+    ExternalCall { endpoint: ssc_types::EndpointName, lease_count: u32, last_cause: Option<String>, remaining_ms: u64 },
 }
 
 #[derive(Serialize)]
@@ -152,6 +154,12 @@ impl Wait {
             InvocationWait::Credit { group, deadline } => {
                 Self::Credit { group, remaining_ms: deadline.get_ms_since(time) }
             }
+            InvocationWait::Signal { name, deadline } => {
+                Self::Signal { name: String::from_utf8_lossy(&name).into(), remaining_ms: deadline.get_ms_since(time) }
+            }
+            InvocationWait::ExternalCall { endpoint, lease_count, last_cause, deadline } => {
+                Self::ExternalCall { endpoint, lease_count, last_cause, remaining_ms: deadline.get_ms_since(time) }
+            }
         }
     }
 
@@ -169,6 +177,14 @@ impl Wait {
             Self::Credit { group, remaining_ms } => {
                 format!("credit for group {group}, for at most {}", format_duration(*remaining_ms))
             }
+            Self::Signal { name, remaining_ms } => {
+                format!("the signal {name:?}, for at most {}", format_duration(*remaining_ms))
+            }
+            Self::ExternalCall { endpoint, lease_count, last_cause, remaining_ms } => format!(
+                "a call to the endpoint {endpoint} with {lease_count} leases, for at most {}{}",
+                format_duration(*remaining_ms),
+                last_cause.as_ref().map_or(String::new(), |cause| format!("; last error: {}", cause.escape_debug()))
+            ),
         }
     }
 }

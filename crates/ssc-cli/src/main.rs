@@ -35,6 +35,7 @@ mod subscribe;
 mod trace;
 mod typescript;
 mod vendor;
+mod worker;
 
 use std::process::ExitCode;
 
@@ -109,6 +110,8 @@ enum Command {
     Key(key::KeyCommand),
     /// Serve HTTP clients until SIGINT or SIGTERM
     Gateway(gateway::GatewayArguments),
+    /// Send the external calls of services to their HTTP servers, until SIGINT or SIGTERM
+    Worker(worker::WorkerArguments),
     /// Write bindings for the methods of a module
     #[command(subcommand)]
     Generate(GenerateCommand),
@@ -271,6 +274,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Key(command) => key::run_key_command(command, printer),
         Command::Generate(GenerateCommand::Typescript(arguments)) => typescript::run_generate(arguments, printer),
         Command::Gateway(arguments) => gateway::run_gateway(arguments, printer),
+        Command::Worker(arguments) => block_on(worker::run_worker(arguments, printer)),
         Command::Cluster(ClusterCommand::Export(arguments)) => gateway::run_cluster_export(arguments),
         Command::Cluster(ClusterCommand::Init(arguments)) => block_on(fleet::run_cluster_init(arguments, printer)),
         Command::Cluster(ClusterCommand::Deal(arguments)) => block_on(fleet::run_cluster_deal(arguments, printer)),

@@ -391,6 +391,10 @@ fn validate_request(request: &PreparedRequest) -> Result<(), String> {
             let (subject, _, limit) = command.measure_size();
             (subject, limit)
         }
+        Action::Worker(request) => {
+            let (subject, _, limit) = request.command.measure_size();
+            (subject, limit)
+        }
         _ => ("argument", MAX_PAYLOAD_BYTES),
     };
     match request.get_payload_bytes() {

@@ -4,7 +4,7 @@ use serde::de::DeserializeOwned;
 use ssc_crypto::SigningKey;
 use ssc_types::{
     Action, Bytes, CallOutcome, Command, Digest, GroupId, Inspection, ModuleDescription, Rejection, RejectionReason,
-    ServiceDescription, ServiceName, ServicePage,
+    ServiceDescription, ServiceName, ServicePage, WorkerRequest,
 };
 
 use crate::{CertifiedOutcome, Client, ClientError, ReplyError};
@@ -46,6 +46,16 @@ impl Client {
     ) -> Result<CertifiedOutcome, ClientError> {
         let group = self.route_service(&service);
         self.run_action(key, group, Action::Manage { service, command }).await
+    }
+
+    /// Runs the `request` of a worker at most once.
+    pub async fn run_worker_request(
+        &self,
+        key: &SigningKey,
+        request: WorkerRequest,
+    ) -> Result<CertifiedOutcome, ClientError> {
+        let group = self.route_service(&request.service);
+        self.run_action(key, group, Action::Worker(Box::new(request))).await
     }
 
     /// Like [`Self::manage_service`], but any outcome other than a reply is an error.

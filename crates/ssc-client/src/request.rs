@@ -124,6 +124,7 @@ impl PreparedRequest {
             | Action::UploadNamespaceModule { wasm: payload, .. }
             | Action::Deploy { argument: payload, .. } => payload.len(),
             Action::Manage { command, .. } => command.measure_size().1,
+            Action::Worker(request) => request.command.measure_size().1,
             Action::Lookup(_)
             | Action::Delete(_)
             | Action::Diagnose(_)

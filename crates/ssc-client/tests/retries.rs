@@ -459,6 +459,7 @@ async fn module_is_uploaded_again_if_its_service_moves_before_the_deployment() {
         new_outcomes.extend((!is_module_usable).then(|| no_such_module.clone()));
         if is_rollout {
             let description = ServiceDescription {
+                workers: Vec::new(),
                 name: service.clone(),
                 group: old_group,
                 service_type: String::new(),

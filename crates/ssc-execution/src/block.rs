@@ -16,9 +16,11 @@ mod tail_calls;
 mod tasks;
 #[cfg(feature = "test-release")]
 mod test_release;
+mod timed_waits;
 pub(crate) mod transaction;
 pub(crate) mod turns;
 pub(crate) mod waves;
+mod workers;
 
 use std::sync::Arc;
 
@@ -96,6 +98,12 @@ pub struct BlockStatistics {
     pub tail_call_count: u64,
     /// Replies that arrived through the shortcut of a tail call, before their response.
     pub shortcut_reply_count: u64,
+    /// External calls that services made.
+    pub external_call_count: u64,
+    /// Leases of external calls, each of which permits one attempt.
+    pub external_lease_count: u64,
+    /// External calls that ended without a response.
+    pub failed_external_call_count: u64,
     /// Requests that were answered as overloaded.
     pub overloaded_request_count: u64,
     /// Anonymous updates that were accepted.

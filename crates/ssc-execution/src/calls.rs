@@ -12,5 +12,7 @@ pub(crate) mod queued_calls;
 pub mod shortcut;
 pub(crate) mod stream_repair;
 mod suspended_totals;
+pub(crate) mod timed_waits;
 pub(crate) mod verdict;
 pub(crate) mod wire;
+pub(crate) mod worker_polls;

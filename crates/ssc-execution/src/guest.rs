@@ -110,7 +110,7 @@ impl BlockContext<'_> {
         transaction.effects.timers.iter_new_keys().for_each(|key| key.sequence += offset);
         for slot in transaction.slots.entries.iter_mut().rev().take_while(|slot| slot.handle > last_old_handle) {
             match &mut slot.state {
-                SlotState::Sleep(key) => key.sequence += offset,
+                SlotState::Sleep(key) | SlotState::TimedWait { timer: key, .. } => key.sequence += offset,
                 SlotState::CreditWait(wait) => wait.sequence += offset,
                 _ => {}
             }

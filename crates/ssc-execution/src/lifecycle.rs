@@ -19,6 +19,7 @@ pub(crate) mod reused_indices;
 mod schema;
 mod slot_usage;
 mod upgrade;
+pub mod workers;
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{
@@ -27,7 +28,7 @@ use ssc_types::{
 };
 
 pub use self::access::is_manager;
-use self::access::{find_controller, find_owner_key, is_valid_controller, read_metadata};
+use self::access::{find_grantor, find_owner_key, is_valid_controller, read_metadata};
 pub use self::arrival::{delay_during_arrival, withdraw_during_arrival};
 use self::deployment::{Deployment, create_service, deploy_service, upgrade_service};
 pub use self::export::save_preimages;
@@ -46,6 +47,8 @@ pub use self::upgrade::{
     PendingUpgrades, check_timer_during_upgrade, check_transaction_during_upgrade, run_task_during_upgrade,
 };
 use self::upgrade::{discard_pending_upgrade, end_pending_upgrade, reject_superseded_upgrade};
+pub use self::workers::is_worker;
+use self::workers::{set_worker, write_workers};
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
 use crate::lifecycle::reclaim::start_reclaiming;
@@ -244,6 +247,9 @@ fn run_command(
         Command::SetController { controller, is_controller } => {
             set_controller(context, name, &deployment.caller, controller, is_controller)
         }
+        Command::SetWorker { endpoint, key, is_worker } => {
+            set_worker(context, name, &deployment.caller, (endpoint, key), is_worker)
+        }
         Command::StartExport { allows_incomplete } => start_export(context, name, allows_incomplete),
         Command::FinishExport(id) => finish_export(context, name, id),
         Command::StartImport(plan) => start_import(context, name, &deployment.caller, plan),
@@ -276,8 +282,7 @@ fn set_controller(
     let service = require_service(context, name)?;
     let mut metadata = read_metadata(context.tree, service.id)?;
     let old_bytes = metadata.measure_records();
-    let grantor = find_owner_key(context.registry, sender, name)
-        .or_else(|| find_controller(context.registry, &metadata, sender, name)?.grantor);
+    let grantor = find_grantor(context.registry, &metadata, sender, name);
     let is_removed =
         |other: &mut Controller| other.caller == caller || !is_valid_controller(context.registry, other, name);
     let removed = Vec::from_iter(metadata.controllers.extract_if(.., is_removed));
@@ -335,6 +340,7 @@ pub fn remove_service(context: &mut BlockContext, name: &ServiceName, service: &
     }
     context.tree.delete(&Table::Metadata.build_key(&[service.id]));
     context.tree.delete(&Table::ErrorCounts.build_key(&[service.id]));
+    write_workers(context, service.id, &[])?;
     discard_pending_upgrade(context, name)?;
     context.state.services.set_service(name, None);
     context.output.events.end_subscriptions(name, *service);

@@ -58,6 +58,7 @@ pub fn validate_request(request: &Request) -> Result<(), RequestError> {
             ("module", wasm.len(), MAX_MODULE_BYTES)
         }
         Action::Manage { command, .. } => command.measure_size(),
+        Action::Worker(request) => request.command.measure_size(),
         Action::Inspect(Inspection::FindBrokenStream(_)) => {
             ("list of stream heads", request.measure_queued_bytes(), MAX_LIST_BYTES)
         }

@@ -1,8 +1,8 @@
 //! What a transaction needs from its environment.
 
 use ssc_types::{
-    Bytes, CallOutcome, Caller, Direction, FailureReason, MethodName, Refusal, ScanVisitor, ServiceName, StateError,
-    Timestamp,
+    Bytes, CallOutcome, Caller, Direction, EndpointName, FailureReason, MethodName, Refusal, ScanVisitor, ServiceName,
+    StateError, Timestamp,
 };
 
 /// Identifies an open call, sleep or wait for credit within one invocation. It must be less than 2^31.
@@ -181,6 +181,19 @@ pub trait Host {
 
     /// Cancels the timer `name` if the transaction commits. Returns whether it was pending.
     fn cancel_timer(&mut self, name: &[u8]) -> Result<bool, HostError>;
+
+    /// Starts a wait that ends at the next signal `name` or after `timeout_ms`. If `is_pending`, it is ready at once.
+    fn wait_for_signal(&mut self, _name: &[u8], _is_pending: bool, _timeout_ms: u64) -> Result<Handle, Refusal> {
+        Err(Refusal::LimitExceeded)
+    }
+
+    /// Ends all waits of the service for the signal `name` if the transaction commits.
+    fn wake_signal_waiters(&mut self, _name: &[u8]) {}
+
+    /// Accepts or refuses an external call, which workers can lease if the transaction suspends.
+    fn call_external(&mut self, _endpoint: EndpointName, _request: &[u8], _timeout_ms: u64) -> Result<Handle, Refusal> {
+        Err(Refusal::LimitExceeded)
+    }
 
     /// Is called for each refusal that an import returns. `subject` describes the call, timer or wait.
     fn observe_refusal(&mut self, _subject: std::fmt::Arguments, _refusal: Refusal) {}

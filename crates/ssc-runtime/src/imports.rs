@@ -1,5 +1,7 @@
 //! The functions of the guest ABI. Each checks its input and charges fuel before it reaches the host.
 
+mod timed_waits;
+
 use std::ops::ControlFlow;
 use std::str::FromStr;
 
@@ -9,6 +11,7 @@ use ssc_types::{
 };
 use wasmtime::{Engine, Linker};
 
+use self::timed_waits::{call_external, send_signal, take_signal, wait_for_signal};
 use crate::guest::{
     Guest, Interruption, PendingResult, RequestedEnd, Span, StoreState, check_limit, create_trap, run_import,
 };
@@ -65,6 +68,10 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
         set_named_timer([name, name_length], [method, method_length], [argument, argument_length]; delay_ms: u64);
         set_scheduled_timer([name, name_length], [method, method_length], [argument, length], [schedule, schedule_length]; delay_ms: u64);
         cancel_timer([name, name_length];);
+        send_signal([name, name_length];);
+        take_signal([name, name_length];);
+        wait_for_signal([name, name_length]; timeout_ms: u64);
+        call_external([endpoint, endpoint_length], [request, request_length]; timeout_ms: u64);
         discard_refusal(;);
         emit_event([value, value_length];);
         purge_events(; end_index: u64);

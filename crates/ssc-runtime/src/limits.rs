@@ -18,6 +18,10 @@ pub const MAX_REPLY_PREFIX_BYTES: usize = MAX_PAYLOAD_BYTES / 2;
 pub const MAX_KEY_BYTES: usize = 512;
 /// The maximum size of the name of a timer.
 pub const MAX_TIMER_NAME_BYTES: usize = 256;
+/// The maximum size of the name of a signal.
+pub const MAX_SIGNAL_NAME_BYTES: usize = 256;
+/// The start of the storage key under which the pending signals of a name are counted. No UTF-8 text starts like it.
+pub const SIGNAL_KEY_PREFIX: &[u8] = b"\xffsignal\0";
 /// The maximum size of a storage value.
 pub const MAX_VALUE_BYTES: usize = MAX_PAYLOAD_BYTES + 4096;
 /// A scan stops after the entry with which its result reaches this size.

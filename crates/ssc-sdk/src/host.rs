@@ -76,6 +76,10 @@ declare_imports! {
         argument_length: usize, schedule: Source, schedule_length: usize, delay_ms: i64
     ) -> i32;
     fn cancel_timer(name: Source, name_length: usize) -> u32;
+    fn send_signal(name: Source, name_length: usize) -> i32;
+    fn take_signal(name: Source, name_length: usize) -> u32;
+    fn wait_for_signal(name: Source, name_length: usize, timeout_ms: i64) -> i32;
+    fn call_external(endpoint: Source, endpoint_length: usize, request: Source, length: usize, timeout_ms: i64) -> i32;
     fn discard_refusal();
     fn emit_event(value: Source, length: usize) -> i64;
     fn purge_events(end_index: i64);
@@ -336,6 +340,34 @@ pub fn set_scheduled_timer(name: &str, method: &str, argument: &[u8], schedule: 
 pub fn cancel_timer(name: &str) -> bool {
     // SAFETY: the import only reads `name`.
     unsafe { import::cancel_timer(name.as_ptr(), name.len()) != 0 }
+}
+
+pub fn send_signal(name: &str) -> i32 {
+    // SAFETY: the import only reads `name`.
+    unsafe { import::send_signal(name.as_ptr(), name.len()) }
+}
+
+pub fn take_signal(name: &str) -> bool {
+    // SAFETY: the import only reads `name`.
+    unsafe { import::take_signal(name.as_ptr(), name.len()) != 0 }
+}
+
+pub fn wait_for_signal(name: &str, timeout_ms: u64) -> i32 {
+    // SAFETY: the import only reads `name`.
+    unsafe { import::wait_for_signal(name.as_ptr(), name.len(), saturate_ms(timeout_ms)) }
+}
+
+pub fn call_external(endpoint: &str, request: &[u8], timeout_ms: u64) -> i32 {
+    // SAFETY: the import only reads the two slices.
+    unsafe {
+        import::call_external(
+            endpoint.as_ptr(),
+            endpoint.len(),
+            request.as_ptr(),
+            request.len(),
+            saturate_ms(timeout_ms),
+        )
+    }
 }
 
 pub fn discard_refusal() {

@@ -57,10 +57,12 @@ mod error;
 mod event;
 mod executor;
 mod export;
+mod external;
 mod handle;
 mod host;
 mod lifecycle;
 mod schedule;
+mod signal;
 mod signature;
 mod tail_call;
 mod timer;
@@ -73,11 +75,13 @@ pub use context::{get_block_time_ms, get_caller, get_device, get_service_name, g
 pub use credit::{AfterCredit, PendingCall, PendingSend};
 pub use error::{CallError, Failure, FailureReason, Refusal, Rejection, RejectionReason};
 pub use event::{emit_event, has_been_subscribed, purge_events_before, revoke_subscriptions};
+pub use external::{ExternalCall, call_external};
 pub use http::{HttpRequest, HttpResponse};
 pub use lifecycle::{
     ModuleDigest, create_service, delete_service, force_delete_service, force_upgrade_service, upgrade_service,
 };
 pub use schedule::Schedule;
+pub use signal::{SignalError, send_signal, take_signal, wait_for_signal};
 pub use signature::{SignatureAlgorithm, SignatureError, verify_signature};
 pub use ssc_sdk_macros::{Key, Value, interface, ordered, service};
 pub use ssc_value::codec::{Encode as EventValue, OrderedValue};

@@ -102,6 +102,7 @@ impl Simulation {
             let delay = self.random.draw_up_to(duration);
             self.schedule_operation(delay, operation);
         }
+        self.schedule_external_calls();
         self.is_fault_phase = true;
         self.schedule_growth();
         self.schedule_membership_changes();

@@ -9,6 +9,7 @@ mod idempotency;
 mod keys;
 mod pauses;
 mod replicas;
+mod timed_waits;
 
 use serde::Serialize;
 
@@ -17,6 +18,7 @@ pub(crate) use self::files::check_state_files;
 pub(crate) use self::history::{History, check_history};
 pub(crate) use self::keys::check_key_file;
 pub(crate) use self::replicas::ReplicaChecker;
+pub(crate) use self::timed_waits::{check_external_call, check_signal_counts};
 
 /// What a check protects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -49,6 +51,10 @@ pub enum Property {
     Pauses,
     /// A subscriber gets exactly the retained events of committed transactions, each with its index.
     Events,
+    /// Each signal is pending or was taken once.
+    Signals,
+    /// An external call has one key and one result, which the server has given. No server has received a rejected one.
+    ExternalCalls,
     /// An imported service has the storage, timers, events and idempotency keys of one instant of its source.
     Exports,
     /// A complete backup is fresh, consistent and restorable, and a healthy cluster completes one.

@@ -2,6 +2,7 @@
 ;;
 ;; Memory:  32 marker key   37 marker   768 schema
 ;;          64 head (length, then the last entry: kind, id, detail, balance)   96 key   112 reply   128 device
+;;          171 result key   180 request of an external call   192 its result   224 signal key   232 signal name
 ;;          256 awaited handles   512 their call records   1024 argument, or the journal in `list`   102400 result
 (module
   (import "ssc" "get_argument" (func $get_argument (param i32 i32) (result i32)))
@@ -14,6 +15,10 @@
   (import "ssc" "emit_event" (func $emit_event (param i32 i32) (result i64)))
   (import "ssc" "sleep" (func $sleep (param i64) (result i32)))
   (import "ssc" "wait_for_credit" (func $wait_for_credit (param i32 i32 i32 i64) (result i32)))
+  (import "ssc" "send_signal" (func $send_signal (param i32 i32) (result i32)))
+  (import "ssc" "take_signal" (func $take_signal (param i32 i32) (result i32)))
+  (import "ssc" "wait_for_signal" (func $wait_for_signal (param i32 i32 i64) (result i32)))
+  (import "ssc" "call_external" (func $call_external (param i32 i32 i32 i32 i64) (result i32)))
   (import "ssc" "take_result" (func $take_result (param i32 i32 i32) (result i32)))
   (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
   (import "ssc" "reply" (func $reply (param i32 i32 i32)))
@@ -21,9 +26,12 @@
   (memory (export "memory") 2 2)
   (data (i32.const 16) "hrunx\f5")
   (data (i32.const 32) "type\00TYPE_MARKER")
+  (data (i32.const 224) "\ffsignal\00")
   (data (i32.const 768) "SCHEMA_BYTES")
   ;; The handle of the accepted tail call, or 0.
   (global $tail_handle (mut i32) (i32.const 0))
+  ;; 1 while it waits for a signal, and 2 while it waits for an external call.
+  (global $wait_kind (mut i32) (i32.const 0))
 
   ;; Returns the key at which the invocation stores the marker of its module's type.
   (func $build_marker_key (result i32 i32)
@@ -130,6 +138,7 @@
 
   (func (export "ssc_resume")
     (local $offset i32) (local $record i32) (local $tag i32) (local $length i32)
+    (if (global.get $wait_kind) (then (return (call $resume_timed_wait))))
     ;; A drain keeps a module with another type from running during the await.
     (drop (call $storage_get (call $build_marker_key) (i32.const 38) (i32.const 1)))
     (if (i32.ne (i32.load8_u (i32.const 37)) (i32.load8_u (i32.const 38))) (then unreachable))
@@ -149,6 +158,62 @@
       (local.set $offset (i32.add (local.get $offset) (i32.const 4)))
       (br $next)))
     (call $send_reply))
+
+  ;; Suspends on the handle $status, or replies with the byte 0 if that is a refusal.
+  (func $await_timed_wait (param $kind i32) (param $status i32)
+    (global.set $wait_kind (local.get $kind))
+    (i32.store (i32.const 256) (local.get $status))
+    (if (i32.lt_s (local.get $status) (i32.const 0))
+      (then (call $reply (i32.const 0) (i32.const 1) (i32.const 0)))
+      (else (call $suspend (i32.const 256) (i32.const 1) (i32.const 0)))))
+
+  (func $await_signal
+    (call $await_timed_wait (i32.const 1) (call $wait_for_signal (i32.const 232) (i32.const 1) (i64.const 3600000))))
+
+  (func $resume_timed_wait
+    (drop (call $take_result (i32.load (i32.const 256)) (i32.const 102400) (i32.const 1024)))
+    (if (i32.eq (global.get $wait_kind) (i32.const 2))
+      (then
+        (memory.copy (i32.const 192) (i32.const 102400) (i32.const 17))
+        (call $storage_put (i32.const 171) (i32.const 5) (i32.const 180) (i32.const 29)))
+      (else (if (i32.eqz (call $take_signal (i32.const 232) (i32.const 1))) (then (return (call $await_signal))))))
+    (i32.store8 (i32.const 112) (i32.const 1))
+    (call $reply (i32.const 112) (i32.const 1) (i32.const 0)))
+
+  (func (export "ssc_update_send_signal")
+    (drop (call $send_signal (i32.const 232) (call $get_argument (i32.const 232) (i32.const 1))))
+    (call $reply (i32.const 0) (i32.const 0) (i32.const 0)))
+
+  (func (export "ssc_update_wait_for_signal")
+    (drop (call $get_argument (i32.const 232) (i32.const 1)))
+    (call $await_signal))
+
+  ;; The argument is a step ID and a timeout. The request is that ID and the time. The stored entry is the request, and
+  ;; after the resumption also the start of the result.
+  (func (export "ssc_update_call_external")
+    (local $status i32)
+    (drop (call $get_argument (i32.const 172) (i32.const 8)))
+    (i32.store (i32.const 180) (i32.load (i32.const 172)))
+    (i64.store (i32.const 184) (call $get_time_ms))
+    (local.set $status
+      (call $call_external (i32.const 17) (i32.const 3) (i32.const 180) (i32.const 12) (i64.load32_u (i32.const 176))))
+    (if (i32.ge_s (local.get $status) (i32.const 0))
+      (then (call $storage_put (i32.const 171) (i32.const 5) (i32.const 180) (i32.const 12))))
+    (call $await_timed_wait (i32.const 2) (local.get $status)))
+
+  (func $reply_with_entry (param $key i32) (param $key_length i32)
+    (local $length i32)
+    (local.set $length (call $storage_get (local.get $key) (local.get $key_length) (i32.const 1024) (i32.const 64)))
+    (call $reply (i32.const 1024)
+      (select (local.get $length) (i32.const 0) (i32.ge_s (local.get $length) (i32.const 0))) (i32.const 0)))
+
+  (func (export "ssc_query_read_result")
+    (drop (call $get_argument (i32.const 172) (i32.const 4)))
+    (call $reply_with_entry (i32.const 171) (i32.const 5)))
+
+  (func (export "ssc_query_count_signals")
+    (drop (call $get_argument (i32.const 232) (i32.const 1)))
+    (call $reply_with_entry (i32.const 224) (i32.const 9)))
 
   (func $is_device_revoked (result i32)
     (if (i32.lt_s (call $get_device (i32.const 128) (i32.const 32)) (i32.const 0)) (then (return (i32.const 0))))

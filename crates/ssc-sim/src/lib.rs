@@ -30,6 +30,7 @@ mod process;
 mod random;
 mod scenario;
 mod simulation;
+mod timed_waits;
 mod upgrade;
 mod workload;
 

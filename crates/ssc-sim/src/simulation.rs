@@ -107,6 +107,7 @@ impl Simulation {
         self.wait_for_operations("the transfers after the faults")?;
         self.wait_for_convergence()?;
         self.recovery_duration = self.queue.get_time() - repair_time;
+        self.check_timed_waits()?;
         self.check_stream_delay()?;
         self.check_handover_pause()?;
         self.check_excusal()?;
@@ -201,6 +202,8 @@ impl Simulation {
             self.schedule_operation(delay + jitter, operation);
         }
         self.schedule_device_sessions();
+        self.schedule_signals();
+        self.schedule_external_calls();
     }
 
     fn run_fault_phase(&mut self) -> Result<(), Violation> {

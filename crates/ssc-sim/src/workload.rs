@@ -14,6 +14,7 @@ use crate::guest::{
 use crate::random::Random;
 use crate::scenario::Scenario;
 use crate::simulation::Simulation;
+use crate::timed_waits::{ExternalWorld, WaitStep};
 
 /// The maximum length of a chain of calls.
 const MAX_CALL_DEPTH: u32 = 3;
@@ -68,6 +69,7 @@ pub enum Operation {
     ExportStep(Box<ExportStep>),
     MoveStep(Box<crate::moves::MoveStep>),
     DeviceStep(DeviceStep),
+    WaitStep(WaitStep),
 }
 
 impl Operation {
@@ -84,6 +86,7 @@ impl Operation {
             | Self::Subscribe { service, .. }
             | Self::StartExport { service, .. }
             | Self::DeviceStep(DeviceStep { service, .. })
+            | Self::WaitStep(WaitStep { service, .. })
             | Self::Delete(service)
             | Self::Read(service)
             | Self::ListJournal(service) => scenario.get_known_host(service),
@@ -101,6 +104,7 @@ impl Operation {
             Self::KeyedUpdate { invocation, .. } => Some(invocation.build_idempotency_key()),
             Self::ExportStep(step) => step.get_idempotency_key(),
             Self::DeviceStep(step) => step.get_idempotency_key(),
+            Self::WaitStep(step) => step.get_idempotency_key(),
             _ => None,
         }
     }
@@ -122,7 +126,7 @@ impl Operation {
                 || scenario.moves.destinations.contains(&(scenario.services[invocation.service].clone(), group))
                 || invocation.calls.iter().any(|call| involves_group(call, scenario, group))
         }
-        if let &Self::DeviceStep(DeviceStep { service, .. }) = self {
+        if let Self::DeviceStep(DeviceStep { service, .. }) | Self::WaitStep(WaitStep { service, .. }) = *self {
             return involves_group(&Invocation { service, ..Invocation::default() }, scenario, group);
         }
         self.get_invocation().is_some_and(|invocation| involves_group(invocation, scenario, group))
@@ -155,6 +159,7 @@ impl Operation {
             Self::ExportStep(ref step) => step.action.clone(),
             Self::MoveStep(ref step) => step.action.clone(),
             Self::DeviceStep(step) => step.build_action(scenario),
+            Self::WaitStep(ref step) => step.build_action(scenario),
         }
     }
 }
@@ -168,6 +173,7 @@ pub struct Workload {
     pub keyed_updates: Vec<Invocation>,
     /// By the index of their first operation.
     pub exports: BTreeMap<usize, Export>,
+    pub external_world: ExternalWorld,
 }
 
 impl Workload {
@@ -298,6 +304,7 @@ impl Simulation {
                 None => self.count_occurrence("export_refused"),
             },
             Operation::MoveStep(step) => self.continue_move(step, &record),
+            Operation::WaitStep(step) => self.continue_wait_step(step, &record),
             // An added group has only the modules of the services that have moved to it.
             Operation::ExportStep(_) if record.is_rejected_for(ssc_types::RejectionReason::NoSuchModule) => {
                 self.schedule_operation(Duration::ZERO, Operation::UploadModule { group: record.group, version: 0 });

@@ -192,7 +192,7 @@ impl TestCluster {
     }
 
     #[track_caller]
-    fn run_as_developer(&self, name: &str, action: Action) -> Response<Dynamic> {
+    pub(crate) fn run_as_developer(&self, name: &str, action: Action) -> Response<Dynamic> {
         self.run_request(&parse_name(name), Sender::DEVELOPER, action)
     }
 

@@ -14,6 +14,7 @@
 //! and an upgrade that waits for suspended invocations move the clock, so a test gives the same result on every run.
 
 mod cluster;
+mod external;
 mod groups;
 mod module;
 mod outcome;
@@ -21,6 +22,7 @@ mod sender;
 mod service;
 
 pub use cluster::{DEVELOPER_KEY, START_TIME_MS, TestCluster};
+pub use external::LeasedExternalCall;
 pub use module::Module;
 pub use service::{Response, TestService};
 pub use ssc_types::{GroupId, Limits};

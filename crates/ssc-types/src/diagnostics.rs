@@ -152,6 +152,24 @@ pub enum InvocationWait {
         /// When the wait times out.
         deadline: Timestamp,
     },
+    /// A signal.
+    Signal {
+        /// Its name.
+        name: Bytes,
+        /// When the wait times out.
+        deadline: Timestamp,
+    },
+    /// The result of an external call.
+    ExternalCall {
+        /// The endpoint.
+        endpoint: crate::EndpointName,
+        /// How often a worker has leased it.
+        lease_count: u32,
+        /// Why the last reported attempt had no result.
+        last_cause: Option<String>,
+        /// When the call times out.
+        deadline: Timestamp,
+    },
 }
 
 /// How far an invocation has run.

@@ -60,6 +60,8 @@ pub enum Domain {
     Events = 43,
     /// A frame of the export of a service, with the checksum before it.
     Export = 56,
+    /// The position of an external call.
+    ExternalCall = 64,
     /// An update of the registry.
     RegistryUpdate = 24,
     /// The disk space that a member reports.

@@ -31,6 +31,7 @@ mod status;
 mod stream;
 mod time;
 mod traffic;
+mod worker;
 
 pub use admin::*;
 pub use backup::*;
@@ -62,3 +63,4 @@ pub use status::*;
 pub use stream::*;
 pub use time::*;
 pub use traffic::*;
+pub use worker::*;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CallOutcome, Caller, Digest, Domain, Event, EventIndex, MAX_LIST_BYTES, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES,
-    MethodName, PublicKey, ServiceName, Timestamp, codec,
+    CallOutcome, Caller, Digest, Domain, EndpointName, Event, EventIndex, MAX_LIST_BYTES, MAX_MODULE_BYTES,
+    MAX_PAYLOAD_BYTES, MethodName, PublicKey, ServiceName, Timestamp, codec,
 };
 
 /// The maximum number of controllers of a service.
@@ -94,6 +94,15 @@ pub enum Command {
         upgrade: Upgrade,
         /// Whether it overrides the same checks as [`Self::ForceDeploy`].
         is_forced: bool,
+    },
+    /// Lets a key serve the external calls of the service to one endpoint, or ends that.
+    SetWorker {
+        /// The endpoint.
+        endpoint: EndpointName,
+        /// The key of the worker.
+        key: PublicKey,
+        /// Whether it is a worker afterwards.
+        is_worker: bool,
     },
 }
 
@@ -402,6 +411,9 @@ pub struct ServiceDescription {
     pub is_paused: bool,
     /// Who may manage it beside the owners of its namespace.
     pub controllers: Vec<Caller>,
+    /// The endpoint and the key of each registered worker.
+    #[serde(default)]
+    pub workers: Vec<(EndpointName, PublicKey)>,
     /// The block time of its last deployment or import.
     pub deployed_time_ms: u64,
     /// The size of its storage and timers.

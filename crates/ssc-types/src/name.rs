@@ -31,6 +31,11 @@ pub enum NameError {
     /// The text is not a method name.
     #[error("invalid method name {0:?}: expected 1 to {MAX_METHOD_NAME_BYTES} characters of A-Z, a-z, 0-9 and '_'")]
     Method(SmolStr),
+    /// The text is not an endpoint name.
+    #[error(
+        "invalid endpoint name {0:?}: expected 1 to {MAX_METHOD_NAME_BYTES} characters of a-z, 0-9, '-', '_' and '.'"
+    )]
+    Endpoint(SmolStr),
 }
 
 /// Returns whether `text` is a valid namespace or path segment.
@@ -62,6 +67,10 @@ fn is_service_name(text: &str) -> bool {
 fn is_method_name(text: &str) -> bool {
     (1..=MAX_METHOD_NAME_BYTES).contains(&text.len())
         && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
+}
+
+fn is_endpoint_name(text: &str) -> bool {
+    text.len() <= MAX_METHOD_NAME_BYTES && is_name_segment(text)
 }
 
 macro_rules! define_name {
@@ -123,6 +132,15 @@ define_name!(
     is_method_name,
     NameError::Method,
     // The encoding is the same. This lets a tracer of formats supply a valid text for each kind of name.
+    deserialize_string
+);
+
+define_name!(
+    /// The name by which a service refers to an HTTP server. Only a worker knows its URL.
+    EndpointName,
+    22,
+    is_endpoint_name,
+    NameError::Endpoint,
     deserialize_string
 );
 

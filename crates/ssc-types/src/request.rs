@@ -106,6 +106,8 @@ pub enum Action {
     /// Like [`Self::Subscribe`], for a subscriber that cannot compare the service ID of the grant with that of its start
     /// index. The grant reports whether that index [is ambiguous](crate::Grant::is_index_ambiguous).
     SubscribeWithoutServiceId(SubscriptionRequest),
+    /// Leases the external calls of a service, or reports their results.
+    Worker(Box<crate::WorkerRequest>),
 }
 
 impl Action {
@@ -133,6 +135,7 @@ impl Action {
             | Self::StartMove(MoveOrder { scope: MoveScope::Service(service), .. }) => Some(service),
             Self::Inspect(inspection) => inspection.get_service(),
             Self::Diagnose(query) => query.get_service(),
+            Self::Worker(request) => Some(&request.service),
             Self::Lookup(_)
             | Self::UploadModule(_)
             | Self::UploadNamespaceModule { .. }

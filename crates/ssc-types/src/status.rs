@@ -122,6 +122,12 @@ pub struct ReplicaCounters {
     pub tail_call_count: u64,
     /// Replies that arrived through the shortcut of a tail call, before their response.
     pub shortcut_reply_count: u64,
+    /// External calls that services made.
+    pub external_call_count: u64,
+    /// Leases of external calls, each of which permits one attempt.
+    pub external_lease_count: u64,
+    /// External calls that ended without a response.
+    pub failed_external_call_count: u64,
     /// Requests that certified blocks answered as overloaded.
     pub overloaded_request_count: u64,
     /// Anonymous updates that certified blocks accepted.

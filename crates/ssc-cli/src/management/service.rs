@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 use ssc_client::Client;
-use ssc_types::{Action, Caller, Command, ServiceDescription, ServiceName};
+use ssc_types::{Action, Caller, Command, EndpointName, PublicKey, ServiceDescription, ServiceName};
 
 use super::export::{ExportArguments, ImportArguments, run_export, run_import};
 use super::moves::{MoveArguments, move_free_name, run_move};
@@ -37,6 +37,10 @@ pub enum ServiceCommand {
     AddController(ControllerArguments),
     /// Revoke a controller
     RemoveController(ControllerArguments),
+    /// Let the key of an `ssc worker` serve the external calls of a service to one endpoint
+    AddWorker(WorkerArguments),
+    /// Revoke a worker
+    RemoveWorker(WorkerArguments),
     /// Write the module, storage and timers of a running service to a file
     Export(ExportArguments),
     /// Create a service from an export, or resume doing so
@@ -98,6 +102,16 @@ pub struct ControllerArguments {
     controller: Caller,
 }
 
+#[derive(Args)]
+pub struct WorkerArguments {
+    #[command(flatten)]
+    service: ServiceArguments,
+    /// The name that the service passes to `call_external`
+    endpoint: EndpointName,
+    /// The public key of the worker
+    worker: PublicKey,
+}
+
 fn parse_controller(text: &str) -> Result<Caller, &'static str> {
     let controller = text.parse().ok().map(Caller::User).or_else(|| text.parse().ok().map(Caller::Service));
     controller.ok_or("expected a public key of 64 hexadecimal digits, or a service name")
@@ -115,7 +129,7 @@ fn get_state(service: &ServiceDescription) -> &'static str {
     if service.is_paused { "paused" } else { "running" }
 }
 
-fn list_properties(service: &ServiceDescription) -> [(&'static str, Value); 16] {
+fn list_properties(service: &ServiceDescription) -> [(&'static str, Value); 17] {
     [
         ("name", json!(service.name)),
         ("group", json!(service.group)),
@@ -124,6 +138,10 @@ fn list_properties(service: &ServiceDescription) -> [(&'static str, Value); 16] 
         ("module", json!(service.module)),
         ("previous_module", json!(service.previous_module)),
         ("controllers", service.controllers.iter().map(format_controller).collect()),
+        (
+            "workers",
+            service.workers.iter().map(|(endpoint, key)| json!({ "endpoint": endpoint, "key": key })).collect(),
+        ),
         ("deployed_time_ms", json!(service.deployed_time_ms)),
         ("storage_bytes", json!(service.storage_bytes)),
         ("timer_count", json!(service.timer_count)),
@@ -145,6 +163,10 @@ pub async fn run_service_command(command: ServiceCommand, printer: Printer) -> R
         let verb = format!("{verb} the controller {} of", format_controller(&controller));
         manage(service, Command::SetController { controller, is_controller }, &verb).await
     };
+    let set_worker = async |WorkerArguments { service, endpoint, worker: key }, is_worker, verb: &str| {
+        let verb = format!("{verb} the worker {key} for the endpoint {endpoint} of");
+        manage(service, Command::SetWorker { endpoint, key, is_worker }, &verb).await
+    };
     let result = match command {
         ServiceCommand::Create(arguments) => run_create(arguments, printer).await,
         ServiceCommand::List(arguments) => run_list(arguments, printer).await,
@@ -155,6 +177,8 @@ pub async fn run_service_command(command: ServiceCommand, printer: Printer) -> R
         ServiceCommand::Delete(arguments) => run_delete(arguments, printer).await,
         ServiceCommand::AddController(arguments) => set_controller(arguments, true, "added").await,
         ServiceCommand::RemoveController(arguments) => set_controller(arguments, false, "removed").await,
+        ServiceCommand::AddWorker(arguments) => set_worker(arguments, true, "added").await,
+        ServiceCommand::RemoveWorker(arguments) => set_worker(arguments, false, "removed").await,
         ServiceCommand::Export(arguments) => run_export(arguments, printer).await,
         ServiceCommand::Import(arguments) => run_import(arguments, printer).await,
         ServiceCommand::CancelImport(arguments) => {

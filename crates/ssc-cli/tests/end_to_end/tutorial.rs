@@ -148,6 +148,11 @@ fn the_timers_page_works_as_written() {
 }
 
 #[test]
+fn the_signals_page_works_as_written() {
+    follow_page("signals.md", "app", 5);
+}
+
+#[test]
 fn the_gateway_page_works_as_written() {
     follow_page("gateway.md", "app", 10);
 }

@@ -104,12 +104,9 @@ fn accept_request(context: &mut BlockContext, origin: RequestOrigin, request: &R
     let Some(sender) = request.get_sender() else { return accept_anonymous_update(context, origin, &request.action) };
     context.state.requests.insert_request(&origin);
     // Owners can still delete and repair their services.
-    if !context
-        .state
-        .requests
-        .usage
-        .has_capacity(!matches!(request.action, Action::Update(_)) && context.owns_any_namespace(sender))
-    {
+    if !context.state.requests.usage.has_capacity(
+        !matches!(request.action, Action::Update(_) | Action::Worker(_)) && context.owns_any_namespace(sender),
+    ) {
         context.withdraw_request(&origin);
         return Ok(());
     }
@@ -146,6 +143,7 @@ fn accept_request(context: &mut BlockContext, origin: RequestOrigin, request: &R
             context.complete_request(&origin, outcome);
             return Ok(());
         }
+        Action::Worker(request) => return context.accept_worker_request(&origin, sender, request),
         Action::Abort { service, invocation } => {
             return accept_abort(context, &origin, sender, service, *invocation);
         }

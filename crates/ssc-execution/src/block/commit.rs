@@ -42,6 +42,7 @@ impl BlockContext<'_> {
             let record = Invocation { service: name.clone(), suspension: None, slots: effects.one_way_slots };
             self.state.invocations.put_entry(self.tree, one_way_key, InvocationEntry::new(record));
         }
+        self.output.sent_signals = effects.timed_waits.map(|effects| effects.sent_signals).unwrap_or_default();
         self.commit_events(name, &mut service, effects.events);
         self.add_cancelled_tasks(service.id, effects.timers.count_cancelled_tasks() as i64)?;
         self.commit_timers(name, service.id, effects.timers);
@@ -101,14 +102,14 @@ impl BlockContext<'_> {
         slots.entries.retain_mut(|slot| {
             slot.is_dropped |= is_ended;
             let (handle, is_new) = (slot.handle, slot.handle > last_old_handle);
-            match (&slot.state, is_new, slot.is_dropped) {
+            match (&mut slot.state, is_new, slot.is_dropped) {
                 (SlotState::Call { .. }, ..) => return true,
                 (SlotState::TimerRun(_), ..) => return !is_ended,
                 (SlotState::ShortcutCall { .. }, _, true) => {
                     slot.state.clear_shortcut();
                     return true;
                 }
-                (&SlotState::Sleep(timer_key), true, false) => {
+                (&mut SlotState::Sleep(timer_key), true, false) => {
                     self.insert_timer(timer_key, &Timer::Sleep(key, handle));
                     sleep_change += 1;
                 }
@@ -117,14 +118,22 @@ impl BlockContext<'_> {
                     self.state.counters.timer_count -= 1;
                     sleep_change -= 1;
                 }
-                (&SlotState::CreditWait(wait), true, false) => {
+                (SlotState::TimedWait { timer, subject }, true, false) => {
+                    self.start_timed_wait(key, handle, *timer, subject);
+                    sleep_change += 1;
+                }
+                (SlotState::TimedWait { timer, subject }, false, true) => {
+                    self.stop_timed_wait(key, handle, *timer, subject);
+                    sleep_change -= 1;
+                }
+                (&mut SlotState::CreditWait(wait), true, false) => {
                     let (caller, invocation) = (key.service_id, key.invocation_id);
                     self.state.waiters.insert_waiter(CreditWaiter { wait, caller, invocation, handle });
                 }
                 (SlotState::CreditWait(wait), false, true) => {
                     self.state.waiters.remove_waiter(wait.callee, wait.sequence);
                 }
-                (&SlotState::Reservation { callee, bytes }, _, true) => {
+                (&mut SlotState::Reservation { callee, bytes }, _, true) => {
                     self.state.credits.release_credit(callee, key.service_id, bytes);
                 }
                 (SlotState::StoredOutcome { .. }, _, true) => self.tree.delete(&build_blob_key(key, handle)),

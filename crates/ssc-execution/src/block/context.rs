@@ -38,6 +38,8 @@ pub struct BlockOutput {
     pub started_timer_sequence: u64,
     /// The run of a scheduled timer, until its invocation takes it.
     pub started_timer_run: Option<Box<crate::calls::invocation::TimerRun>>,
+    /// The names of the signals that the running transaction has committed.
+    pub sent_signals: std::collections::BTreeSet<ssc_types::Bytes>,
     pub speculation_counts: crate::SpeculationCounts,
 }
 

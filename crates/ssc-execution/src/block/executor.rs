@@ -295,10 +295,11 @@ impl Executor {
     ///
     /// The cached rows stay, except those of the services that the discarded blocks created or wrote.
     pub fn roll_back(&mut self, header: &Header) -> Result<(), ExecutionError> {
-        let previous =
-            self.state.take().map(|GroupState { invocations, credits, waiters, counters, service_states, .. }| {
-                (OpenCalls { invocations, credits, waiters }, (counters, service_states))
-            });
+        let previous = self.state.take().map(
+            |GroupState { invocations, credits, waiters, timed_waits, counters, service_states, .. }| {
+                (OpenCalls { invocations, credits, waiters, timed_waits }, (counters, service_states))
+            },
+        );
         let (mut open_calls, previous) = previous.unzip();
         let unloaded_keys = open_calls.as_mut().and_then(|calls| calls.unload_changes(&self.tree, header.height).ok());
         let mut written_ids = foldhash::HashSet::default();

@@ -15,7 +15,9 @@ use crate::calls::call_deadlines::CallDeadlines;
 use crate::calls::call_windows::CallWindows;
 use crate::calls::invocation_table::InvocationTable;
 use crate::calls::shortcut::ShortcutTargets;
+use crate::calls::timed_waits::TimedWaits;
 use crate::calls::wire::Outbox;
+use crate::calls::worker_polls::WorkerPolls;
 use crate::guest::host::CallLedgers;
 use crate::guest::modules::ResidentModules;
 use crate::lifecycle::PendingUpgrades;
@@ -90,6 +92,8 @@ pub struct GroupState {
     pub invocations: InvocationTable,
     pub credits: Credits,
     pub waiters: CreditWaiters,
+    pub timed_waits: TimedWaits,
+    pub worker_polls: WorkerPolls,
     pub streams: Streams,
     pub outbox: Outbox,
     pub shortcut_targets: ShortcutTargets,
@@ -117,7 +121,7 @@ impl GroupState {
         let counters = tree.get(&key)?.map_or_else(|| Ok(Counters::default()), |value| decode_counters(&value))?;
         let history = self::registry::load_history(genesis, tree, protocol_version)?;
         let registry = &history.get_registry().clone();
-        let OpenCalls { invocations, credits, waiters } =
+        let OpenCalls { invocations, credits, waiters, timed_waits } =
             open_calls.map_or_else(|| OpenCalls::load(registry, tree), Ok)?;
         Ok(Self {
             protocol_version,
@@ -137,6 +141,8 @@ impl GroupState {
             invocations,
             credits,
             waiters,
+            timed_waits,
+            worker_polls: WorkerPolls::load(tree)?,
             streams: Streams::load(registry, group, tree)?,
             service_states: ServiceStates::new(tree.get_reserved_cache_bytes()),
             #[cfg(feature = "injection")]
@@ -154,6 +160,7 @@ impl GroupState {
         let ledgers = CallLedgers {
             credits: &mut self.credits,
             waiters: &self.waiters,
+            timed_waits: &self.timed_waits,
             unavailable_groups: &self.counters.unavailable_groups,
             #[cfg(feature = "injection")]
             injections: self.injections.as_ref(),
@@ -232,6 +239,7 @@ impl GroupState {
             awaits_acknowledgement.then(|| counters.block_time.add_ms(limits.acknowledgement_timeout_ms.div_ceil(3))),
             self.timer_jumps.find_next_due_time(&self.clock, counters.first_timer.filter(|_| counters.timer_count > 0)),
             self.waiters.get_next_deadline(),
+            self.worker_polls.compute_next_work_time(&self.timed_waits),
             self.upgrades.compute_next_work_time(&self.invocations, counters.block_time),
             expiry_time.filter(|time| time.get_ms_since(counters.block_time) <= limits.max_timer_delay_ms),
             self.streams.get_next_ack_deadline(),

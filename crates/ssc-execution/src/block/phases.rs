@@ -50,6 +50,7 @@ pub fn execute_payloads(
     context.fire_timers()?;
     let admission = Admission::admit_requests(context, payloads)?;
     run_tasks(context, speculator)?;
+    context.answer_worker_polls()?;
     context.state.service_states.flush_writes(context.tree)?;
     context.write_error_reports()?;
     context.state.requests.write_changes(context.tree)?;

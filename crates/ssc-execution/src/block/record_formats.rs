@@ -42,7 +42,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
     visit_enumerations!(
         ssc_types::Caller, ssc_types::RejectionReason, ssc_types::FailureReason, CallOutcome, ssc_types::Refusal,
         ssc_types::RegistryChange, ssc_types::MovePhase, ssc_types::StreamFault, ssc_types::KeyBinding, ssc_crypto::KeyGenerationPhase,
-        task::Origin, task::Operation, task::LaneId, Task, shortcut::Shortcut, SlotState, idempotency::KeyState, requests::delegated_updates::Readers,
+        task::Origin, task::Operation, task::LaneId, Task, shortcut::Shortcut, calls::timed_waits::WaitSubject, SlotState, idempotency::KeyState, requests::delegated_updates::Readers,
     );
     visit_tables! {
         Counters => Single, (u32, group_state::Counters);
@@ -77,7 +77,8 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         Invocation => Single, (u64, Invocation);
         Delta => Single, Vec<(Handle, SlotState)>;
         Blob.continuation if |key| key.ends_with(&[0; 8]) => Prefix, ();
-        Blob.outcome if |key| !key.ends_with(&[0; 8]) => Single, CallOutcome;
+        Blob.outcome if |key| !key.ends_with(&[0; 8]) && key[13] < 0x80 => Single, CallOutcome;
+        Blob.request if |key| key[13] >= 0x80 => Prefix, ();
         Timer => Single, waits::Timer;
         AbortingService => Prefix, ();
         ErasingService => Prefix, ();
@@ -134,6 +135,8 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         SingleName => Single, ();
         RoutePublication => Single, moves::route_pages::RoutePublication;
         RouteCertificate => Single, MessageCertificate;
+        Worker => Single, Vec<lifecycle::workers::Worker>;
+        WorkerPoll => Single, calls::worker_polls::WorkerPoll;
     }
     ssc_messaging::visit_record_formats(visitor);
     visitor.visit_record::<wire::Item>("Stream.item", &|_| false, Sequence);

@@ -48,6 +48,7 @@ impl BlockContext<'_> {
         if !invocation.is_finished() {
             self.state.invocations.put_entry(self.tree, key, InvocationEntry::new(invocation));
         }
+        self.wake_signal_waiters(key.service_id)?;
         let has_replied = matches!(outcome, Some(CallOutcome::Replied(_)));
         outcome.map_or(Ok(()), |outcome| self.send_outcome(origin, outcome))?;
         Ok(has_replied)
@@ -77,6 +78,7 @@ impl BlockContext<'_> {
         let step = Step { name, service, frame, entry: Entry::Resume(&continuation), argument: &[] };
         let outcome = self.run_step(step, start, &mut key, &mut entry.invocation)?;
         self.state.invocations.put_entry(self.tree, key, entry);
+        self.wake_signal_waiters(key.service_id)?;
         Ok(outcome.map_or(Ok(()), |outcome| self.send_outcome(origin, outcome))?)
     }
 

@@ -12,6 +12,7 @@ use ssc_runtime::{Handle, WaitMode};
 use ssc_types::{Bytes, CallOutcome, Caller, Refusal, ServiceName, Timestamp};
 
 use crate::calls::shortcut::Shortcut;
+use crate::calls::timed_waits::WaitSubject;
 use crate::resources::cost::SLOT_OVERHEAD_BYTES;
 use crate::scheduler::task::Origin;
 use crate::scheduler::waits::TimerKey;
@@ -57,6 +58,11 @@ pub enum SlotState {
     TailCall(Handle),
     /// The first slot of a run of a scheduled timer. It stays until the invocation ends.
     TimerRun(Box<TimerRun>),
+    /// A wait for a signal or an external call, which `timer` ends like a sleep.
+    TimedWait {
+        timer: TimerKey,
+        subject: Box<WaitSubject>,
+    },
 }
 
 /// Identifies one run of a scheduled timer, also after a move.
@@ -80,10 +86,17 @@ impl From<CallOutcome> for SlotState {
 impl SlotState {
     pub fn is_ready(&self) -> bool {
         match self {
-            Self::Call { .. } | Self::Sleep(_) | Self::CreditWait(_) | Self::TimerRun(_) => false,
+            Self::Call { .. } | Self::Sleep(_) | Self::CreditWait(_) | Self::TimerRun(_) | Self::TimedWait { .. } => {
+                false
+            }
             Self::ShortcutCall { .. } => self.get_shortcut_reply().is_some(),
             _ => true,
         }
+    }
+
+    /// Returns the key of the timer that ends this slot.
+    pub fn get_timer_mut(&mut self) -> Option<&mut TimerKey> {
+        if let Self::Sleep(timer) | Self::TimedWait { timer, .. } = self { Some(timer) } else { None }
     }
 
     /// Returns the callee and the size of a call whose response has not arrived.
@@ -204,7 +217,11 @@ impl Slots {
 
     /// Returns what these slots count against `max_suspended_bytes` together with `continuation`, beside their outcomes.
     pub fn compute_bytes_without_outcomes(&self, continuation: &[u8]) -> u64 {
-        continuation.len() as u64 + (1 + u64::from(self.live_count)) * SLOT_OVERHEAD_BYTES
+        let subject_sizes = self.entries.iter().map(|slot| match &slot.state {
+            SlotState::TimedWait { subject, .. } if !slot.is_dropped => subject.measure_size(),
+            _ => 0,
+        });
+        continuation.len() as u64 + (1 + u64::from(self.live_count)) * SLOT_OVERHEAD_BYTES + subject_sizes.sum::<u64>()
     }
 
     /// Returns the size of the outcomes that the guest has not taken or dropped.

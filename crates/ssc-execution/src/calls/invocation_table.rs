@@ -27,6 +27,11 @@ pub fn build_blob_key(key: InvocationKey, handle: Handle) -> Key {
     Table::Blob.build_key(&[key.invocation_id, handle.into()])
 }
 
+/// Returns the key of the request of the external call `handle`. No handle has its highest bit set.
+pub fn build_request_key(key: InvocationKey, handle: Handle) -> Key {
+    build_blob_key(key, handle | 1 << 31)
+}
+
 fn build_base_key(key: InvocationKey) -> Key {
     Table::Invocation.build_key(&[key.service_id, key.invocation_id])
 }

@@ -7,6 +7,8 @@
 //!
 //! Results are taken from the slots directly, because a discarded transaction also ends its invocation.
 
+mod timed_waits;
+
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,12 +19,14 @@ use ssc_runtime::{
 };
 use ssc_store::StateTree;
 use ssc_types::{
-    Bytes, Caller, Direction, FailureReason, GroupId, KeySelector, MAX_PAYLOAD_BYTES, MethodName, Refusal, Registry,
-    RouteTable, ScanVisitor, ServiceName, StateError, StateRead, Timestamp,
+    Bytes, Caller, Direction, EndpointName, FailureReason, GroupId, KeySelector, MAX_PAYLOAD_BYTES, MethodName,
+    Refusal, Registry, RouteTable, ScanVisitor, ServiceName, StateError, StateRead, Timestamp,
 };
 
+use self::timed_waits::TimedWaitEffects;
 use crate::calls::invocation::{HandleSlot, SlotState, Slots};
 use crate::calls::invocation_table::build_blob_key;
+use crate::calls::timed_waits::TimedWaits;
 use crate::guest::error_reports::Refusals;
 use crate::guest::events::EventEffects;
 use crate::guest::service_log::LogBuffer;
@@ -67,6 +71,7 @@ pub struct Effects {
     pub timers: TimerEffects,
     pub refusals: Refusals,
     pub events: EventEffects,
+    pub timed_waits: Option<Box<TimedWaitEffects>>,
     /// The callees of its waits for credit, with the number of waits for each.
     pub wait_counts: BTreeMap<Callee, usize>,
     wait_count: usize,
@@ -106,7 +111,7 @@ impl Effects {
     pub fn has_only_storage_effects(&self) -> bool {
         let has_events = !self.events.values.is_empty() || self.events.revokes_subscriptions;
         let has_refusals = self.refused_call_count + self.refusals.count + self.refusals.discarded_count > 0;
-        let has_waits = self.sequence_count > 0 || !self.timers.is_empty();
+        let has_waits = self.sequence_count > 0 || !self.timers.is_empty() || self.timed_waits.is_some();
         !(has_events || has_refusals || has_waits) && self.calls.is_empty() && self.log.is_empty()
     }
 
@@ -215,6 +220,7 @@ impl StateRead for TreeAccess<'_> {
 pub struct CallLedgers<'a> {
     pub credits: &'a mut Credits,
     pub waiters: &'a CreditWaiters,
+    pub timed_waits: &'a TimedWaits,
     pub unavailable_groups: &'a BTreeSet<GroupId>,
     #[cfg(feature = "injection")]
     pub injections: Option<&'a crate::Injections>,
@@ -610,6 +616,20 @@ impl Host for TransactionHost<'_, '_> {
             return self.abandon_speculation(Ok(false));
         }
         Ok(self.transaction.effects.timers.cancel_timer(&self.block.tree, self.transaction.service.id, name)?)
+    }
+
+    fn wait_for_signal(&mut self, name: &[u8], is_pending: bool, timeout_ms: u64) -> Result<Handle, Refusal> {
+        self.accept_signal_wait(name, is_pending, timeout_ms)
+    }
+
+    fn wake_signal_waiters(&mut self, name: &[u8]) {
+        self.transaction.effects.timed_waits.get_or_insert_default().sent_signals.insert(Bytes::copy_from_slice(name));
+    }
+
+    fn call_external(&mut self, endpoint: EndpointName, request: &[u8], timeout_ms: u64) -> Result<Handle, Refusal> {
+        let result = self.accept_external_call(endpoint, request, timeout_ms);
+        self.transaction.effects.refused_call_count += u64::from(result.is_err());
+        result
     }
 
     fn observe_refusal(&mut self, subject: std::fmt::Arguments, refusal: Refusal) {

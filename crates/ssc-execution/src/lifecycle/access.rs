@@ -28,11 +28,21 @@ pub(super) fn find_owner_key(registry: &Registry, caller: &Caller, name: &Servic
     registry.is_namespace_owner(name.get_namespace(), key).then_some(*key)
 }
 
+/// Returns the [`Controller::grantor`] of a controller or worker that `sender` adds.
+pub(super) fn find_grantor(
+    registry: &Registry,
+    metadata: &Metadata,
+    sender: &Caller,
+    name: &ServiceName,
+) -> Option<PublicKey> {
+    find_owner_key(registry, sender, name).or_else(|| find_controller(registry, metadata, sender, name)?.grantor)
+}
+
 pub(super) fn is_valid_controller(registry: &Registry, controller: &Controller, name: &ServiceName) -> bool {
     controller.grantor.is_none_or(|key| registry.is_namespace_owner(name.get_namespace(), &key))
 }
 
-pub(super) fn find_controller<'a>(
+fn find_controller<'a>(
     registry: &Registry,
     metadata: &'a Metadata,
     caller: &Caller,

@@ -17,6 +17,7 @@ impl Instruction {
                 | Command::Pause
                 | Command::Resume
                 | Command::SetController { .. }
+                | Command::SetWorker { .. }
                 | Command::FinishExport(_)
                 | Command::StartImport(_)
                 | Command::ImportPage { .. }

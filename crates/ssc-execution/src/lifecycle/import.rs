@@ -14,6 +14,7 @@ use super::module_access::{grant_module, require_usable_module};
 use super::module_store::{acquire_module, release_module};
 use super::retention::{Retained, Retention, is_reclaim_due, schedule_reclaim};
 use super::schema::{StorageFormats, load_schema, read_service_type};
+use super::workers::{read_workers, write_workers};
 use super::{
     CommandError, CommandResult, Metadata, SUCCESS, allocate_service, build_command_error, build_reply, delete_service,
     fail_storage_full, index_controllers, measure_records, require_free_name, require_no_work, write_metadata,
@@ -266,7 +267,7 @@ pub(super) fn finish_import(
         return Err(build_command_error(RejectionReason::InvalidRequest, message));
     }
     let ambiguous_indices = context.compute_imported_indices(name, &import.service)?;
-    let mut controllers = Vec::new();
+    let (mut controllers, mut workers) = (Vec::new(), Vec::new());
     if replacement != Replacement::Forbidden
         && let Some(replaced) = context.state.services.find_service(context.tree, name)?
     {
@@ -278,6 +279,7 @@ pub(super) fn finish_import(
             require_no_overdue_timers(context, name, &import)?;
         }
         controllers = read_metadata(context.tree, replaced.id)?.controllers;
+        workers = read_workers(context.tree, replaced.id)?;
         delete_service(context, name)?;
     }
     require_free_name(context, name)?;
@@ -289,6 +291,7 @@ pub(super) fn finish_import(
     // Replicas may still hold the leases of an earlier service of this name.
     context.output.events.revoke_leases(name, &service);
     let (formats, deployed_time, import_checksum) = (import.plan.formats, context.time, Some(*checksum));
+    write_workers(context, service.id, &workers)?;
     index_controllers(context, name, &controllers, true);
     write_metadata(
         context,

@@ -14,6 +14,7 @@ use super::module_access::{has_module_access, list_owned_namespaces};
 use super::module_store::{read_module_digest, read_module_record, require_module};
 use super::schema::read_service_type;
 use super::slot_usage::measure_slots;
+use super::workers::list_workers;
 use super::{
     CommandError, CommandResult, build_command_error, build_reply, convert_result, may_manage, reject_unauthorized,
     require_service,
@@ -170,6 +171,7 @@ fn describe_service(context: &mut BlockContext, name: &ServiceName) -> CommandRe
         previous_module: metadata.previous_module_id.map(|id| read_module_digest(context, id)).transpose()?,
         is_paused: context.state.scheduler.is_paused(name),
         controllers,
+        workers: list_workers(context.registry, context.tree, (name, service.id))?,
         deployed_time_ms: metadata.deployed_time.0,
         storage_bytes: service.storage_bytes,
         timer_count: service.timer_count,

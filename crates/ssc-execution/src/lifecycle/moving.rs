@@ -10,6 +10,7 @@ use super::module_access::grant_module;
 use super::module_store::{
     ModuleRecord, acquire_module, build_removed_pin_key, change_module, read_module_record, upload_module,
 };
+use super::workers::{Worker, read_workers, write_workers};
 use super::{Metadata, index_controllers, write_metadata};
 use crate::block::context::BlockContext;
 use crate::state::keys::{Table, decode_record, read_key_number, read_record, scan_records};
@@ -26,6 +27,7 @@ pub struct MovedModule {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct MovedRecords {
     metadata: Metadata,
+    workers: Vec<Worker>,
     /// The record in [`Table::ErrorCounts`].
     error_counts: Option<Bytes>,
     is_paused: bool,
@@ -105,6 +107,7 @@ pub fn read_moved_records(
 ) -> Result<MovedRecords, StateError> {
     Ok(MovedRecords {
         metadata: read_metadata(context.tree, service.id)?,
+        workers: read_workers(context.tree, service.id)?,
         error_counts: context.tree.get(&Table::ErrorCounts.build_key(&[service.id]))?,
         is_paused: context.state.scheduler.is_paused(name),
     })
@@ -123,6 +126,7 @@ pub fn install_moved_records(
     records.iter_module_ids(service).for_each(|id| grant_module(context, id, name.get_namespace()));
     index_controllers(context, name, &records.metadata.controllers, true);
     write_metadata(context, service, &records.metadata, 0);
+    write_workers(context, service.id, &records.workers)?;
     if let Some(counts) = records.error_counts {
         context.tree.put(&Table::ErrorCounts.build_key(&[service.id]), counts);
     }

@@ -21,7 +21,7 @@ use super::source::{Batch, OutgoingMove, Stage, StepResult, list_live_members, r
 use super::space::reserve_handoff_space;
 use crate::block::context::BlockContext;
 use crate::calls::call_windows::add_moved_caller_bytes;
-use crate::calls::invocation::{Invocation, SlotState};
+use crate::calls::invocation::Invocation;
 use crate::calls::invocation_table::{build_blob_key, read_invocation};
 use crate::lifecycle::{MovedRecords, discard_imports, read_moved_records, read_moved_schemas, remove_service};
 use crate::requests::idempotency::{RunningKey, open_key_store};
@@ -254,7 +254,7 @@ fn detach_service(
     }
     // The destination does not know the jumps of this group.
     let slots = moved.invocations.iter_mut().flat_map(|moved| &mut moved.invocation.slots.entries);
-    let sleeps = slots.filter_map(|slot| if let SlotState::Sleep(key) = &mut slot.state { Some(key) } else { None });
+    let sleeps = slots.filter_map(|slot| slot.state.get_timer_mut());
     for key in moved.timers.iter_mut().map(|(key, _)| key).chain(sleeps) {
         key.due_time = context.state.timer_jumps.compute_due_time(&context.state.clock, *key);
     }

@@ -94,7 +94,9 @@ fn translate_timer_keys(context: &mut BlockContext, services: &mut [MovedService
         keys.extend(timers.iter_mut().map(|(key, _)| (&mut key.sequence, &mut key.due_time)));
         let slots = invocations.iter_mut().flat_map(|moved| &mut moved.invocation.slots.entries);
         keys.extend(slots.filter_map(|slot| match &mut slot.state {
-            SlotState::Sleep(key) => Some((&mut key.sequence, &mut key.due_time)),
+            SlotState::Sleep(key) | SlotState::TimedWait { timer: key, .. } => {
+                Some((&mut key.sequence, &mut key.due_time))
+            }
             SlotState::CreditWait(wait) => Some((&mut wait.sequence, &mut wait.deadline)),
             _ => None,
         }));

@@ -319,6 +319,7 @@ fn describe_wait(slot: &HandleSlot, state: &GroupState) -> Option<InvocationWait
             Some(InvocationWait::Call { handle: slot.handle, group: callee.group, unacknowledged: None })
         }
         SlotState::Sleep(timer) => Some(InvocationWait::Sleep { due_time: state.compute_due_block_time(timer) }),
+        SlotState::TimedWait { timer, ref subject } => Some(subject.describe_wait(state.compute_due_block_time(timer))),
         SlotState::CreditWait(wait) => Some(InvocationWait::Credit {
             group: wait.callee.group,
             deadline: state.clock.convert_to_block_time(wait.deadline),

@@ -140,15 +140,20 @@ impl BlockContext<'_> {
                 Timer::Method(name, id) => self.state.scheduler.push_task(&name, Task::Timer(id, timer_key)),
                 Timer::Sleep(key, handle) => {
                     self.state.counters.timer_count -= 1;
-                    let name = self.complete_wait(key, handle, SlotState::Ready)?;
-                    if let Some(mut service) =
-                        self.state.services.find_same_service(self.tree, &name, key.service_id)?
-                    {
-                        service.timer_count -= 1;
-                        self.state.services.set_service(&name, Some(service));
-                    }
+                    let result = self.expire_wait(key, handle)?;
+                    self.complete_sleep(key, handle, result)?;
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Gives a sleep or a timed wait whose timer is deleted its `result`, and stops counting it in its service.
+    pub fn complete_sleep(&mut self, key: InvocationKey, handle: Handle, result: SlotState) -> Result<(), StateError> {
+        let name = self.complete_wait(key, handle, result)?;
+        if let Some(mut service) = self.state.services.find_same_service(self.tree, &name, key.service_id)? {
+            service.timer_count -= 1;
+            self.state.services.set_service(&name, Some(service));
         }
         Ok(())
     }

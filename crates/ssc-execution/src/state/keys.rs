@@ -68,7 +68,7 @@ pub enum Table {
     Invocation = 0x33,
     /// Invocation ID, delta index → the slots that changed in one block.
     Delta = 0x34,
-    /// Invocation ID, handle → a large outcome, or a large continuation for handle 0.
+    /// Invocation ID, handle → a large outcome, or a large continuation for handle 0. With bit 31, the request of an external call.
     Blob = 0x35,
     /// Due time, sequence → timer.
     Timer = 0x36,
@@ -182,6 +182,10 @@ pub enum Table {
     RouteCertificate = 0x6c,
     /// Module digest, namespace → nothing, if that pin was recently removed. It expires.
     RemovedPin = 0x76,
+    /// Service ID → the keys that serve its endpoints, unless it has none.
+    Worker = 0x80,
+    /// Sequence → the pending request of a worker that waits for external calls.
+    WorkerPoll = 0x81,
 }
 
 impl Table {

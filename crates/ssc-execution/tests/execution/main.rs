@@ -29,3 +29,4 @@ mod rollback;
 mod scheduling;
 mod tail_calls;
 mod threads;
+mod timed_waits;

@@ -186,6 +186,9 @@ impl Replica {
             self.counters.discarded_error_count += block.statistics.discarded_error_count;
             self.counters.tail_call_count += block.statistics.tail_call_count;
             self.counters.shortcut_reply_count += block.statistics.shortcut_reply_count;
+            self.counters.external_call_count += block.statistics.external_call_count;
+            self.counters.external_lease_count += block.statistics.external_lease_count;
+            self.counters.failed_external_call_count += block.statistics.failed_external_call_count;
             self.counters.failed_timer_count += block.statistics.failed_timer_count;
             self.counters.overloaded_request_count += block.statistics.overloaded_request_count;
             self.counters.http_update_count += block.statistics.http_update_count;

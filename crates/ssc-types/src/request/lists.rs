@@ -6,14 +6,14 @@ use std::marker::PhantomData;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
-use crate::{Action, Command, DiagnosticQuery, Inspection, Request, codec};
+use crate::{Action, Command, DiagnosticQuery, Inspection, Request, WorkerCommand, codec};
 
 /// A request with a longer list does not decode, which bounds the memory that it takes before it is counted.
 pub const MAX_LIST_LENGTH: usize = 1 << 16;
 /// The maximum [`Request::measure_list_bytes`] of a valid request.
 pub const MAX_LIST_BYTES: usize = 1 << 20;
 /// What an element takes at most beside its encoded content: half for itself, and half for the overhead of its allocations.
-const ELEMENT_BYTES: usize = 128;
+pub(crate) const ELEMENT_BYTES: usize = 128;
 
 struct ListVisitor<T>(PhantomData<T>);
 
@@ -56,6 +56,7 @@ impl Command {
                 | Self::Pause
                 | Self::Resume
                 | Self::SetController { .. }
+                | Self::SetWorker { .. }
                 | Self::StartExport { .. }
                 | Self::FinishExport(_)
                 | Self::ImportPage { .. }
@@ -74,6 +75,9 @@ impl Request {
             Action::Manage { command, .. } => command.measure_list_bytes(),
             Action::Diagnose(DiagnosticQuery::Trace { origins, .. }) => ELEMENT_BYTES * origins.len(),
             Action::Inspect(Inspection::FindBrokenStream(heads)) => ELEMENT_BYTES * heads.len(),
+            Action::Worker(request) if let WorkerCommand::Report(attempts) = &request.command => {
+                ELEMENT_BYTES * attempts.len()
+            }
             _ => 0,
         }
     }

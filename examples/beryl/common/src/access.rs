@@ -9,18 +9,19 @@ use crate::Error;
 
 const MAX_SUFFIX_BYTES: usize = "payments/4294967295".len();
 
-/// The four kinds of service.
+/// The kinds of service.
 #[derive(Clone, Copy)]
 pub enum Role {
     Profile,
     Feed,
     Room,
     Payments,
+    TopUp,
 }
 
 impl Role {
     fn get_segment(self) -> &'static str {
-        ["profile/", "feed/", "room/", "payments/"][self as usize]
+        ["profile/", "feed/", "room/", "payments/", "top-up/"][self as usize]
     }
 }
 

@@ -134,4 +134,12 @@ pub trait ProfileApi {
     /// Returns the number of the credit of the calling profile's transfer, or ensures that there never will be one.
     #[update]
     fn cancel_transfer(sequence: u64) -> Result<Option<u64>, Error>;
+
+    /// Credits the order `id` of `user`, unless it has already. Only a top-up service may call it.
+    #[update]
+    fn credit_top_up(user: PublicKey, id: u64, amount: u64) -> Result<(), Error>;
+
+    /// Returns whether `user` can receive transfers.
+    #[query]
+    fn has_account(user: PublicKey) -> bool;
 }

@@ -22,6 +22,8 @@ pub struct Profile {
     credits: Map<(u32, u64), Option<Credit>>,
     /// The payments service of each unsettled transfer.
     unsettled_payments: Map<u64, u32>,
+    /// The amount of each credited order, by its top-up service, user and ID.
+    top_ups: Map<(u32, PublicKey, u64), u64>,
 }
 
 /// A public part of a user's profile.
@@ -122,6 +124,16 @@ impl Profile {
     fn cancel_transfer(&mut self, sequence: u64) -> Result<Option<u64>, Error> {
         let key = (authorize_service(Role::Profile)?, sequence);
         Ok(self.credits.update(&key, |credit| credit.as_ref().map(|credit| credit.sequence)))
+    }
+
+    #[update]
+    fn credit_top_up(&mut self, user: PublicKey, id: u64, amount: u64) -> Result<(), Error> {
+        let key = (authorize_service(Role::TopUp)?, user, id);
+        if self.top_ups.contains_key(&key) {
+            return Ok(());
+        }
+        self.top_ups.overwrite(&key, &amount);
+        self.add_to_balance(&user, amount)
     }
 
     /// Creates `amount` for each of `users`, and their accounts. Only the administrator may call it.

@@ -8,8 +8,18 @@ use crate::block::group_state::GroupState;
 impl Executor {
     /// Measures the queues.
     pub fn list_queues(&self) -> Vec<QueueStatus> {
-        let Some(GroupState { counters, scheduler, invocations, credits, waiters, streams, requests, .. }) =
-            &self.state
+        let Some(GroupState {
+            counters,
+            scheduler,
+            invocations,
+            credits,
+            waiters,
+            timed_waits,
+            worker_polls,
+            streams,
+            requests,
+            ..
+        }) = &self.state
         else {
             return Vec::new();
         };
@@ -23,6 +33,9 @@ impl Executor {
             QueueStatus::new("suspended_invocations", invocations.measure_suspended()),
             QueueStatus::new("open_calls", (credits.count_open_calls(), credits.compute_open_bytes())),
             QueueStatus::from_count("credit_waiters", waiters.get_count() as u64),
+            QueueStatus::from_count("signal_waiters", timed_waits.get_signal_wait_count()),
+            QueueStatus::from_count("external_calls", timed_waits.get_external_call_count()),
+            QueueStatus::from_count("waiting_workers", worker_polls.get_count() as u64),
             QueueStatus::from_count("unacknowledged_messages", self.streams.count_unacknowledged_messages()),
             QueueStatus::from_bytes("unacknowledged_responses", response_bytes.sum()),
             QueueStatus::from_count("deleted_services", counters.deleted_service_count),

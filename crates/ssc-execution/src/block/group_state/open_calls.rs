@@ -8,31 +8,35 @@ use ssc_types::{Height, Registry, StateError};
 
 use crate::calls::invocation::{Invocation, SlotState};
 use crate::calls::invocation_table::InvocationTable;
+use crate::calls::timed_waits::TimedWaits;
 use crate::scheduler::task::InvocationKey;
 
 pub struct OpenCalls {
     pub invocations: InvocationTable,
     pub credits: Credits,
     pub waiters: CreditWaiters,
-}
-
-fn add_slots(credits: &mut Credits, waiters: &mut CreditWaiters, key: InvocationKey, record: &Invocation) {
-    let InvocationKey { service_id: caller, invocation_id: invocation } = key;
-    for slot in &record.slots.entries {
-        if let Some((callee, bytes)) = slot.state.get_credit() {
-            credits.acquire_credit(callee, caller, bytes);
-        } else if let SlotState::CreditWait(wait) = slot.state {
-            waiters.insert_waiter(CreditWaiter { wait, caller, invocation, handle: slot.handle });
-        }
-    }
+    pub timed_waits: TimedWaits,
 }
 
 impl OpenCalls {
     pub fn load(registry: &Registry, tree: &StateTree) -> Result<Self, StateError> {
-        let (mut credits, mut waiters) = (Credits::new(registry), CreditWaiters::default());
-        let invocations =
-            InvocationTable::load(tree, |key, record| add_slots(&mut credits, &mut waiters, key, record))?;
-        Ok(Self { invocations, credits, waiters })
+        let (invocations, waiters, timed_waits) = Default::default();
+        let mut calls = Self { invocations, credits: Credits::new(registry), waiters, timed_waits };
+        calls.invocations = InvocationTable::load(tree, |key, record| calls.add_slots(key, record))?;
+        Ok(calls)
+    }
+
+    fn add_slots(&mut self, key: InvocationKey, record: &Invocation) {
+        let InvocationKey { service_id: caller, invocation_id: invocation } = key;
+        for slot in &record.slots.entries {
+            if let Some((callee, bytes)) = slot.state.get_credit() {
+                self.credits.acquire_credit(callee, caller, bytes);
+            } else if let SlotState::CreditWait(wait) = slot.state {
+                self.waiters.insert_waiter(CreditWaiter { wait, caller, invocation, handle: slot.handle });
+            } else if let SlotState::TimedWait { timer, subject } = &slot.state {
+                self.timed_waits.insert_wait(key, slot.handle, timer.sequence, subject);
+            }
+        }
     }
 
     /// Forgets the invocations that the blocks after `height` changed, and returns their keys. `tree` still has those blocks.
@@ -45,6 +49,8 @@ impl OpenCalls {
                     self.credits.release_credit(callee, key.service_id, bytes);
                 } else if let SlotState::CreditWait(wait) = slot.state {
                     self.waiters.remove_waiter(wait.callee, wait.sequence);
+                } else if let SlotState::TimedWait { timer, subject } = &slot.state {
+                    self.timed_waits.remove_wait(key, slot.handle, timer.sequence, subject);
                 }
             }
         }
@@ -55,7 +61,7 @@ impl OpenCalls {
     pub fn reload_invocations(&mut self, tree: &StateTree, keys: Vec<InvocationKey>) -> Result<(), StateError> {
         for key in keys {
             if let Some(record) = self.invocations.reload_invocation(tree, key)? {
-                add_slots(&mut self.credits, &mut self.waiters, key, &record);
+                self.add_slots(key, &record);
             }
         }
         Ok(())

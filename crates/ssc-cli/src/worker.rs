@@ -1,0 +1,44 @@
+//! `ssc worker`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use serde_json::json;
+use ssc_client::SigningKey;
+use ssc_worker::{Endpoint, Worker, load_endpoints};
+
+use crate::cluster::ClusterArguments;
+use crate::output::{ExitStatus, Printer, print_diagnostic};
+use crate::signal::StopSignals;
+
+#[derive(Args)]
+pub struct WorkerArguments {
+    /// The TOML file with the URL, the secrets and the services of each endpoint
+    #[arg(value_name = "CONFIG")]
+    config: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// The key that `ssc service add-worker` has registered [default: developer.key beside the cluster file]
+    #[arg(long, env = "SSC_KEY", value_name = "FILE")]
+    key: Option<PathBuf>,
+}
+
+pub fn create_worker(endpoints: Vec<Endpoint>, cluster: &ClusterArguments, key: SigningKey) -> Result<Worker> {
+    let print_warning = |message: &str| print_diagnostic(format_args!("worker: {message}"));
+    Worker::new(endpoints, key, |settings| cluster.create_client(settings), print_warning)
+}
+
+pub async fn run_worker(arguments: WorkerArguments, printer: Printer) -> Result<ExitStatus> {
+    let mut signals = StopSignals::install()?;
+    let (endpoints, key) = (load_endpoints(&arguments.config)?, arguments.cluster.load_key(&arguments.key)?);
+    let (endpoint_count, public_key) = (endpoints.len(), key.get_public_key());
+    let worker = create_worker(endpoints, &arguments.cluster, key)?;
+    printer.print_result(
+        &json!({ "event": "ready", "endpoint_count": endpoint_count, "key": public_key }),
+        format!("ready: endpoints={endpoint_count} key={public_key}"),
+    );
+    worker.serve_calls(signals.wait_for_signal()).await;
+    printer.print_result(&json!({ "event": "stopped" }), "stopped");
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,160 @@
+//! `ssc worker` and `ssc dev --worker`, with servers of the test on the loopback interface.
+
+use std::io::BufRead;
+use std::sync::{Arc, Mutex};
+
+use axum::http::{HeaderMap, Uri};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+
+use crate::harness::{Cluster, Process, Service, wait_until};
+
+const MODULE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/modules/external-service.wasm");
+
+/// Serves `router` until `runtime` is dropped, and returns its URL.
+pub fn start_server(runtime: &Runtime, router: axum::Router) -> String {
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    runtime.spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+/// Starts a worker with `worker.toml`. Its warnings go to `worker.log`.
+pub fn start_worker(cluster: &Cluster, options: &[&str]) -> Process {
+    let log_file = std::fs::File::options().create(true).append(true).open(cluster.get_path("worker.log")).unwrap();
+    let mut process =
+        Process::spawn(cluster.build_command().args(["worker", "worker.toml"]).args(options).stderr(log_file));
+    assert!(process.take_stdout().lines().next().unwrap().unwrap().starts_with("ready: endpoints=1 "));
+    process
+}
+
+/// A server that replies with the path of a request while it is open, and holds the requests otherwise.
+struct EchoServer {
+    url: String,
+    is_open: watch::Sender<bool>,
+    /// The idempotency key of each request.
+    keys: Arc<Mutex<Vec<String>>>,
+    _runtime: Runtime,
+}
+
+impl EchoServer {
+    fn start(is_open: bool) -> Self {
+        let (runtime, is_open, keys) =
+            (Runtime::new().unwrap(), watch::Sender::new(is_open), Arc::<Mutex<Vec<_>>>::default());
+        let (receiver, received_keys) = (is_open.subscribe(), keys.clone());
+        let handle_request = async move |uri: Uri, headers: HeaderMap| {
+            received_keys.lock().unwrap().push(headers["idempotency-key"].to_str().unwrap().to_owned());
+            let _ = receiver.clone().wait_for(|is_open| *is_open).await;
+            uri.to_string()
+        };
+        let url = start_server(&runtime, axum::Router::new().fallback(handle_request));
+        Self { url, is_open, keys, _runtime: runtime }
+    }
+
+    fn write_config(&self, cluster: &Cluster, service: &str) {
+        let config = format!("[endpoints.echo]\nurl = '{}'\nservices = ['{service}']\ntimeout_ms = 60000", self.url);
+        std::fs::write(cluster.get_path("worker.toml"), config).unwrap();
+    }
+
+    fn wait_for_requests(&self, count: usize) {
+        wait_until("the server has the requests", || self.keys.lock().unwrap().len() >= count);
+    }
+}
+
+/// Starts a `fetch` of `path`, which is also its idempotency key.
+fn start_fetch(cluster: &Cluster, service: &Service, path: &str, timeout_ms: u64) -> Process {
+    let argument = json!(["echo", path, timeout_ms]).to_string();
+    let options = ["--json", "--timeout-s=120", "--idempotency-key", &path[1..]];
+    Process::spawn(cluster.build_command().args(["call", &service.name, "fetch", &argument]).args(options))
+}
+
+fn count_waits(cluster: &Cluster, service: &Service) -> Value {
+    cluster.run(&["service", "describe", &service.name, "--json"]).parse_json(0)["timer_count"].take()
+}
+
+#[test]
+fn dev_serves_the_calls_of_a_service_that_is_deployed_later() {
+    let (mut cluster, server) = (Cluster::prepare(), EchoServer::start(true));
+    cluster.run(&["dev", "--worker=worker.toml"]).assert_error(1, "cannot load the worker configuration worker.toml");
+    server.write_config(&cluster, "dev/external");
+    cluster.start_dev(&["--groups=1", "--replicas=1", "--worker=worker.toml"]);
+    cluster.run(&["deploy", "dev/external", MODULE, "--json"]).parse_json(0);
+    let fetch = |argument: Value| cluster.run(&["call", "dev/external", "fetch", &argument.to_string(), "--json"]);
+    assert_eq!(fetch(json!(["echo", "/a?b", 60_000])).parse_json(0)["reply"], json!({ "Ok": [200, "/a?b"] }));
+    for (argument, expected_text) in [
+        (json!(["echo", "/../a", 60_000]), "was not sent: the path"),
+        (json!(["other", "/", 100]), "no worker leased it"),
+        (json!(["Echo", "/", 100]), "InvalidName"),
+        (json!(["echo", "/", 3_600_001]), "LimitExceeded"),
+    ] {
+        let error = fetch(argument).parse_json(3)["reply"]["Err"].to_string();
+        assert!(error.contains(expected_text), "{error}");
+    }
+    assert_eq!(server.keys.lock().unwrap().len(), 1);
+}
+
+#[test]
+fn worker_needs_a_registered_key_and_reports_its_attempts_before_it_stops() {
+    let (cluster, server) = (Cluster::start(1, 1), EchoServer::start(false));
+    let service = cluster.deploy("external", 0, MODULE);
+    server.write_config(&cluster, &service.name);
+    cluster.run(&["key", "generate", "worker.key", "--json"]).parse_json(0);
+    let (worker, fetch) =
+        (start_worker(&cluster, &["--key=worker.key"]), start_fetch(&cluster, &service, "/a", 100_000));
+    wait_until("the worker names the remedy", || {
+        std::fs::read_to_string(cluster.get_path("worker.log")).unwrap().contains("ssc service add-worker")
+    });
+    wait_until("the call is listed", || {
+        cluster.run(&["invocation", "list", &service.name]).stdout.contains("a call to the endpoint echo with 0 leases")
+    });
+    let key = cluster.run(&["key", "show", "worker.key"]).stdout;
+    cluster.run(&["service", "add-worker", &service.name, "echo", key.trim(), "--json"]).parse_json(0);
+    let description = cluster.run(&["service", "describe", &service.name, "--json"]).parse_json(0);
+    assert_eq!(description["workers"], json!([{ "endpoint": "echo", "key": key.trim() }]));
+    server.wait_for_requests(1);
+    rustix::process::kill_process(rustix::process::Pid::from_raw(worker.get_id() as i32).unwrap(), Signal::TERM)
+        .unwrap();
+    assert_eq!(count_waits(&cluster, &service), 1);
+    server.is_open.send_replace(true);
+    assert_eq!(fetch.wait_for_exit().parse_json(0)["reply"], json!({ "Ok": [200, "/a"] }));
+    wait_until("the worker exits", {
+        let mut worker = worker;
+        move || worker.has_exited()
+    });
+    assert_eq!(server.keys.lock().unwrap().len(), 1);
+}
+
+#[test]
+fn restored_call_keeps_its_key_and_is_never_rejected() {
+    let (mut old, server) = (Cluster::start(1, 1), EchoServer::start(true));
+    let service = old.deploy("external", 0, MODULE);
+    server.write_config(&old, &service.name);
+    service.call("signal", json!(["a"]));
+    let fetches = [("/long", 600_000), ("/short", 15_000)]
+        .map(|(path, timeout_ms)| start_fetch(&old, &service, path, timeout_ms));
+    wait_until("both calls are open", || count_waits(&old, &service) == 2);
+    let backup = old.run(&["backup", "create", "--store=store", "--json"]).parse_json(0);
+    let worker = start_worker(&old, &[]);
+    fetches.into_iter().for_each(|fetch| drop(fetch.wait_for_exit().parse_json(0)));
+    drop(worker);
+    old.stop_dev(Signal::TERM);
+
+    let mut new = Cluster::prepare();
+    let [store, source] = ["store", ".ssc/cluster.toml"].map(|path| old.get_path(path).display().to_string());
+    let id = backup["backup"].as_str().unwrap();
+    new.run(&["backup", "restore", id, "--store", &store, "--source", &source, "--local=.ssc", "--json"]).parse_json(0);
+    new.start_dev(&[]);
+    let service = new.open_service("external", 0);
+    // The backup has no lease, but the server has received the call.
+    let reply = start_fetch(&new, &service, "/short", 15_000).wait_for_exit().parse_json(3)["reply"].take();
+    assert_eq!(reply["Err"]["Failed"]["has_committed"], true, "{reply}");
+    server.write_config(&new, &service.name);
+    let _worker = start_worker(&new, &[]);
+    let reply = start_fetch(&new, &service, "/long", 600_000).wait_for_exit().parse_json(0)["reply"].take();
+    assert_eq!(reply, json!({ "Ok": [200, "/long"] }));
+    let keys = server.keys.lock().unwrap();
+    assert!(keys.len() == 3 && keys[0] != keys[1] && keys[..2].contains(&keys[2]), "{keys:?}");
+    assert_eq!(service.call("wait", json!(["a", 0])), json!({ "Ok": null }));
+}

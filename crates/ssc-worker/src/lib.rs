@@ -1,0 +1,65 @@
+//! The worker: it leases the external calls of services, sends them to the servers in its configuration, and reports the
+//! responses. It stores nothing, so any number of workers may serve an endpoint, and any of them may be killed.
+//!
+//! `docs/external-calls.md` describes the configuration and the guarantees.
+
+mod config;
+mod endpoint;
+mod queue;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use ssc_client::{Client, ClientSettings, SigningKey};
+use tokio::sync::watch;
+
+pub use crate::config::load_endpoints;
+pub use crate::endpoint::Endpoint;
+use crate::queue::{CallQueue, Connection, WAIT_DURATION};
+
+/// Serves the calls of all services of its endpoints.
+pub struct Worker {
+    connection: Arc<Connection>,
+    endpoints: Vec<Arc<Endpoint>>,
+}
+
+impl Worker {
+    /// `create_client` connects to the cluster with the given settings. `print_warning` gets at most two lines per service,
+    /// endpoint and 10 s.
+    pub fn new(
+        endpoints: Vec<Endpoint>,
+        key: SigningKey,
+        create_client: impl Fn(ClientSettings) -> Result<Client>,
+        print_warning: impl Fn(&str) + Send + Sync + 'static,
+    ) -> Result<Self> {
+        // A client takes a pending request for a sign of a slow replica, so the waits have their own.
+        let min_attempt_timeout = WAIT_DURATION + Duration::from_secs(1);
+        let connection = Connection {
+            client: create_client(ClientSettings::default())?,
+            waiting_client: create_client(ClientSettings { min_attempt_timeout, ..ClientSettings::default() })?,
+            key,
+            print_warning: Box::new(print_warning),
+        };
+        Ok(Self { connection: connection.into(), endpoints: endpoints.into_iter().map(Arc::new).collect() })
+    }
+
+    /// Serves calls until `stop` completes. Then it finishes and reports its attempts, for at most one lease.
+    pub async fn serve_calls(self, stop: impl Future<Output = ()>) {
+        let (stop_sender, is_stopping) = watch::channel(false);
+        let mut queues = tokio::task::JoinSet::new();
+        for endpoint in &self.endpoints {
+            for service in &endpoint.services {
+                let queue = CallQueue::new(self.connection.clone(), endpoint.clone(), service.clone());
+                queues.spawn(Arc::new(queue).serve_calls(is_stopping.clone()));
+            }
+        }
+        tokio::select! {
+            () = stop => {}
+            Some(Err(error)) = queues.join_next() => std::panic::resume_unwind(error.into_panic()),
+        }
+        stop_sender.send_replace(true);
+        let lease_durations = self.endpoints.iter().map(|endpoint| endpoint.get_lease_duration());
+        let _ = tokio::time::timeout(lease_durations.max().unwrap_or_default(), queues.join_all()).await;
+    }
+}

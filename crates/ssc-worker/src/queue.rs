@@ -1,0 +1,153 @@
+//! The calls of one service to one endpoint: waiting, leasing and reporting.
+//!
+//! One lease and one report are in progress at a time, so both grow into batches under load. A call holds a permit from
+//! its lease to its certified report, which bounds the memory.
+
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use serde::de::DeserializeOwned;
+use ssc_client::{Client, ManagementError, SigningKey};
+use ssc_types::{
+    Attempt, AttemptResult, LeasedCall, MAX_ATTEMPT_CAUSE_BYTES, MAX_PAYLOAD_BYTES, MAX_WORKER_BATCH_LENGTH,
+    ServiceName, WorkerCommand, WorkerRequest, codec,
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+
+use crate::Endpoint;
+
+/// How long one request waits for calls. A replica that hangs delays the next call by about this time.
+pub const WAIT_DURATION: Duration = Duration::from_secs(5);
+const ERROR_DELAY: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What all queues of a worker share.
+pub struct Connection {
+    pub client: Client,
+    pub waiting_client: Client,
+    pub key: SigningKey,
+    pub print_warning: Box<dyn Fn(&str) + Send + Sync>,
+}
+
+#[derive(Clone, Copy)]
+enum WarningKind {
+    Cluster,
+    Server,
+}
+
+pub struct CallQueue {
+    connection: Arc<Connection>,
+    endpoint: Arc<Endpoint>,
+    service: ServiceName,
+    /// By [`WarningKind`].
+    warning_times: Mutex<[Option<Instant>; 2]>,
+}
+
+type FinishedAttempt = (Attempt, OwnedSemaphorePermit);
+
+impl CallQueue {
+    pub fn new(connection: Arc<Connection>, endpoint: Arc<Endpoint>, service: ServiceName) -> Self {
+        Self { connection, endpoint, service, warning_times: Mutex::default() }
+    }
+
+    /// Returns once `is_stopping` is set and all its attempts are reported.
+    pub async fn serve_calls(self: Arc<Self>, is_stopping: watch::Receiver<bool>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        tokio::join!(self.lease_calls(sender, is_stopping), self.report_attempts(receiver));
+    }
+
+    async fn lease_calls(
+        self: &Arc<Self>,
+        attempts: mpsc::UnboundedSender<FinishedAttempt>,
+        mut is_stopping: watch::Receiver<bool>,
+    ) {
+        let (semaphore, mut expects_calls) = (Arc::new(Semaphore::new(self.endpoint.max_concurrency)), true);
+        loop {
+            let prepare_lease = async {
+                if !expects_calls {
+                    self.wait_for_calls().await;
+                }
+                semaphore.clone().acquire_owned().await.expect("the semaphore stays open")
+            };
+            // The request for a lease is never abandoned, because its calls would wait until it expires.
+            let mut permits = tokio::select! {
+                biased;
+                _ = is_stopping.wait_for(|is_stopping| *is_stopping) => return,
+                permit = prepare_lease => permit,
+            };
+            let extra_count = semaphore.available_permits().min(MAX_WORKER_BATCH_LENGTH - 1) as u32;
+            permits
+                .merge(semaphore.clone().try_acquire_many_owned(extra_count).expect("only this loop acquires permits"));
+            let (max_count, duration_ms) = (1 + extra_count, self.endpoint.get_lease_duration().as_millis() as u64);
+            let lease = self.run_command(&self.connection.client, WorkerCommand::Lease { max_count, duration_ms });
+            let calls: Vec<LeasedCall> = lease.await.unwrap_or_default();
+            expects_calls = calls.len() >= max_count.min(2) as usize;
+            for (call, permit) in calls.into_iter().zip(std::iter::from_fn(|| permits.split(1))) {
+                let (queue, attempts) = (self.clone(), attempts.clone());
+                tokio::spawn(async move { _ = attempts.send((queue.run_attempt(call).await, permit)) });
+            }
+        }
+    }
+
+    /// Returns once a call is available, or after an error, because a lease may still succeed.
+    async fn wait_for_calls(&self) {
+        let command = WorkerCommand::WaitForCalls(WAIT_DURATION.as_millis() as u64);
+        while let Ok(false) = self.run_command(&self.connection.waiting_client, command.clone()).await {}
+    }
+
+    async fn run_attempt(&self, call: LeasedCall) -> Attempt {
+        let mut result = self.endpoint.send_call(&call).await;
+        if let AttemptResult::Retry { cause, .. }
+        | AttemptResult::InvalidRequest(cause)
+        | AttemptResult::InvalidResponse(cause) = &mut result
+        {
+            *cause = cause[..cause.floor_char_boundary(MAX_ATTEMPT_CAUSE_BYTES)].into();
+            let message = format_args!("attempt {} of the call {}: {cause}", call.lease_number, call.id);
+            self.print_warning(WarningKind::Server, message);
+        }
+        Attempt { id: call.id, lease_number: call.lease_number, result }
+    }
+
+    async fn report_attempts(&self, mut receiver: mpsc::UnboundedReceiver<FinishedAttempt>) {
+        let mut pending = Vec::new();
+        while !pending.is_empty() || receiver.recv_many(&mut pending, MAX_WORKER_BATCH_LENGTH).await > 0 {
+            // The length of the list takes at most 2 bytes.
+            let mut report_bytes = 2;
+            let attempts = pending.iter().map(|(attempt, _)| attempt).take_while(|attempt| {
+                report_bytes += codec::compute_encoded_size(attempt);
+                report_bytes <= MAX_PAYLOAD_BYTES
+            });
+            let attempts = Vec::from_iter(attempts.cloned());
+            let attempt_count = attempts.len();
+            // A report can be repeated, and a rejected one would be rejected again.
+            let result = self.run_command::<()>(&self.connection.client, WorkerCommand::Report(attempts)).await;
+            if !matches!(result, Err(ManagementError::Client(_))) {
+                pending.drain(..attempt_count);
+            }
+        }
+    }
+
+    /// Returns the reply to `command`, or its error after a warning and a delay.
+    async fn run_command<T: DeserializeOwned>(
+        &self,
+        client: &Client,
+        command: WorkerCommand,
+    ) -> Result<T, ManagementError> {
+        let request = WorkerRequest { service: self.service.clone(), endpoint: self.endpoint.name.clone(), command };
+        let result =
+            async { Ok(client.run_worker_request(&self.connection.key, request).await?.decode_reply()?) }.await;
+        if let Err(error) = &result {
+            self.print_warning(WarningKind::Cluster, format_args!("{error}"));
+            tokio::time::sleep(ERROR_DELAY).await;
+        }
+        result
+    }
+
+    fn print_warning(&self, kind: WarningKind, message: std::fmt::Arguments) {
+        let last_time = &mut self.warning_times.lock().expect("no holder of the lock panics")[kind as usize];
+        if last_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+            *last_time = Some(Instant::now());
+            (self.connection.print_warning)(&format!("endpoint {} of {}: {message}", self.endpoint.name, self.service));
+        }
+    }
+}
