@@ -875,7 +875,8 @@ var UNKNOWN_REASONS = [
   "LookupExpired",
   "OutcomeWithheld",
   "RetryExpired",
-  "ServiceMoving"
+  "ServiceMoving",
+  "HttpQuotaExceeded"
 ];
 function readOutcome(reader) {
   const kind = reader.readVariant(["completed", "expired", "pending", "unknown", "moved"]);
