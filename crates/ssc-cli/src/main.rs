@@ -153,6 +153,8 @@ enum ClusterCommand {
     Deal(fleet::ClusterDealArguments),
     /// Add groups to the running cluster, and move their share of the services to them
     Grow(growth::GrowArguments),
+    /// Change the number of members of a group, and wait for the handover
+    Resize(registry::ResizeArguments),
     /// Propose moves that even out the measured load and disk use of the groups, and run them with --apply or --watch
     Rebalance(growth::RebalanceArguments),
     /// Take the groups to the next protocol version, one after the other, while the cluster serves
@@ -177,7 +179,7 @@ enum NodeCommand {
     Run(ssc_node::NodeArguments),
     /// Hand over the leadership and the requests of the replicas of this host, unless a group would lose its quorum
     Drain(drain::DrainArguments),
-    /// On a new machine, create the key of a new member, wait for `ssc node replace`, and run the replica
+    /// On a new machine, create the key of a new member, wait for `ssc node replace` or `ssc cluster resize`, and run the replica
     Join(registry::JoinArguments),
     /// Replace up to f members per group by new ones, and wait for the handover
     Replace(registry::ReplaceArguments),
@@ -282,6 +284,9 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Cluster(ClusterCommand::Units(arguments)) => fleet::run_cluster_units(arguments, printer),
         Command::Cluster(ClusterCommand::Recover(arguments)) => block_on(recover::run_recover(arguments, printer)),
         Command::Cluster(ClusterCommand::Grow(arguments)) => block_on(growth::run_grow(arguments, printer)),
+        Command::Cluster(ClusterCommand::Resize(arguments)) => {
+            block_on(registry::run_cluster_resize(arguments, printer))
+        }
         Command::Cluster(ClusterCommand::Rebalance(arguments)) => block_on(growth::run_rebalance(arguments, printer)),
         Command::Node(NodeCommand::Grow(arguments)) => block_on(growth::run_node_grow(arguments, printer)),
         Command::Node(NodeCommand::Drain(arguments)) => block_on(drain::run_drain(arguments, printer)),

@@ -209,7 +209,15 @@ impl Session {
     }
 
     /// Follows a newer registry. A member with a new key or address is dialed at once.
-    pub(crate) fn set_registry(&mut self, now: Instant, registry: Arc<Registry>) {
+    pub(crate) fn set_registry(&mut self, now: Instant, endpoint: &mut Endpoint, registry: Arc<Registry>) {
+        let (group, member_count) = (self.group, registry.groups[self.group.to_index()].members.len());
+        for index in member_count..self.members.len() {
+            self.disconnect_member(now, endpoint, index, "a resize has dropped it");
+        }
+        self.members.truncate(member_count);
+        let added_members = self.members.len() as u8..member_count as u8;
+        self.members.extend(added_members.map(|member| Member::new(ReplicaId { group, member }, now)));
+        self.rotation.member %= member_count;
         for member in &mut self.members {
             if registry.get_member(member.id) != self.registry.get_member(member.id) {
                 (member.redial_time, member.failure_count, member.has_mismatch) = (now, 0, false);
@@ -303,7 +311,14 @@ impl Session {
         member: usize,
         request: StatusRequest,
     ) {
-        self.members[member].request_status(now, endpoint, request);
+        let replica = ReplicaId { group: self.group, member: member as u8 };
+        match self.members.get_mut(member) {
+            Some(member) => member.request_status(now, endpoint, request),
+            None => {
+                let error = ClientError::Unreachable { replica, cause: "a resize has dropped it".into() };
+                let _ = request.responder.send(Err(error));
+            }
+        }
     }
 
     /// Runs the due timers, drains the queues, and returns when it must be called again.

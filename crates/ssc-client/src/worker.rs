@@ -249,7 +249,9 @@ impl Worker {
         if self.endpoint.take_history_change() {
             self.history.merge_history(self.endpoint.get_history());
             self.registry = self.endpoint.get_history().get_registry().clone();
-            self.sessions.values_mut().for_each(|session| session.set_registry(now, self.registry.clone()));
+            for session in self.sessions.values_mut() {
+                session.set_registry(now, &mut self.endpoint, self.registry.clone());
+            }
         }
     }
 

@@ -242,7 +242,10 @@ impl Consensus {
             verifier,
             settings,
         };
-        consensus.peers[usize::from(member)].connection = Connection::Open;
+        // The index of an observer may be one that a resize adds or has dropped.
+        if let Some(own_entry) = consensus.peers.get_mut(usize::from(member)) {
+            own_entry.connection = Connection::Open;
+        }
         consensus.persist_safety_record();
         consensus.record_votes(&consensus.safety.lock.clone());
         if let Some(certificate) = certificate.filter(|certificate| certificate.header.epoch == scope.epoch) {

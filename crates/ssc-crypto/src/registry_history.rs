@@ -5,7 +5,7 @@ mod genesis;
 use std::sync::Arc;
 
 use ssc_types::{
-    Certificate, Digest, Epoch, GroupId, Handover, MAX_RECORD_BYTES, Member, PublicKey, Purpose, Registry,
+    Certificate, Digest, Epoch, GROUP_SIZES, GroupId, Handover, MAX_RECORD_BYTES, Member, PublicKey, Purpose, Registry,
     RegistryChange, RegistryPosition, RegistryRecord, RegistryUpdate, SignedStatement, SignedUpdate, codec,
 };
 
@@ -57,8 +57,8 @@ pub enum RecordError {
     /// A signature is invalid.
     #[error("the signature of key {0} is invalid")]
     InvalidSignature(PublicKey),
-    /// The header has no handover, or one that changes the size of the group.
-    #[error("the certificate has no handover to a group of the same size")]
+    /// The header has no handover, or one whose number of members is not supported.
+    #[error("the certificate has no handover to a group of a supported size")]
     MissingHandover,
     /// No update names the members of the handover.
     #[error("no update has named the members to which epoch {1} of group {0} hands over")]
@@ -74,7 +74,7 @@ pub fn verify_handover<'a>(
     let Certificate { header, signature } = certificate;
     let entry = registry.get_group(group).filter(|entry| entry.epoch == header.epoch);
     let entry = entry.ok_or(RecordError::WrongEpoch(group, header.epoch))?;
-    let handover = header.handover.as_ref().filter(|handover| handover.members.len() == entry.members.len());
+    let handover = header.handover.as_ref().filter(|handover| GROUP_SIZES.contains(&handover.members.len()));
     let handover = handover.ok_or(RecordError::MissingHandover)?;
     let statement = registry.get_scope(group).build_statement(Purpose::Header, &header.compute_digest());
     check_signature(SignedStatement { key: entry.key, statement, signature: *signature })?;

@@ -121,6 +121,44 @@ fn at_most_f_staying_members_are_excused_until_the_handover() {
 }
 
 #[test]
+fn a_resize_keeps_a_correct_holder_of_the_last_block() {
+    let build_member = |seed: u8| Member { key: PublicKey([seed; 32]), address: String::new() };
+    let mut permitted = Vec::new();
+    for (member_count, next_count) in GROUP_SIZES.into_iter().flat_map(|size| GROUP_SIZES.map(|next| (size, next))) {
+        let group = Group::new(PublicKey::default(), (0..member_count as u8).map(build_member).collect());
+        let is_permitted = |replaced_count: &usize| {
+            let indices = (0..*replaced_count).chain(member_count..next_count).map(|index| index as u8);
+            let replacements = indices.map(|index| Replacement { index, member: build_member(100 + index) }).collect();
+            let change =
+                MemberChange { member_count: Some(next_count as u8), replacements, ..MemberChange::new(GroupId(0), 0) };
+            group.clone().apply_member_change(&change).is_ok()
+        };
+        let max_replaced_count = (0..=member_count.min(next_count)).rfind(is_permitted);
+        permitted.extend(max_replaced_count.map(|count| (member_count, next_count, count)));
+    }
+    #[rustfmt::skip]
+    let expected = [
+        (1, 1, 0), (4, 4, 1), (4, 7, 0), (7, 4, 0), (7, 7, 2), (7, 10, 1), (7, 13, 0), (10, 7, 1), (10, 10, 3), (10, 13, 2),
+        (13, 7, 0), (13, 10, 2), (13, 13, 4),
+    ];
+    assert_eq!(permitted, expected);
+}
+
+#[test]
+fn a_handover_to_another_size_needs_an_update_that_names_that_size() {
+    let (mut fixture, group) = (Fixture::new(), GroupId(1));
+    fixture.apply_change(build_replacement(1, 0, &[]));
+    let mut forged = Registry::clone(fixture.history.get_registry());
+    forged.groups[1].next_members.as_mut().unwrap().truncate(4);
+    let handover = sign_handover(&forged, group, PublicKey([5; 32]), &fixture.shares[1]);
+    assert_eq!(fixture.history.add_record(handover.clone()), Err(RecordError::UnauthorizedHandover(group, 0)));
+    let resize = MemberChange { member_count: Some(4), ..MemberChange::new(group, 0) };
+    fixture.apply_change(RegistryChange::ChangeMembers(resize));
+    assert_eq!(fixture.history.add_record(handover), Ok(true));
+    assert_eq!(fixture.history.get_registry().groups[1].members, fixture.genesis.groups[1].members[..4]);
+}
+
+#[test]
 fn a_handover_needs_the_key_of_the_epoch_that_it_ends() {
     let mut fixture = Fixture::new();
     let (old_shares, group) = (fixture.shares[0].clone(), GroupId(0));

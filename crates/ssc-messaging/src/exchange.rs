@@ -157,7 +157,19 @@ impl StreamExchange {
             self.peers.push(PeerEntry::new(&registry, own_id, peer));
             self.schedule_peer(peer);
         }
+        let is_resized = |id: GroupId| {
+            previous
+                .get_group(id)
+                .is_some_and(|group| group.members.len() != registry.groups[id.to_index()].members.len())
+        };
         for ((id, group), previous) in registry.iter_groups().zip(&previous.groups) {
+            if is_resized(id) || is_resized(own_id.group) {
+                self.peers[id.to_index()].assignment = Assignment::new(&registry, own_id.group, own_id.member, id);
+                self.schedule_peer(id);
+            }
+            for member in group.members.len()..previous.members.len() {
+                self.handle_peer_disconnected(now, ReplicaId { group: id, member: member as MemberIndex });
+            }
             if group.epoch != previous.epoch && self.is_peer_group(id) {
                 let (group, mut context, _) = self.begin_event(now, id);
                 group.puller.handle_handover(&mut context);
@@ -247,9 +259,10 @@ impl StreamExchange {
         }
     }
 
-    /// Returns whether `peer` is a member of another group.
+    /// Returns whether `peer` is in another group. Only a disconnect counts for a member that a resize has dropped.
     fn set_connected(&mut self, peer: ReplicaId, is_connected: bool) -> bool {
-        if self.own_group.registry.get_member(peer).is_none() {
+        let Some(group) = self.own_group.registry.get_group(peer.group) else { return false };
+        if usize::from(peer.member) >= if is_connected { group.members.len() } else { ssc_types::MAX_GROUP_SIZE } {
             return false;
         }
         self.peers[peer.group.to_index()].connected_members.set(peer.member, is_connected);

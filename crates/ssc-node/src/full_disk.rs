@@ -43,6 +43,7 @@ pub(crate) fn build_unopened_status(id: ReplicaId, registry: &Registry) -> Repli
         replica: id,
         phase: ReplicaPhase::DiskFull,
         epoch: registry.get_scope(id.group).epoch,
+        member_count: registry.groups[id.group.to_index()].members.len() as u8,
         awaited_members: Vec::new(),
         view: 0,
         leader: 0,

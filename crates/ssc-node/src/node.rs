@@ -121,6 +121,9 @@ pub fn load_replica_keys(
     id: ReplicaId,
     key_path: &Path,
 ) -> Result<MemberKeys, FileError> {
+    if registry.get_member(id).is_none() && !key_path.exists() {
+        return Err(FileError::new(cluster_path, format_args!("the cluster has no replica {id}")));
+    }
     let keys: MemberKeys = load_secret_file(key_path)?;
     if keys.restore_history(registry.clone(), id).is_none() {
         let cause = format_args!("these are not the keys of replica {id} in {}", cluster_path.display());

@@ -106,6 +106,18 @@ impl Peers {
         }
     }
 
+    /// Keeps a connection to each of the `member_count` members of the own group, and stops dialing dropped ones.
+    pub(crate) fn set_member_count(&mut self, now: Instant, endpoint: &mut Endpoint, member_count: usize) {
+        for member in 0..ssc_types::MAX_GROUP_SIZE {
+            let id = ReplicaId { member: member as u8, ..self.own_id };
+            if member < member_count {
+                self.retain_peer(now, endpoint, id);
+            } else if let Some(peer) = self.peers.get_mut(&id) {
+                peer.is_needed_locally = false;
+            }
+        }
+    }
+
     pub(crate) fn release_peer(&mut self, endpoint: &mut Endpoint, id: ReplicaId) {
         let Some(peer) = self.peers.get_mut(&id).filter(|_| id.group != self.own_id.group) else { return };
         peer.is_needed_locally = false;

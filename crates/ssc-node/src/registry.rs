@@ -13,7 +13,7 @@ use ssc_client::{
 use ssc_crypto::{Genesis, RegistryHistory, SigningKey};
 use ssc_replica::{MemberKeys, Replica};
 use ssc_transport::{Endpoint, compute_backoff};
-use ssc_types::{Member, Now, PublicKey, Registry, ReplicaId};
+use ssc_types::{MAX_GROUP_SIZE, Member, Now, PublicKey, Registry, ReplicaId};
 
 use crate::NodeError;
 use crate::host_layout::create_directory;
@@ -42,13 +42,13 @@ pub fn load_replica_history(
     Ok((genesis, history))
 }
 
-/// Returns the genesis of the group of replica `id`, from the `history` of `cluster_path`.
+/// Returns the genesis of the group of replica `id`, from the `history` of `cluster_path`. A resize may have added `id` since.
 pub fn find_replica_genesis(
     history: &RegistryHistory,
     cluster_path: &Path,
     id: ReplicaId,
 ) -> Result<Genesis, FileError> {
-    let genesis = history.build_genesis(id.group).filter(|genesis| genesis.get_member(id).is_some());
+    let genesis = history.build_genesis(id.group).filter(|_| usize::from(id.member) < MAX_GROUP_SIZE);
     genesis.ok_or_else(|| FileError::new(cluster_path, format_args!("the cluster has no replica {id}")))
 }
 
@@ -105,11 +105,13 @@ impl RegistryFollower {
 
     /// Returns peers that keep the own group connected. Member indices never change, and a joining member dials.
     pub(crate) fn connect_group(&self, endpoint: &mut Endpoint) -> Peers {
-        let (mut peers, now) = (Peers::new(self.id), Instant::now());
-        for member in 0..self.registry.groups[self.id.group.to_index()].members.len() as u8 {
-            peers.retain_peer(now, endpoint, ReplicaId { member, ..self.id });
-        }
+        let mut peers = Peers::new(self.id);
+        peers.set_member_count(Instant::now(), endpoint, self.get_member_count());
         peers
+    }
+
+    fn get_member_count(&self) -> usize {
+        self.registry.groups[self.id.group.to_index()].members.len()
     }
 
     /// Passes new records from the endpoint to the replica and back, and stores them. Returns whether there were any.
@@ -131,6 +133,7 @@ impl RegistryFollower {
         }
         let is_changed = self.adopt_history(replica.get_history(), endpoint);
         if is_changed {
+            peers.set_member_count(Instant::now(), endpoint, self.get_member_count());
             peers.reset_backoffs(Instant::now());
         }
         is_changed
@@ -227,7 +230,9 @@ impl RegistryFollower {
     fn build_unlisted_error(&self) -> NodeError {
         let remedy = match self.listing {
             Listing::Withdrawn => "its replacement was cancelled or overridden; `ssc node join` waits for another one",
-            _ => "it was replaced, so delete this file; or it is new, so start it with `ssc node join`",
+            _ => {
+                "it was replaced or dropped by a resize, so delete this file; or it is new, so start it with `ssc node join`"
+            }
         };
         let cause = format_args!("the registry has no replica {} with this key: {remedy}", self.id);
         FileError::new(&self.key_path, cause).into()

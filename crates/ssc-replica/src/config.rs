@@ -5,7 +5,7 @@ use std::time::Duration;
 use ssc_consensus::ConsensusSettings;
 use ssc_messaging::ExchangeSettings;
 use ssc_store::{LogSettings, SyncSettings, TreeSettings};
-use ssc_types::{Group, ReplicaId};
+use ssc_types::{Group, Member, MemberIndex, ReplicaId, compute_fault_tolerance, compute_quorum_size};
 
 use crate::membership::member_keys::MemberKeys;
 
@@ -25,9 +25,37 @@ pub struct ReplicaConfig {
 }
 
 impl ReplicaConfig {
-    /// Returns the own group as it was at the genesis. Its size never changes.
-    pub(crate) fn get_group(&self) -> &Group {
+    /// Returns the own group as it was at the genesis.
+    pub(crate) fn get_genesis_group(&self) -> &Group {
         &self.registry.groups[self.id.group.to_index()]
+    }
+
+    /// Returns the own group in the epoch of the keys.
+    pub(crate) fn get_group(&self) -> EpochGroup<'_> {
+        let handover = self.keys.handovers.last().and_then(|certificate| certificate.header.handover.as_ref());
+        EpochGroup { members: handover.map_or(&self.get_genesis_group().members, |handover| &handover.members) }
+    }
+}
+
+/// The own group in the epoch in which the replica runs consensus.
+#[derive(Clone, Copy)]
+pub(crate) struct EpochGroup<'a> {
+    /// Their addresses may be outdated.
+    pub members: &'a [Member],
+}
+
+impl EpochGroup<'_> {
+    pub fn get_fault_tolerance(self) -> usize {
+        compute_fault_tolerance(self.members.len())
+    }
+
+    pub fn get_quorum_size(self) -> usize {
+        compute_quorum_size(self.members.len())
+    }
+
+    /// Returns whether `index` is that of a member. That of a joining member is not, nor one that a resize has dropped.
+    pub fn has_index(self, index: MemberIndex) -> bool {
+        usize::from(index) < self.members.len()
     }
 }
 

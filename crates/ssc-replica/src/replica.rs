@@ -159,13 +159,13 @@ impl Replica {
         // A new member starts without a safety record, which deserves no warning.
         log.is_recovering =
             recovered.safety.is_none() && config.keys.group_share.is_none() && config.keys.pending_secret.is_none();
-        let group = config.get_group();
+        let group = config.get_genesis_group();
         let consensus_config = epochs::build_consensus_config(&config, &history);
         if let Some(safety) = recovered.safety.as_ref().filter(|safety| safety.epoch > consensus_config.scope.epoch) {
             return Err(ReplicaError::StaleKeyFile(consensus_config.scope.epoch, safety.epoch));
         }
         let membership = epochs::Membership::new(random_source.derive_source());
-        let peer_count = usize::from(JOINING_MEMBER_OFFSET) + group.members.len();
+        let peer_count = usize::from(JOINING_MEMBER_OFFSET) + ssc_types::MAX_GROUP_SIZE;
         let mut consensus = Consensus::new(
             consensus_config,
             &recovered.root,
@@ -213,6 +213,7 @@ impl Replica {
             serve_budgets: vec![ServeBudget::default(); peer_count],
             config,
         };
+        replica.resize_parts(now);
         replica.follow_opened_state(now);
         replica.resume_sync(now, checkpoint.height)?;
         Ok(replica)

@@ -13,7 +13,7 @@ impl Simulation {
     /// Returns the members that the operator excuses from `change` in the fault phase. Half of them crash.
     pub fn draw_excused_members(&mut self, change: &MemberChange) -> BTreeSet<MemberIndex> {
         let probability = self.scenario.excusal_probability;
-        if probability == 0.0 || !self.random.draw_bool(probability) {
+        if probability == 0.0 || !self.is_fault_phase || !self.random.draw_bool(probability) {
             return BTreeSet::new();
         }
         let excused_members = self.choose_excused_members(change);

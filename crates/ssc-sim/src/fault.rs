@@ -9,7 +9,7 @@ use std::time::Duration;
 use ssc_consensus::Message;
 use ssc_replica::PeerMessage;
 use ssc_store::{FileSystem, MemorySnapshot};
-use ssc_types::GroupId;
+use ssc_types::{GroupId, MemberIndex, compute_fault_tolerance};
 
 use crate::checker::Violation;
 use crate::event::{Event, ProcessIndex};
@@ -260,11 +260,23 @@ impl Simulation {
     /// Returns whether `target` may become faulty without exceeding the f faults of its group.
     pub fn has_fault_budget(&self, target: ProcessIndex) -> bool {
         let id = self.processes[target].config.id;
-        let indices = self.list_group_processes(id.group).into_iter().chain(self.operator.iter_candidates(id.group));
+        self.tolerates_faults(id.group, Some(id.member), None)
+    }
+
+    /// Returns whether `group` has at most f faults if `added_member` becomes one, in each size that its next handover can give it
+    /// and in `added_size`.
+    pub fn tolerates_faults(
+        &self,
+        group: GroupId,
+        added_member: Option<MemberIndex>,
+        added_size: Option<usize>,
+    ) -> bool {
+        let indices = self.list_group_processes(group).into_iter().chain(self.operator.iter_candidates(group));
         let processes = indices.map(|index| &self.processes[index]);
         let faulty = processes.filter(|process| process.uses_fault_budget());
-        let members: BTreeSet<_> = faulty.map(|process| process.config.id.member).chain([id.member]).collect();
-        members.len() <= self.operator.get_group(id.group).get_fault_tolerance()
+        let members: BTreeSet<_> = faulty.map(|process| process.config.id.member).chain(added_member).collect();
+        let mut sizes = self.operator.iter_candidate_sizes(group).chain(added_size);
+        sizes.all(|size| members.range(..size as MemberIndex).count() <= compute_fault_tolerance(size))
     }
 
     fn damage_disk(&mut self, fault: Fault, target: ProcessIndex) -> Option<Repair> {

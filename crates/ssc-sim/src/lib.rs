@@ -28,6 +28,7 @@ mod network;
 mod overload;
 mod process;
 mod random;
+mod resize;
 mod scenario;
 mod simulation;
 mod timed_waits;
@@ -130,6 +131,16 @@ pub fn run_upgrade_seed(seed: u64) -> SeedReport {
         scenario.excusal_probability = if seed.is_multiple_of(2) { 0.7 } else { 0.0 };
         scenario.growth_count = usize::from(seed.is_multiple_of(5));
         simulation.run_scenario()
+    })
+}
+
+/// Runs `seed` with changes of members, most of which resize a group. Every fourth seed also takes and restores backups.
+pub fn run_resize_seed(seed: u64) -> SeedReport {
+    run_simulation(seed, |simulation| {
+        let scenario = &mut simulation.scenario;
+        (scenario.membership_change_count, scenario.resize_probability, scenario.outage_group) = (4, 0.8, None);
+        scenario.excusal_probability = 0.5 * (seed % 2) as f64;
+        if seed % 4 == 2 { simulation.run_backup_scenario() } else { simulation.run_scenario() }
     })
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ssc_crypto::{KeyGenerationPhase, RegistryHistory, SigningKey, sign_changes};
 use ssc_replica::{KeyFallback, MemberKeys, Replica, ReplicaConfig};
+use ssc_store::FileSystem;
 use ssc_types::{
     Epoch, Group, GroupId, Member, MemberChange, MemberIndex, Registry, RegistryChange, RegistryRecord, Replacement,
     ReplicaId,
@@ -30,11 +31,13 @@ pub struct Operator {
     is_polling: bool,
     /// Each process that a replacement has named, with the group and the epoch of that replacement.
     candidates: Vec<(ProcessIndex, (GroupId, Epoch))>,
+    /// Each size that a resize has named, with its group and epoch.
+    pub candidate_sizes: Vec<(usize, (GroupId, Epoch))>,
 }
 
 impl Operator {
     pub fn new(history: RegistryHistory) -> Self {
-        Self { history, is_polling: false, candidates: Vec::new() }
+        Self { history, is_polling: false, candidates: Vec::new(), candidate_sizes: Vec::new() }
     }
 
     /// Iterates over the processes that the next handover of `group` can make members. They include those of a cancelled
@@ -42,6 +45,14 @@ impl Operator {
     pub fn iter_candidates(&self, group: GroupId) -> impl Iterator<Item = ProcessIndex> {
         let current_scope = (group, self.get_group(group).epoch);
         self.candidates.iter().filter_map(move |&(index, scope)| (scope == current_scope).then_some(index))
+    }
+
+    /// Iterates over the size of `group`, and those that its next handover can give it.
+    pub fn iter_candidate_sizes(&self, group: GroupId) -> impl Iterator<Item = usize> {
+        let Group { epoch, ref members, .. } = *self.get_group(group);
+        let sizes =
+            self.candidate_sizes.iter().filter_map(move |&(size, scope)| (scope == (group, epoch)).then_some(size));
+        sizes.chain([members.len()])
     }
 
     /// Returns the registry with which a client that follows the handovers verifies the replies of `group` in `epoch`.
@@ -96,6 +107,13 @@ impl Simulation {
                 return self.sign_change(RegistryChange::CancelReplacement { group, epoch: entry.epoch });
             }
         }
+        let probability = self.scenario.resize_probability;
+        if probability > 0.0 && self.random.draw_bool(probability) {
+            if !self.resize_group(group) {
+                self.queue.schedule_after(OPERATOR_INTERVAL, Event::ChangeMembers);
+            }
+            return;
+        }
         let mut members = if self.random.draw_bool(0.7) { self.list_faulty_members(group) } else { Vec::new() };
         let member_count = if self.random.draw_bool(0.1) { 0 } else { entry.get_fault_tolerance() };
         while members.len() < member_count && (members.is_empty() || self.random.draw_bool(0.7)) {
@@ -132,11 +150,12 @@ impl Simulation {
     pub fn start_joining_members(&mut self, group: GroupId, members: &[MemberIndex]) -> MemberChange {
         tracing::info!(time = ?self.queue.get_time(), %group, ?members, "the operator replaces members");
         let (entry, mut replacements) = (self.operator.get_group(group).clone(), Vec::new());
-        let first_process = self.processes.len();
         for &index in members {
-            let old_process = self.find_process(&entry.members[usize::from(index)]);
-            let may_fail = self.is_fault_phase && self.has_fault_budget(old_process);
-            if may_fail && self.processes[old_process].adversary.is_none() && self.random.draw_bool(0.5) {
+            let old_member = entry.members.get(usize::from(index));
+            let old_process = self.find_process(old_member.unwrap_or(&entry.members[0]));
+            let may_fail = self.is_fault_phase && self.tolerates_faults(group, Some(index), None);
+            let may_die = may_fail && old_member.is_some() && self.processes[old_process].adversary.is_none();
+            if may_die && self.random.draw_bool(0.5) {
                 self.count_occurrence("replaced_dead_member");
                 self.cut_power(old_process);
                 self.processes[old_process].is_destroyed = true;
@@ -155,18 +174,18 @@ impl Simulation {
                 )
             });
             let keys = MemberKeys::from_identity(identity);
-            let config = ReplicaConfig { keys, ..self.processes[old_process].config.clone() };
+            let id = ReplicaId { group, member: index };
+            let config = ReplicaConfig { id, keys, ..self.processes[old_process].config.clone() };
             let twin = adversary.as_ref().and_then(Adversary::create_twin);
             for adversary in twin.map(Some).into_iter().chain([adversary]) {
                 let mut process = Process::new(config.clone(), adversary);
                 process.history = self.operator.history.clone();
+                self.operator.candidates.push((self.processes.len(), (group, entry.epoch)));
                 self.processes.push(process);
                 let delay = self.random.draw_duration_ms(1, 500);
                 self.queue.schedule_after(delay, Event::Repair(Repair::Restart(self.processes.len() - 1)));
             }
         }
-        let candidates = (first_process..self.processes.len()).map(|index| (index, (group, entry.epoch)));
-        self.operator.candidates.extend(candidates);
         MemberChange { replacements, ..MemberChange::new(group, entry.epoch) }
     }
 
@@ -209,6 +228,8 @@ impl Simulation {
         self.schedule_connection_update(self.scenario.network_delay);
         let records = Vec::from_iter(history.iter_missing(self.operator.history.get_position()).cloned());
         for record in records {
+            let member_counts =
+                Vec::from_iter(self.operator.history.get_registry().groups.iter().map(|group| group.members.len()));
             assert_eq!(self.operator.history.add_record(record.clone()), Ok(true), "replicas hold valid records");
             let RegistryRecord::Handover(group, certificate) = &*record else { continue };
             let handover = certificate.header.handover.as_ref().expect("the record has a handover");
@@ -217,6 +238,13 @@ impl Simulation {
             if certificate.header.is_upgrade() {
                 self.count_occurrence("upgrade");
                 self.check_trials(handover.members.iter().map(|member| self.find_process(member)))?;
+            }
+            if handover.members.len() != member_counts[group.to_index()] {
+                self.count_occurrence(&format!(
+                    "resize_{}_to_{}",
+                    member_counts[group.to_index()],
+                    handover.members.len()
+                ));
             }
             if certificate.header.height > handover.height {
                 self.count_occurrence("handover_proved_by_descendant");
@@ -316,6 +344,10 @@ impl Simulation {
         // `stop_process` restores `outdated_key_file`, which cannot decrypt `fallback-keys` without its secret.
         if let Some(keys) = &mut process.outdated_key_file {
             process.has_damaged_key_fallback |= keys.pending_secret.take().is_some();
+        } else if process.running.is_none() {
+            // An earlier stop has restored it already.
+            let names = process.disk.list_files().unwrap_or_default();
+            process.has_damaged_key_fallback |= names.iter().any(|name| name == "fallback-keys");
         }
         process.disk_damage = DiskDamage::Altered;
         self.stop_process(target);
@@ -343,7 +375,7 @@ impl Simulation {
         self.operator.get_group(id.group).iter_peers().all(|(_, member)| member.key != key)
     }
 
-    /// Replaces the leader of a healthy group, and checks how long the new epoch takes to certify its first block.
+    /// Replaces the leader of a healthy group or resizes that group, and checks how long the new epoch takes to certify its first block.
     pub fn check_handover_pause(&mut self) -> Result<(), Violation> {
         let group = GroupId(self.random.draw_index(self.scenario.registry.groups.len()) as u16);
         let (entry, processes) = (self.operator.get_group(group).clone(), self.list_group_processes(group));
@@ -352,7 +384,9 @@ impl Simulation {
         }
         self.count_occurrence("handover_pause_check");
         let leader = self.get_status(processes[0]).expect("all members run").leader;
-        self.replace_members(group, &[leader]);
+        if self.scenario.resize_probability == 0.0 || !(0..10).any(|_| self.resize_group(group)) {
+            self.replace_members(group, &[leader]);
+        }
         self.wait_until(Property::Membership, "the replacement of a leader", |simulation| {
             simulation.operator.get_group(group).epoch > entry.epoch
         })?;

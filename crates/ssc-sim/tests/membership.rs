@@ -1,14 +1,18 @@
-//! Changes of the members of a group under all faults. `SSC_MEMBERSHIP_SEEDS=A..B` selects the seeds.
+//! Changes of the members of a group under all faults. `SSC_MEMBERSHIP_SEEDS=A..B` selects the seeds, and
+//! `SSC_MEMBERSHIP_LOG=info` logs them.
 
 use std::collections::BTreeMap;
 
-use ssc_sim::{SeedRange, SeedReport, run_excusal_seed, run_upgrade_seed};
+use ssc_sim::{SeedRange, SeedReport, run_excusal_seed, run_resize_seed, run_upgrade_seed};
 
 const THREAD_COUNT: usize = 4;
 
 /// Checks that no seed has a violation, and that some seed reaches each of `expected_occurrences`.
 fn check_seeds(run_seed: fn(u64) -> SeedReport, expected_occurrences: &[&str]) {
     let SeedRange(seeds) = std::env::var("SSC_MEMBERSHIP_SEEDS").as_deref().unwrap_or("0..32").parse().unwrap();
+    if let Ok(filter) = std::env::var("SSC_MEMBERSHIP_LOG") {
+        let _ = tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).try_init();
+    }
     let reports: Vec<_> = std::thread::scope(|scope| {
         let threads = Vec::from_iter((0..THREAD_COUNT).map(|index| {
             let seeds = seeds.clone().skip(index).step_by(THREAD_COUNT);
@@ -42,5 +46,13 @@ fn groups_upgrade_to_a_release_with_other_rules() {
     check_seeds(
         run_upgrade_seed,
         &["upgrade", "complete_upgrade", "failed_trial", "fault_while_frozen", "sync_after_upgrade", "Twin"],
+    );
+}
+
+#[test]
+fn groups_are_resized() {
+    check_seeds(
+        run_resize_seed,
+        &["resize_4_to_7", "resize_7_to_4", "resize_7_to_10", "refused_resize", "byzantine_joiner"],
     );
 }

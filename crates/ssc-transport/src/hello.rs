@@ -111,7 +111,7 @@ impl Claim {
             return Err(TransportError::NotAMember(id));
         }
         let has_key = |id: &ReplicaId| registry.get_peer(*id).is_some_and(|peer| Some(peer.key) == self.proved_key);
-        let member_id = registry.get_member(replica).map(|_| replica);
+        let member_id = Some(replica).filter(|id| id.member < JOINING_MEMBER_OFFSET);
         let joining_id = member_id
             .filter(|_| acceptor.is_some_and(|(id, _)| id.group == replica.group))
             .map(|id| ReplicaId { member: id.member + JOINING_MEMBER_OFFSET, ..id });

@@ -11,6 +11,8 @@ use crate::{
 
 /// The supported group sizes, n = 3f + 1.
 pub const GROUP_SIZES: [usize; 5] = [1, 4, 7, 10, 13];
+/// The largest of [`GROUP_SIZES`].
+pub const MAX_GROUP_SIZE: usize = GROUP_SIZES[GROUP_SIZES.len() - 1];
 /// The maximum number of groups of a cluster.
 pub const MAX_GROUP_COUNT: usize = 1024;
 /// The version of all that determines a header: the fuel table, the limits of modules, the records of the state, the
@@ -23,7 +25,17 @@ pub const MAX_OPERATOR_COUNT: usize = 16;
 /// Until its handover, the next member at index i is the peer with [`ReplicaId::member`] equal to this offset plus i.
 pub const JOINING_MEMBER_OFFSET: MemberIndex = 16;
 
-const _: () = assert!(GROUP_SIZES[GROUP_SIZES.len() - 1] <= JOINING_MEMBER_OFFSET as usize);
+const _: () = assert!(MAX_GROUP_SIZE <= JOINING_MEMBER_OFFSET as usize);
+
+/// Returns f, the number of faulty members that a group of `member_count` tolerates.
+pub fn compute_fault_tolerance(member_count: usize) -> usize {
+    member_count.saturating_sub(1) / 3
+}
+
+/// Returns 2f + 1 for a group of `member_count`.
+pub fn compute_quorum_size(member_count: usize) -> usize {
+    2 * compute_fault_tolerance(member_count) + 1
+}
 
 fn get_first_protocol_version() -> u32 {
     1
@@ -82,7 +94,7 @@ pub struct Group {
     pub key: PublicKey,
     /// The members, by [`MemberIndex`].
     pub members: Vec<Member>,
-    /// The members that the operators have chosen for the next epoch. At most f differ from `members`.
+    /// The members that the operators have chosen for the next epoch. They can be more or fewer than `members`.
     pub next_members: Option<Vec<Member>>,
     /// At most f of `next_members` that take no part in the key generation. Each is a member already, and counts among
     /// the f faults of the next epoch until it has recovered its share.
@@ -113,19 +125,19 @@ impl Group {
 
     /// Returns f, the number of faulty members that the group tolerates.
     pub fn get_fault_tolerance(&self) -> usize {
-        (self.members.len() - 1) / 3
+        compute_fault_tolerance(self.members.len())
     }
 
     /// Returns 2f + 1.
     pub fn get_quorum_size(&self) -> usize {
-        2 * self.get_fault_tolerance() + 1
+        compute_quorum_size(self.members.len())
     }
 
     /// Iterates over the members, and then over the joining ones at [`JOINING_MEMBER_OFFSET`] plus their index.
     pub fn iter_peers(&self) -> impl Iterator<Item = (MemberIndex, &Member)> {
-        let next_members = (JOINING_MEMBER_OFFSET..).zip(self.next_members.iter().flatten()).zip(&self.members);
-        let joining_members = next_members.filter(|((_, next), member)| next.key != member.key);
-        (0..).zip(&self.members).chain(joining_members.map(|(entry, _)| entry))
+        let next_members = self.next_members.as_deref().unwrap_or_default();
+        let joining_members = (0..).zip(next_members).filter(|(index, _)| !self.is_staying(*index, next_members));
+        (0..).zip(&self.members).chain(joining_members.map(|(index, member)| (JOINING_MEMBER_OFFSET + index, member)))
     }
 }
 
@@ -201,9 +213,28 @@ pub enum RegistryError {
         /// The number of keys.
         key_count: usize,
     },
-    /// The next members change the size of the group, or too many of them are new.
-    #[error("the next members of group {0} must keep its size and replace at most f = {1} members")]
+    /// Too many of the next members are new.
+    #[error("a handover of group {0} can replace at most f = {1} members")]
     NextMembers(GroupId, usize),
+    /// The last block of the epoch could be lost with the members that leave.
+    #[error(
+        "group {group} cannot go from {member_count} to {next_count} members while {removed_count} of them leave, because \
+         no correct member might hold its last block; resize in single steps among 4, 7, 10 and 13, and replace members \
+         separately"
+    )]
+    Resize {
+        /// The group.
+        group: GroupId,
+        /// Its size.
+        member_count: usize,
+        /// Its next size.
+        next_count: usize,
+        /// The number of members that are replaced or dropped.
+        removed_count: usize,
+    },
+    /// A change names an index beyond the next size of the group, or leaves an added index without a member.
+    #[error("the new members of group {0} must have indices below its next size, and include each added index")]
+    MemberIndices(GroupId),
     /// An excused member is not in both epochs.
     #[error("replica {0} cannot be excused; expected a member that stays in its group")]
     ExcusedMember(ReplicaId),

@@ -288,6 +288,8 @@ pub struct ReplicaStatus {
     pub phase: ReplicaPhase,
     /// The membership epoch of its group.
     pub epoch: Epoch,
+    /// The size of its group in that epoch.
+    pub member_count: u8,
     /// The next members whose message the key generation of the next epoch awaits. It is empty if none is in progress.
     pub awaited_members: Vec<MemberIndex>,
     /// Its current view.

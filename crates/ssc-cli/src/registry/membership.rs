@@ -1,4 +1,4 @@
-//! `ssc node join` on a new machine, and `ssc node replace` and `ssc registry rotate-key` at the operator.
+//! `ssc node join` on a new machine, and `ssc node replace`, `ssc cluster resize` and `ssc registry rotate-key` at the operator.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,10 @@ use clap::Args;
 use serde_json::json;
 use ssc_client::{build_history_path, save_history};
 use ssc_node::{NodeArguments, parse_replica_id};
-use ssc_types::{Group, GroupId, Member, MemberChange, MemberIndex, Registry, RegistryChange, Replacement, ReplicaId};
+use ssc_types::{
+    GROUP_SIZES, Group, GroupId, Member, MemberChange, MemberIndex, Registry, RegistryChange, Replacement, ReplicaId,
+    compute_quorum_size,
+};
 
 use super::session::{HandoverGoal, Session};
 use super::submission::UpdateOptions;
@@ -32,6 +35,22 @@ pub struct ExcusalArguments {
 pub struct ReplaceArguments {
     /// A new member, as `ssc node join` prints it; at most f per group
     #[arg(value_name = "GROUP.MEMBER=KEY@HOST:PORT", required = true, value_parser = parse_new_member)]
+    members: Vec<(ReplicaId, Member)>,
+    #[command(flatten)]
+    excusal: ExcusalArguments,
+    #[command(flatten)]
+    options: UpdateOptions,
+}
+
+#[derive(Args)]
+pub struct ResizeArguments {
+    /// The group
+    group: u16,
+    /// Its number of members afterwards: 4, 7, 10 or 13. A smaller group drops the members with the highest indices
+    #[arg(value_name = "SIZE")]
+    member_count: u8,
+    /// A new member, as `ssc node join` prints it; one for each added index
+    #[arg(value_name = "GROUP.MEMBER=KEY@HOST:PORT", value_parser = parse_new_member)]
     members: Vec<(ReplicaId, Member)>,
     #[command(flatten)]
     excusal: ExcusalArguments,
@@ -91,7 +110,9 @@ impl ExcusalArguments {
             let member_count = planned.next_members.as_ref().map_or(0, Vec::len);
             let share_count = member_count - target.excused_members.len();
             ensure!(
-                self.accept_key_loss_risk || share_count == member_count || share_count > member_count * 2 / 3 + 1,
+                self.accept_key_loss_risk
+                    || share_count == member_count
+                    || share_count > compute_quorum_size(member_count),
                 "only {share_count} members of group {id} would hold a share of its next key, which is exactly a quorum: \
                  until an excused member has recovered its share, one more failure stops the group, and one lost key file \
                  destroys its key; add --accept-key-loss-risk to continue"
@@ -108,18 +129,60 @@ impl ExcusalArguments {
 
 pub async fn run_node_replace(arguments: ReplaceArguments, printer: Printer) -> Result<ExitStatus> {
     let ReplaceArguments { members, excusal, options } = arguments;
-    options
-        .run_handover(printer, |registry| excusal.plan_changes(registry, build_targets(registry, members)?, true))
-        .await
+    let build_plan = |registry: &Registry| {
+        if let Some((id, _)) = members.iter().find(|(id, _)| registry.get_member(*id).is_none()) {
+            bail!("the cluster has no replica {id}; `ssc cluster resize` adds members");
+        }
+        excusal.plan_changes(registry, build_targets(registry, members)?, true)
+    };
+    options.run_handover(printer, build_plan).await
+}
+
+pub async fn run_cluster_resize(arguments: ResizeArguments, printer: Printer) -> Result<ExitStatus> {
+    let ResizeArguments { group, member_count, members, excusal, options } = arguments;
+    let (id, next_count) = (GroupId(group), usize::from(member_count));
+    ensure!(
+        GROUP_SIZES[1..].contains(&next_count),
+        "the size is {next_count}; expected one of {:?}",
+        &GROUP_SIZES[1..]
+    );
+    if let Some((replica, _)) =
+        members.iter().find(|(replica, _)| replica.group != id || replica.member >= member_count)
+    {
+        bail!("replica {replica} is not among the {member_count} members of group {id}");
+    }
+    let build_plan = |registry: &Registry| {
+        let group = find_group(registry, id)?;
+        ensure!(
+            group.members.len() > 1,
+            "group {id} has one member, so it cannot be resized; restore a backup instead"
+        );
+        ensure!(
+            group.members.len() != next_count
+                || group.next_members.as_ref().is_none_or(|next| next.len() == next_count),
+            "group {id} has {next_count} members and a pending resize; run `ssc registry cancel-replacement {id}` to keep them"
+        );
+        let added_replicas = (group.members.len() as u8..member_count).map(|member| ReplicaId { group: id, member });
+        let missing = added_replicas.filter(|replica| members.iter().all(|(named, _)| named != replica));
+        let missing = Vec::from_iter(missing.map(|replica| replica.to_string()));
+        ensure!(
+            missing.is_empty(),
+            "group {id} needs the new members {}; run `ssc node join --replica GROUP.MEMBER` on a machine for each, and add \
+             the arguments that they print",
+            missing.join(", ")
+        );
+        let target = build_targets(registry, members)?.pop().unwrap_or(MemberChange::new(id, group.epoch));
+        excusal.plan_changes(registry, vec![MemberChange { member_count: Some(member_count), ..target }], true)
+    };
+    options.run_handover(printer, build_plan).await
 }
 
 /// Returns the change of each group that gives it `new_members`.
 fn build_targets(registry: &Registry, new_members: Vec<(ReplicaId, Member)>) -> Result<Vec<MemberChange>> {
     let mut members_by_group: BTreeMap<GroupId, BTreeMap<MemberIndex, Member>> = BTreeMap::new();
     for (id, member) in new_members {
-        let current = registry.get_member(id).with_context(|| format!("the cluster has no replica {id}"))?;
         ensure!(
-            current.key != member.key || *current == member,
+            registry.get_member(id).is_none_or(|current| current.key != member.key || *current == member),
             "replica {id} has this key already; change its address with `ssc registry set-address`"
         );
         let previous = members_by_group.entry(id.group).or_default().insert(id.member, member);
@@ -167,7 +230,9 @@ pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result
     }
     let genesis = ssc_node::find_replica_genesis(&history, &node.cluster, id)?;
     let mut preview = Registry::clone(&genesis);
-    preview.groups[id.group.to_index()].members[usize::from(id.member)].address.clone_from(&address);
+    let members = &mut preview.groups[id.group.to_index()].members;
+    members.resize(usize::from(id.member) + 1, members[0].clone());
+    members[usize::from(id.member)].address.clone_from(&address);
     preview.validate_addresses()?;
 
     let key = ssc_node::load_or_create_identity(&key_path)?;
@@ -183,10 +248,13 @@ pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result
         printer.print_result(&json!({ "event": "joined", "member": member }), text);
         return Ok(node);
     }
-    printer.print_result(
-        &json!({ "event": "waiting", "member": member }),
-        format_args!("waiting until an operator runs: ssc node replace {member}"),
-    );
+    let text = match history.get_registry().get_member(id) {
+        Some(_) => format!("waiting until an operator runs: ssc node replace {member}"),
+        None => format!(
+            "waiting until an operator names this member in `ssc cluster resize` or `ssc node replace`: {member}"
+        ),
+    };
+    printer.print_result(&json!({ "event": "waiting", "member": member }), text);
     if !is_listed(&stored_registry) {
         let mut session = Session::connect(&cluster).await?;
         while !is_listed(&session.get_registry()) {

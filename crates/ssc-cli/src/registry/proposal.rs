@@ -68,12 +68,13 @@ pub fn sign_update(signed: &mut SignedUpdate, key_paths: &[PathBuf]) -> Result<(
 }
 
 fn describe_member_change(change: MemberChange) -> String {
-    let MemberChange { group, epoch, replacements, excused_members } = change;
+    let MemberChange { group, epoch, member_count, replacements, excused_members } = change;
+    let size = member_count.map(|count| format!(", with {count} members"));
     let members = replacements
         .iter()
         .map(|entry| format!(", with {} at {:?} as {group}.{}", entry.member.key, entry.member.address, entry.index));
     let excusals = excused_members.iter().map(|member| format!(", without a key share for {group}.{member}"));
-    format!("end epoch {epoch} of group {group}{}", String::from_iter(members.chain(excusals)))
+    format!("end epoch {epoch} of group {group}{}", String::from_iter(size.into_iter().chain(members).chain(excusals)))
 }
 
 /// Returns the lines that tell an operator what `update` does.

@@ -119,7 +119,7 @@ impl Session {
         self.iter_statuses(group).count() >= self.get_registry().groups[group.to_index()].get_quorum_size()
     }
 
-    /// Refuses an update with excused members if the members that vote now would leave the next epoch without a quorum.
+    /// Refuses a resize or an excusal if the members that vote now would leave the next epoch without a quorum.
     ///
     /// A member that is down or recovering at the handover cannot vote until a quorum of the next epoch certifies its rejoin.
     pub fn check_handovers(&self, update: &RegistryUpdate) -> Result<()> {
@@ -128,7 +128,7 @@ impl Session {
             let (id, excused_members) = (change.group, &change.excused_members);
             let Some(group) = registry.get_group(id).filter(|group| group.epoch == change.epoch) else { continue };
             let Some(next_members) = change.build_next_members(&group.members) else { continue };
-            if excused_members.is_empty() {
+            if excused_members.is_empty() && next_members.len() == group.members.len() {
                 continue;
             }
             let find_cause = |member| {
@@ -143,7 +143,8 @@ impl Session {
             let staying_members =
                 (0..).take(next_members.len()).filter(|index| group.is_staying(*index, &next_members));
             let causes = Vec::from_iter(staying_members.filter_map(find_cause));
-            let (member_count, fault_tolerance) = (next_members.len(), (next_members.len() - 1) / 3);
+            let (member_count, fault_tolerance) =
+                (next_members.len(), ssc_types::compute_fault_tolerance(next_members.len()));
             ensure!(
                 causes.len() <= fault_tolerance,
                 "the handover would cost group {id} its quorum: {} of {member_count} members would vote, and it needs {}, \
@@ -165,7 +166,8 @@ impl Session {
             members.and_then(|members| members.get(usize::from(*index))).is_some_and(|entry| entry.key == member.key)
         };
         ensure!(
-            members.is_some() && goal.members.iter().all(has_member),
+            members.is_some_and(|members| goal.member_count.is_none_or(|count| members.len() == usize::from(count)))
+                && goal.members.iter().all(has_member),
             "another update has overridden the replacement in group {id}; see `ssc registry show`"
         );
         if group.epoch < goal.epoch {
@@ -275,11 +277,13 @@ pub struct HandoverGoal {
     pub group: GroupId,
     pub epoch: Epoch,
     pub members: Vec<(u8, Member)>,
+    /// Set for a resize.
+    pub member_count: Option<u8>,
 }
 
 impl From<MemberChange> for HandoverGoal {
     fn from(change: MemberChange) -> Self {
         let members = change.replacements.into_iter().map(|entry| (entry.index, entry.member)).collect();
-        Self { group: change.group, epoch: change.epoch.saturating_add(1), members }
+        Self { group: change.group, epoch: change.epoch.saturating_add(1), members, member_count: change.member_count }
     }
 }

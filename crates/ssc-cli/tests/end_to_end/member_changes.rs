@@ -35,7 +35,8 @@ struct Group<'a> {
 impl<'a> Group<'a> {
     /// Takes the `member_count` members over from `ssc dev`, which restarts none.
     fn adopt_members(cluster: &'a Cluster, member_count: usize) -> Self {
-        let reservation = ClusterDirectory::create(cluster.get_path("unused"), &[13], 0, Default::default()).unwrap();
+        let reservation =
+            ClusterDirectory::create(cluster.get_path("unused"), &[13, 7], 0, Default::default()).unwrap();
         let addresses = reservation.get_registry().iter_replicas().map(|(_, member)| member.address.clone());
         let build_member = |index| (index, Member { directory: ".ssc".into(), log_name: String::new(), process: None });
         let mut group = Self {
@@ -178,4 +179,92 @@ fn an_excusal_unblocks_a_replacement_unless_it_would_cost_the_quorum() {
     assert_eq!(rotation.parse_json(0)["epochs"], json!({"0": 2}));
     group.restart_member(2);
     group.wait_for_members(0..4);
+}
+
+impl Group<'_> {
+    /// Starts the members that `member_count` adds, and returns the command of the resize.
+    fn prepare_resize(&mut self, member_count: usize) -> String {
+        let members = (self.members.len()..member_count).map(|index| format!(" {}", self.join_member(index)));
+        format!("cluster resize 0 {member_count}{}", String::from_iter(members))
+    }
+
+    /// Waits until the members beyond `member_count` have stopped and erased their shares.
+    fn wait_for_dropped_members(&mut self, member_count: usize) {
+        for (index, member) in self.members.split_off(&member_count) {
+            assert_eq!(member.process.unwrap().wait_for_exit().exit_code, Some(1));
+            let key_path = self.cluster.get_path(&format!("{}/keys/0.{index}.key", member.directory));
+            assert!(
+                !std::fs::read_to_string(key_path).unwrap().contains("group_share"),
+                "member {index} has its share"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_group_grows_and_shrinks_despite_crashes_in_each_phase() {
+    let cluster = Cluster::start_with_limits(&[4, 1], Default::default());
+    let counters = deploy_counters(&cluster);
+    let mut group = Group::adopt_members(&cluster, 4);
+    let load = Load::start(&cluster, &counters);
+    for (round, message) in (1..).zip(PHASE_MESSAGES) {
+        let command = group.prepare_resize(7);
+        assert_eq!(group.run_interrupted(&command, message, &[5, 1, 2], 2), 2 * round - 1);
+        group.wait_for_members(0..7);
+        load.wait_for_progress();
+        assert_eq!(group.run_interrupted("cluster resize 0 4", message, &[2, 5, 1], 2), 2 * round);
+        group.wait_for_dropped_members(4);
+        group.wait_for_members(0..4);
+        load.wait_for_progress();
+    }
+    group.kill_member(0);
+    load.check_counts(&counters);
+}
+
+#[test]
+fn a_group_takes_each_size_and_tolerates_its_number_of_faults() {
+    let cluster = Cluster::start_with_limits(&[4, 4], Default::default());
+    let counters = deploy_counters(&cluster);
+    let mut group = Group::adopt_members(&cluster, 4);
+    let load = Load::start(&cluster, &counters);
+    for member_count in [7, 10, 13, 10, 7, 4] {
+        let command = group.prepare_resize(member_count);
+        cluster.run_line(&command).parse_json(0);
+        group.wait_for_dropped_members(member_count);
+        group.wait_for_members(0..member_count);
+        assert_eq!(cluster.fetch_statuses(0)[0]["member_count"], member_count);
+        // At 13 members, only new ones remain.
+        (0..member_count / 3).for_each(|index| group.kill_member(index));
+        load.wait_for_progress();
+        (0..member_count / 3).for_each(|index| group.restart_member(index));
+        group.wait_for_members(0..member_count);
+    }
+    load.check_counts(&counters);
+}
+
+#[test]
+fn a_resize_is_refused_if_it_would_cost_the_quorum_or_the_last_block() {
+    let cluster = Cluster::start_with_limits(&[7, 1], Default::default());
+    let mut group = Group::adopt_members(&cluster, 7);
+    let run = |arguments: &str| cluster.run_line(&format!("cluster resize {arguments}"));
+    let new_member = format!("{}@127.0.0.1:1", cluster.load_key().get_public_key());
+    run("0 5").assert_error(1, "expected one of [4, 7, 10, 13]");
+    run("2 4").assert_error(1, "the cluster has no group 2");
+    run("1 4").assert_error(1, "group 1 has one member");
+    run(&format!("0 10 0.8={new_member}")).assert_error(1, "needs the new members 0.7, 0.9");
+    run(&format!("0 4 0.4={new_member}")).assert_error(1, "replica 0.4 is not among the 4 members");
+    run(&format!("0 4 0.3={new_member}")).assert_error(1, "from 7 to 4 members while 4 of them leave");
+    assert_eq!(run("0 4 --dry-run").parse_json(0)["update"]["changes"][0]["change_members"]["member_count"], 4);
+    assert_eq!(run("0 7").parse_json(0)["version"], 1);
+
+    [1, 2].into_iter().for_each(|index| group.kill_member(index));
+    run("0 4").assert_error(1, "2 of 4 members would vote, and it needs 3, because replica 0.1 does not answer");
+    group.restart_member(1);
+    group.wait_for_members([1]);
+    run("0 4 --timeout-s 1").assert_error(6, "repeat the command");
+    run("0 7").assert_error(1, "a pending resize");
+    assert_eq!(run("0 4 --excuse 0.2 --accept-key-loss-risk").parse_json(0)["epochs"], json!({"0": 1}));
+    group.restart_member(2);
+    group.wait_for_members(0..4);
+    group.wait_for_dropped_members(4);
 }

@@ -29,6 +29,7 @@ impl Session {
             self.members[member].limit_backoffs(super::restart::MAX_RESTART_BACKOFF_COUNT);
         }
         match event {
+            _ if member >= self.members.len() => {}
             EventKind::Connected => self.members[member].handle_connected(endpoint),
             EventKind::Closed(error) => {
                 self.members[member].has_mismatch = error.is_mismatch();

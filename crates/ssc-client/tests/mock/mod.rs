@@ -100,6 +100,7 @@ fn build_status(replica: ReplicaId) -> ReplicaStatus {
         replica,
         phase: ReplicaPhase::Serving,
         epoch: 0,
+        member_count: 4,
         awaited_members: Vec::new(),
         view: 0,
         leader: 0,

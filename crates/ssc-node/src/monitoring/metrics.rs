@@ -1,7 +1,6 @@
 //! The details of a replica in the text format of Prometheus. A test compares the names with `docs/monitoring.md`.
 
 use std::fmt;
-use std::sync::Arc;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
@@ -11,7 +10,7 @@ use ssc_types::{Registry, ReplicaDetails, ReplicaPhase};
 pub(super) const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Takes only what never changes from `registry`.
-pub(super) fn encode_metrics(registry: Arc<Registry>, details: ReplicaDetails) -> String {
+pub(super) fn encode_metrics(registry: &Registry, details: ReplicaDetails) -> String {
     let replica = details.status.replica;
     // `cluster` is a common external label of Prometheus servers.
     let labels = [
@@ -21,7 +20,7 @@ pub(super) fn encode_metrics(registry: Arc<Registry>, details: ReplicaDetails) -
     ];
     let labels = labels.into_iter().map(|(name, value)| (name.into(), value.into()));
     let mut metrics = prometheus_client::registry::Registry::with_prefix_and_labels("ssc", labels);
-    metrics.register_collector(Box::new(DetailsCollector { registry, details }));
+    metrics.register_collector(Box::new(DetailsCollector { details }));
     let mut body = String::new();
     text::encode(&mut body, &metrics).expect("a string accepts all writes");
     body
@@ -29,7 +28,6 @@ pub(super) fn encode_metrics(registry: Arc<Registry>, details: ReplicaDetails) -
 
 #[derive(Debug)]
 struct DetailsCollector {
-    registry: Arc<Registry>,
     details: ReplicaDetails,
 }
 
@@ -50,10 +48,10 @@ fn convert_to_seconds(duration_ms: u64) -> f64 {
 impl DetailsCollector {
     fn encode_gauges(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let ReplicaDetails { status, process, admission_percent, storage_bytes, .. } = &self.details;
-        let group = &self.registry.groups[status.replica.group.to_index()];
+        let quorum_size = ssc_types::compute_quorum_size(status.member_count.into());
         for (name, help, value) in [
-            ("quorum_size", "The members that a certificate needs", group.get_quorum_size() as u64),
-            ("group_size", "The members of the group", group.members.len() as u64),
+            ("quorum_size", "The members that a certificate needs", quorum_size as u64),
+            ("group_size", "The members of the group", status.member_count.into()),
             ("connected_members", "Connected members, itself included", status.connected_peers.len() as u64 + 1),
             ("epoch", "The membership epoch", status.epoch.into()),
             ("view", "The current view", status.view),

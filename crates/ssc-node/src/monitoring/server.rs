@@ -112,7 +112,7 @@ impl Server {
         };
         match (path, details.status.phase) {
             ("/metrics", _) => {
-                build_response(StatusCode::OK, OPEN_METRICS_TYPE, encode_metrics(self.registry.clone(), details))
+                build_response(StatusCode::OK, OPEN_METRICS_TYPE, encode_metrics(&self.registry, details))
             }
             ("/healthz", phase) | (_, phase @ ReplicaPhase::Serving) => build_text_response(StatusCode::OK, phase),
             (_, phase) => build_text_response(StatusCode::SERVICE_UNAVAILABLE, phase),

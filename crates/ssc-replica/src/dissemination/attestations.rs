@@ -61,6 +61,12 @@ impl Attestations {
         Self { attesters: vec![Attester::default(); member_count], member_masks: BTreeMap::new(), fault_tolerance }
     }
 
+    /// Follows a resize. Dropped members keep their entries, because their batches may still await verification.
+    pub fn resize(&mut self, member_count: usize, fault_tolerance: usize) {
+        self.attesters.resize(member_count.max(self.attesters.len()), Attester::default());
+        self.fault_tolerance = fault_tolerance;
+    }
+
     pub fn insert_attestation(&mut self, member: MemberIndex, digest: Digest) {
         let mask = self.member_masks.entry(digest).or_default();
         if std::mem::replace(mask, *mask | 1 << member) >> member & 1 == 0 {

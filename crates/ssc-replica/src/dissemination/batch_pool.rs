@@ -38,6 +38,7 @@ pub(crate) struct PooledBatch {
 
 pub(crate) struct BatchPool {
     own_member: MemberIndex,
+    member_count: usize,
     /// By sender, oldest first.
     queues: Vec<VecDeque<PooledBatch>>,
     /// By sender, the end of its suspension.
@@ -55,12 +56,21 @@ impl BatchPool {
         let suspension_ends = vec![Duration::ZERO; member_count];
         Self {
             own_member,
+            member_count,
             queues,
             suspension_ends,
             certified_history: VecDeque::new(),
             certified_heights: HashMap::default(),
             first_sender: 0,
         }
+    }
+
+    /// Follows a resize. Dropped members keep their queues, whose batches are ordered or expire.
+    pub fn set_member_count(&mut self, member_count: usize) {
+        let queue_count = member_count.max(self.queues.len());
+        self.queues.resize_with(queue_count, VecDeque::new);
+        self.suspension_ends.resize(queue_count, Duration::ZERO);
+        self.member_count = member_count;
     }
 
     pub fn get_own_member(&self) -> MemberIndex {
@@ -184,7 +194,7 @@ impl BatchPool {
         max_block_bytes: u64,
         max_cost_us: u64,
     ) -> Vec<BatchReference> {
-        self.first_sender = (self.first_sender + 1) % self.queues.len();
+        self.first_sender = (self.first_sender + 1) % self.member_count;
         let (tail, head) = self.queues.split_at(self.first_sender);
         let mut candidates: Vec<(usize, (usize, bool), &Batch)> = Vec::new();
         for (sender, queue) in head.iter().chain(tail).enumerate() {

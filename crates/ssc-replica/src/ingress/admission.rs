@@ -147,6 +147,10 @@ impl Admission {
         }
     }
 
+    pub fn set_member_count(&mut self, member_count: usize) {
+        self.negligible_cost_us = member_count as u64 * NEGLIGIBLE_MEMBER_COST_US;
+    }
+
     pub fn is_overloaded(&self, now: MonotonicTime) -> bool {
         now < self.overload_end_time
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use ssc_crypto::{GroupKeyShare, KeyGenerationSecret, RegistryHistory, ReplicaKeys, SigningKey};
-use ssc_types::{Certificate, Epoch, Height, ReplicaId};
+use ssc_types::{Certificate, Epoch, Height, MAX_GROUP_SIZE, ReplicaId};
 
 /// The secrets of a replica, and the epoch to which they belong. Its `Debug` output holds no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,11 +57,12 @@ impl MemberKeys {
             history.add_trusted_handover(id.group, certificate.clone()).ok()?;
         }
         let registry = history.get_registry();
-        let expected = (registry.get_member(id)?.key, registry.get_group(id.group)?.key, id.member);
+        let expected = (registry.get_member(id).map(|member| member.key), registry.get_group(id.group)?.key, id.member);
         let is_own_share = |share: &GroupKeyShare| {
-            (self.identity.get_public_key(), share.get_group_key(), share.get_member()) == expected
+            (Some(self.identity.get_public_key()), share.get_group_key(), share.get_member()) == expected
         };
-        self.group_share.as_ref().is_none_or(is_own_share).then_some(history)
+        (usize::from(id.member) < MAX_GROUP_SIZE && self.group_share.as_ref().is_none_or(is_own_share))
+            .then_some(history)
     }
 }
 

@@ -95,6 +95,11 @@ impl LoadBalancer {
         }
     }
 
+    /// Follows a resize, and forgets all measurements.
+    pub fn set_member_count(&mut self, member_count: usize, now: MonotonicTime) {
+        *self = Self { resignation_count: self.resignation_count, ..Self::new(self.own_member, member_count, now) };
+    }
+
     fn get_fault_tolerance(&self) -> usize {
         (self.peers.len() - 1) / 3
     }

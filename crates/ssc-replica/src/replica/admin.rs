@@ -104,6 +104,7 @@ impl Replica {
                 phase => phase,
             },
             epoch: self.get_history().get_registry().get_scope(self.config.id.group).epoch,
+            member_count: self.config.get_group().members.len() as u8,
             awaited_members: self.list_awaited_members(),
             view: consensus.view,
             leader: consensus.leader,

@@ -55,7 +55,7 @@ impl Membership {
 pub(super) fn build_consensus_config(config: &ReplicaConfig, history: &RegistryHistory) -> ConsensusConfig {
     let ReplicaConfig { id, keys, settings, .. } = config;
     let later_keys = keys.handovers.iter().filter_map(|certificate| Some(certificate.header.handover.as_ref()?.key));
-    let group_keys = std::iter::once(config.get_group().key).chain(later_keys);
+    let group_keys = std::iter::once(config.get_genesis_group().key).chain(later_keys);
     let past_epochs = group_keys.zip(keys.handovers.clone()).map(|(key, certificate)| PastEpoch { key, certificate });
     ConsensusConfig {
         scope: history.get_registry().get_scope(id.group),
@@ -71,7 +71,7 @@ pub(super) fn build_consensus_config(config: &ReplicaConfig, history: &RegistryH
 impl Replica {
     /// Returns the epoch in which the replica runs consensus. Its applied block may be from an earlier one.
     pub fn get_epoch(&self) -> Epoch {
-        self.config.get_group().epoch + self.config.keys.handovers.len() as Epoch
+        self.config.get_genesis_group().epoch + self.config.keys.handovers.len() as Epoch
     }
 
     pub(super) fn get_newest_group(&self) -> &Group {
@@ -79,7 +79,8 @@ impl Replica {
     }
 
     pub(super) fn has_own_key(&self, members: &[Member]) -> bool {
-        members[usize::from(self.config.id.member)].key == self.config.keys.identity.get_public_key()
+        let own_entry = members.get(usize::from(self.config.id.member));
+        own_entry.is_some_and(|member| member.key == self.config.keys.identity.get_public_key())
     }
 
     /// Returns the phase of a replica without a key share.
@@ -87,7 +88,8 @@ impl Replica {
         let group = self.get_newest_group();
         let handovers =
             self.config.keys.handovers.iter().filter_map(|certificate| certificate.header.handover.as_ref());
-        let mut past_members = handovers.map(|handover| &handover.members).chain([&self.config.get_group().members]);
+        let mut past_members =
+            handovers.map(|handover| &handover.members).chain([&self.config.get_genesis_group().members]);
         let is_listed = group.next_members.iter().chain([&group.members]).any(|members| self.has_own_key(members));
         let is_removed = !is_listed && past_members.any(|members| self.has_own_key(members));
         if is_removed { ReplicaPhase::Removed } else { ReplicaPhase::Joining }
@@ -128,11 +130,18 @@ impl Replica {
             return Ok(());
         }
         self.membership.lost_share = LostShare::default();
+        let (member_count, next_count) = (self.config.get_group().members.len(), self.get_newest_group().members.len());
+        for member in (next_count..member_count).map(|index| index as MemberIndex) {
+            self.remove_group_peer(now, member);
+        }
         let handovers = self.get_history().iter_handovers(self.config.id.group).cloned().collect();
         let keys = &mut self.config.keys;
         keys.pending_secret.take_if(|pending| pending.epoch < epoch + Epoch::from(derivation.is_some()));
         (keys.group_share, keys.handovers) = (derivation.flatten(), handovers);
         self.save_keys();
+        if next_count != member_count {
+            self.resize_parts(now);
+        }
 
         let config = build_consensus_config(&self.config, self.get_history());
         tracing::info!(epoch, has_key_share = config.key_share.is_some(), "the replica enters the epoch");
@@ -157,6 +166,17 @@ impl Replica {
         Ok(())
     }
 
+    /// Adapts each part that has state per member, or a threshold, to the size of the group in the current epoch.
+    pub(super) fn resize_parts(&mut self, now: Now) {
+        let group = self.config.get_group();
+        // A joining or removed member may have an index beyond the group.
+        let index_count = group.members.len().max(usize::from(self.config.id.member) + 1);
+        self.pool.set_member_count(index_count);
+        self.unverified_batches.attestations.resize(index_count, group.get_fault_tolerance());
+        self.load_balancer.set_member_count(index_count, now.monotonic);
+        self.clients.admission.set_member_count(group.members.len());
+    }
+
     pub(super) fn save_keys(&mut self) {
         self.outbox.actions.push_back(Action::SaveKeys(Box::new(self.config.keys.clone())));
     }
@@ -168,7 +188,7 @@ impl Replica {
 
     /// Handles a new connection to a member or a joining member.
     pub(super) fn add_group_peer(&mut self, now: Now, peer: MemberIndex) {
-        self.membership.peer_epochs.insert(peer, self.config.get_group().epoch);
+        self.membership.peer_epochs.insert(peer, self.config.get_genesis_group().epoch);
         self.greet_peer(now, peer);
     }
 

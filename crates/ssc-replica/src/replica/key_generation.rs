@@ -68,7 +68,7 @@ impl Replica {
     pub(super) fn run_key_generation(&mut self, now: Now) {
         let Some(attempt) = self.get_key_generation().filter(|_| !self.is_catching_up()).cloned() else { return };
         let (keys, member) = (&self.config.keys, self.config.id.member);
-        if attempt.transcript.get_members()[usize::from(member)] != keys.identity.get_public_key()
+        if attempt.transcript.get_members().get(usize::from(member)) != Some(&keys.identity.get_public_key())
             || !attempt.transcript.list_missing_members().contains(&member)
             || keys.pending_secret.as_ref().is_some_and(|pending| pending.epoch < attempt.epoch)
         {

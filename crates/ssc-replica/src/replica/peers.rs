@@ -1,6 +1,6 @@
 //! The connections to other replicas, and the dispatch of their messages.
 
-use ssc_types::{Bytes, JOINING_MEMBER_OFFSET, Now, ReplicaId, codec};
+use ssc_types::{Bytes, JOINING_MEMBER_OFFSET, MemberIndex, Now, ReplicaId, codec};
 
 use super::Replica;
 use crate::dissemination::message::PeerMessage;
@@ -13,12 +13,24 @@ impl Replica {
             // A joining member has no use for the member that it replaces.
             return;
         }
-        if peer.group == self.config.id.group {
+        if self.is_beyond_group(peer) {
+            // The driver follows a handover that enlarges the group before the next `advance` does.
+            let result = self.run_consensus(now).and_then(|()| self.follow_epoch(now));
+            self.record_error(result);
+        }
+        if peer.group != self.config.id.group {
+            self.exchange.handle_peer_connected(now, peer);
+        } else if !self.is_beyond_group(peer) {
             let sent_tip = self.send_history_tip(peer.member);
             self.membership.fork_guard.add_member(peer.member, sent_tip);
-        } else {
-            self.exchange.handle_peer_connected(now, peer);
         }
+    }
+
+    /// Returns whether `peer` is a member of the own group only in an epoch with a larger size.
+    fn is_beyond_group(&self, peer: ReplicaId) -> bool {
+        peer.group == self.config.id.group
+            && peer.member < JOINING_MEMBER_OFFSET
+            && !self.config.get_group().has_index(peer.member)
     }
 
     /// Starts to use the connection to the member `peer`, whose history is compatible with the own one.
@@ -43,22 +55,28 @@ impl Replica {
 
     /// Handles the loss of the connection to `peer`.
     pub fn handle_peer_disconnected(&mut self, now: Now, peer: ReplicaId) {
-        if peer.group == self.config.id.group {
-            self.membership.peer_epochs.remove(&peer.member);
-            self.membership.start_checkpoints.remove(&peer.member);
-            self.membership.fork_guard.remove_member(peer.member);
+        if peer.group != self.config.id.group {
+            return self.exchange.handle_peer_disconnected(now, peer);
         }
-        if peer == self.config.id || peer.member >= JOINING_MEMBER_OFFSET {
+        self.remove_group_peer(now, peer.member);
+        if peer != self.config.id && self.config.get_group().has_index(peer.member) {
+            self.consensus.handle_peer_disconnected(now, peer.member);
+        }
+    }
+
+    /// Makes all parts except consensus forget the connection to the member or joining member `member`.
+    pub(super) fn remove_group_peer(&mut self, now: Now, member: MemberIndex) {
+        let peer = ReplicaId { member, ..self.config.id };
+        self.membership.peer_epochs.remove(&peer.member);
+        self.membership.start_checkpoints.remove(&peer.member);
+        self.membership.fork_guard.remove_member(peer.member);
+        if peer == self.config.id || !self.config.get_group().has_index(peer.member) {
             return;
         }
         self.exchange.handle_peer_disconnected(now, peer);
-        if peer.group != self.config.id.group {
-            return;
-        }
         self.outbox.set_connected(peer.member, false);
         self.load_balancer.reset_link(peer.member);
         self.unverified_batches.attestations.reset_member(peer.member);
-        self.consensus.handle_peer_disconnected(now, peer.member);
         self.catch_up.finish_request(now.monotonic, peer.member, true);
         if let Some(sync) = self.state.get_sync_mut() {
             sync.handle_peer_disconnected(peer.member);
@@ -73,6 +91,9 @@ impl Replica {
         let message = codec::decode(&message)?;
         if peer.group != self.config.id.group {
             return self.dispatch_peer_message(now, peer, message);
+        }
+        if self.is_beyond_group(peer) {
+            return Ok(());
         }
         self.check_open_connection(now, peer, &message)?;
         let result = self.dispatch_peer_message(now, peer, message);

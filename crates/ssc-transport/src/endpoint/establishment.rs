@@ -47,8 +47,10 @@ impl Endpoint {
             let error = io::Error::from(ErrorKind::NetworkUnreachable);
             return self.report_failure(id, Remote::Replica(replica), error.into());
         }
-        let member = self.context.history.get_registry().get_member(replica);
-        let address = &member.unwrap_or_else(|| panic!("dialed replica {replica} is not in the registry")).address;
+        // A resize may have dropped the replica since the owner chose it.
+        let Some(ssc_types::Member { address, .. }) = self.context.history.get_registry().get_member(replica) else {
+            return self.report_failure(id, Remote::Replica(replica), TransportError::MembershipChanged);
+        };
         match self.resolver.resolve_address(address) {
             None => self.unresolved_dials.push((id, replica)),
             Some(Ok(addresses)) => self.connect_socket(id, replica, Dial::new(addresses), None),

@@ -7,6 +7,7 @@ use crate::health::list_streams;
 
 fn build_replica(group: u16, member: u8) -> ReplicaDetails {
     let status = ReplicaStatus {
+        member_count: 4,
         awaited_members: Vec::new(),
         replica: ReplicaId { group: GroupId(group), member },
         phase: ReplicaPhase::Serving,
