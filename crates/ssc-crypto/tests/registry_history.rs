@@ -249,7 +249,7 @@ fn changes_are_checked_before_they_are_signed() {
     let check = |change| RegistryUpdate::new(&registry, vec![change]).check_changes(&registry);
     assert_eq!(check(build_replacement(1, 0, &[(0, 1), (6, 2)])), Ok(()));
     assert_eq!(check(build_replacement(0, 0, &[(0, 1), (1, 2)])), Err(RegistryError::NextMembers(GroupId(0), 1)));
-    assert_eq!(check(build_replacement(0, 0, &[(4, 1)])), Err(RegistryError::NextMembers(GroupId(0), 1)));
+    assert_eq!(check(build_replacement(0, 0, &[(4, 1)])), Err(RegistryError::MemberIndices(GroupId(0))));
     assert!(matches!(check(build_replacement(1, 0, &[(0, 1), (6, 1)])), Err(RegistryError::DuplicateKey(_))));
     assert_eq!(check(build_replacement(2, 0, &[])), Err(RegistryError::UnknownEpoch(GroupId(2), 0)));
     assert!(matches!(check(build_grant("No Name")), Err(RegistryError::Namespace(_))));

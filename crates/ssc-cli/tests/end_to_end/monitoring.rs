@@ -113,7 +113,9 @@ fn verify_metric_names(metrics: &str) {
 fn every_alert_has_a_runbook_and_a_test() {
     let [rules, tests, runbooks] = ["deploy/alerts.yml", "deploy/alerts.test.yml", "docs/runbooks.md"].map(read_file);
     let alerts = Vec::from_iter(rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")));
-    assert_eq!(alerts, Vec::from_iter(runbooks.lines().filter_map(|line| line.strip_prefix("## "))));
+    // The title of a procedure has several words.
+    let titles = runbooks.lines().filter_map(|line| line.strip_prefix("## ")).filter(|title| !title.contains(' '));
+    assert_eq!(alerts, Vec::from_iter(titles));
     for alert in alerts {
         assert!(tests.contains(&format!("runbook: docs/runbooks.md#{}\n", alert.to_lowercase())), "{alert}");
     }

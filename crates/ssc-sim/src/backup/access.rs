@@ -168,6 +168,11 @@ impl Simulation {
                 let header = self.replica_checker.get_certified_header(group).expect("the group has answered");
                 *call = Call::Finished(Ok(codec::encode(&header.summarize())), time);
             }
+            Call::ListBrokenStreams(replica) | Call::Command(replica, _)
+                if history.get_registry().get_member(replica).is_none() =>
+            {
+                *call = Call::Finished(Err(anyhow!("replica {replica} is not in the registry")), time);
+            }
             Call::ListBrokenStreams(replica) => {
                 let process = self.draw_process(history, replica);
                 if let Some(status) = self.get_status(process) {
