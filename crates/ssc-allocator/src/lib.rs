@@ -4,11 +4,15 @@
 //! previous one. In a large heap most allocations therefore miss the CPU cache. A [`ThreadCache`] returns the most
 //! recently freed block of a size class, and accesses no block. See `journal/execution-speed.md`.
 
+mod huge_pages;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::{self, NonNull};
 
 use mimalloc::MiMalloc;
+
+pub use crate::huge_pages::HugePageCollapser;
 
 /// The size and the alignment of the smallest class.
 const MIN_CLASS_BYTES: usize = 16;
@@ -190,18 +194,11 @@ pub fn extend_purge_delay() {
 /// This trades memory for fewer TLB misses; see `journal/ingress.md`. Call it before other threads start.
 pub fn enable_huge_pages() {
     #[cfg(target_os = "linux")]
-    {
-        const FIRST_ARENA: std::ffi::c_int = 1;
+    if let Some(arena) = huge_pages::iter_arenas().next() {
         const NO_PURGE: std::ffi::c_long = -1;
-        unsafe extern "C" {
-            /// Part of the public header of mimalloc 2, which the bindings omit.
-            fn mi_arena_area(arena: std::ffi::c_int, size: *mut usize) -> *mut std::ffi::c_void;
-        }
-        let mut size = 0;
         // SAFETY: an arena is a mapping of this process, the advice changes no content, and the option exists.
         unsafe {
-            let start = mi_arena_area(FIRST_ARENA, &mut size);
-            if !start.is_null() && libc::madvise(start, size, libc::MADV_HUGEPAGE) == 0 {
+            if libc::madvise(ptr::without_provenance_mut(arena.start), arena.len(), libc::MADV_HUGEPAGE) == 0 {
                 libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, NO_PURGE);
             }
         }

@@ -20,7 +20,7 @@ use crate::contention::ContentionMeter;
 use crate::data_directory::MigrationBackup;
 use crate::full_disk::check_available_space;
 use crate::halt::HaltedNode;
-use crate::idle_detector::IdleDetector;
+use crate::idle_detector::{Activity, IdleDetector};
 use crate::key_file::KeyFile;
 use crate::lanes::{Lanes, SLOW_STEP_MS};
 use crate::monitoring::{DetailsRequests, has_diverged, record_divergence, serve_diverged};
@@ -91,6 +91,7 @@ pub(crate) struct EventLoop {
     round_durations: DurationHistogram,
     stop_deadline: Option<Duration>,
     idle_detector: IdleDetector,
+    huge_page_collapser: ssc_allocator::HugePageCollapser,
 }
 
 impl EventLoop {
@@ -124,6 +125,7 @@ impl EventLoop {
             round_durations: DurationHistogram::default(),
             stop_deadline: None,
             idle_detector: IdleDetector::default(),
+            huge_page_collapser: Default::default(),
         }
     }
 
@@ -257,8 +259,10 @@ impl EventLoop {
         let duration = start_time.elapsed();
         self.round_durations.record_duration(duration);
         self.replica.observe_round(duration);
-        if self.idle_detector.observe_round(now.monotonic, duration) {
-            ssc_allocator::release_free_memory();
+        match self.idle_detector.observe_round(now.monotonic, duration) {
+            Some(Activity::BecameIdle) => ssc_allocator::release_free_memory(),
+            Some(Activity::Loaded) => self.huge_page_collapser.request_pass(),
+            None => {}
         }
         if let (duration @ SLOW_STEP_MS.., Some(start_cpu_time)) = (duration.as_millis(), start_cpu_time) {
             let cpu_ms = (measure_thread_cpu_time() - start_cpu_time).as_millis();
