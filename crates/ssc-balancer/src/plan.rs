@@ -364,5 +364,8 @@ mod tests {
         assert_eq!(plan_moves(|slot| if slot == 5 { [1e9, 1e12] } else { [0.0; 2] }).0, []);
         let (moves, groups) = plan_moves(|slot| if slot == 5 || slot == 900 { [1e9, 1e3] } else { [0.0; 2] });
         assert_eq!((moves.len(), groups[0][WEIGHT]), (1, 1e9));
+        // A move may include empty slots, but no idle neighbour.
+        let (moves, groups) = plan_moves(|slot| if slot == 5 || slot == 900 { [1e9, 1e3] } else { [0.0, 1e3] });
+        assert_eq!((moves.len(), moves[0].get_indices().len(), groups[0][WEIGHT]), (1, 1, 1e9));
     }
 }

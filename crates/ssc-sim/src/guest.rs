@@ -178,8 +178,14 @@ pub fn decode_tail_results(mut reply: &[u8]) -> Vec<Entry> {
     entries
 }
 
-/// Returns whether `reply` is that of the invocation `id`, which has started at `index`. Only a tail call may follow those.
-pub fn is_reply_of(reply: &[u8], id: InvocationId, index: usize) -> bool {
-    decode_words(reply).starts_with(&[id, index as u32])
-        && decode_tail_results(reply).iter().all(|entry| entry.kind != EntryKind::Invalid)
+/// Returns whether `reply` is that of `invocation`, which has started at `index`. Only the results of its tail calls may follow those.
+pub fn is_reply_of(reply: &[u8], invocation: &Invocation, index: usize) -> bool {
+    let results = decode_tail_results(reply);
+    let mut tail_calls = std::iter::successors(invocation.get_tail_call(), |call| call.get_tail_call());
+    let ends_with_error = results.last().is_some_and(|result| result.kind != EntryKind::Replied);
+    decode_words(reply).starts_with(&[invocation.id, index as u32])
+        && (ends_with_error || reply.len() == 8 + 16 * results.len())
+        && results.iter().all(|result| {
+            result.kind != EntryKind::Invalid && tail_calls.next().is_some_and(|call| call.id == result.id)
+        })
 }

@@ -224,6 +224,8 @@ fn any_skew_is_balanced_within_a_minute_and_noise_then_moves_little() {
         model.run_for(Duration::from_secs(600));
         assert!(model.compute_imbalance() < 1.16, "seed {seed}: imbalance = {}", model.compute_imbalance());
         // A group that is just below the tolerance becomes hot at some time, but only once.
+        let late_round_count = model.rounds.len() - round_count;
+        assert!(late_round_count <= 2 + model.group_count / 8, "seed {seed}: late_round_count = {late_round_count}");
         let late_fraction = (model.compute_moved_load() - early_load) / model.list_group_loads().iter().sum::<f64>();
         assert!(late_fraction < 0.1, "seed {seed}: late_fraction = {late_fraction} in {:?}", model.rounds);
         for Service { name, hosts, .. } in &model.services {

@@ -396,4 +396,49 @@ mod tests {
         assert!(balancer.measure_delays(100 * REPORT_INTERVAL, 1, false) && balancer.is_standby(0, 1));
         assert!(!LoadBalancer::new(0, 1, Duration::ZERO).is_standby(0, 0));
     }
+
+    /// Runs `count` intervals in which the first peers report `peer_delays_us`, and the own rounds take `round_ms` each.
+    fn run_rounds(balancer: &mut LoadBalancer, count: u32, round_ms: u32, peer_delays_us: &[u32]) {
+        for _ in 0..count {
+            for (peer, &response_delay_us) in (1..).zip(peer_delays_us) {
+                let link_delays_us = vec![0; balancer.link_delays_us.len()];
+                balancer.handle_report(peer, LoadReport { response_delay_us, link_delays_us, ..LoadReport::default() });
+            }
+            (0..100 / round_ms).for_each(|_| balancer.observe_round(Duration::from_millis(round_ms.into())));
+            assert!(balancer.measure_delays(balancer.interval_start_time + REPORT_INTERVAL, 1, false));
+        }
+    }
+
+    #[test]
+    fn member_with_long_rounds_stays_on_standby_until_its_delay_is_far_below_the_threshold() {
+        let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
+        run_rounds(&mut balancer, 100, 50, &[500; 6]);
+        assert!(balancer.is_standby(0, 1) && balancer.poll_resignation());
+        while balancer.excess_us > 500 {
+            run_rounds(&mut balancer, 1, 1, &[500; 6]);
+        }
+        assert!(balancer.is_standby(0, 1) && !balancer.poll_resignation());
+        run_rounds(&mut balancer, 30, 1, &[500; 6]);
+        assert!(!balancer.is_standby(0, 1));
+    }
+
+    #[test]
+    fn load_on_all_members_changes_nothing_even_if_f_peers_lie_and_others_are_silent() {
+        for peer_delays_us in [&[25_000; 6][..], &[0, 0, 25_000, 25_000], &[0, 0, 25_000], &[0, 0], &[u32::MAX; 6]] {
+            let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
+            for _ in 0..100 {
+                run_rounds(&mut balancer, 1, 50, peer_delays_us);
+                assert!(!balancer.is_standby(0, 1) && !balancer.poll_resignation(), "{peer_delays_us:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn member_is_on_standby_once_it_has_missed_enough_reports() {
+        let mut balancer = LoadBalancer::new(0, 4, Duration::ZERO);
+        for count in 1..=MAX_MISSED_REPORT_COUNT {
+            run_rounds(&mut balancer, 1, 1, &[500; 2]);
+            assert_eq!([2, 3].map(|member| balancer.is_standby(member, 1)), [false, count == MAX_MISSED_REPORT_COUNT]);
+        }
+    }
 }

@@ -123,13 +123,13 @@ fn check_unfinished_work(
 /// The copy is paused, so it rejects exactly the updates whose key it does not hold.
 fn check_retry(
     record: &Record,
-    Invocation { id, should_trap, .. }: &Invocation,
+    invocation @ Invocation { id, should_trap, .. }: &Invocation,
     journal: &[Entry],
     allows_incomplete: bool,
 ) -> Result<(), Violation> {
     let (start_index, failure) = (find_start(journal, *id), record.get_failure());
     let is_valid = match (start_index, record.get_reply()) {
-        (Some(index), Some(value)) => is_reply_of(value, *id, index),
+        (Some(index), Some(value)) => is_reply_of(value, invocation, index),
         (Some(_), None) => allows_incomplete && failure.is_some_and(|failure| failure.has_committed),
         (None, _) => record.is_rejected_for(RejectionReason::ServicePaused) || (*should_trap && failure.is_some()),
     };

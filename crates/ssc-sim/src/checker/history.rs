@@ -100,7 +100,7 @@ impl HistoryChecker<'_> {
         let start_index = self.check_invocation(invocation, known_time)?;
         match outcome {
             RequestOutcome::Completed(CallOutcome::Replied(value)) => {
-                let is_kept = start_index.is_some_and(|index| is_reply_of(value, id, index));
+                let is_kept = start_index.is_some_and(|index| is_reply_of(value, invocation, index));
                 require!(
                     is_kept,
                     Property::Durability,
