@@ -84,7 +84,7 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [code-cache](code-cache.md) | Compiled code on disk, and many modules |
 | [timer-backlog](timer-backlog.md) | Timers overtake the backlog of other services |
 | [gray-failures](gray-failures.md) | Link delays find slow members; view changes are a symptom |
-| [paced-batches](paced-batches.md) | An unfinished design for slow links |
+| [paced-batches](paced-batches.md) | Large requests travel in acknowledged parts, under a window that follows the queue delay |
 | [client-overload](client-overload.md) | Bounded route checks in Rust, and cheaper verification in TypeScript |
 | [listeners](listeners.md) | A gateway encodes events once, and joins its writes |
 | [baseline](baseline.md) | The first measured commit |

@@ -149,6 +149,7 @@ fn build_rare_messages() -> Vec<(u8, PeerMessage)> {
         PeerMessage::GetBatches { block: Some((1, digest)), digests: vec![digest] },
         PeerMessage::OfferBatch { digest, certified_height: 1 },
         PeerMessage::Trimmed { height: 9 },
+        PeerMessage::BatchPart(ssc_replica::BatchPart { bytes: vec![0; 8].into(), ..Default::default() }),
         PeerMessage::Batch(codec::encode(&(0u64, Vec::<Request>::new(), vec![slice]))),
         PeerMessage::SyncRequest(SyncRequest { part, leases: [None, Some(CheckpointId::default())] }),
         PeerMessage::SyncResponse(SyncResponse { part, data: Some(Bytes::new()) }),

@@ -1,6 +1,6 @@
 # narrow-1: on slow links, updates below 128 KiB still stop their group
 
-**Status.** Open. It is a remainder of [notary-2](notary-2-slow-links-stop-group.md), not a regression.
+**Status.** Fixed by [paced batches](../paced-batches.md). It was a remainder of [notary-2](notary-2-slow-links-stop-group.md), not a regression.
 
 **Found by** a model, as the tester "narrow", with four members that each send 5 Mbit/s.
 
@@ -12,7 +12,6 @@ Larger updates also exceed the outages of notary-2: 20 to 63 s for six to ten of
 **Cause.** By reading, `decline_unserved_waiters` keeps only the waiters of requests above 128 KiB. The others are retried at another member, which
 broadcasts them in a batch with a new digest. The open part of notary-2 adds further copies.
 
-**Fix.** None was attempted.
+**Fix.** Requests of 8 KiB or more are paced, so the group no longer stalls. A member drops its queued copy of a request that a block contains.
 
-**Test.** The expected failure of notary-2, `a_batch_in_flight_from_its_origin_is_not_fetched_from_other_members`, shows the fetched copies.
-No test shows the copies from retries.
+**Test.** That of notary-2, and `a_queued_copy_of_a_certified_large_request_is_declined_and_a_later_one_gets_the_outcome`.

@@ -1,6 +1,6 @@
 # notary-2: on slow links, a few large updates stop their group
 
-**Status.** Open in part.
+**Status.** Fixed by [paced batches](../paced-batches.md), unless the uploads of clients fill the link to a member.
 
 **Found by** a model, as a tester, with four members that each send 5 Mbit/s.
 
@@ -20,9 +20,8 @@ at its commit, so its waiter was declined just before its reply.
 `large_requests_on_slow_links_get_their_replies`. In six runs of the original case all large updates succeeded. The longest outage was 6 to 9 s in five, and
 21 s in one; the links carried 14 to 41 MB.
 
-**Open.** Votes still wait behind a batch, which takes 5 s here. A member also fetches a batch from each other member while it is in flight from its origin:
-`a_batch_in_flight_from_its_origin_is_not_fetched_from_other_members` is an expected failure. A longer wait before that fetch was not tried, because a faulty origin could
-then delay every block by it.
+**Second fix.** Votes still waited behind a batch, and a member fetched a batch that was in flight from its origin. Large requests now travel in acknowledged parts;
+`large_requests_on_slow_links_are_sent_once_and_neither_change_a_view_nor_hold_up_small_ones` replaces the last test above.
 
 **Cost.** Two small messages per large batch and peer. If more than f members are paused or cut off, an admitted request above 128 KiB is declined when
 the connections close after 5 s, instead of after 1.8 s. If they stay open, it waits for 30 s. No format changes.

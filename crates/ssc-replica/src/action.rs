@@ -292,6 +292,14 @@ impl Outbox {
         }
     }
 
+    /// Records that the last part of the batch with `digest` and `size` bytes is in flight to `member`.
+    pub fn track_sent_batch(&mut self, member: MemberIndex, digest: &Digest, size: usize) {
+        if let Some(number) = compute_ping_number(member, digest, size) {
+            self.in_flight_batches.insert_batch(member, number);
+            self.send_member(member, &PeerMessage::Ping(number));
+        }
+    }
+
     /// Sends `now` to the members for which a message is queued, so that it needs no packet of its own.
     pub fn append_send_times(&mut self, now: MonotonicTime) {
         for index in 0..self.actions.len() {

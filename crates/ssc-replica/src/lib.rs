@@ -28,6 +28,8 @@ pub use action::{Action, ClientId, Job, JobLane, JobResult, Priority};
 pub use config::{ReplicaConfig, ReplicaSettings};
 pub use dissemination::batch::{BatchError, BatchList, BatchReference};
 pub use dissemination::message::PeerMessage;
+pub use dissemination::paced_batches::BatchPart;
+pub use dissemination::send_window::{PartAcknowledgement, PartStamp};
 pub use error::{PeerError, ReplicaError};
 pub use log::block_log::is_initial_state_record;
 pub use log::logged_block::{CompleteBlock, LoggedBlock};

@@ -14,6 +14,7 @@ mod fetching;
 mod forks;
 mod jobs;
 mod key_generation;
+mod large_requests;
 mod ordering;
 mod peers;
 mod progress;
@@ -41,9 +42,12 @@ use ssc_types::{JOINING_MEMBER_OFFSET, MonotonicTime, Now, ReplicaCounters, Repl
 
 use crate::action::{Action, Outbox};
 use crate::config::ReplicaConfig;
+use crate::dissemination::batch::Batch;
 use crate::dissemination::batch_pool::BatchPool;
+use crate::dissemination::paced_batches::PacedBatches;
 use crate::dissemination::unverified_batches::UnverifiedBatches;
 use crate::error::ReplicaError;
+use crate::ingress::admission::BatchedRequests;
 use crate::ingress::clients::Clients;
 use crate::log::block_log::BlockLog;
 use crate::log::log_writer::LogWriter;
@@ -91,6 +95,7 @@ pub struct Replica {
     pacer: Pacer,
     write_throttle: WriteThrottle,
     load_balancer: LoadBalancer,
+    paced_batches: PacedBatches<(Arc<Batch>, BatchedRequests)>,
     leader_monitor: LeaderMonitor,
 
     consensus: Consensus,
@@ -200,6 +205,7 @@ impl Replica {
             pool: BatchPool::new(id.member, group.members.len()),
             pacer: Pacer::default(),
             write_throttle: WriteThrottle::new(now.monotonic, &config.registry.limits),
+            paced_batches: PacedBatches::new(),
             load_balancer: LoadBalancer::new(id.member, group.members.len(), now.monotonic),
             leader_monitor: LeaderMonitor::default(),
             consensus,

@@ -119,7 +119,10 @@ impl Adversary {
     pub fn should_ignore(&self, sender: ReplicaId, message: &[u8]) -> bool {
         let decode_message = || codec::decode(message).ok();
         match self.behaviour {
-            Behaviour::Censor => sender.member % 2 == 1 && matches!(decode_message(), Some(PeerMessage::Batch(_))),
+            Behaviour::Censor => {
+                sender.member % 2 == 1
+                    && matches!(decode_message(), Some(PeerMessage::Batch(_) | PeerMessage::BatchPart(_)))
+            }
             Behaviour::SliceWithholder => {
                 matches!(decode_message(), Some(PeerMessage::Stream(StreamMessage::Slice { .. })))
             }

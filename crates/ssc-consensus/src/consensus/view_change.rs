@@ -29,6 +29,13 @@ impl Consensus {
         self.advance();
     }
 
+    /// Records that a bulk transfer with `member` has advanced. A ping may wait behind it, but `member` is neither paused nor cut off.
+    pub fn observe_transfer(&mut self, now: Now, member: MemberIndex) {
+        if member == self.get_leader() {
+            self.failure_detector.handle_leader_message(now.monotonic);
+        }
+    }
+
     /// Returns whether this replica leads the current view, and neither drains nor has resigned.
     pub fn is_leading(&self) -> bool {
         self.is_leader() && !self.is_stepping_down()

@@ -10,6 +10,8 @@ use ssc_store::{SyncRequest, SyncResponse};
 use ssc_types::{Bytes, Certificate, CheckpointId, Digest, Epoch, Height};
 
 use crate::action::Priority;
+use crate::dissemination::paced_batches::BatchPart;
+use crate::dissemination::send_window::PartAcknowledgement;
 use crate::ordering::load_balancer::LoadReport;
 use crate::replica::HistoryTip;
 
@@ -93,6 +95,10 @@ pub enum PeerMessage {
     TipRequest,
     /// The monotonic time of the sender, in microseconds, when it sent the messages before this one.
     SendTime(u64),
+    /// A part of a batch that its origin paces.
+    BatchPart(BatchPart),
+    /// Answers a [`Self::BatchPart`].
+    PartAcknowledgement(PartAcknowledgement),
 }
 
 impl PeerMessage {

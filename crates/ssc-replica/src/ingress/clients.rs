@@ -1,5 +1,7 @@
 //! What a replica holds for its clients, from the admission of a request to its reply.
 
+use std::collections::VecDeque;
+
 use ssc_types::{DeclineReason, FLOW_INDEX_SHIFT, FlowIndex, MonotonicTime, Request};
 
 use crate::config::ReplicaSettings;
@@ -26,6 +28,8 @@ pub(crate) struct Clients {
     pub admission: Admission,
     pub held_deployments: HeldDeployments,
     pub request_queue: RequestQueue,
+    /// The waiters of the dropped copies of large requests, and when they are declined.
+    pub copy_waiters: VecDeque<(MonotonicTime, Waiter)>,
     /// The number of running jobs that build own batches.
     pub batch_job_count: usize,
     pub waiters: Waiters,
@@ -40,6 +44,7 @@ impl Clients {
             admission: Admission::new(settings, member_count),
             held_deployments: HeldDeployments::default(),
             request_queue: RequestQueue::default(),
+            copy_waiters: VecDeque::new(),
             batch_job_count: 0,
             waiters: Waiters::default(),
             reply_job_count: 0,
@@ -49,7 +54,8 @@ impl Clients {
 
     /// Returns whether a queued or later request has not been answered.
     pub fn has_unanswered_requests(&self) -> bool {
-        !self.request_queue.is_empty() || self.batch_job_count + self.waiters.get_count() + self.reply_job_count > 0
+        !self.request_queue.is_empty()
+            || self.copy_waiters.len() + self.batch_job_count + self.waiters.get_count() + self.reply_job_count > 0
     }
 
     /// Returns the flow of `request`, unless the queue of that flow is full.

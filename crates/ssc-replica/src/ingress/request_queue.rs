@@ -12,6 +12,7 @@ use ssc_types::{FlowIndex, MonotonicTime, Request, RequestId, ServiceName};
 
 use crate::action::ClientId;
 use crate::dissemination::batch::estimate_cost_us;
+use crate::dissemination::paced_batches::MIN_PACED_REQUEST_BYTES;
 use crate::ingress::waiters::Waiter;
 
 /// The cost that a flow may send in one turn.
@@ -40,6 +41,10 @@ pub(crate) struct QueuedRequest {
 }
 
 impl QueuedRequest {
+    pub fn is_paced(&self) -> bool {
+        self.size >= MIN_PACED_REQUEST_BYTES
+    }
+
     pub fn new(admission_time: MonotonicTime, waiter: Waiter, id: RequestId, request: Request) -> Self {
         let size = request.measure_queued_bytes();
         Self { waiter, id, admission_time, size, cost_us: estimate_cost_us(request.count_signatures(), size), request }
@@ -62,6 +67,7 @@ pub(crate) struct RequestQueue {
     turns: VecDeque<FlowId>,
     cost_us: u64,
     size: u64,
+    paced_count: usize,
     /// The candidate of a Boyer-Moore majority vote over the arriving requests, and its lead.
     majority: Option<(ServiceName, u32)>,
 }
@@ -110,6 +116,7 @@ impl RequestQueue {
         flow.cost_us += queued.cost_us;
         self.size += queued.size as u64;
         flow.size += queued.size as u64;
+        self.paced_count += usize::from(queued.is_paced());
         flow.requests.push_back(queued);
     }
 
@@ -123,6 +130,7 @@ impl RequestQueue {
                 flow.cost_us -= queued.cost_us;
                 self.size -= queued.size as u64;
                 flow.size -= queued.size as u64;
+                self.paced_count -= usize::from(queued.is_paced());
                 expired.push((*id, queued.waiter));
             }
             !flow.requests.is_empty() || self.flows.remove(id).is_none()
@@ -130,22 +138,53 @@ impl RequestQueue {
         expired
     }
 
+    /// Removes the paced requests that `is_ordered`, and returns their waiters.
+    pub fn remove_ordered_copies(&mut self, is_ordered: impl Fn(&RequestId) -> bool) -> Vec<Waiter> {
+        let is_copy = |queued: &QueuedRequest| queued.is_paced() && is_ordered(&queued.id);
+        Vec::from_iter(self.take_selected_requests(u64::MAX, usize::MAX, is_copy).iter().map(|queued| queued.waiter))
+    }
+
+    pub fn has_paced_request(&self) -> bool {
+        self.paced_count > 0
+    }
+
+    pub fn has_unpaced_request(&self) -> bool {
+        self.iter_sizes().any(|size| size < MIN_PACED_REQUEST_BYTES)
+    }
+
     /// Removes requests until they reach `max_cost_us` or `max_size`. The last one may exceed both.
     pub fn take_requests(&mut self, max_cost_us: u64, max_size: usize) -> Vec<QueuedRequest> {
+        self.take_selected_requests(max_cost_us, max_size, |_| true)
+    }
+
+    /// As [`Self::take_requests`], among the requests that `is_selected`. A flow without one keeps its turn.
+    pub fn take_selected_requests(
+        &mut self,
+        max_cost_us: u64,
+        max_size: usize,
+        is_selected: impl Fn(&QueuedRequest) -> bool,
+    ) -> Vec<QueuedRequest> {
+        let mut skipped_flows = Vec::new();
         let (mut requests, mut cost_us, mut size) = (Vec::new(), 0, 0);
         while cost_us < max_cost_us
             && size < max_size
             && let Some(id) = self.turns.pop_front()
         {
             let flow = self.flows.get_mut(&id).expect("each turn has a flow");
+            if !flow.requests.iter().any(&is_selected) {
+                skipped_flows.push(id);
+                continue;
+            }
             flow.allowance_us = flow.allowance_us.min(0) + TURN_COST_US;
             while (flow.allowance_us > 0 && cost_us < max_cost_us && size < max_size)
-                && let Some(queued) = flow.requests.pop_front()
+                && let Some(queued) =
+                    flow.requests.iter().position(&is_selected).and_then(|index| flow.requests.remove(index))
             {
                 (cost_us, size) = (cost_us + queued.cost_us, size + queued.size);
                 flow.cost_us -= queued.cost_us;
                 flow.size -= queued.size as u64;
                 flow.allowance_us -= queued.cost_us as i64;
+                self.paced_count -= usize::from(queued.is_paced());
                 requests.push(queued);
             }
             if flow.requests.is_empty() {
@@ -154,6 +193,7 @@ impl RequestQueue {
                 self.turns.push_back(id);
             }
         }
+        skipped_flows.into_iter().rev().for_each(|id| self.turns.push_front(id));
         self.cost_us -= cost_us;
         self.size -= size as u64;
         requests

@@ -52,6 +52,8 @@ impl Replica {
         self.close_ended_pins(now);
 
         self.release_eager_batch(now);
+        self.decline_dropped_copies(now);
+        self.send_batch_parts(now);
         self.send_own_batch(now);
         self.send_ready(now);
         self.propose_block(now);

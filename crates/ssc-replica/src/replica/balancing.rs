@@ -42,6 +42,7 @@ impl Replica {
     /// Records the time from the arrival of a burst of inputs until the driver had sent what they caused.
     pub fn observe_round(&mut self, duration: Duration) {
         self.load_balancer.observe_round(duration);
+        self.paced_batches.observe_round(duration);
     }
 
     /// Records that a block has waited for the own disk. It counts only while that disk limits the own batches.

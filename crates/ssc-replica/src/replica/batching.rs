@@ -13,6 +13,7 @@ use crate::action::{ClientId, Work};
 use crate::dissemination::batch::{Batch, FULL_BATCH_BYTES, limit_request_cost_us};
 use crate::dissemination::message::PeerMessage;
 use crate::dissemination::own_batch::{CheckedRequest, OwnBatchJob, OwnBatchResult};
+use crate::dissemination::paced_batches::MIN_PACED_REQUEST_BYTES;
 use crate::ingress::clients::{RETRY_AFTER_MS, get_shedding_reason};
 use crate::ingress::request_queue::{FlowId, QueuedRequest};
 use crate::ingress::waiters::Waiter;
@@ -132,7 +133,8 @@ impl Replica {
     /// Broadcasts the queued slices and requests, if a batch is due.
     ///
     /// Each kind has its own limit, so slices, whose calls are accepted already, never wait for requests. While slices
-    /// are large, requests get a batch of their own, which a block can contain before those slices.
+    /// are large, requests get a batch of their own, which a block can contain before those slices. Large requests
+    /// always get one, which is paced.
     pub(super) fn send_own_batch(&mut self, now: Now) {
         if !self.is_preloading() {
             for (waiter, request) in self.clients.held_deployments.take_requests() {
@@ -151,11 +153,16 @@ impl Replica {
             .follow_disks(self.write_throttle.get_max_batch_cost_us(), self.write_throttle.is_group_slow());
         let batch_cost_us = self.clients.admission.get_batch_cost_us();
         let has_slices = self.exchange.has_slices() && self.pool.has_own_slice_capacity();
-        let has_requests = !self.clients.request_queue.is_empty() && self.clients.admission.has_batch_capacity();
-        if !self.availability.is_serving || self.clients.batch_job_count > 0 || !(has_slices || has_requests) {
+        let (queue, has_capacity) = (&self.clients.request_queue, self.clients.admission.has_batch_capacity());
+        let has_requests = has_capacity && queue.has_unpaced_request();
+        let has_paced_requests = has_capacity && !self.paced_batches.is_sending() && queue.has_paced_request();
+        if !self.availability.is_serving
+            || self.clients.batch_job_count > 0
+            || !(has_slices || has_requests || has_paced_requests)
+        {
             return;
         }
-        let is_full = has_requests && self.clients.request_queue.get_cost_us() >= batch_cost_us;
+        let is_full = (has_requests || has_paced_requests) && self.clients.request_queue.get_cost_us() >= batch_cost_us;
         if !is_full && !self.check_due(now, self.pacer.get_next_batch_time()) {
             return;
         }
@@ -170,8 +177,20 @@ impl Replica {
         }
         if has_requests {
             let max_cost_us = limit_request_cost_us(batch_cost_us, slices.len());
-            let requests = self.clients.request_queue.take_requests(max_cost_us, FULL_BATCH_BYTES - slice_bytes);
+            let requests = self.clients.request_queue.take_selected_requests(
+                max_cost_us,
+                FULL_BATCH_BYTES - slice_bytes,
+                |queued| !queued.is_paced(),
+            );
             self.start_own_batch(now, requests, slices);
+        }
+        if has_paced_requests {
+            let requests = self.clients.request_queue.take_selected_requests(
+                batch_cost_us,
+                self.paced_batches.get_full_batch_bytes(),
+                QueuedRequest::is_paced,
+            );
+            self.start_own_batch(now, requests, Vec::new());
         }
     }
 
@@ -210,6 +229,7 @@ impl Replica {
     pub(super) fn handle_own_batch(&mut self, now: Now, result: OwnBatchResult) {
         let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
         self.clients.batch_job_count -= 1;
+        let is_paced = result.requests.first().is_some_and(|request| request.size >= MIN_PACED_REQUEST_BYTES);
         for CheckedRequest { id, service, waiter, admission_time, size, is_valid } in result.requests {
             if !is_valid {
                 let reason = format!("a signature is not valid for group {group} of cluster {cluster}");
@@ -222,6 +242,10 @@ impl Replica {
         }
         result.invalid_slices.iter().for_each(|slice| self.exchange.handle_invalid_slice(now, slice));
         if let Some(batch) = result.batch {
+            if is_paced && let Some(requests) = result.batched_requests {
+                self.paced_batches.push_batch(now.monotonic, batch.encoded.clone(), (batch, requests));
+                return self.send_batch_parts(now);
+            }
             self.broadcast_batch(now, batch);
         }
         if let Some(requests) = result.batched_requests {

@@ -197,6 +197,7 @@ impl Replica {
         for block in blocks {
             let list = self.decode_batch_list(block).expect("a certified block has a valid payload");
             let arrivals = self.pool.remove_certified(now.monotonic, block.height, &list.batches);
+            self.drop_ordered_copies(now, get_block_key(block));
             let entry = self.window.blocks.get(&get_block_key(block));
             let cost_us = entry.map_or(0, WindowBlock::compute_cost_us);
             let batches = entry.into_iter().flat_map(WindowBlock::iter_batches);

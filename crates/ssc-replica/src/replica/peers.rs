@@ -75,6 +75,7 @@ impl Replica {
         }
         self.exchange.handle_peer_disconnected(now, peer);
         self.outbox.set_connected(peer.member, false);
+        self.paced_batches.remove_peer(peer.member);
         self.load_balancer.reset_link(peer.member);
         self.unverified_batches.attestations.reset_member(peer.member);
         self.catch_up.finish_request(now.monotonic, peer.member, true);
@@ -147,6 +148,11 @@ impl Replica {
                 self.consensus.handle_message(now, member, message)?
             }
             PeerMessage::Batch(encoded) => self.handle_batch(now, member, encoded)?,
+            PeerMessage::BatchPart(part) => self.handle_batch_part(now, member, part)?,
+            PeerMessage::PartAcknowledgement(acknowledgement) => {
+                self.consensus.observe_transfer(now, member);
+                self.paced_batches.handle_acknowledgement(now.monotonic, member, acknowledgement)
+            }
             PeerMessage::OfferBatch { digest, certified_height } => self.handle_offer(member, digest, certified_height),
             PeerMessage::GetBatches { block, digests } => self.serve_batches(now, member, block, &digests),
             PeerMessage::GetBlocks { start_height } => self.serve_blocks(now, member, start_height),
@@ -155,6 +161,8 @@ impl Replica {
             PeerMessage::SyncRequest(request) => self.serve_sync_request(now, member, request),
             PeerMessage::SyncResponse(response) => self.handle_sync_response(now, member, response),
             PeerMessage::Load(report) => self.handle_load_report(member, report),
+            // Any other member would be as slow with that batch, so its delay must end no view.
+            PeerMessage::SendTime(_) if self.paced_batches.is_receiving(now.monotonic, member) => {}
             PeerMessage::SendTime(time_us) => self.load_balancer.observe_arrival(now.monotonic, member, time_us),
             PeerMessage::Ready(height) => self.pacer.observe_ready(now.monotonic, member, height),
             PeerMessage::Ping(serial_number) => self.outbox.send_member(member, &PeerMessage::Pong(serial_number)),

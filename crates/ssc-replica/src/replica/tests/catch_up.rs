@@ -137,7 +137,9 @@ fn a_member_that_cannot_execute_logs_a_bounded_size_of_batches() {
             replica.state =
                 State::Syncing(Box::new(ssc_store::StateSync::new(disk, target, Default::default(), limits)));
         }
-        group.is_dropped = |_, to, message| to == LAGGING_MEMBER && matches!(message, PeerMessage::Batch(_));
+        group.is_dropped = |_, to, message| {
+            to == LAGGING_MEMBER && matches!(message, PeerMessage::Batch(_) | PeerMessage::BatchPart(_))
+        };
         group.commit_blocks(1, 0);
         group.is_dropped = |from, _, message| {
             from == LAGGING_MEMBER && matches!(message, PeerMessage::GetBatches { .. } | PeerMessage::SyncRequest(_))
@@ -244,7 +246,8 @@ fn a_member_that_falls_further_behind_reports_both_rates() {
     while group.time < restart_time {
         group.run_load_step(load);
     }
-    group.is_dropped = |_, to, message| to == LAGGING_MEMBER && matches!(message, PeerMessage::Batch(_));
+    group.is_dropped =
+        |_, to, message| to == LAGGING_MEMBER && matches!(message, PeerMessage::Batch(_) | PeerMessage::BatchPart(_));
     let get_rates = |group: &Group| group.replicas[LAGGING_MEMBER].get_status(group.get_now()).sync?.insufficient_rates;
     while get_rates(&group).is_none() {
         assert!(group.time < restart_time + 50 * SECOND, "height {}", group.get_height(LAGGING_MEMBER));

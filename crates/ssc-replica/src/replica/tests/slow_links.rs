@@ -1,7 +1,8 @@
 //! Large batches on links that take seconds to carry them.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::rc::Rc;
 
 use super::*;
@@ -45,7 +46,14 @@ fn a_batch_is_sent_again_only_after_its_delivery_or_a_new_connection() {
 #[test]
 fn a_lost_batch_is_fetched_although_its_pong_is_lost() {
     let mut group = Group::start();
-    group.is_dropped = |_, _, message| matches!(message, PeerMessage::Batch(_) | PeerMessage::Pong(_));
+    group.is_dropped = |_, _, message| {
+        matches!(
+            message,
+            PeerMessage::Batch(_)
+                | PeerMessage::BatchPart(crate::BatchPart { is_last: true, .. })
+                | PeerMessage::Pong(_)
+        )
+    };
     let (now, request) = (group.get_now(), group.build_query(1 << 20));
     group.replicas[1].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag: 0, request });
     assert!(group.run_until(SECOND, |group| group.dropped_message_count == 6));
@@ -86,42 +94,122 @@ fn a_large_request_outlasts_a_stall_while_a_quorum_is_connected() {
     }
 }
 
-/// Gives each follower a request of 1 MB while each member sends 5 Mbit/s. Returns the bytes sent until all have their reply.
-fn measure_large_request_traffic() -> usize {
-    let mut group = Group::start();
-    let sent_messages = group.hold_messages(|_, _, _| true);
-    for member in 1..4 {
-        let (now, request) = (group.get_now(), group.build_query(1_000_000));
-        group.replicas[member].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag: 0, request });
-    }
-    let (mut links, mut sent_bytes) = ([(); 4].map(|()| VecDeque::new()), 0);
-    while group.client_messages.iter().filter(|(_, message)| matches!(message, ServerMessage::Replies(_))).count() < 3 {
-        assert!(group.time < 30 * SECOND, "a request has no reply after {sent_bytes} bytes");
-        group.run_step();
-        for (from, to, message) in sent_messages.take() {
-            let start_time = links[from].back().map_or(group.time, |(time, _, _)| group.time.max(*time));
-            sent_bytes += message.len();
-            links[from].push_back((start_time + SECOND * message.len() as u32 / 625_000, to, message));
+/// Large requests at the members of a group, each of which sends through one queue.
+#[derive(Debug)]
+struct SlowLinkCase {
+    /// The members that get the large requests in turn.
+    origins: Range<usize>,
+    request_count: u64,
+    argument_bytes: usize,
+    bytes_per_s: u32,
+    /// What the token bucket of a queue passes at once.
+    burst_bytes: u32,
+    /// Further members receive nothing.
+    running_count: usize,
+}
+
+impl SlowLinkCase {
+    /// All running members get small requests in turn.
+    fn check_group(&self) {
+        const SMALL_CLIENT: ClientId = ClientId(2);
+        let mut group = Group::start();
+        let sent_messages = group.hold_messages(|_, _, _| true);
+        for (tag, member) in (0..self.request_count).zip(self.origins.clone().cycle()) {
+            let (now, request) = (group.get_now(), group.build_query(self.argument_bytes));
+            group.replicas[member].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag, request });
         }
-        let now = group.get_now();
-        for (from, link) in links.iter_mut().enumerate() {
-            while let Some((_, to, message)) = link.pop_front_if(|(time, ..)| *time <= now.monotonic) {
-                group.replicas[to].handle_peer_message(now, build_id(from), message).unwrap();
+        let compute_duration = |bytes: usize| SECOND * bytes as u32 / self.bytes_per_s;
+        let member_bytes = 3 * self.argument_bytes * (self.request_count as usize).div_ceil(self.origins.len());
+        let deadline = SECOND + compute_duration(member_bytes) * 5 / 4;
+        let (mut queues, mut idle_times, mut sent_bytes) = ([(); 4].map(|()| VecDeque::new()), [Duration::ZERO; 4], 0);
+        let (mut small_send_times, mut large_reply_count) = (BTreeMap::new(), 0);
+        for step in 0u64.. {
+            if large_reply_count == self.request_count {
+                break;
             }
+            if step % 200 == 0 {
+                let (now, request) = (group.get_now(), group.build_query(0));
+                let replica = &mut group.replicas[step as usize / 200 % self.running_count];
+                replica.handle_client_message(now, SMALL_CLIENT, ClientMessage::Submit { tag: step, request });
+                small_send_times.insert(step, group.time);
+            }
+            group.run_step();
+            for (from, to, message) in sent_messages.take() {
+                sent_bytes += message.len();
+                idle_times[from] = idle_times[from].max(group.time) + compute_duration(message.len());
+                if from.max(to) < self.running_count {
+                    queues[from].push_back((idle_times[from], to, message));
+                }
+            }
+            let (now, due_time) = (group.get_now(), group.time + compute_duration(self.burst_bytes as usize));
+            for (from, queue) in queues.iter_mut().enumerate() {
+                while let Some((_, to, message)) = queue.pop_front_if(|(time, ..)| *time <= due_time) {
+                    group.replicas[to].handle_peer_message(now, build_id(from), message).unwrap();
+                }
+            }
+            for (client, message) in group.client_messages.drain(..) {
+                match message {
+                    ServerMessage::Replies(replies) if client == SMALL_CLIENT => {
+                        replies.replies.iter().for_each(|reply| _ = small_send_times.remove(&reply.tag))
+                    }
+                    ServerMessage::Replies(replies) => large_reply_count += replies.replies.len() as u64,
+                    _ => {}
+                }
+            }
+            assert!(group.time < deadline, "{self:?}: {large_reply_count} have a reply after {sent_bytes} bytes");
+            let is_timely = small_send_times.values().all(|time| group.time < *time + SECOND);
+            assert!(is_timely, "{self:?}: {small_send_times:?} have no reply");
+        }
+        let views = Vec::from_iter(group.replicas.iter().map(|replica| replica.consensus.get_status().view));
+        assert_eq!(views, [0; 4], "{self:?}");
+        let max_bytes = self.request_count as usize * self.argument_bytes * 10 / 3;
+        assert!(sent_bytes < max_bytes, "{self:?}: {sent_bytes} bytes were sent");
+    }
+}
+
+#[test]
+fn large_requests_on_slow_links_are_sent_once_and_neither_change_a_view_nor_hold_up_small_ones() {
+    for (origins, request_count, argument_bytes, bytes_per_s, running_count) in [
+        (1..4, 3, 1_000_000, 625_000, 4),
+        (0..1, 2, 1_000_000, 625_000, 4),
+        (0..4, 10, 1_000_000, 625_000, 4),
+        (0..4, 30, 100_000, 625_000, 4),
+        (0..4, 200, 10_000, 625_000, 4),
+        (1..4, 3, 1_000_000, 250_000, 4),
+        (0..4, 40, 1_000_000, 6_250_000, 4),
+        (0..3, 3, 1_000_000, 625_000, 3),
+        (0..3, 30, 100_000, 625_000, 3),
+    ] {
+        for burst_bytes in [0, 32_000] {
+            let origins = origins.clone();
+            SlowLinkCase { origins, request_count, argument_bytes, bytes_per_s, burst_bytes, running_count }
+                .check_group();
         }
     }
-    sent_bytes
 }
 
 #[test]
-fn large_requests_on_slow_links_get_their_replies() {
-    measure_large_request_traffic();
-}
-
-/// The open part of journal/bugs/notary-2-slow-links-stop-group.md.
-#[test]
-#[should_panic(expected = "9 MB of batches")]
-fn a_batch_in_flight_from_its_origin_is_not_fetched_from_other_members() {
-    let sent_bytes = measure_large_request_traffic();
-    assert!(sent_bytes < 10_000_000, "{sent_bytes} bytes were sent for 9 MB of batches");
+fn a_queued_copy_of_a_certified_large_request_is_declined_and_a_later_one_gets_the_outcome() {
+    let mut group = Group::start();
+    let submit_request = |group: &mut Group, member: usize, tag, request| {
+        let now = group.get_now();
+        group.replicas[member].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag, request });
+    };
+    let take_answers = |group: &mut Group| {
+        assert!(group.run_until(5 * SECOND, |group| !group.replicas[2].clients.has_unanswered_requests()));
+        BTreeMap::from_iter(group.client_messages.drain(..).filter_map(|(_, message)| match message {
+            ServerMessage::Declined { tag, reason } => Some((tag, Some(reason))),
+            ServerMessage::Replies(replies) => Some((replies.replies[0].tag, None)),
+            _ => None,
+        }))
+    };
+    // The transfer of the first request stalls, so the copy stays in the queue of member 2.
+    group.is_dropped = |_, to, message| to == 2 && matches!(message, PeerMessage::PartAcknowledgement(_));
+    let (first_request, request) = (group.build_query(1 << 20), group.build_query(100_000));
+    for (member, tag, request) in [(2, 0, first_request), (2, 1, request.clone()), (1, 2, request.clone())] {
+        submit_request(&mut group, member, tag, request);
+    }
+    assert_eq!(take_answers(&mut group), [(0, None), (1, Some(DeclineReason::WaitExpired)), (2, None)].into());
+    submit_request(&mut group, 2, 3, request);
+    assert_eq!(take_answers(&mut group), [(3, None)].into());
 }
