@@ -173,7 +173,7 @@ export class Gateways {
       const path = `/v1/routes?group=${group}&service=${service}`;
       const headers = await exchange.postRequest(attempt.gateway, path, new Uint8Array());
       const certificate = await exchange.readBody();
-      if (certificate.length === 0) return headers.has("Retry-After") ? "inconclusive" : undefined;
+      if (certificate.length === 0) return headers.get("Retry-After") !== null ? "inconclusive" : undefined;
       await followHandovers(clusterKeys, group, await skipSourceGroup(certificate), attempt);
       return await verifyRouteCertificate(clusterKeys, group, await computeNameHash(service), certificate);
     } finally {

@@ -1,14 +1,16 @@
 /** One HTTP exchange with a gateway, bounded in time and size. */
 
+import { startRequest } from "#http";
+
 import { joinBytes } from "./bytes.js";
 import { GatewayError, VerificationError } from "./errors.js";
+import type { HttpRequest, HttpResponse } from "./http_web.js";
 
 /** The largest reply or batch of events, and its proof. */
 const MAX_MESSAGE_BYTES = (1 << 20) + (16 << 10);
 const MAX_DETAIL_BYTES = 300;
 /** `setTimeout` fires at once for a longer delay. */
 const MAX_DELAY_MS = 2 ** 31 - 1;
-const BINARY_TYPE = "application/octet-stream";
 
 /** Where one attempt of an operation goes, and what ends it. */
 export interface Attempt {
@@ -19,9 +21,10 @@ export interface Attempt {
 
 /** A request and its response, whose bytes are not verified. Close it in any case. */
 export class Exchange {
-  private readonly controller = new AbortController();
+  private closure: { reason: unknown } | undefined;
   private timer: ReturnType<typeof setTimeout> | undefined;
-  private reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
+  private request: HttpRequest | undefined;
+  private response: HttpResponse | undefined;
   private chunks: Uint8Array[] = [];
   private bufferedBytes = 0;
   private readonly forwardAbort = () => this.close(this.signal?.reason);
@@ -32,7 +35,7 @@ export class Exchange {
 
   /** Replaces the signal that closes the exchange. */
   setSignal(signal: AbortSignal | undefined): void {
-    if (this.controller.signal.aborted) return;
+    if (this.closure) return;
     this.signal?.removeEventListener("abort", this.forwardAbort);
     this.signal = signal;
     if (signal?.aborted) this.forwardAbort();
@@ -42,7 +45,7 @@ export class Exchange {
   /** Replaces the time at which the exchange fails. */
   setTimeout(timeoutMs: number): void {
     clearTimeout(this.timer);
-    if (this.controller.signal.aborted) return;
+    if (this.closure) return;
     const error = () => new Error(`the response did not end within ${timeoutMs} ms`);
     this.timer = setTimeout(() => this.close(error()), Math.min(timeoutMs, MAX_DELAY_MS));
   }
@@ -50,25 +53,22 @@ export class Exchange {
   close(reason: unknown = "closed"): void {
     clearTimeout(this.timer);
     this.signal?.removeEventListener("abort", this.forwardAbort);
-    this.controller.abort(reason);
-    // In Node 20, the signal ends no read after a garbage collection, or once the whole response has arrived.
-    // The cancellation fails only if the body has failed.
-    this.reader?.cancel().catch(() => undefined);
+    if (this.closure) return;
+    this.closure = { reason };
+    this.request?.abort(reason);
   }
 
+  /** Replaces the outcome of a wait during which the exchange was closed. */
+  private readonly throwIfClosed = () => {
+    if (this.closure) throw this.closure.reason;
+  };
+
   /** Returns the headers of the response, which has status 200. */
-  async postRequest(gateway: string, path: string, body: Uint8Array): Promise<Headers> {
+  async postRequest(gateway: string, path: string, body: Uint8Array): Promise<HttpResponse["headers"]> {
     this.signal?.throwIfAborted();
-    // Without a Content-Type header, a browser sends no CORS preflight.
-    const response = await fetch(gateway.replace(/\/+$/, "") + path, {
-      method: "POST",
-      headers: { Accept: BINARY_TYPE },
-      body: joinBytes([body]),
-      credentials: "omit",
-      redirect: "error",
-      signal: this.controller.signal,
-    });
-    this.reader = response.body?.getReader();
+    this.throwIfClosed();
+    this.request = startRequest(gateway.replace(/\/+$/, "") + path, joinBytes([body]));
+    const response = (this.response = await this.request.response.finally(this.throwIfClosed));
     if (response.status === 200) return response.headers;
     const detail = new TextDecoder().decode((await this.readBody()).subarray(0, MAX_DETAIL_BYTES));
     const retryAfterMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
@@ -94,8 +94,7 @@ export class Exchange {
   /** Returns `false` if the body ends before `length` bytes are buffered. */
   private async fillBuffer(length: number): Promise<boolean> {
     while (this.bufferedBytes < length) {
-      const chunk = (await this.reader?.read())?.value;
-      this.controller.signal.throwIfAborted();
+      const chunk = await this.response?.readChunk().finally(this.throwIfClosed);
       if (!chunk) return false;
       this.chunks.push(chunk);
       this.bufferedBytes += chunk.length;

@@ -2,17 +2,33 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import type { ServerResponse } from "node:http";
-import { test } from "node:test";
+import { globalAgent, type ServerResponse } from "node:http";
+import { test, type TestContext } from "node:test";
 
 import { Exchange, waitForDelay } from "../src/transport.js";
 import { collectGarbage, startHttpServer, waitUntil } from "./harness.js";
 
 const FRAME = Uint8Array.of(1, 0, 0, 0, 7);
 
+/** Runs `runTest` through `node:http`, and through a replaced `fetch`, as in a browser. */
+function testTransports(name: string, runTest: (context: TestContext) => Promise<void>): void {
+  test(`${name}, through node:http`, { timeout: 60_000 }, runTest);
+  test(`${name}, through fetch`, { timeout: 60_000 }, async (context) => {
+    const originalFetch = fetch;
+    let postCount = 0;
+    context.after(() => void (globalThis.fetch = originalFetch));
+    globalThis.fetch = (url, options) => {
+      postCount += Number(options?.method === "POST");
+      return originalFetch(url, options);
+    };
+    await runTest(context);
+    assert.ok(postCount > 0);
+  });
+}
+
 for (const hasHeaders of [false, true]) {
   const stage = hasHeaders ? "body" : "headers";
-  test(`a timeout ends the wait for the ${stage} after a garbage collection`, { timeout: 60_000 }, async (context) => {
+  testTransports(`a timeout ends the wait for the ${stage} after a garbage collection`, async (context) => {
     let [isReceived, isClosed] = [false, false];
     const gateway = await startHttpServer(context, (_, response) => {
       response.on("close", () => (isClosed = true));
@@ -29,7 +45,7 @@ for (const hasHeaders of [false, true]) {
   });
 }
 
-test("closing ends the reads of a response that has arrived in full", { timeout: 60_000 }, async (context) => {
+testTransports("closing ends the reads of a response that has arrived in full", async (context) => {
   let response: ServerResponse | undefined;
   const gateway = await startHttpServer(context, (_, newResponse) =>
     (response = newResponse.writeHead(200)).write(FRAME),
@@ -45,7 +61,7 @@ test("closing ends the reads of a response that has arrived in full", { timeout:
 });
 
 for (const timeoutMs of [2 ** 31, Infinity]) {
-  test(`a timeout or delay of ${timeoutMs} ms outlasts a short one`, { timeout: 60_000 }, async (context) => {
+  testTransports(`a timeout or delay of ${timeoutMs} ms outlasts a short one`, async (context) => {
     const gateway = await startHttpServer(context, (_, response) => response.end(FRAME));
     const [exchange, controller] = [new Exchange(undefined), new AbortController()];
     context.after(() => {
@@ -59,3 +75,26 @@ for (const timeoutMs of [2 ** 31, Infinity]) {
     assert.deepEqual(await exchange.readFrame(), Uint8Array.of(7));
   });
 }
+
+testTransports("a connection that closes within the body is an error", async (context) => {
+  const gateway = await startHttpServer(context, (_, response) => response.write(FRAME, () => response.destroy()));
+  const exchange = new Exchange(undefined);
+  await assert.rejects(exchange.postRequest(gateway, "/", new Uint8Array()).then(() => exchange.readBody()));
+  exchange.close();
+});
+
+test("consecutive exchanges share a connection, also if a body stays unread", { timeout: 60_000 }, async (context) => {
+  const sockets = new Set();
+  const gateway = await startHttpServer(context, (request, response) => {
+    sockets.add(request.socket);
+    response.end(FRAME);
+  });
+  for (const readsBody of [true, false, true]) {
+    const exchange = new Exchange(undefined);
+    await exchange.postRequest(gateway, "/", new Uint8Array());
+    if (readsBody) await exchange.readBody();
+    exchange.close();
+    await waitUntil(() => Object.keys(globalAgent.sockets).length === 0);
+  }
+  assert.equal(sockets.size, 1);
+});
