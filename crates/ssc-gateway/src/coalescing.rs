@@ -1,15 +1,14 @@
 //! Joins the chunks of a streamed response, because a write costs far more than the events in it.
 
-use std::pin::Pin;
 use std::time::Duration;
 
-use futures_util::stream::{self, Fuse};
-use futures_util::{FutureExt, Stream, StreamExt};
+use futures_util::{Stream, stream};
 use ssc_types::Bytes;
 use tokio::time::{Instant, sleep_until};
 
-/// A write of this size is followed by the next one at once.
-const FULL_WRITE_BYTES: usize = 16 << 10;
+/// A write of this size is followed by the next one at once. A chunk of this size is never copied, so a subscriber
+/// that stops reading holds little memory of its own.
+pub(crate) const FULL_WRITE_BYTES: usize = 16 << 10;
 const WRITE_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(200);
 const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -18,45 +17,69 @@ pub(crate) fn compute_write_interval(subscriber_count: usize) -> Duration {
     WRITE_INTERVAL_PER_SUBSCRIBER.saturating_mul(subscriber_count as u32).min(MAX_WRITE_INTERVAL)
 }
 
-/// Returns the bytes of `chunks`. A chunk that follows a small write within `get_interval` waits for the end of that interval.
-pub(crate) fn coalesce_chunks<S: Stream<Item = Bytes>>(
-    chunks: S,
+/// The chunks of one subscriber.
+pub(crate) trait ChunkSource: Send {
+    /// Waits for the next chunk, or returns `None` at the end.
+    fn receive_chunk(&mut self) -> impl Future<Output = Option<Bytes>> + Send;
+
+    /// Takes further chunks that need no wait, until `accept_chunk` refuses one.
+    fn take_ready_chunks(&mut self, accept_chunk: impl FnMut(&[u8]) -> bool);
+}
+
+/// Returns the bytes of `source`. A chunk that follows a small write within `get_interval` waits for the end of that interval.
+pub(crate) fn coalesce_chunks(
+    source: impl ChunkSource,
     get_interval: impl Fn() -> Duration,
 ) -> impl Stream<Item = Bytes> {
-    let chunks: Pin<Box<Fuse<S>>> = Box::pin(chunks.fuse());
-    stream::unfold((chunks, get_interval, None), |(mut chunks, get_interval, write_time)| async move {
+    stream::unfold((source, get_interval, None), |(mut source, get_interval, write_time)| async move {
         if let Some(write_time) = write_time {
             sleep_until(write_time).await;
         }
-        let mut parts = vec![chunks.next().await?];
-        let mut size = parts[0].len();
-        while size < FULL_WRITE_BYTES
-            && let Some(Some(chunk)) = chunks.next().now_or_never()
-        {
-            size += chunk.len();
-            parts.push(chunk);
-        }
-        let write_time = (size < FULL_WRITE_BYTES).then(|| Instant::now() + get_interval());
-        // A large chunk stays shared, so that a subscriber which stops reading holds no copy of it.
-        let large_chunk = parts.pop_if(|chunk| chunk.len() >= FULL_WRITE_BYTES);
-        let joined = if parts.len() > 1 { Some(parts.concat().into()) } else { parts.pop() };
-        Some((stream::iter(joined.into_iter().chain(large_chunk)), (chunks, get_interval, write_time)))
+        let first_chunk = source.receive_chunk().await?;
+        let (mut joined, mut is_full) = (Vec::new(), first_chunk.len() >= FULL_WRITE_BYTES);
+        source.take_ready_chunks(|chunk| {
+            is_full |= joined.len().max(chunk.len()) >= FULL_WRITE_BYTES;
+            if !is_full {
+                if joined.is_empty() {
+                    joined.reserve(FULL_WRITE_BYTES / 2);
+                    joined.extend_from_slice(&first_chunk);
+                }
+                joined.extend_from_slice(chunk);
+            }
+            !is_full
+        });
+        let write_time = (!is_full && joined.len() < FULL_WRITE_BYTES).then(|| Instant::now() + get_interval());
+        Some((if joined.is_empty() { first_chunk } else { joined.into() }, (source, get_interval, write_time)))
     })
-    .flatten()
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
+    use futures_util::StreamExt;
+
     use super::*;
+
+    /// Chunks with the times of their arrival.
+    impl ChunkSource for VecDeque<(Instant, Vec<u8>)> {
+        async fn receive_chunk(&mut self) -> Option<Bytes> {
+            let (time, chunk) = self.pop_front()?;
+            sleep_until(time).await;
+            Some(chunk.into())
+        }
+
+        fn take_ready_chunks(&mut self, mut accept_chunk: impl FnMut(&[u8]) -> bool) {
+            while self.pop_front_if(|(time, chunk)| *time <= Instant::now() && accept_chunk(chunk)).is_some() {}
+        }
+    }
 
     /// Returns the time in milliseconds and the size of each write, for chunks with the given times and sizes.
     async fn list_writes(chunks: impl IntoIterator<Item = (u64, usize)>) -> Vec<(u128, usize)> {
         let start_time = Instant::now();
-        let chunks =
-            Vec::from_iter(chunks.into_iter().zip(0..).map(|((time_ms, size), byte)| (time_ms, vec![byte; size])));
-        let expected_bytes = Vec::from_iter(chunks.iter().flat_map(|(_, chunk)| chunk.clone()));
-        let input = stream::iter(chunks)
-            .then(|(time_ms, chunk)| sleep_until(start_time + Duration::from_millis(time_ms)).map(|()| chunk.into()));
+        let build_chunk = |((time_ms, size), byte)| (start_time + Duration::from_millis(time_ms), vec![byte; size]);
+        let input = VecDeque::from_iter(chunks.into_iter().zip(0..).map(build_chunk));
+        let expected_bytes = Vec::from_iter(input.iter().flat_map(|(_, chunk)| chunk.clone()));
         let output =
             coalesce_chunks(input, || MAX_WRITE_INTERVAL).map(|bytes| (start_time.elapsed().as_millis(), bytes));
         let writes: Vec<_> = output.collect().await;

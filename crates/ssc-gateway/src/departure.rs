@@ -9,16 +9,16 @@ use std::task::{Context, Poll};
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader, ReadBuf};
 
-/// A connection whose flush fails at the end of the input, while `is_enabled` returns `true`.
+/// A connection whose flush fails at the end of the input, if `handle_flush` returns `true`.
 pub(crate) struct DepartureDetector<S, F> {
     /// The buffer keeps the first byte of a pipelined request. Larger reads bypass it.
     stream: BufReader<S>,
-    is_enabled: F,
+    handle_flush: F,
 }
 
 impl<S: AsyncRead, F> DepartureDetector<S, F> {
-    pub(crate) fn new(stream: S, is_enabled: F) -> Self {
-        Self { stream: BufReader::with_capacity(1, stream), is_enabled }
+    pub(crate) fn new(stream: S, handle_flush: F) -> Self {
+        Self { stream: BufReader::with_capacity(1, stream), handle_flush }
     }
 }
 
@@ -47,7 +47,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, F: Fn() -> bool + Unpin> AsyncWrite for 
 
     /// With `half_close`, hyper does not read during a response, but it flushes whenever its connection is polled.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        if (self.is_enabled)()
+        if (self.handle_flush)()
             && let Poll::Ready([]) = Pin::new(&mut self.stream).poll_fill_buf(context)?
         {
             return Poll::Ready(Err(ErrorKind::ConnectionAborted.into()));

@@ -16,7 +16,10 @@ pub(crate) enum Phase {
     Pending,
     /// The response has a known length.
     Responding,
+    /// The response has an unknown length.
     Streaming,
+    /// The response is a [`crate::streaming::DetachedBody`], and hyper has not written all of its head.
+    Detaching,
     Idle,
 }
 

@@ -21,6 +21,7 @@ mod routes;
 mod server;
 mod service_http;
 mod settings;
+mod streaming;
 mod subscriptions;
 mod warnings;
 

@@ -1,14 +1,16 @@
 //! The listener and its HTTP/1.1 connections.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
-use std::pin::pin;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::Poll;
+use std::time::Duration;
 
 use axum::Router;
-use axum::body::HttpBody;
+use axum::body::{Body, Bytes, HttpBody};
 use axum::http::{HeaderValue, header};
 use axum::response::Response;
 use futures_util::TryFutureExt;
@@ -22,10 +24,10 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ServerConfig, crypto};
 use ssc_client::{Client, ClientSettings};
 use ssc_types::Registry;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectReader;
@@ -35,6 +37,7 @@ use crate::admission::ConnectionPermit;
 use crate::departure::DepartureDetector;
 use crate::keep_alive::{Phase, PhaseTracker, ResponseGuard};
 use crate::routes::{Context, PeerAddress, build_router};
+use crate::streaming::{DetachedBody, LongResponse, accepts_chunks, requests_close, write_chunks};
 use crate::warnings::WarningThrottle;
 use crate::{GatewayError, GatewaySettings, TlsFiles};
 
@@ -93,6 +96,8 @@ impl Gateway {
         let router = build_router(self.context.clone());
         let settings = &self.context.settings;
         let capacity = Arc::new(Semaphore::new(settings.max_connection_count));
+        let keep_alive = HeaderValue::try_from(format!("timeout={}", settings.idle_timeout.as_secs()));
+        let keep_alive = keep_alive.expect("the value is ASCII");
         let [capacity_warning, accept_warning, client_warning]: [WarningThrottle; 3] = Default::default();
         loop {
             if capacity.available_permits() == 0 {
@@ -117,7 +122,9 @@ impl Gateway {
                 continue;
             };
             let (router, context) = (router.clone(), self.context.clone());
-            let connection = Connection { router, context, peer, permit, client_permit, max_peer_count };
+            let (keep_alive, start_time) = (keep_alive.clone(), Instant::now());
+            let connection =
+                Connection { router, context, peer, permit, client_permit, max_peer_count, keep_alive, start_time };
             tokio::spawn(connection.serve_stream(stream, self.tls_acceptor.clone()));
         }
     }
@@ -132,16 +139,21 @@ struct Connection {
     client_permit: ConnectionPermit,
     /// The limit of the connections of `peer`.
     max_peer_count: u32,
+    /// The value of the header that announces the idle timeout.
+    keep_alive: HeaderValue,
+    start_time: Instant,
 }
 
 impl Connection {
+    /// Each large future is boxed, so that the task of a subscriber holds only what its connection needs.
     async fn serve_stream(self, stream: TcpStream, tls_acceptor: Option<TlsAcceptor>) {
         let _ = stream.set_nodelay(true);
         // A client that stops reading is closed, so its response holds no memory.
         let mut stream = Box::pin(TimeoutWriter::new(stream));
         stream.as_mut().set_timeout_pinned(Some(self.context.settings.timeout));
         let Some(tls_acceptor) = tls_acceptor else { return self.serve_http(stream).await };
-        if let Ok(Ok(stream)) = timeout(self.context.settings.timeout, tls_acceptor.accept(stream)).await {
+        let handshake = Box::pin(timeout(self.context.settings.timeout, tls_acceptor.accept(stream).map_ok(Box::new)));
+        if let Ok(Ok(stream)) = handshake.await {
             self.serve_http(stream).await;
         }
     }
@@ -153,72 +165,147 @@ impl Connection {
             || free_peer_count as usize <= self.max_peer_count as usize / SCARCITY_DIVISOR
     }
 
-    async fn serve_http(self, stream: impl AsyncRead + AsyncWrite + Unpin) {
-        let (settings, start_time, tracker) = (&self.context.settings, Instant::now(), Arc::new(PhaseTracker::new()));
-        let lease_duration = Duration::from_millis(self.context.client.get_registry().limits.subscription_lease_ms);
-        let router = TowerToHyperService::new(AddExtension::new(self.router.clone(), PeerAddress(self.peer)));
+    fn get_lease_duration(&self) -> Duration {
+        Duration::from_millis(self.context.client.get_registry().limits.subscription_lease_ms)
+    }
+
+    /// A request that is sent at the end of the idle timeout still gets the time for its head.
+    fn get_max_idle_duration(&self) -> Duration {
+        self.context.settings.idle_timeout + self.context.settings.timeout
+    }
+
+    /// Returns the time after which no request starts.
+    fn get_shutdown_time(&self) -> Instant {
+        self.start_time + MAX_REUSE_AGE + self.get_max_idle_duration()
+    }
+
+    /// Returns the time that the last request gets for its body, its outcome, its response and its lease.
+    fn get_shutdown_duration(&self) -> Duration {
+        3 * self.context.settings.timeout + self.get_lease_duration()
+    }
+
+    async fn serve_http(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let (settings, tracker) = (&self.context.settings, Arc::new(PhaseTracker::new()));
         let stream = InspectReader::new(stream, |bytes| tracker.record_input(bytes));
         // The stream of a departed client would last until its next write, and its request until the outcome.
         let mut stream = DepartureDetector::new(stream, || match tracker.get_phase().0 {
             Phase::Pending => {
                 self.client_permit.get_connection_count() > settings.max_client_connection_count / HALF_CLOSED_DIVISOR
             }
+            // hyper flushes its connection only when its own buffer is empty.
+            Phase::Detaching => {
+                tracker.set_phase(Phase::Streaming);
+                true
+            }
             phase => phase == Phase::Streaming,
         });
-        let keep_alive = HeaderValue::try_from(format!("timeout={}", settings.idle_timeout.as_secs()));
-        let keep_alive = keep_alive.expect("the value is ASCII");
-        let finish_response = |mut response: Response| {
-            let is_streaming = response.body().size_hint().exact().is_none();
-            tracker.set_phase(if is_streaming { Phase::Streaming } else { Phase::Responding });
-            let final_age = start_time.elapsed() + if is_streaming { lease_duration } else { Duration::ZERO };
-            if final_age >= MAX_REUSE_AGE || self.are_connections_scarce() {
-                response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-            } else {
-                response.headers_mut().insert("keep-alive", keep_alive.clone());
+        loop {
+            let DetachedBody { body, is_reusable } = match Box::pin(self.serve_requests(&mut stream, &tracker)).await {
+                RequestsEnd::Detached(detached) => detached,
+                RequestsEnd::Complete => break,
+                RequestsEnd::Aborted => return,
+            };
+            let deadline = self.get_shutdown_time() + self.get_shutdown_duration();
+            let Ok(Ok(())) = timeout_at(deadline, write_chunks(&mut stream, body)).await else { return };
+            tracker.set_phase(Phase::Idle);
+            if !is_reusable {
+                let _ = stream.shutdown().await;
+                break;
             }
-            let guard = ResponseGuard(tracker.clone());
-            // Unlike `map_frame`, `map_err` keeps the length of the body.
-            response.map(|body| {
-                body.map_err(move |error| {
-                    let _guard = &guard;
-                    error
-                })
-            })
-        };
+        }
+        // A socket that is closed with unread bytes sends a reset, which can destroy the response to a refused body.
+        let _ = Box::pin(timeout(settings.timeout, tokio::io::copy(&mut stream, &mut tokio::io::sink()))).await;
+    }
+
+    /// Adds the header that says whether another request may follow `response`, and returns that.
+    fn announce_reuse(&self, response: &mut Response, is_streaming: bool) -> bool {
+        let final_age =
+            self.start_time.elapsed() + if is_streaming { self.get_lease_duration() } else { Duration::ZERO };
+        let is_reusable = final_age < MAX_REUSE_AGE && !self.are_connections_scarce();
+        if is_reusable {
+            response.headers_mut().insert("keep-alive", self.keep_alive.clone());
+        } else {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        is_reusable
+    }
+
+    async fn serve_requests(
+        &self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        tracker: &Arc<PhaseTracker>,
+    ) -> RequestsEnd {
+        let router = TowerToHyperService::new(AddExtension::new(self.router.clone(), PeerAddress(self.peer)));
+        let detached = &Mutex::new(None);
         let service = service_fn(|request| {
             tracker.set_phase(Phase::Pending);
-            router.call(request).map_ok(&finish_response)
+            let (accepts_chunks, is_last) = (accepts_chunks(&request), requests_close(&request));
+            router.call(request).map_ok(move |mut response: Response| {
+                let is_streaming = response.body().size_hint().exact().is_none();
+                tracker.set_phase(if is_streaming { Phase::Streaming } else { Phase::Responding });
+                let is_reusable = self.announce_reuse(&mut response, is_streaming) && !is_last;
+                let guard = if accepts_chunks && response.extensions().get::<LongResponse>().is_some() {
+                    let placeholder = Body::from_stream(futures_util::stream::pending::<std::io::Result<Bytes>>());
+                    let body = std::mem::replace(response.body_mut(), placeholder);
+                    *detached.lock().expect("no holder panics") = Some(DetachedBody { body, is_reusable });
+                    tracker.set_phase(Phase::Detaching);
+                    None
+                } else {
+                    Some(ResponseGuard(tracker.clone()))
+                };
+                // Unlike `map_frame`, `map_err` keeps the length of the body.
+                response.map(|body| {
+                    body.map_err(move |error| {
+                        let _guard = &guard;
+                        error
+                    })
+                })
+            })
         });
-        // A request that is sent at the end of the idle timeout still gets the time for its head.
-        let max_idle_duration = settings.idle_timeout + settings.timeout;
         let mut builder = http1::Builder::new();
-        builder.half_close(true);
-        builder.timer(TokioTimer::new()).header_read_timeout(max_idle_duration).max_buf_size(MAX_READ_BUFFER_BYTES);
-        let result = {
-            let mut connection = pin!(builder.serve_connection(TokioIo::new(&mut stream), service));
-            let phase_timeout = tracker.wait_for_timeout(settings.timeout, || self.are_connections_scarce());
-            tokio::select! {
-                biased;
-                result = connection.as_mut() => Ok(result),
-                phase = timeout(MAX_REUSE_AGE + max_idle_duration, phase_timeout) => {
-                    if phase == Ok(Phase::ReadingHead) {
-                        return;
-                    }
-                    connection.as_mut().graceful_shutdown();
-                    // The request in progress gets time for its body, its outcome, its response and its lease.
-                    let result = timeout(3 * settings.timeout + lease_duration, connection).await;
-                    if phase == Ok(Phase::Idle) {
-                        return;
-                    }
-                    result
+        builder.half_close(true).max_buf_size(MAX_READ_BUFFER_BYTES);
+        builder.timer(TokioTimer::new()).header_read_timeout(self.get_max_idle_duration());
+        let mut connection = builder.serve_connection(TokioIo::new(stream), service);
+        let poll_connection =
+            |connection: &mut _, context: &mut std::task::Context| match Future::poll(Pin::new(connection), context) {
+                Poll::Ready(Ok(())) => Poll::Ready(RequestsEnd::Complete),
+                Poll::Ready(Err(_)) => Poll::Ready(RequestsEnd::Aborted),
+                Poll::Pending if tracker.get_phase().0 != Phase::Streaming => Poll::Pending,
+                Poll::Pending => {
+                    let detached = detached.lock().expect("no holder panics").take();
+                    detached.map_or(Poll::Pending, |detached| Poll::Ready(RequestsEnd::Detached(detached)))
+                }
+            };
+        let phase_timeout = tracker.wait_for_timeout(self.context.settings.timeout, || self.are_connections_scarce());
+        let mut end = tokio::select! {
+            biased;
+            end = poll_fn(|context| poll_connection(&mut connection, context)) => end,
+            phase = timeout_at(self.get_shutdown_time(), phase_timeout) => {
+                if phase == Ok(Phase::ReadingHead) {
+                    return RequestsEnd::Aborted;
+                }
+                Pin::new(&mut connection).graceful_shutdown();
+                let last_request = poll_fn(|context| poll_connection(&mut connection, context));
+                match timeout(self.get_shutdown_duration(), last_request).await {
+                    Ok(RequestsEnd::Complete) if phase == Ok(Phase::Idle) => RequestsEnd::Aborted,
+                    end => end.unwrap_or(RequestsEnd::Aborted),
                 }
             }
         };
-        // A socket that is closed with unread bytes sends a reset, which can destroy the response to a refused body.
-        if let Ok(Ok(())) = result {
-            let _ = timeout(settings.timeout, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+        if let RequestsEnd::Detached(detached) = &mut end {
+            // A client that has pipelined a request after a subscription sends it again on a new connection.
+            detached.is_reusable &= connection.into_parts().read_buf.is_empty();
         }
+        end
     }
+}
+
+/// Why hyper no longer serves a connection.
+enum RequestsEnd {
+    /// It has written its last response.
+    Complete,
+    Aborted,
+    Detached(DetachedBody),
 }
 
 fn open_listener(address: SocketAddr) -> std::io::Result<TcpListener> {

@@ -21,15 +21,19 @@ use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
 use ssc_client::json::JsonEvent;
-use ssc_client::{CertifiedEvent, ReceivedEvents, Subscription, SubscriptionError, SubscriptionOptions, encode_frame};
-use ssc_types::{Bytes, EventBatch, EventIndex};
+use ssc_client::{
+    CertifiedEvent, EventLease, ReceivedEvents, Subscription, SubscriptionError, SubscriptionOptions, VerifiedEvents,
+    encode_frame,
+};
+use ssc_types::{Bytes, EventIndex};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::body::{charge_response, read_body};
-use crate::coalescing::{coalesce_chunks, compute_write_interval};
+use crate::coalescing::{ChunkSource, FULL_WRITE_BYTES, coalesce_chunks, compute_write_interval};
 use crate::error::HttpError;
 use crate::inputs::{BINARY_TYPE, EVENT_STREAM_TYPE, LAST_EVENT_ID, iter_media_types};
 use crate::routes::{ClientAddress, Context, RelayParameters, build_invalid_error, decode_request};
+use crate::streaming::LongResponse;
 
 /// Tells a reverse proxy not to buffer the response.
 const NO_BUFFERING: (&str, &str) = ("x-accel-buffering", "no");
@@ -38,18 +42,69 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A stream of server-sent events gets a comment after this long without a message, so that proxies keep it open.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
-/// Returns a body with the bytes of `chunks`, which holds `permit`.
-fn build_body(
+/// Returns `first_chunk` and the chunks of `source` as a stream of writes, which holds `permit`.
+fn build_writes(
     context: Arc<Context>,
     permit: OwnedSemaphorePermit,
     first_chunk: Bytes,
-    chunks: impl Stream<Item = Bytes> + Send + 'static,
-) -> Body {
+    source: impl ChunkSource,
+) -> impl Stream<Item = Bytes> {
     let get_interval = move || {
         let free_count = permit.semaphore().available_permits();
         compute_write_interval(context.settings.get_max_subscriber_count() - free_count)
     };
-    Body::from_stream(stream::iter([first_chunk]).chain(coalesce_chunks(chunks, get_interval)).map(Ok::<_, Infallible>))
+    stream::iter([first_chunk]).chain(coalesce_chunks(source, get_interval))
+}
+
+fn build_response(content_type: &'static str, writes: impl Stream<Item = Bytes> + Send + 'static) -> Response {
+    let body = Body::from_stream(writes.map(Ok::<_, Infallible>));
+    ([(header::CONTENT_TYPE.as_str(), content_type), NO_BUFFERING], Extension(LongResponse), body).into_response()
+}
+
+/// The certified batches of a lease, if there is one.
+impl ChunkSource for Option<EventLease> {
+    async fn receive_chunk(&mut self) -> Option<Bytes> {
+        Some(self.as_mut()?.receive_batch().await?.frame.clone())
+    }
+
+    fn take_ready_chunks(&mut self, mut accept_chunk: impl FnMut(&[u8]) -> bool) {
+        if let Some(lease) = self {
+            lease.take_ready_batches(|verified| accept_chunk(&verified.frame));
+        }
+    }
+}
+
+/// The server-sent events of a subscription, which is removed once it is denied.
+impl ChunkSource for Option<Box<Subscription>> {
+    async fn receive_chunk(&mut self) -> Option<Bytes> {
+        let subscription = self.as_mut()?;
+        loop {
+            match subscription.receive_events().await {
+                Ok(ReceivedEvents::Single(event)) => {
+                    let (mut text, mut next_event) = (Vec::new(), Some(event));
+                    while let Some(event) = next_event {
+                        write_event(&mut text, &event);
+                        next_event =
+                            (text.len() < FULL_WRITE_BYTES).then(|| subscription.take_backlog_event()).flatten();
+                    }
+                    return Some(text.into());
+                }
+                Ok(ReceivedEvents::Shared(verified)) => return Some(get_batch_text(&verified).clone()),
+                Err(SubscriptionError::Client(_)) => tokio::time::sleep(RETRY_DELAY).await,
+                Err(error) => {
+                    let message = describe_error(subscription, &error);
+                    self.take_if(|_| matches!(error, SubscriptionError::Denied(_)));
+                    return Some(message);
+                }
+            }
+        }
+    }
+
+    fn take_ready_chunks(&mut self, mut accept_chunk: impl FnMut(&[u8]) -> bool) {
+        if let Some(subscription) = self {
+            subscription.take_ready_batches(|verified| accept_chunk(get_batch_text(verified)));
+        }
+    }
 }
 
 fn admit_subscriber(context: &Context) -> Result<OwnedSemaphorePermit, HttpError> {
@@ -77,13 +132,8 @@ pub(crate) async fn relay_subscription(
     let permit = admit_subscriber(&context)?;
     let (replies, lease) =
         context.client.relay_subscription(request.with_flow(context.clients.compute_flow(address))).await?;
-    let frames = stream::unfold(lease, |mut lease| async move {
-        let frame = lease.as_mut()?.receive_batch().await?.frame.clone();
-        Some((frame, lease))
-    });
     let first_frame = charge_response(&context, address, encode_frame(&replies).into())?;
-    let body = build_body(context, permit, first_frame, frames);
-    Ok(([(header::CONTENT_TYPE.as_str(), BINARY_TYPE), NO_BUFFERING], body).into_response())
+    Ok(build_response(BINARY_TYPE, build_writes(context, permit, first_frame, lease)))
 }
 
 #[derive(Deserialize)]
@@ -121,18 +171,13 @@ pub(crate) async fn stream_public_events(
         Err(error @ SubscriptionError::Denied(_)) => return Err(HttpError::Forbidden(error.to_string())),
         Err(error) => describe_error(&subscription, &error),
     };
-    let messages = Box::pin(stream::unfold(Some(Box::new(subscription)), |subscription| async move {
-        let mut subscription = subscription?;
-        let (messages, is_last) = receive_messages(&mut subscription).await;
-        Some((messages, Some(subscription).filter(|_| !is_last)))
-    }));
+    let writes = Box::pin(build_writes(context, permit, first_message, Some(Box::new(subscription))));
     // The timeout drops only the poll of the stream, so it cancels no request for a lease.
-    let chunks = stream::unfold(messages, |mut messages| async move {
-        let chunk = tokio::time::timeout(KEEP_ALIVE_INTERVAL, messages.next()).await;
-        Some((chunk.unwrap_or(Some(Bytes::from_static(b":\n\n")))?, messages))
+    let writes = stream::unfold(writes, |mut writes| async move {
+        let chunk = tokio::time::timeout(KEEP_ALIVE_INTERVAL, writes.next()).await;
+        Some((chunk.unwrap_or(Some(Bytes::from_static(b":\n\n")))?, writes))
     });
-    let body = build_body(context, permit, first_message, chunks);
-    Ok(([(header::CONTENT_TYPE.as_str(), EVENT_STREAM_TYPE), NO_BUFFERING], body).into_response())
+    Ok(build_response(EVENT_STREAM_TYPE, writes))
 }
 
 /// An `EventSource` closes permanently at any status but 200, and reconnects after a stream. So it gets a transient error
@@ -159,20 +204,6 @@ fn parse_cursor(text: &str) -> Option<SubscriptionOptions> {
     Some(SubscriptionOptions { start_index, service_id, argument: None })
 }
 
-/// Returns the next messages, and whether they end the response.
-async fn receive_messages(subscription: &mut Subscription) -> (Bytes, bool) {
-    loop {
-        match subscription.receive_events().await {
-            Ok(ReceivedEvents::Single(event)) => return (encode_events([event]), false),
-            Ok(ReceivedEvents::Shared(verified)) => {
-                return (verified.text.get_or_init(|| encode_batch(&verified.message.batch)).clone(), false);
-            }
-            Err(SubscriptionError::Client(_)) => tokio::time::sleep(RETRY_DELAY).await,
-            Err(error) => return (describe_error(subscription, &error), matches!(error, SubscriptionError::Denied(_))),
-        }
-    }
-}
-
 fn describe_error(subscription: &Subscription, error: &SubscriptionError) -> Bytes {
     let kind = if matches!(error, SubscriptionError::Gap { .. }) { "gap" } else { "denied" };
     build_message(
@@ -189,22 +220,20 @@ fn build_message(subscription: &Subscription, kind: &str, data: &impl serde::Ser
     text.into()
 }
 
-fn encode_batch(batch: &EventBatch) -> Bytes {
-    let (service_id, events) = (batch.generation.service_id, (batch.first_index..).zip(&batch.events));
-    encode_events(events.map(|(index, event)| CertifiedEvent {
-        index,
-        service_id,
-        time: event.time,
-        value: event.value.clone(),
-    }))
+/// The first reader of a batch encodes it for all.
+fn get_batch_text(verified: &VerifiedEvents) -> &Bytes {
+    verified.text.get_or_init(|| {
+        let (batch, mut text) = (&verified.message.batch, Vec::new());
+        for (index, event) in (batch.first_index..).zip(&batch.events) {
+            let (service_id, time, value) = (batch.generation.service_id, event.time, event.value.clone());
+            write_event(&mut text, &CertifiedEvent { index, service_id, time, value });
+        }
+        text.into()
+    })
 }
 
-fn encode_events(events: impl IntoIterator<Item = CertifiedEvent>) -> Bytes {
-    let mut text = Vec::new();
-    for event in events {
-        write_message(&mut text, "message", (event.service_id, event.index + 1), &JsonEvent::from(&event));
-    }
-    text.into()
+fn write_event(text: &mut Vec<u8>, event: &CertifiedEvent) {
+    write_message(text, "message", (event.service_id, event.index + 1), &JsonEvent::from(event));
 }
 
 /// The ID of a message is the cursor from which a new request resumes after it. Compact JSON has no line break.

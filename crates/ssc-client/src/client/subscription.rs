@@ -160,11 +160,8 @@ impl Subscription {
     /// Like [`Self::receive_event`], but it returns the live events of a block together and without a copy.
     pub async fn receive_events(&mut self) -> Result<ReceivedEvents, SubscriptionError> {
         loop {
-            if let Some((index, service_id)) = self.next_index.zip(self.service_id)
-                && let Some(Event { time, value }) = self.events.pop_front()
-            {
-                self.next_index = Some(index + 1);
-                return Ok(ReceivedEvents::Single(CertifiedEvent { index, service_id, time, value }));
+            if let Some(event) = self.take_backlog_event() {
+                return Ok(ReceivedEvents::Single(event));
             }
             let Some(lease) = &mut self.lease else {
                 // The box keeps this large future out of the memory of a waiting subscriber.
@@ -175,8 +172,24 @@ impl Subscription {
                 self.next_index = Some(verified.message.batch.get_end_index());
                 return Ok(ReceivedEvents::Shared(verified));
             }
+            self.backoff.record_lease_end(lease.get_cancellation_time().unwrap_or_else(Instant::now));
             self.lease = None;
-            self.backoff.record_lease_end(Instant::now());
+        }
+    }
+
+    /// Returns the next event if it is in the backlog of a grant.
+    pub fn take_backlog_event(&mut self) -> Option<CertifiedEvent> {
+        let (index, service_id) = self.next_index.zip(self.service_id)?;
+        let Event { time, value } = self.events.pop_front()?;
+        self.next_index = Some(index + 1);
+        Some(CertifiedEvent { index, service_id, time, value })
+    }
+
+    /// See [`EventLease::take_ready_batches`]. It takes none while an event of the backlog is next.
+    pub fn take_ready_batches(&mut self, accept_batch: impl FnMut(&Arc<VerifiedEvents>) -> bool) {
+        if let Some(lease) = self.lease.as_mut().filter(|_| self.events.is_empty()) {
+            lease.take_ready_batches(accept_batch);
+            self.next_index = Some(lease.get_next_index());
         }
     }
 

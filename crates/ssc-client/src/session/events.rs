@@ -48,40 +48,62 @@ pub struct EventLease {
     generation: EventGeneration,
     next_index: EventIndex,
     end_time: Timestamp,
-    /// Closes when the lease has ended.
-    end_signal: Option<oneshot::Receiver<()>>,
+    /// Closes when the lease has ended. If its member has ended it, the time of that arrives first.
+    end_signal: Option<oneshot::Receiver<Instant>>,
+    cancellation_time: Option<Instant>,
 }
 
 impl EventLease {
     /// Returns the batch that follows the previous one without a gap, or `None` if further events need a new grant.
     pub async fn receive_batch(&mut self) -> Option<Arc<VerifiedEvents>> {
         loop {
-            {
-                let log = self.log.borrow_and_update();
-                if log.generation != self.generation || self.next_index < log.evicted_end_index {
-                    return None;
-                }
-                if let Some(events) = log.batches.get(&self.next_index) {
-                    if events.message.header.time > self.end_time {
-                        return None;
-                    }
-                    self.next_index = events.message.batch.get_end_index();
-                    return Some(events.clone());
-                }
+            let mut batch = None;
+            let may_continue =
+                self.take_ready_batches(|events| batch.is_none() && batch.replace(events.clone()).is_none());
+            if batch.is_some() || !may_continue {
+                return batch;
             }
             let end_signal = self.end_signal.as_mut()?;
             tokio::select! {
                 Ok(()) = self.log.changed() => {}
-                _ = end_signal => self.end_signal = None,
+                time = end_signal => (self.end_signal, self.cancellation_time) = (None, time.ok()),
             }
         }
+    }
+
+    /// Takes the next batches that have arrived, until `accept_batch` refuses one. It runs under a lock, so it must be short.
+    /// Returns `false` if the next batch is known to need a new grant.
+    pub fn take_ready_batches(&mut self, mut accept_batch: impl FnMut(&Arc<VerifiedEvents>) -> bool) -> bool {
+        let log = self.log.borrow_and_update();
+        if log.generation != self.generation || self.next_index < log.evicted_end_index {
+            return false;
+        }
+        while let Some(events) = log.batches.get(&self.next_index) {
+            if events.message.header.time > self.end_time {
+                return false;
+            }
+            if !accept_batch(events) {
+                break;
+            }
+            self.next_index = events.message.batch.get_end_index();
+        }
+        true
+    }
+
+    /// Returns when the member has ended the lease. A reader may notice that much later.
+    pub(crate) fn get_cancellation_time(&self) -> Option<Instant> {
+        self.cancellation_time
+    }
+
+    pub(crate) fn get_next_index(&self) -> EventIndex {
+        self.next_index
     }
 }
 
 struct OpenLease {
     member: usize,
     deadline: Instant,
-    end_signal: oneshot::Sender<()>,
+    end_signal: oneshot::Sender<Instant>,
 }
 
 #[derive(Default)]
@@ -141,7 +163,7 @@ impl EventStreams {
         stream.leases.push(OpenLease { member, deadline, end_signal: sender });
         self.next_sweep_time.get_or_insert(now + SWEEP_INTERVAL);
         let (log, next_index) = (stream.log.subscribe(), grant.backlog.get_end_index());
-        Some(EventLease { log, generation, next_index, end_time, end_signal: Some(receiver) })
+        Some(EventLease { log, generation, next_index, end_time, end_signal: Some(receiver), cancellation_time: None })
     }
 
     /// Returns whether a lease can use `message`, if it is authentic.
@@ -184,8 +206,13 @@ impl EventStreams {
     }
 
     /// Ends the leases that `member` has delivered for `service`, or for all services.
-    pub(super) fn end_leases(&mut self, member: usize, service: Option<&ServiceName>) {
-        let end_leases = |stream: &mut EventStream| stream.leases.retain(|lease| lease.member != member);
+    pub(super) fn end_leases(&mut self, now: Instant, member: usize, service: Option<&ServiceName>) {
+        let end_leases = |stream: &mut EventStream| {
+            stream
+                .leases
+                .extract_if(.., |lease| lease.member == member)
+                .for_each(|lease| _ = lease.end_signal.send(now));
+        };
         match service {
             Some(service) => self.streams.get_mut(service).into_iter().for_each(end_leases),
             None => self.streams.values_mut().for_each(end_leases),
@@ -229,5 +256,16 @@ mod tests {
             assert!(matches!(previous_lease.receive_batch().now_or_never(), Some(None)));
             previous_lease = lease;
         }
+    }
+
+    #[test]
+    fn late_reader_learns_when_its_member_has_ended_the_lease() {
+        let (mut streams, service, grant_time) = (EventStreams::default(), "dev/room".parse().unwrap(), Instant::now());
+        let grant = Grant { lease_end: Some(Timestamp::default().add_ms(30_000)), backlog: EventBatch::default() };
+        let mut leases = [0, 1]
+            .map(|member| streams.open_lease(grant_time, member, &service, &grant, Timestamp::default()).unwrap());
+        streams.end_leases(grant_time, 0, Some(&service));
+        assert_eq!(leases.each_mut().map(|lease| lease.receive_batch().now_or_never().is_some()), [true, false]);
+        assert_eq!(leases.map(|lease| lease.get_cancellation_time()), [Some(grant_time), None]);
     }
 }

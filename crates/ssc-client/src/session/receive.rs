@@ -58,7 +58,7 @@ impl Session {
         let id = self.members[member].id;
         let address = &self.registry.get_member(id).expect("sessions hold members of the registry").address;
         self.last_failure = format!("replica {id} at {address}: {cause}");
-        self.events.end_leases(member, None);
+        self.events.end_leases(now, member, None);
         let attempts = self.members[member].disconnect(now, endpoint, cause);
         let mut attempts = Vec::from_iter(attempts.iter());
         attempts.sort_unstable_by_key(|(tag, _)| *tag);
@@ -101,7 +101,7 @@ impl Session {
                 self.handle_decline(now, endpoint, member, tag, &attempt, reason);
             }
             ServerMessage::Events(events) if events.header.epoch < self.registry.get_scope(self.group).epoch => {
-                self.events.end_leases(member, Some(&events.service));
+                self.events.end_leases(now, member, Some(&events.service));
             }
             ServerMessage::Events(events) if self.events.is_needed(&events) => {
                 let signed = compute_event_statement(&self.registry, self.group, &events);
@@ -111,7 +111,7 @@ impl Session {
                 self.events.insert_batch(now, *events);
             }
             ServerMessage::Events(_) => {}
-            ServerMessage::LeasesEnded(service) => self.events.end_leases(member, Some(&service)),
+            ServerMessage::LeasesEnded(service) => self.events.end_leases(now, member, Some(&service)),
             ServerMessage::Standby => self.members[member].record_standby(now),
             message @ (ServerMessage::Status(_) | ServerMessage::Admin(_)) => {
                 let (request, _) = self.members[member].status_waiters.pop_front().ok_or("no status was requested")?;

@@ -105,3 +105,42 @@ fn idle_connection_outlasts_the_timeout_of_a_head_unless_connections_are_scarce(
     wait_for_close(&expiring_stream);
     connections.iter().for_each(|(idle_stream, ..)| wait_for_close(idle_stream));
 }
+
+#[test]
+fn connection_serves_another_request_after_a_stream_unless_one_was_pipelined() {
+    let cluster = Cluster::start(1, 1);
+    let gateway = Gateway::start(&cluster, &[]);
+    let pipelined_request = "GET /v1/health HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    for (index, (version, header, suffix, is_reusable)) in [
+        ("1.1", "", "", true),
+        ("1.1", "Connection: close\r\n", "", false),
+        ("1.1", "", pipelined_request, false),
+        ("1.0", "", "", false),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let (service, mut stream) = (cluster.deploy(&format!("test{index}"), 0, TEST_MODULE), gateway.connect());
+        let request =
+            format!("GET /v1/events/{} HTTP/{version}\r\nHost: localhost\r\n{header}\r\n{suffix}", service.name);
+        stream.write_all(request.as_bytes()).unwrap();
+        let mut text = String::new();
+        let mut read_until = |pattern: &str| {
+            while !text.ends_with(pattern) {
+                let mut byte = [0];
+                stream.read_exact(&mut byte).unwrap();
+                text.push(byte[0].into());
+            }
+        };
+        read_until("event: start");
+        service.call("deny_subscribers", serde_json::json!([["Anonymous"], "secret"]));
+        read_until("event: denied");
+        read_until(if version == "1.0" { "\n\n" } else { "\n\n\r\n0\r\n\r\n" });
+        assert_eq!(text.contains("transfer-encoding: chunked"), version == "1.1", "{text}");
+        if is_reusable {
+            assert!(check_health(&stream).contains("200 ok"));
+        } else {
+            wait_for_close(&stream);
+        }
+    }
+}

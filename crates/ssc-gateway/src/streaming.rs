@@ -1,0 +1,70 @@
+//! Writes the body of a subscription without hyper, whose buffers and state would be most of the memory of a subscriber.
+//!
+//! hyper writes the head and then gives up the connection. After the last chunk, a new instance of it reads the next request.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Poll, ready};
+
+use axum::body::{Body, HttpBody};
+use axum::extract::Request;
+use axum::http::{Method, Version, header};
+use hyper::body::Buf;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+/// Marks a long response of unknown length with status 200, whose handler has read the whole request.
+#[derive(Clone, Copy)]
+pub(crate) struct LongResponse;
+
+/// The body of a [`LongResponse`] whose head hyper writes.
+pub(crate) struct DetachedBody {
+    pub(crate) body: Body,
+    /// Whether another request may follow on the connection.
+    pub(crate) is_reusable: bool,
+}
+
+/// Returns whether a body of unknown length is sent in chunks in response to `request`.
+pub(crate) fn accepts_chunks<B>(request: &Request<B>) -> bool {
+    request.version() == Version::HTTP_11 && request.method() != Method::HEAD
+}
+
+pub(crate) fn requests_close<B>(request: &Request<B>) -> bool {
+    let values = request.headers().get_all(header::CONNECTION).iter().flat_map(|value| value.to_str());
+    values.flat_map(|value| value.split(',')).any(|option| option.trim().eq_ignore_ascii_case("close"))
+}
+
+/// Writes `body` in the chunked transfer coding. While it waits, it flushes, which detects the departure of the client.
+pub(crate) async fn write_chunks(stream: &mut (impl AsyncWrite + Unpin), mut body: Body) -> io::Result<()> {
+    loop {
+        let next_frame = poll_fn(|context| {
+            ready!(Pin::new(&mut *stream).poll_flush(context))?;
+            Poll::Ready(ready!(Pin::new(&mut body).poll_frame(context)).transpose().map_err(io::Error::other))
+        });
+        let Some(frame) = next_frame.await?.map(|frame| frame.into_data().unwrap_or_default()) else {
+            stream.write_all(b"0\r\n\r\n").await?;
+            return stream.flush().await;
+        };
+        if !frame.is_empty() {
+            let size_line = format!("{:x}\r\n", frame.len());
+            stream.write_all_buf(&mut Buf::chain(size_line.as_bytes(), frame).chain(&b"\r\n"[..])).await?;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::stream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_end_of_the_body_is_an_empty_chunk() {
+        for (last_item, expected_end) in [(Ok("z"), "1\r\nz\r\n0\r\n\r\n"), (Err("planned error"), "")] {
+            let (items, mut output) = ([Ok("0123456789abcdefg"), Ok(""), last_item], Vec::new());
+            let result = write_chunks(&mut output, Body::from_stream(stream::iter(items))).await;
+            assert_eq!(result.is_ok(), last_item.is_ok());
+            assert_eq!(String::from_utf8(output).unwrap(), format!("11\r\n0123456789abcdefg\r\n{expected_end}"));
+        }
+    }
+}
