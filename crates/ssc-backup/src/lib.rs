@@ -9,6 +9,7 @@
 
 mod create;
 mod cut;
+mod extract;
 mod file_copy;
 mod index;
 mod lock;
@@ -22,11 +23,13 @@ mod store;
 mod threads;
 
 pub use create::{BackupSettings, create_backup};
+pub use extract::ServiceInTransit;
 pub use index::{Backup, BackupId};
 pub use lock::LockKind;
 pub use progress::Progress;
 pub use prune::{PruneReport, prune_backups};
 pub use restore::{GroupRestore, check_streams};
 pub use source::ClusterAccess;
+pub use ssc_execution::Extraction;
 pub use store::BackupStore;
 pub use threads::run_in_threads;

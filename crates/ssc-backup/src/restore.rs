@@ -100,7 +100,7 @@ impl GroupRestore<'_> {
         Ok(Executor::open(genesis, self.group, tree)?)
     }
 
-    fn replay_to_cut(&self) -> Result<Executor> {
+    pub(crate) fn replay_to_cut(&self) -> Result<Executor> {
         self.backup.check_protocol_version()?;
         let (mut executor, cut) = (self.open_checkpoint()?, &self.get_index().cut.header);
         for &digest in &self.get_index().log_parts {

@@ -4,6 +4,7 @@ pub mod deploy;
 mod export;
 pub mod module;
 pub mod moves;
+mod scan;
 pub mod service;
 
 use anyhow::Result;

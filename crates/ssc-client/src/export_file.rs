@@ -29,12 +29,14 @@ pub struct ExportHeader {
     pub wasm: Bytes,
 }
 
-pub(crate) struct ExportWriter<W> {
+/// Writes an export page by page.
+pub struct ExportWriter<W> {
     output: W,
     checksum: Digest,
 }
 
 impl<W: Write> ExportWriter<W> {
+    /// Writes all that precedes the pages.
     pub fn start(mut output: W, header: &ExportHeader) -> io::Result<Self> {
         output.write_all(&MAGIC)?;
         output.write_all(&VERSION.to_le_bytes())?;
@@ -42,13 +44,14 @@ impl<W: Write> ExportWriter<W> {
         writer.write_frame(&codec::encode(header)).map(|()| writer)
     }
 
-    /// `frame` is not empty.
+    /// Writes a page, which is not empty.
     pub fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
         self.checksum = extend_export_checksum(&self.checksum, frame);
         self.output.write_all(&(frame.len() as u32).to_le_bytes())?;
         self.output.write_all(frame)
     }
 
+    /// Writes and returns the checksum.
     pub fn finish(mut self) -> io::Result<Digest> {
         self.output.write_all(&0u32.to_le_bytes())?;
         self.output.write_all(&self.checksum.0)?;
@@ -56,7 +59,8 @@ impl<W: Write> ExportWriter<W> {
     }
 }
 
-pub(crate) struct ExportReader<R> {
+/// Reads an export page by page. Only its end proves the pages intact.
+pub struct ExportReader<R> {
     input: R,
     /// The checksum of the frames so far.
     pub checksum: Digest,
@@ -69,6 +73,7 @@ fn build_damage_error(cause: impl std::fmt::Display) -> ManagementError {
 }
 
 impl<R: Read> ExportReader<R> {
+    /// Reads all that precedes the pages.
     pub fn start(input: R) -> Result<(Self, ExportHeader), ManagementError> {
         let mut reader = Self { input, checksum: Digest::default(), head_page: None };
         if reader.read_array()? != MAGIC {

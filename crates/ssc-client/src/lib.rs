@@ -51,7 +51,7 @@ pub use client::subscription::*;
 pub use delegation_file::{DelegationFile, load_delegation};
 pub use error::{ClientError, ReplyError};
 pub use export::ImportOptions;
-pub use export_file::ExportHeader;
+pub use export_file::{ExportHeader, ExportReader, ExportWriter};
 pub use files::*;
 pub use history_file::*;
 pub use management::ManagementError;

@@ -45,6 +45,7 @@ mod resources;
 mod scheduler;
 mod state;
 
+pub use block::executor::extraction::{Extraction, ExtractionError};
 pub use block::executor::{Executor, ExecutorStatus, build_start_header, compute_genesis_header};
 pub use block::record_formats::visit_record_formats;
 pub use block::speculation::SpeculationCounts;

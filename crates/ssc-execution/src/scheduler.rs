@@ -253,6 +253,11 @@ impl Scheduler {
         self.request_bytes
     }
 
+    /// Returns the size of the queued requests of `service`.
+    pub fn get_service_request_bytes(&self, service: &ServiceName) -> u64 {
+        self.find_record(service).map_or(0, |record| record.request_bytes)
+    }
+
     /// Returns the number and the size of the queued calls.
     pub fn measure_calls(&self) -> (u64, u64) {
         let records = self.queues.iter().map(|queue| &queue.record);

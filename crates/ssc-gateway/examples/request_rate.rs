@@ -2,9 +2,11 @@
 //!
 //! usage: request_rate GATEWAY_IP:PORT METHOD PATH CONNECTION_COUNT DURATION_S EXPECTED_TEXT
 //!
-//! Each response must have status 200 and contain `EXPECTED_TEXT`.
+//! Each response must have status 200 and contain `EXPECTED_TEXT`. Each request replaces `{}` in `PATH` with another number, so
+//! that no query cache answers it.
 
 use std::error::Error;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -13,12 +15,15 @@ use tokio::task::JoinSet;
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
+static REQUEST_COUNT: AtomicU64 = AtomicU64::new(0);
+
 /// Returns the latency of each request.
 async fn send_requests(gateway: String, request: String, expected: String, end_time: Instant) -> Result<Vec<Duration>> {
     let (mut stream, mut latencies) = (BufReader::new(TcpStream::connect(gateway).await?), Vec::new());
     while Instant::now() < end_time {
         let (start_time, mut head) = (Instant::now(), String::new());
-        stream.write_all(request.as_bytes()).await?;
+        let number = REQUEST_COUNT.fetch_add(1, Ordering::Relaxed);
+        stream.write_all(request.replace("{}", &number.to_string()).as_bytes()).await?;
         while stream.read_line(&mut head).await? > 2 {}
         let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).ok_or_else(|| head.clone())?;
         let mut body = vec![0; length.parse()?];

@@ -91,7 +91,9 @@ impl Method {
                 return Err(Error::new_spanned(ty, "expected an owned parameter type, `&str` or `BytesRef<'_>`"));
             }
             let options = attrs.extract_if(.., |attribute| attribute.path().is_ident("value"));
-            fields.push(quote!(#(#options)* #ident: #ty));
+            // A renamed parameter would be an incompatible change of the interface.
+            let name = is_http.then(|| quote!(#[value(name = "request")]));
+            fields.push(quote!(#name #(#options)* #ident: #ty));
             parameter_identifiers.push(ident.clone());
         }
         if parameter_identifiers.len() > MAX_PARAMETER_COUNT {

@@ -8,16 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_backup::{
-    Backup, BackupSettings, BackupStore, GroupRestore, Progress, check_streams, create_backup, prune_backups,
+    Backup, BackupSettings, BackupStore, GroupRestore, Progress, ServiceInTransit, check_streams, create_backup,
+    prune_backups,
 };
 use ssc_crypto::deal_cluster;
 use ssc_store::MemoryFileSystem;
-use ssc_types::{GroupId, Registry, RequestOutcome, UnknownReason};
+use ssc_types::{GroupId, Registry, RequestOutcome, StateEntry, UnknownReason, codec};
 
 pub use self::access::BackupAnswers;
 use crate::checker::{Property, ReplicaChecker, Violation, require};
 use crate::client::Record;
 use crate::event::Event;
+use crate::guest::{ServiceIndex, decode_entries};
 use crate::membership::Operator;
 use crate::simulation::Simulation;
 use crate::workload::Operation;
@@ -78,12 +80,53 @@ impl Simulation {
                 .collect::<Result<Vec<_>, _>>()
                 .and_then(|streams| check_streams(&streams))
                 .map_err(build_violation)?;
+            (0..self.scenario.permanent_service_count)
+                .try_for_each(|service| self.check_extraction(backup, service))?;
         }
         let backup = &backups[self.random.draw_index(backups.len().max(2) - 1)];
         let old_records = std::mem::take(&mut self.clients).records;
         self.restore_cluster(backup)?;
         self.inherit_records(old_records, backup.start_time)?;
         self.run_scenario()
+    }
+
+    /// Checks that the export of `service` from `backup` has each update that was acknowledged before the backup started.
+    fn check_extraction(&mut self, backup: &TimedBackup, service: ServiceIndex) -> Result<(), Violation> {
+        let read_values = || {
+            let open_group = |group| Ok(backup.select_group(group, MemoryFileSystem::new()));
+            let mut extraction = backup.backup.extract_service(&self.scenario.services[service], true, open_group)?;
+            let mut values = BTreeMap::new();
+            while let Some(page) = extraction.read_page()? {
+                for entry in codec::decode::<Vec<StateEntry>>(&page)? {
+                    let StateEntry::Value { key, value } = entry else { continue };
+                    values.insert(key, value);
+                }
+            }
+            anyhow::Ok(values)
+        };
+        let values = match read_values() {
+            Err(error) if error.is::<ServiceInTransit>() => {
+                self.count_occurrence("extraction_in_transit");
+                return Ok(());
+            }
+            result => result.map_err(build_violation)?,
+        };
+        for record in &self.clients.records {
+            if let Some((invocation, reply)) = record.operation.get_invocation().zip(record.get_reply())
+                && invocation.service == service
+                && record.get_end_time() < backup.start_time
+            {
+                // The second word of a reply is the index of the first journal entry of its invocation.
+                let entry = values.get(&reply[4..8]).and_then(|value| decode_entries(value).pop());
+                require!(
+                    entry.is_some_and(|entry| entry.id == invocation.id),
+                    Property::Backups,
+                    "the extracted service lacks {record:?}"
+                );
+            }
+        }
+        self.count_occurrence("extraction");
+        Ok(())
     }
 
     /// Returns the end of the load. It has no pauses and exports, because their clients do not survive the restore.

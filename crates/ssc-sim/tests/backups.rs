@@ -20,8 +20,14 @@ fn check_seeds(variable: &str, run_seed: fn(u64) -> SeedReport, expected_names: 
 
 #[test]
 fn restored_clusters_keep_all_promises_of_their_backups() {
-    let names =
-        ["backup_under_faults", "unfinished_backup", "backup_retry", "forged_backup_answer", "interrupted_restore"];
+    let names = [
+        "backup_under_faults",
+        "unfinished_backup",
+        "backup_retry",
+        "forged_backup_answer",
+        "extraction",
+        "interrupted_restore",
+    ];
     check_seeds("SSC_BACKUP_SEEDS", run_backup_seed, &names);
 }
 

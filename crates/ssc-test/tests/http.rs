@@ -3,7 +3,7 @@
 use aws_lc_rs::rand::SystemRandom;
 use aws_lc_rs::signature::{self, EcdsaKeyPair, Ed25519KeyPair, KeyPair, RsaKeyPair, RsaPublicKeyComponents};
 use ssc_sdk::{Bytes, CallError, Dynamic, HttpRequest, PublicKey, RejectionReason};
-use ssc_test::{Limits, Module, TestCluster, TestService};
+use ssc_test::{GroupId, Limits, Module, TestCluster, TestService};
 
 fn read_module(path: &str) -> Module {
     Module::read(format!("{}/../../examples/{path}.wasm", env!("CARGO_MANIFEST_DIR")))
@@ -74,6 +74,21 @@ fn anonymous_updates_leave_half_of_the_outcomes_to_signed_ones() {
     for count in accepted_count..accepted_count + 100 {
         assert_eq!(service.call::<u64>("increment_count", ()).get_reply(), count + 1);
     }
+}
+
+#[test]
+fn anonymous_updates_queue_beside_a_backlogged_service_and_leave_room_for_signed_ones() {
+    let cluster =
+        TestCluster::with_settings(1, &["dev"], Limits { max_queued_request_bytes: 100_000, ..Limits::default() });
+    let [service, neighbour] = ["dev/a", "dev/b"].map(|name| deploy_service(&cluster, name));
+    cluster.pause_group(GroupId(0));
+    (0..400).for_each(|_| drop(neighbour.call::<u64>("increment_count", ())));
+    let anonymous = Vec::from_iter((0..100).map(|_| service.start_http_request(&HttpRequest::new("POST", "/"))));
+    let signed = Vec::from_iter((0..30).map(|_| service.call::<u64>("increment_count", ())));
+    cluster.resume_group(GroupId(0));
+    let accepted_count = anonymous.iter().filter(|response| !response.is_quota_exceeded()).count();
+    assert!((30..60).contains(&accepted_count), "{accepted_count}");
+    assert!(signed.iter().all(|response| response.get_outcome().is_ok()));
 }
 
 #[test]

@@ -16,8 +16,8 @@ pub const DEFAULT_DRAIN_TIMEOUT_MS: u64 = 2000;
 /// The maximum of [`Upgrade::drain_timeout_ms`].
 pub const MAX_DRAIN_TIMEOUT_MS: u64 = 600_000;
 
-/// The maximum size of an encoded [`Inspection`] that has no list.
-pub const MAX_INSPECTION_BYTES: usize = 1024;
+/// The maximum size of an encoded [`Inspection`] that has no list. It has room for two storage keys.
+pub const MAX_INSPECTION_BYTES: usize = 2048;
 
 /// Changes one service. It runs in order with the service's requests, and replies with null unless stated otherwise.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -359,15 +359,25 @@ pub enum Inspection {
     FindBrokenStream(#[serde(deserialize_with = "crate::deserialize_list")] Vec<(crate::GroupId, Bytes)>),
     /// Returns to any key the encoded certificate of the [`crate::RoutePage`] of this other group for this hash, or null.
     GetRouteCertificate(crate::GroupId, u64),
+    /// Returns a [`StoragePage`].
+    ScanStorage {
+        /// The service.
+        service: ServiceName,
+        /// The lowest key, or [`StoragePage::next`] of the previous page.
+        start: Bytes,
+        /// The exclusive end of the keys, if there is one.
+        end: Option<Bytes>,
+    },
 }
 
 impl Inspection {
     /// Returns the service whose group must answer, if there is one.
     pub fn get_service(&self) -> Option<&ServiceName> {
         match self {
-            Self::DescribeService(service) | Self::ReadModule(service, _) | Self::ReadSnapshot { service, .. } => {
-                Some(service)
-            }
+            Self::DescribeService(service)
+            | Self::ReadModule(service, _)
+            | Self::ReadSnapshot { service, .. }
+            | Self::ScanStorage { service, .. } => Some(service),
             Self::ListServices { .. }
             | Self::ListModules(_)
             | Self::DescribeMove(_)
@@ -446,6 +456,19 @@ pub struct ErrorCounts {
 pub struct SnapshotPage {
     /// The encoding of a list of [`StateEntry`]s.
     pub entries: Bytes,
+    /// Where the next page starts, if there is one.
+    pub next: Option<Bytes>,
+}
+
+/// The reply to [`Inspection::ScanStorage`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoragePage {
+    /// The module of the service.
+    pub module: Digest,
+    /// The block time at which the service had these entries.
+    pub time: Timestamp,
+    /// Keys in order, and their values. It can be empty although a page follows.
+    pub entries: Vec<(Bytes, Bytes)>,
     /// Where the next page starts, if there is one.
     pub next: Option<Bytes>,
 }

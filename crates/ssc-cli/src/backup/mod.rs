@@ -1,6 +1,7 @@
 //! `ssc backup`: consistent backups of a running cluster.
 
 mod access;
+mod extract;
 mod restore;
 
 use std::num::{NonZeroU64, NonZeroUsize};
@@ -32,6 +33,8 @@ pub enum BackupCommand {
     Verify(restore::VerifyArguments),
     /// Initialize the replicas of this host, as members of a new cluster, from a backup
     Restore(restore::RestoreArguments),
+    /// Write the export of one service in a backup, without a restore
+    Extract(extract::ExtractArguments),
     /// Delete old backups, and the files that only they need
     Prune {
         /// The number of newest backups to keep
@@ -85,6 +88,7 @@ pub fn run_backup_command(command: BackupCommand, printer: Printer) -> Result<Ex
             BackupCommand::List(store) => run_list(&store, printer).await,
             BackupCommand::Verify(arguments) => restore::run_verify(arguments, printer).await,
             BackupCommand::Restore(arguments) => restore::run_restore(arguments, printer).await,
+            BackupCommand::Extract(arguments) => extract::run_extract(arguments, printer).await,
             BackupCommand::Prune { keep, store } => run_prune(&store, keep, printer).await,
         }
     })

@@ -85,10 +85,29 @@ impl OriginArguments {
     }
 }
 
-struct Restore {
-    store: BackupStore,
-    backup: Backup,
-    progress: Progress,
+/// Creates a private directory in `parent`. SIGINT and SIGTERM delete it and `temporary_file`, and end the process.
+pub(super) fn create_work_directory(
+    parent: Option<PathBuf>,
+    temporary_file: Option<PathBuf>,
+) -> Result<tempfile::TempDir> {
+    let (parent, permissions) =
+        (parent.unwrap_or_else(std::env::temp_dir), std::os::unix::fs::PermissionsExt::from_mode(0o700));
+    let work = tempfile::Builder::new().prefix("ssc-verify-").permissions(permissions).tempdir_in(parent)?;
+    let (path, mut signals) = (work.path().to_owned(), crate::signal::StopSignals::install()?);
+    tokio::spawn(async move {
+        signals.wait_for_signal().await;
+        let _ = temporary_file.map(std::fs::remove_file);
+        // The verifying threads may still add files.
+        let _ = (0..100).find(|_| std::fs::remove_dir_all(&path).is_ok());
+        std::process::exit(ExitStatus::Error as i32);
+    });
+    Ok(work)
+}
+
+pub(super) struct Restore {
+    pub store: BackupStore,
+    pub backup: Backup,
+    pub progress: Progress,
 }
 
 impl Restore {
@@ -99,7 +118,24 @@ impl Restore {
         Ok(Self { backup, store, progress: Progress::default() })
     }
 
-    fn select_group(&self, group: GroupId, file_system: Arc<dyn FileSystem>) -> GroupRestore<'_> {
+    /// Opens the backup `id`, or else the newest.
+    pub async fn open_newest(store: &StoreArguments, id: Option<BackupId>) -> Result<Self> {
+        let store = store.open_store(false)?;
+        let backup = match id {
+            Some(id) => store.load_backup(id).await?,
+            None => {
+                // An invalid index may be that of the newest backup.
+                let backups = store.list_backups().await?.into_iter().map(|(_, backup)| backup);
+                backups
+                    .collect::<Result<Vec<_>>>()?
+                    .pop()
+                    .context("the store has no complete backup of this cluster")?
+            }
+        };
+        Ok(Self { store, backup, progress: Progress::default() })
+    }
+
+    pub fn select_group(&self, group: GroupId, file_system: Arc<dyn FileSystem>) -> GroupRestore<'_> {
         let Self { store, backup, progress } = self;
         GroupRestore { store, backup, group, file_system, thread_count: FILE_CONCURRENCY, progress }
     }
@@ -114,23 +150,15 @@ impl Restore {
         let groups = Vec::from_iter((0..).map(GroupId).take(sizes.len()).filter(|group| !streams.contains_key(group)));
         if !groups.is_empty() {
             self.progress.add_total_bytes(groups.iter().map(|group| sizes[group.to_index()]).sum());
-            let verified = self.verify_groups(&groups, work_dir.unwrap_or_else(std::env::temp_dir)).await?;
+            let verified = self.verify_groups(&groups, work_dir).await?;
             streams.extend(groups.into_iter().zip(verified));
         }
         check_streams(&Vec::from_iter(streams.into_values()))
     }
 
-    async fn verify_groups(&self, groups: &[GroupId], work_path: PathBuf) -> Result<Vec<Vec<StreamStatus>>> {
-        let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o700);
-        let work = tempfile::Builder::new().prefix("ssc-verify-").permissions(permissions).tempdir_in(&work_path)?;
-        let (state_path, mut signals) = (work.path().join("state"), crate::signal::StopSignals::install()?);
-        let interrupted_path = work.path().to_owned();
-        tokio::spawn(async move {
-            signals.wait_for_signal().await;
-            // The verifying threads may still add files.
-            let _ = (0..100).find(|_| std::fs::remove_dir_all(&interrupted_path).is_ok());
-            std::process::exit(ExitStatus::Error as i32);
-        });
+    async fn verify_groups(&self, groups: &[GroupId], work_dir: Option<PathBuf>) -> Result<Vec<Vec<StreamStatus>>> {
+        let work = create_work_directory(work_dir, None)?;
+        let state_path = work.path().join("state");
         let verify_group = |&group: &GroupId| {
             let streams = self.select_group(group, Arc::new(OsFileSystem::open(&state_path)?)).verify_group();
             std::fs::remove_dir_all(&state_path)?;
@@ -141,16 +169,7 @@ impl Restore {
 }
 
 pub async fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<ExitStatus> {
-    let store = arguments.store.open_store(false)?;
-    let backup = match arguments.backup {
-        Some(id) => store.load_backup(id).await?,
-        None => {
-            // An invalid index may be that of the newest backup.
-            let backups = store.list_backups().await?.into_iter().map(|(_, backup)| backup);
-            backups.collect::<Result<Vec<_>>>()?.pop().context("the store has no complete backup of this cluster")?
-        }
-    };
-    let restore = Restore { store, backup, progress: Progress::default() };
+    let restore = Restore::open_newest(&arguments.store, arguments.backup).await?;
     restore.check_cut(BTreeMap::new(), arguments.work_dir).await?;
     let (report, text) = describe_backup(&restore.backup);
     printer.print_result(&report, format_args!("{text}, intact and consistent"));

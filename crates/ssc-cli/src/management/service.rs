@@ -10,6 +10,7 @@ use ssc_types::{Action, Caller, Command, EndpointName, PublicKey, ServiceDescrip
 
 use super::export::{ExportArguments, ImportArguments, run_export, run_import};
 use super::moves::{MoveArguments, move_free_name, run_move};
+use super::scan::{ScanArguments, run_scan};
 use super::{print_table, report_error};
 use crate::cluster::RequestArguments;
 use crate::output::{ExitStatus, Printer};
@@ -41,6 +42,8 @@ pub enum ServiceCommand {
     AddWorker(WorkerArguments),
     /// Revoke a worker
     RemoveWorker(WorkerArguments),
+    /// Print the rows of a storage field as JSON
+    Scan(ScanArguments),
     /// Write the module, storage and timers of a running service to a file
     Export(ExportArguments),
     /// Create a service from an export, or resume doing so
@@ -169,6 +172,7 @@ pub async fn run_service_command(command: ServiceCommand, printer: Printer) -> R
     };
     let result = match command {
         ServiceCommand::Create(arguments) => run_create(arguments, printer).await,
+        ServiceCommand::Scan(arguments) => run_scan(arguments, printer).await,
         ServiceCommand::List(arguments) => run_list(arguments, printer).await,
         ServiceCommand::Describe(arguments) => run_describe(arguments, printer).await,
         ServiceCommand::Pause(arguments) => manage(arguments, Command::Pause, "paused").await,

@@ -2,7 +2,7 @@
 
 pub mod description;
 mod names;
-mod schema_query;
+pub mod schema_query;
 mod types;
 
 use std::fs;

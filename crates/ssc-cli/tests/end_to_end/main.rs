@@ -16,6 +16,7 @@ mod harness;
 mod host_setup;
 mod hosts;
 mod identity;
+mod inspection;
 mod key_generation;
 mod lifecycle;
 mod lost_work;

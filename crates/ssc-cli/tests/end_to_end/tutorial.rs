@@ -163,6 +163,11 @@ fn the_http_page_works_as_written() {
 }
 
 #[test]
+fn the_inspection_page_works_as_written() {
+    follow_page("inspection.md", "app", 8);
+}
+
+#[test]
 fn the_services_page_works_as_written() {
     follow_page("services.md", "app", 25);
 }

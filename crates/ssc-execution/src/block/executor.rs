@@ -1,5 +1,6 @@
 //! The interface of execution to the replica.
 
+pub mod extraction;
 mod monitoring;
 mod status;
 mod upgrade;

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use ssc_types::{
     Bytes, EventIndex, Provenance, RejectionReason, ServiceHead, ServiceName, SnapshotDescription, SnapshotPage,
-    StateEntry, StateError, StateRead, StateWrite, Timestamp, codec,
+    StateEntry, StateError, StateRead, StateWrite, StoragePage, Timestamp, codec,
 };
 
 use super::access::read_metadata;
+use super::deployment_checks::read_module_code;
 use super::module_store::read_module_digest;
 use super::{CommandResult, SUCCESS, build_command_error, build_reply, require_service};
 use crate::block::context::BlockContext;
@@ -67,6 +68,14 @@ fn build_usage_key(snapshot_id: u64) -> Key {
 }
 
 pub(super) fn start_export(context: &mut BlockContext, name: &ServiceName, allows_incomplete: bool) -> CommandResult {
+    Ok(build_reply(&take_snapshot(context, name, allows_incomplete)?))
+}
+
+fn take_snapshot(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    allows_incomplete: bool,
+) -> CommandResult<SnapshotDescription> {
     let mut service = require_service(context, name)?;
     let has_suspended_invocations = context.state.invocations.get_suspended_bytes(service.id) > 0;
     if !allows_incomplete {
@@ -87,13 +96,13 @@ pub(super) fn start_export(context: &mut BlockContext, name: &ServiceName, allow
         one_way_failure_count: service.one_way_failure_count,
     };
     context.tree.put_expiring(&build_head_key(service.snapshot_id), codec::encode(&head), expiry);
-    Ok(build_reply(&SnapshotDescription {
+    Ok(SnapshotDescription {
         id: service.snapshot_id,
         time: context.time,
         module: read_module_digest(context, service.module_id)?,
         formats: read_metadata(context.tree, service.id)?.formats,
         has_suspended_invocations,
-    }))
+    })
 }
 
 /// Refuses the export of a service that has something which no snapshot can hold.
@@ -161,7 +170,7 @@ pub fn save_preimages(
 }
 
 /// Returns the page that starts at `cursor`, a key of the state tree, and the number of entries that it visited.
-pub(super) fn read_snapshot(
+pub fn read_snapshot(
     context: &mut BlockContext,
     name: &ServiceName,
     id: u64,
@@ -305,4 +314,37 @@ fn read_merged(
         entries.split_off(next_key);
     }
     Ok((entries, next_key))
+}
+
+/// Takes a snapshot outside a running group, and returns it with the module.
+pub fn start_extraction(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    allows_incomplete: bool,
+) -> CommandResult<(SnapshotDescription, Bytes)> {
+    let module_id = require_service(context, name)?.module_id;
+    if !allows_incomplete && context.state.moves.is_arriving(name) {
+        let message = format!("service {name} had just moved, and may lack queued calls; allow an incomplete export");
+        return Err(build_command_error(RejectionReason::Conflict, message));
+    }
+    Ok((take_snapshot(context, name, allows_incomplete)?, read_module_code(context, module_id)?))
+}
+
+/// Returns the first current rows of `name` with `start <= key < end`, and the number of entries that it visited.
+pub(super) fn scan_storage(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    start: &[u8],
+    end: Option<&[u8]>,
+) -> CommandResult<(StoragePage, usize)> {
+    // No snapshot has the ID 0, so no preimage hides a current value.
+    let service = Service { snapshot_id: 0, ..require_service(context, name)? };
+    let end = end.unwrap_or(&RESERVED_PREFIX).min(&RESERVED_PREFIX[..]);
+    let (prefix, build_key) = (build_storage_prefix(service.id), |key| build_storage_key(service.id, key));
+    let (mut rows, next_key) = read_merged(context, 0, &build_key(start.min(end)), &build_key(end))?;
+    let visited_count = rows.len() + remove_dead_rows(context, &service, &mut rows)?;
+    let strip_prefix = |key: Key| Bytes::copy_from_slice(&key[prefix.len()..]);
+    let entries = rows.into_iter().filter_map(|(key, value)| Some((strip_prefix(key), value?))).collect();
+    let module = read_module_digest(context, service.module_id)?;
+    Ok((StoragePage { module, time: context.time, entries, next: next_key.map(strip_prefix) }, visited_count))
 }

@@ -9,7 +9,7 @@ use ssc_types::{
 };
 
 use super::access::{is_valid_controller, read_metadata};
-use super::export::read_snapshot;
+use super::export::{read_snapshot, scan_storage};
 use super::module_access::{has_module_access, list_owned_namespaces};
 use super::module_store::{read_module_digest, read_module_record, require_module};
 use super::schema::read_service_type;
@@ -69,6 +69,11 @@ fn evaluate_inspection(context: &mut BlockContext, sender: &PublicKey, inspectio
         }
         Inspection::ReadSnapshot { service, id, cursor } => {
             let (page, visited_count) = read_snapshot(context, service, *id, cursor)?;
+            context.output.statistics.query_fuel_used += visited_count as u64 * STATE_ENTRY_FUEL;
+            build_reply(&page)
+        }
+        Inspection::ScanStorage { service, start, end } => {
+            let (page, visited_count) = scan_storage(context, service, start, end.as_deref())?;
             context.output.statistics.query_fuel_used += visited_count as u64 * STATE_ENTRY_FUEL;
             build_reply(&page)
         }

@@ -2,7 +2,8 @@
 //!
 //! Each service has a token bucket that holds one second of `max_http_update_rate`. It is stored as the time at which it is full
 //! again, and expires then, so a service without such updates has no record. A move or an import starts with a full bucket.
-//! Anonymous updates also leave half of the request queues and of the retained outcomes to signed requests.
+//! Anonymous updates also leave half of the retained outcomes, and half of their service's share of the request queues, to signed
+//! requests. That share is relative to the unused part, so the backlog of another service does not keep them out.
 
 use ssc_store::StateTree;
 use ssc_types::{Limits, MethodCall, StateError, StateWrite, Timestamp, codec};
@@ -30,9 +31,8 @@ impl HttpQuota<'_> {
         service_id: Option<u64>,
         call: &MethodCall,
     ) -> Result<bool, StateError> {
-        if !self.outcomes.is_below_half()
-            || !self.scheduler.has_request_capacity(&call.service, self.limits.max_queued_request_bytes.div_ceil(2))
-        {
+        let free_bytes = self.limits.max_queued_request_bytes.saturating_sub(self.scheduler.get_request_bytes());
+        if !self.outcomes.is_below_half() || 3 * self.scheduler.get_service_request_bytes(&call.service) >= free_bytes {
             return Ok(false);
         }
         let (key, time_us) =

@@ -56,6 +56,10 @@ impl ChunkReader {
         if self.remaining_range.is_empty() {
             return Ok(None);
         }
+        // One request could otherwise cause queries at any rate.
+        while let Err(HttpError::RateLimited(delay)) = self.endpoint.context.admit_request(self.endpoint.address) {
+            tokio::time::sleep(delay).await;
+        }
         self.request.set_chunk_range(self.remaining_range.clone());
         let next = self.endpoint.send_request(&self.request).await?;
         let chunk = self.first.accept_chunk(&self.request, next).map_err(build_response_error)?;

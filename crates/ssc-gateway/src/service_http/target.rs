@@ -63,7 +63,7 @@ pub(super) fn find_target(
         None => {
             let rest = uri.path().strip_prefix(PATH_PREFIX)?;
             let (name, path) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
-            (Some(name.replace("%3A", ":").replace(':', "/")), path, false)
+            (Some(name.replace("%3A", ":").replace("%3a", ":").replace(':', "/")), path, false)
         }
     };
     let Some(service) = name.and_then(|name| name.parse().ok()) else {

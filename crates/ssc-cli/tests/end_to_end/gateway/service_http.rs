@@ -116,6 +116,14 @@ fn large_body_supports_ranges_and_conditions_and_never_mixes_versions() {
     assert_eq!((values, response.body.len()), (["5000000", "\"0\"", "bytes", "no-cache"], 0));
     assert_eq!(gateway.send_request(&format!("GET {prefix}/large?0"), "", "").find_header("content-length"), Some("0"));
 
+    let response = gateway.send_request(&format!("GET {prefix}/count"), "If-None-Match: \"0\"\r\n", "");
+    assert_eq!((response.status, response.find_header("content-length")), (304, None));
+
+    // The chunks exceed the burst, so they wait.
+    let (limited, start_time) = (Gateway::start(&cluster, &["--rate-limit=4"]), std::time::Instant::now());
+    assert!(limited.send_request(&format!("GET {prefix}/large?5000000"), "", "").body == body);
+    assert!(start_time.elapsed().as_secs() >= 1);
+
     // The socket buffers hold far less than this body, so the update precedes most of its queries.
     let (mut stream, mut bytes) = (gateway.connect(), vec![0]);
     write!(stream, "GET {prefix}/large?4000000000 HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();

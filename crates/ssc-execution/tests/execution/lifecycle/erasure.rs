@@ -61,6 +61,45 @@ fn decode_rows(pages: &[Bytes]) -> Rows {
     decode_pages(pages).into_iter().filter_map(decode_row).collect()
 }
 
+/// Returns the rows from `start` to `end` that a controller sees.
+fn scan_storage(cluster: &mut Cluster, service: &str, start: u32, end: u32) -> Rows {
+    let build_key = |key: u32| Bytes::from([&b"rows\0"[..], &key.to_be_bytes()].concat());
+    let (mut rows, mut next_key) = (Vec::new(), Some(build_key(start)));
+    while let Some(start) = next_key {
+        let inspection =
+            Inspection::ScanStorage { service: service.parse().unwrap(), start, end: Some(build_key(end)) };
+        let page: ssc_types::StoragePage = decode_reply(&cluster.run_inspection(OWNER, inspection));
+        let decode_row = |(key, value): &(Bytes, Bytes)| {
+            (u32::from_be_bytes(*key.last_chunk().unwrap()), ssc_sdk::cbor::decode(value).unwrap())
+        };
+        rows.extend(page.entries.iter().map(decode_row));
+        next_key = page.next;
+    }
+    rows
+}
+
+#[test]
+fn scan_shows_the_current_rows_during_an_erasure_and_an_export() {
+    for seed in read_seeds(4) {
+        let (mut cluster, [service]) = Cluster::with_module(Limits::default(), [0], JOB_SERVICE);
+        let (mut random, mut model, key_count) = (ChaCha8Rng::seed_from_u64(seed), BTreeMap::new(), 60_000);
+        fill_rows(&mut cluster, &service, key_count);
+        apply_step(&mut model, Step::Fill(0, key_count, 1, 0));
+        start_export(&mut cluster, &service);
+        for _ in 0..5 {
+            let steps = [(); 4].map(|()| generate_step(&mut random, key_count));
+            steps.iter().for_each(|step| _ = apply_step(&mut model, *step));
+            change_rows(&mut cluster, &service, &steps);
+            let (start, end) =
+                (random.random_range(0..key_count / 2), random.random_range(key_count / 2..key_count + 9));
+            let expected = apply_step(&mut model, Step::Scan(start, end, u32::MAX, false));
+            assert!(scan_storage(&mut cluster, &service, start, end) == expected, "seed {seed}: {steps:?}");
+            assert_eq!(scan_storage(&mut cluster, &service, end, start), []);
+        }
+        cluster.finish_test();
+    }
+}
+
 fn count_rows(cluster: &Cluster) -> usize {
     (0..cluster.groups.len()).map(|group| cluster.count_keys(group, 0x40..0x41)).sum()
 }
