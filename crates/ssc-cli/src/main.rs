@@ -29,6 +29,7 @@ mod registry;
 mod replay;
 mod report;
 mod request;
+mod scrub;
 mod signal;
 mod status;
 mod subscribe;
@@ -157,6 +158,8 @@ enum ClusterCommand {
     Resize(registry::ResizeArguments),
     /// Propose moves that even out the measured load and disk use of the groups, and run them with --apply or --watch
     Rebalance(growth::RebalanceArguments),
+    /// Remove all that was deleted or overwritten from the files of every replica, and wait for that
+    Scrub(scrub::ScrubArguments),
     /// Take the groups to the next protocol version, one after the other, while the cluster serves
     Upgrade(registry::UpgradeArguments),
     /// Write the systemd units of each host of an inventory
@@ -287,6 +290,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Cluster(ClusterCommand::Resize(arguments)) => {
             block_on(registry::run_cluster_resize(arguments, printer))
         }
+        Command::Cluster(ClusterCommand::Scrub(arguments)) => block_on(scrub::run_scrub(arguments, printer)),
         Command::Cluster(ClusterCommand::Rebalance(arguments)) => block_on(growth::run_rebalance(arguments, printer)),
         Command::Node(NodeCommand::Grow(arguments)) => block_on(growth::run_node_grow(arguments, printer)),
         Command::Node(NodeCommand::Drain(arguments)) => block_on(drain::run_drain(arguments, printer)),

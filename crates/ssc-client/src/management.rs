@@ -37,6 +37,16 @@ impl CertifiedOutcome {
 }
 
 impl Client {
+    /// Returns the phase of the last scrub of `group`, after starting one if `is_new`. It needs the `key` of an operator.
+    pub async fn poll_scrub(
+        &self,
+        key: &SigningKey,
+        group: GroupId,
+        is_new: bool,
+    ) -> Result<ssc_types::ScrubPhase, ManagementError> {
+        Ok(self.run_action(key, group, Action::Scrub { is_new }).await?.decode_reply()?)
+    }
+
     /// Runs `command` on `service` at most once.
     pub async fn manage_service(
         &self,

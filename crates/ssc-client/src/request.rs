@@ -131,6 +131,7 @@ impl PreparedRequest {
             | Action::Abort { .. }
             | Action::Inspect(_)
             | Action::PinModule { .. }
+            | Action::Scrub { .. }
             | Action::PermitMove(_)
             | Action::StartMove(_) => 0,
         }

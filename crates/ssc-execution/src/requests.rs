@@ -64,7 +64,12 @@ pub fn validate_request(request: &Request) -> Result<(), RequestError> {
         }
         Action::Inspect(inspection) => ("inspection", codec::compute_encoded_size(inspection), MAX_INSPECTION_BYTES),
         Action::PinModule { namespace, .. } => ("namespace", namespace.len(), MAX_SERVICE_NAME_BYTES),
-        Action::Lookup(_) | Action::Delete(_) | Action::Abort { .. } | Action::PermitMove(_) | Action::StartMove(_) => {
+        Action::Scrub { .. }
+        | Action::Lookup(_)
+        | Action::Delete(_)
+        | Action::Abort { .. }
+        | Action::PermitMove(_)
+        | Action::StartMove(_) => {
             return Ok(());
         }
     };

@@ -20,6 +20,7 @@ mod peers;
 mod progress;
 mod queues;
 mod registry;
+mod scrub;
 mod share_recovery;
 mod start_checkpoint;
 mod syncing;
@@ -104,6 +105,7 @@ pub struct Replica {
 
     log: BlockLog,
     log_writer: LogWriter,
+    scrub: Option<scrub::LocalScrub>,
     state: State,
     disk_monitor: disk_space::DiskMonitor,
     backup_pins: crate::admin::backup_pins::BackupPins,
@@ -213,6 +215,7 @@ impl Replica {
             catch_up: CatchUp::default(),
             log,
             log_writer: LogWriter::default(),
+            scrub: None,
             state,
             disk_monitor: Default::default(),
             backup_pins: Default::default(),

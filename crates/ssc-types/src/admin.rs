@@ -49,6 +49,11 @@ pub enum AdminCommand {
         /// A random number that identifies the trial. Repeat the command with it to poll the result.
         trial_id: u64,
     },
+    /// Removes the log and the files before the checkpoint of [`crate::ScrubPhase::Merged`]. The reply is [`AdminReply::Progress`].
+    Scrub {
+        /// The height of that checkpoint.
+        height: crate::Height,
+    },
 }
 
 /// What an [`AdminCommand::Drain`] does. A replica drains while it has a holder.
@@ -67,9 +72,11 @@ impl AdminCommand {
     pub fn get_required_role(&self) -> AdminRole {
         match self {
             Self::GetDetails | Self::GetRecoveryStatus => AdminRole::Developer,
-            Self::SetDraining(_) | Self::ForceRejoin { .. } | Self::Drain { .. } | Self::TryNextRelease { .. } => {
-                AdminRole::Operator
-            }
+            Self::Scrub { .. }
+            | Self::SetDraining(_)
+            | Self::ForceRejoin { .. }
+            | Self::Drain { .. }
+            | Self::TryNextRelease { .. } => AdminRole::Operator,
         }
     }
 }

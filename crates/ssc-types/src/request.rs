@@ -108,6 +108,11 @@ pub enum Action {
     SubscribeWithoutServiceId(SubscriptionRequest),
     /// Leases the external calls of a service, or reports their results.
     Worker(Box<crate::WorkerRequest>),
+    /// Starts or polls the removal of deleted bytes from the tables, for an operator. The reply is a [`crate::ScrubPhase`].
+    Scrub {
+        /// Whether it replaces the last scrub of the group.
+        is_new: bool,
+    },
 }
 
 impl Action {
@@ -140,6 +145,7 @@ impl Action {
             | Self::UploadModule(_)
             | Self::UploadNamespaceModule { .. }
             | Self::PinModule { .. }
+            | Self::Scrub { .. }
             | Self::PermitMove(_)
             | Self::StartMove(_) => None,
         }

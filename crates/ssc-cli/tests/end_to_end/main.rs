@@ -34,6 +34,7 @@ mod replay;
 mod resource_limits;
 mod restart;
 mod rollback;
+mod scrub;
 mod shell_blocks;
 mod small_disk;
 mod storage;

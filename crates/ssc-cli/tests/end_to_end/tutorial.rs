@@ -143,6 +143,11 @@ fn the_events_page_works_as_written() {
 }
 
 #[test]
+fn the_erasure_page_works_as_written() {
+    follow_page("erasure.md", "app", 2);
+}
+
+#[test]
 fn the_timers_page_works_as_written() {
     follow_page("timers.md", "app", 4);
 }

@@ -144,6 +144,19 @@ fn accept_request(context: &mut BlockContext, origin: RequestOrigin, request: &R
             return Ok(());
         }
         Action::Worker(request) => return context.accept_worker_request(&origin, sender, request),
+        Action::Scrub { is_new } => {
+            let outcome = if context.registry.operators.keys.contains(sender) {
+                crate::lifecycle::build_reply(&context.state.scrub.poll_scrub(
+                    context.tree,
+                    *is_new,
+                    context.state.clock.timer_time,
+                ))
+            } else {
+                build_rejection(RejectionReason::NotAuthorized, format!("key {sender} is no operator"))
+            };
+            context.complete_request(&origin, outcome);
+            return Ok(());
+        }
         Action::Abort { service, invocation } => {
             return accept_abort(context, &origin, sender, service, *invocation);
         }

@@ -24,6 +24,7 @@ use crate::lifecycle::PendingUpgrades;
 use crate::resources::cost::MIN_DEBT_DIVISOR;
 use crate::resources::disk_space::DiskState;
 use crate::resources::read_cost::ReadCosts;
+use crate::resources::scrub::ScrubState;
 use crate::resources::work_limits::EarlierLimits;
 use crate::scheduler::Scheduler;
 use crate::scheduler::postponement::TimerJumps;
@@ -84,6 +85,7 @@ pub struct GroupState {
     pub clock: GroupClock,
     pub timer_jumps: TimerJumps,
     pub disk: DiskState,
+    pub scrub: ScrubState,
     pub read_costs: ReadCosts,
     pub requests: crate::requests::RequestLedger,
     pub services: ServiceTable,
@@ -133,6 +135,7 @@ impl GroupState {
             counters,
             earlier_limits: EarlierLimits::load(tree)?,
             disk: DiskState::load(tree)?,
+            scrub: ScrubState::load(tree)?,
             read_costs: ReadCosts::load(tree, &registry.groups[group.to_index()])?,
             requests: crate::requests::RequestLedger::load(tree)?,
             services: ServiceTable::load(tree)?,
@@ -244,6 +247,7 @@ impl GroupState {
             expiry_time.filter(|time| time.get_ms_since(counters.block_time) <= limits.max_timer_delay_ms),
             self.streams.get_next_ack_deadline(),
             self.moves.get_next_work_time(),
+            self.scrub.get_next_work_time(counters.block_time),
         ]
         .into_iter()
         .flatten()

@@ -42,6 +42,8 @@ pub fn execute_payloads(
     reclaim_deleted_services(context)?;
     reclaim_unused(context)?;
     context.erase_dead_entries()?;
+    let is_erasing = context.state.services.has_erasing_services || context.state.counters.deleted_service_count > 0;
+    context.state.scrub.advance_scrub(context.tree, is_erasing, context.state.clock.timer_time);
     context.grant_all_credits()?;
     context.expire_credit_waits()?;
     context.queue_deferred_resumptions()?;

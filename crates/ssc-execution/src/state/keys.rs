@@ -92,6 +92,8 @@ pub enum Table {
     SegmentDeadline = 0x3c,
     /// Name → that name, if its service may have a pending erasure. Nothing → the name whose turn was last.
     Erasure = 0x3d,
+    /// Nothing → the last scrub of the group.
+    Scrub = 0x85,
     /// Name → the balance of fuel between the resumptions and the other lanes of its queue, unless it is 0.
     StartShare = 0x3e,
     /// Service ID, due time, sequence → the method and the argument of a timer that has not started.

@@ -27,6 +27,7 @@ mod registry;
 mod requests;
 mod rollback;
 mod scheduling;
+mod scrub;
 mod tail_calls;
 mod threads;
 mod timed_waits;

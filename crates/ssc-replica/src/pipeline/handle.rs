@@ -181,6 +181,11 @@ impl ExecutorHandle {
         Some(self.executor.as_mut()?.get_tree_mut().get_log_retention_height(now))
     }
 
+    /// Returns whether the files of all checkpoints below `height` are deleted. It is false while a block executes.
+    pub fn has_deleted_files_before(&self, height: Height) -> bool {
+        self.executor.as_ref().is_some_and(|executor| executor.get_tree().has_deleted_files_before(height))
+    }
+
     /// Stops the jobs of the state tree, so that a repair can own the directory. No block may be executing.
     pub fn cancel_tree_jobs(&mut self) {
         self.executor.as_mut().expect("only the executor finds a corrupt file").get_tree_mut().cancel_jobs();

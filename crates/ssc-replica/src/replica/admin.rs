@@ -32,6 +32,7 @@ impl Replica {
                 unconfirmed_checkpoint_count: self.count_unconfirmed_start_checkpoints() as u64,
             })),
             AdminCommand::TryNextRelease { trial_id } => Ok(self.poll_commanded_trial(trial_id)),
+            AdminCommand::Scrub { height } => Ok(AdminReply::Progress { is_finished: self.poll_scrub(height) }),
             AdminCommand::SetDraining(false) => {
                 self.set_draining(now, false);
                 Ok(AdminReply::Progress { is_finished: false })

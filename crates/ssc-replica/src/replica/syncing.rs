@@ -208,11 +208,16 @@ impl Replica {
         {
             let safety = self.consensus.get_safety_record().clone();
             let table_bytes = pipeline.executor.get_background_status().table_bytes;
-            let retention_bytes = self.compute_log_retention_bytes(now, table_bytes);
+            let retention_bytes = if self.log.log.has_retired_segments() {
+                0
+            } else {
+                self.compute_log_retention_bytes(now, table_bytes)
+            };
             self.log.set_forced(self.consensus.is_forced());
             let has_trimmed = self.log.trim(retention_height, retention_bytes, safety);
             self.counters.log_trim_count += u64::from(has_trimmed);
         }
+        self.update_scrub();
         Ok(())
     }
 

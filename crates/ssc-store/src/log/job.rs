@@ -34,6 +34,11 @@ pub(super) enum Task {
         segment: Segment,
         should_recycle: bool,
     },
+    /// Deletes a recycled file.
+    Remove {
+        directory: Directory,
+        file: NamedFile,
+    },
 }
 
 pub(super) enum Output {
@@ -63,6 +68,10 @@ impl Task {
             }
             Self::Prepare { directory, sequence, salt, capacity, recycled } => {
                 prepare_segment(&directory, sequence, salt, capacity, recycled).map(Output::Prepared)
+            }
+            Self::Remove { directory, file } => {
+                directory.remove_file(file.get_name())?;
+                directory.sync().map(|()| Output::Trimmed { recycled: None })
             }
             Self::Trim { directory, segment, should_recycle } => {
                 let recycled = if should_recycle {

@@ -102,7 +102,10 @@ pub struct Log {
     /// Consecutive segments. The last one holds `end`.
     segments: VecDeque<Segment>,
     next_segment: Option<Segment>,
-    recycled_files: Vec<NamedFile>,
+    /// Each with the sequence number that it had.
+    recycled_files: Vec<(u64, NamedFile)>,
+    /// The segments below this sequence number are left at once, and their files are deleted instead of recycled.
+    retired_sequence: u64,
     end: LogPosition,
     synced_end: LogPosition,
     /// The records that no job has taken, in one buffer per segment.
@@ -110,6 +113,8 @@ pub struct Log {
     /// The buffers of the write job in flight.
     buffers_in_flight: Option<Vec<(LogPosition, Bytes)>>,
     is_maintenance_in_flight: bool,
+    /// The sequence number of the file that the maintenance job in flight removes or recycles.
+    removed_sequence: Option<u64>,
     /// Segments below this sequence number can be removed.
     trimmed_sequence: u64,
     /// A sequence number to trim below, once the log is synced up to the position.
@@ -132,11 +137,13 @@ impl Log {
             segments: recovered.segments,
             next_segment: None,
             recycled_files: Vec::new(),
+            retired_sequence: 0,
             end: recovered.end,
             synced_end: recovered.end,
             buffers: Vec::new(),
             buffers_in_flight: None,
             is_maintenance_in_flight: false,
+            removed_sequence: None,
             trimmed_sequence: 0,
             requested_trim: None,
             has_damage_marker: recovered.recovery == LogRecovery::Damaged,
@@ -149,7 +156,7 @@ impl Log {
         let length: usize = parts.iter().map(|part| part.len()).sum();
         assert!(length <= MAX_RECORD_BYTES, "a record of {length} bytes exceeds {MAX_RECORD_BYTES} bytes");
         let required_capacity = self.end.offset + (compute_record_size(length) + RECORD_HEADER_BYTES) as u64;
-        if required_capacity > self.get_last_segment().capacity
+        if (required_capacity > self.get_last_segment().capacity || self.end.segment < self.retired_sequence)
             && let Some(segment) = self.next_segment.take()
         {
             self.buffer_record(RecordKind::SegmentEnd, &[], 0);
@@ -224,18 +231,29 @@ impl Log {
         let Segment { sequence: last_sequence, capacity: last_capacity, salt, .. } = *self.get_last_segment();
         // Replicas that share a disk fill their segments in step. The random salt keeps them from preparing in step.
         let preparation_offset = salt % (last_capacity * 3 / 4).max(1);
-        let task = if self.next_segment.is_none() && self.end.offset >= preparation_offset {
+        let is_preparation_due = self.end.offset >= preparation_offset || last_sequence < self.retired_sequence;
+        let task = if let Some((sequence, file)) =
+            self.recycled_files.extract_if(.., |(sequence, _)| *sequence < self.retired_sequence).next()
+        {
+            self.removed_sequence = Some(sequence);
+            Task::Remove { directory: self.directory.clone(), file }
+        } else if self.next_segment.is_none() && is_preparation_due {
             Task::Prepare {
                 directory: self.directory.clone(),
                 sequence: last_sequence + 1,
                 salt: self.settings.derive_salt(last_sequence + 1),
-                capacity: (2 * last_capacity).min(self.settings.max_segment_bytes),
-                recycled: self.recycled_files.pop(),
+                capacity: if last_sequence < self.retired_sequence {
+                    self.settings.min_segment_bytes
+                } else {
+                    (2 * last_capacity).min(self.settings.max_segment_bytes)
+                },
+                recycled: self.recycled_files.pop().map(|(_, file)| file),
             }
         } else {
             let segment = self.segments.pop_front_if(|segment| segment.sequence < self.trimmed_sequence)?;
             let should_recycle = segment.capacity >= self.settings.max_segment_bytes
                 && self.recycled_files.len() < MAX_RECYCLED_SEGMENTS;
+            self.removed_sequence = Some(segment.sequence);
             Task::Trim { directory: self.directory.clone(), segment, should_recycle }
         };
         self.is_maintenance_in_flight = true;
@@ -256,7 +274,7 @@ impl Log {
             }
             Output::Trimmed { recycled } => {
                 self.is_maintenance_in_flight = false;
-                self.recycled_files.extend(recycled);
+                self.recycled_files.extend(self.removed_sequence.take().zip(recycled));
             }
         }
         Ok(())
@@ -286,6 +304,19 @@ impl Log {
         if sequence > self.requested_trim.map_or(self.trimmed_sequence, |(requested, _)| requested) {
             self.requested_trim = Some((sequence, self.end));
         }
+    }
+
+    /// Makes the log leave all files that exist now, as soon as trims allow. A recycled file keeps its old bytes.
+    pub fn retire_segments(&mut self) {
+        // The next segment may already be in preparation.
+        self.retired_sequence = self.get_last_segment().sequence + 2;
+    }
+
+    /// Returns whether a file may remain that existed at the last call of [`Self::retire_segments`].
+    pub fn has_retired_segments(&self) -> bool {
+        let first_sequence = self.segments.front().expect("the last segment is never trimmed").sequence;
+        let sequences = self.recycled_files.iter().map(|(sequence, _)| *sequence);
+        sequences.chain([first_sequence]).chain(self.removed_sequence).any(|sequence| sequence < self.retired_sequence)
     }
 
     fn apply_requested_trim(&mut self) {

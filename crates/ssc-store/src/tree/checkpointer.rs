@@ -43,6 +43,7 @@ struct Frozen {
     forecast: Forecast,
     log_bytes: u64,
     is_space_exhausted: bool,
+    full_merge_step: Option<super::FullMergeStep>,
     /// Set when the block at `chain.height` is committed.
     annotation: Option<Bytes>,
     flush: Progress,
@@ -95,6 +96,10 @@ impl Checkpointer {
         self.flushed_memtable = self.frozen.take().map(|frozen| frozen.memtable);
     }
 
+    pub fn has_deleted_files_before(&self, height: ssc_types::Height) -> bool {
+        self.durable.height >= height && !self.is_exclusive_job_in_flight && !self.retention.keeps_files_before(height)
+    }
+
     pub fn get_frozen_memtable(&self) -> Option<&Memtable> {
         self.frozen.as_ref().map(|frozen| &*frozen.memtable)
     }
@@ -117,6 +122,7 @@ impl Checkpointer {
             forecast,
             log_bytes: schedule.log_bytes,
             is_space_exhausted: schedule.is_space_exhausted,
+            full_merge_step: schedule.full_merge_step,
             annotation: None,
             flush: Progress::Runnable,
             seal: Progress::Runnable,
@@ -195,6 +201,7 @@ impl Checkpointer {
             annotation,
             log_bytes: frozen.log_bytes,
             is_space_exhausted: frozen.is_space_exhausted,
+            full_merge_step: frozen.full_merge_step,
             entry_count: frozen.memtable.count_entries() as u64,
             flush: flush.clone(),
             steps,

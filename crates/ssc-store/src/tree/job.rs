@@ -58,6 +58,7 @@ pub(super) struct Seal {
     pub annotation: Bytes,
     pub log_bytes: u64,
     pub is_space_exhausted: bool,
+    pub full_merge_step: Option<super::FullMergeStep>,
     /// The number of entries of the flushed memtable.
     pub entry_count: u64,
     pub flush: RunExtension,
@@ -172,7 +173,7 @@ impl Seal {
             flushed_entry_count: self.entry_count,
             interval_ms: time.get_ms_since(previous.chain.time),
         };
-        planner.start_merges(&mut levels);
+        planner.start_merges(&mut levels, self.full_merge_step);
         let manifest = Manifest {
             chain: self.chain,
             annotation: self.annotation.clone(),

@@ -18,6 +18,7 @@ mod checkpointer;
 mod compaction;
 mod disk_usage;
 mod empty_ranges;
+mod full_merge;
 mod garbage;
 mod job;
 mod memtable;
@@ -47,6 +48,7 @@ use bytes::Bytes;
 use checkpointer::Checkpointer;
 pub(crate) use compaction::run_merge_step;
 pub use disk_usage::estimate_headroom_bytes;
+pub use full_merge::FullMergeStep;
 use job::{Output, Task};
 pub use job::{TreeJob, TreeJobResult};
 use memtable::Memtable;
@@ -291,6 +293,7 @@ impl StateTree {
             self.chain.named_checkpoint = self.checkpointer.newest.id;
             self.schedule.name_checkpoint(&self.checkpointer.newest.manifest);
         }
+        self.schedule.full_merge_step = None;
         self.chain.height = block.height;
         self.chain.time = self.chain.time.max(block.time);
         self.visit_buffers(|buffer| buffer.begin_block(block.height));

@@ -119,6 +119,10 @@ impl Pins {
         self.has_released_files || self.selected_bytes > self.budget_bytes
     }
 
+    pub fn keeps_files_before(&self, height: Height) -> bool {
+        self.replaced_files.values().any(|file| *file.heights.end() < height)
+    }
+
     /// Records a file that exists, and that only the checkpoints at `heights` have.
     pub fn add_replaced_file(&mut self, digest: Digest, length: u64, heights: RangeInclusive<Height>) {
         let file = ReplacedFile { length, heights };

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ssc_types::Timestamp;
 
+use super::FullMergeStep;
 use super::compaction::RunExtension;
 use super::garbage::GarbageEstimate;
 use crate::checkpoint::{Level, Merge};
@@ -107,9 +108,17 @@ impl Planner {
     }
 
     /// Adds the merges that are due to `levels`.
-    pub fn start_merges(&self, levels: &mut Vec<Level>) {
-        let mut garbage_merge = self.select_garbage_merge(levels);
-        while let Some(range) = garbage_merge.take().or_else(|| select_tiering_merge(levels)) {
+    pub fn start_merges(&self, levels: &mut Vec<Level>, full_merge_step: Option<FullMergeStep>) {
+        let mut garbage_merge = match full_merge_step {
+            None => self.select_garbage_merge(levels),
+            Some(FullMergeStep::Start) => Some(0..levels.len()).filter(|range| !range.is_empty()),
+            Some(FullMergeStep::Continue) => self.select_garbage_merge(levels).filter(|range| range.end < levels.len()),
+        };
+        let excluded_count = usize::from(full_merge_step.is_some());
+        while let Some(range) = garbage_merge
+            .take()
+            .or_else(|| select_tiering_merge(&levels[..levels.len().saturating_sub(excluded_count)]))
+        {
             let inputs = levels.drain(range.clone()).flat_map(split_into_runs).collect();
             levels
                 .insert(range.start, Level { run: Run::new(), merge: Some(Merge { next_key: Bytes::new(), inputs }) });

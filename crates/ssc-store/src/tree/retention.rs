@@ -116,6 +116,11 @@ impl Retention {
         live_blobs
     }
 
+    /// Returns whether a file stays that only checkpoints below `height` may have.
+    pub fn keeps_files_before(&self, height: Height) -> bool {
+        self.superseded.front().is_some_and(|old| old.height < height) || self.pins.keeps_files_before(height)
+    }
+
     /// Replaces the lease of `peer` by one of the checkpoints from `height` on.
     pub fn lease_checkpoints(&mut self, now: MonotonicTime, peer: MemberIndex, height: Height) {
         self.leases.insert(peer, Lease { height, needs_files: true, expiry: now + self.lease_timeout });

@@ -12,7 +12,7 @@ use super::plan::{NEVER, REVIEW_DELAY_MS, STEP_INTERVAL_MS, compute_min_garbage_
 use super::write_buffer::WriteBuffer;
 use crate::SizeScale;
 use crate::checkpoint::{Forecast, Manifest};
-use crate::table::Geometry;
+use crate::table::{Geometry, compute_run_bytes};
 
 /// A header names a checkpoint no sooner than this many executing blocks after it. Its jobs start only when its
 /// block is committed, so this must exceed the number of uncommitted blocks.
@@ -66,6 +66,9 @@ pub(super) struct Schedule {
     pub size_scale: SizeScale,
     /// Whether a block since that checkpoint has reported exhausted space.
     pub is_space_exhausted: bool,
+    pub full_merge_step: Option<super::FullMergeStep>,
+    /// Once that checkpoint is named, the size of the inputs of the merge of its oldest level.
+    pub oldest_merge_bytes: Option<u64>,
     executing_block_count: u64,
     pub memtable_bytes: u64,
     pub log_bytes: u64,
@@ -76,7 +79,12 @@ pub(super) struct Schedule {
 impl Schedule {
     /// Returns the schedule of the empty state.
     pub fn at_genesis() -> Self {
-        Self { has_unnamed_checkpoint: false, follows_pause: true, ..Self::after_checkpoint(Forecast::default()) }
+        Self {
+            has_unnamed_checkpoint: false,
+            oldest_merge_bytes: Some(0),
+            follows_pause: true,
+            ..Self::after_checkpoint(Forecast::default())
+        }
     }
 
     /// Returns the schedule right after a checkpoint was taken.
@@ -93,6 +101,8 @@ impl Schedule {
             phase: 0,
             size_scale: forecast.size_scale,
             is_space_exhausted: false,
+            full_merge_step: None,
+            oldest_merge_bytes: None,
             executing_block_count: 0,
             log_bytes: 0,
             memtable_bytes: 0,
@@ -206,6 +216,9 @@ impl Schedule {
     pub fn name_checkpoint(&mut self, manifest: &Manifest) {
         self.has_unnamed_checkpoint = false;
         self.has_finished_merges = manifest.levels.iter().all(|level| level.merge.is_none());
+        let oldest_merge = manifest.levels.last().and_then(|level| level.merge.as_ref());
+        let input_bytes = oldest_merge.map(|merge| merge.inputs.iter().map(|run| compute_run_bytes(run)).sum());
+        self.oldest_merge_bytes = Some(input_bytes.map_or(0, |bytes: u64| bytes.max(1)));
         self.table_bytes = manifest.compute_table_bytes();
         self.checkpoint_time = self.checkpoint_time.min(manifest.review_time);
     }

@@ -1,0 +1,102 @@
+//! `ssc cluster scrub`: waits until all that was deleted before it has left the files of every replica.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use clap::Args;
+use futures_util::future::join_all;
+use indicatif::HumanBytes;
+use serde_json::json;
+use ssc_client::{Client, ClientSettings, SigningKey};
+use ssc_types::{AdminCommand, AdminReply, GroupId, ReplicaId, ScrubPhase};
+
+use crate::cluster::ClusterArguments;
+use crate::output::{ExitStatus, Printer, print_diagnostic};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Args)]
+pub struct ScrubArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// The key file of one operator [default: operator.key beside the cluster file]
+    #[arg(long, value_name = "FILE")]
+    operator_key: Option<PathBuf>,
+    /// Only this group [default: all]
+    #[arg(long, value_name = "INDEX")]
+    group: Option<u16>,
+    /// Wait for the previous scrub of each group instead of starting a new one
+    #[arg(long)]
+    resume: bool,
+    /// How long to wait. The groups finish their merges without the command
+    #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
+    timeout_s: u32,
+}
+
+/// Advances the scrub of `group`, which `is_new` until the group has started it. Returns what remains to be done.
+async fn poll_group(client: &Client, key: &SigningKey, group: GroupId, is_new: &mut bool) -> Result<Option<String>> {
+    let phase = client.poll_scrub(key, group, *is_new).await?;
+    *is_new = false;
+    let height = match phase {
+        ScrubPhase::Erasing => return Ok(Some("it is deleting removed rows and services".into())),
+        ScrubPhase::Merging { remaining_bytes: None, .. } => return Ok(Some("it is starting its merge".into())),
+        ScrubPhase::Merging { remaining_bytes: Some(bytes), .. } => {
+            return Ok(Some(format!("{} remain to merge", HumanBytes(bytes))));
+        }
+        ScrubPhase::Merged(height) => height,
+    };
+    let registry = client.fetch_registry().await;
+    let member_count = registry.get_group(group).map_or(0, |group| group.members.len());
+    let causes = join_all((0..member_count as u8).map(async |member| {
+        let replica = ReplicaId { group, member };
+        match client.run_admin_command(replica, AdminCommand::Scrub { height }).await {
+            Ok(AdminReply::Progress { is_finished: true }) => None,
+            Ok(_) => Some(format!("replica {replica} still has old files")),
+            Err(error) => Some(format!("replica {replica} does not answer: {error}")),
+        }
+    }));
+    Ok(causes.await.into_iter().flatten().reduce(|causes, cause| format!("{causes}, and {cause}")))
+}
+
+pub async fn run_scrub(arguments: ScrubArguments, printer: Printer) -> Result<ExitStatus> {
+    let key = arguments.cluster.load_operator_key(arguments.operator_key.as_ref())?;
+    let client =
+        arguments.cluster.create_client(ClientSettings { admin_key: Some(key.clone()), ..Default::default() })?;
+    let (registry, public_key) = (client.fetch_registry().await, key.get_public_key());
+    ensure!(registry.operators.keys.contains(&public_key), "key {public_key} is no operator");
+    let mut groups = Vec::from_iter(registry.iter_groups().map(|(group, _)| group));
+    if let Some(index) = arguments.group {
+        groups.retain(|group| group.0 == index);
+        ensure!(!groups.is_empty(), "the cluster has no group {index}");
+    }
+    let mut unfinished = BTreeMap::from_iter(groups.iter().map(|group| (*group, !arguments.resume)));
+    let (start_time, mut progress_time) = (Instant::now(), Instant::now());
+    loop {
+        let polls = unfinished.iter_mut().map(async |(group, is_new)| {
+            let cause = poll_group(&client, &key, *group, is_new).await.unwrap_or_else(|error| Some(error.to_string()));
+            Some((*group, format!("group {group}: {}", cause?)))
+        });
+        let causes = BTreeMap::from_iter(join_all(polls).await.into_iter().flatten());
+        unfinished.retain(|group, _| causes.contains_key(group));
+        if causes.is_empty() {
+            break;
+        }
+        let text = Vec::from_iter(causes.into_values()).join("\n");
+        if start_time.elapsed().as_secs() >= arguments.timeout_s.into() {
+            let is_started = unfinished.values().all(|is_new| !is_new);
+            let remedy = if is_started { "continue it with --resume" } else { "repeat the command" };
+            bail!("the scrub is unfinished after {} s; {remedy}\n{text}", arguments.timeout_s);
+        }
+        if progress_time.elapsed() >= PROGRESS_INTERVAL {
+            progress_time = Instant::now();
+            print_diagnostic(format_args!("{text}"));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    let text = format!("scrubbed {} groups in {:.1} s", groups.len(), start_time.elapsed().as_secs_f64());
+    printer.print_result(&text, &json!({ "groups": groups }));
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,40 @@
+//! `ssc cluster scrub` on real processes.
+
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
+
+use crate::harness::*;
+
+/// Returns the files below `directory` that contain `text`.
+fn find_files(directory: &Path, text: &str) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let search = |path: PathBuf| match std::fs::read(&path) {
+        Ok(bytes) => Vec::from_iter(memchr::memmem::find(&bytes, text.as_bytes()).map(|_| path)),
+        Err(_) if path.is_dir() => find_files(&path, text),
+        Err(_) => Vec::new(),
+    };
+    paths.flat_map(search).collect()
+}
+
+#[test]
+fn deleted_bytes_leave_every_file_and_live_ones_stay() {
+    let cluster = Cluster::start(2, 4);
+    let (data_directory, scrub) = (cluster.get_path(".ssc/data"), || cluster.run(&["cluster", "scrub", "--json"]));
+    let [kept, deleted] = ["dev/kept", "dev/deleted"].map(|prefix| cluster.deploy(prefix, 1, TEST_MODULE));
+    kept.call("append", json!(["a line that stays"]));
+    for round in 0..2 {
+        let secret = format!("secret number {round}");
+        deleted.call("append", json!([secret]));
+        // The first scrub puts the secret into tables.
+        assert_eq!(scrub().parse_json(0), json!({ "groups": [0, 1] }));
+        assert!(find_files(&data_directory, &secret).len() >= 4);
+        cluster.run(&["delete", &deleted.name, "--json"]).parse_json(0);
+        cluster.deploy("dev/deleted", 1, TEST_MODULE);
+        scrub().parse_json(0);
+        assert_eq!(find_files(&data_directory, &secret), [""; 0].map(PathBuf::from));
+    }
+    assert_eq!(kept.list_lines(), ["init", "a line that stays"]);
+    cluster.run(&["cluster", "scrub", "--group", "2"]).assert_error(1, "no group 2");
+    cluster.run(&["cluster", "scrub", "--timeout-s", "0"]).assert_error(1, "continue it with --resume");
+}
