@@ -97,6 +97,6 @@ pub async fn run_scrub(arguments: ScrubArguments, printer: Printer) -> Result<Ex
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     let text = format!("scrubbed {} groups in {:.1} s", groups.len(), start_time.elapsed().as_secs_f64());
-    printer.print_result(&text, &json!({ "groups": groups }));
+    printer.print_result(&json!({ "groups": groups }), &text);
     Ok(ExitStatus::Success)
 }

@@ -37,13 +37,13 @@ fn scrub_removes_deleted_bytes_from_the_tables_of_an_idle_or_busy_group() {
         for index in 0..random.random_range(300..600) {
             append_line(&mut cluster, &mut random);
             if index % 50 == 0 {
-                cluster.run_update(&deleted, "append", ("secret",));
+                cluster.run_update(&deleted, "append", ("erased line",));
             }
         }
         cluster.submit_delete(&deleted);
         cluster.run_rounds(1);
         assert_eq!(poll_scrub(&mut cluster, true), ScrubPhase::Erasing);
-        assert!(count_files_with_text(&cluster, "secret") > 0);
+        assert!(count_files_with_text(&cluster, "erased line") > 0);
         let start_time = cluster.time;
         let is_finished = |cluster: &mut Cluster| match poll_scrub(cluster, false) {
             ScrubPhase::Merged(height) => {
@@ -56,7 +56,7 @@ fn scrub_removes_deleted_bytes_from_the_tables_of_an_idle_or_busy_group() {
             cluster.run_rounds(20);
             assert!(cluster.time.get_ms_since(start_time) < 60_000, "seed {seed}");
         }
-        assert_eq!(count_files_with_text(&cluster, "secret"), 0, "seed {seed}");
+        assert_eq!(count_files_with_text(&cluster, "erased line"), 0, "seed {seed}");
         assert_eq!(cluster.call_update::<u64>(&kept, "append", ("",)), line_count + 1);
         cluster.finish_test();
     }
