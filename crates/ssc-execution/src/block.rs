@@ -1,25 +1,39 @@
 //! The input and the output of executing one block.
 
+pub(crate) mod abort;
 mod admission;
+pub(crate) mod call_windows;
+pub(crate) mod capacity;
 pub(crate) mod commit;
 pub(crate) mod context;
+pub(crate) mod disk_space;
 mod erasure;
+pub(crate) mod error_reports;
+pub(crate) mod events;
 pub(crate) mod executor;
 pub(crate) mod group_state;
+pub(crate) mod guest_runs;
 mod induction;
+pub(crate) mod module_loads;
 pub(crate) mod phases;
+pub(crate) mod queued_calls;
 pub(crate) mod record_formats;
 mod responses;
 mod scheduled_timers;
+pub(crate) mod service_log;
 pub(crate) mod speculation;
+pub(crate) mod stream_repair;
 mod tail_calls;
 mod tasks;
 #[cfg(feature = "test-release")]
 mod test_release;
 mod timed_waits;
+pub(crate) mod timers;
 pub(crate) mod transaction;
 pub(crate) mod turns;
+pub(crate) mod waits;
 pub(crate) mod waves;
+pub(crate) mod work_limits;
 mod workers;
 
 use std::sync::Arc;

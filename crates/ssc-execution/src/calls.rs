@@ -1,16 +1,12 @@
 //! Calls between services: their encoding and windows, and the invocations that wait for them.
 
-pub(crate) mod abort;
 pub(crate) mod call_deadlines;
-pub(crate) mod call_windows;
 #[cfg(feature = "injection")]
 pub(crate) mod injection;
 pub(crate) mod invocation;
 pub(crate) mod invocation_table;
 pub(crate) mod message_kind;
-pub(crate) mod queued_calls;
 pub mod shortcut;
-pub(crate) mod stream_repair;
 mod suspended_totals;
 pub(crate) mod timed_waits;
 pub(crate) mod verdict;

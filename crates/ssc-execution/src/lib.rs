@@ -15,16 +15,17 @@
 //! | Module | Job |
 //! |---|---|
 //! | `state` | The layout of the state tree, and the tables and caches of services |
-//! | `resources` | Costs, and the bounds on fuel, storage and disk space |
-//! | `guest` | The environment and the effects of one transaction |
+//! | `resources` | Costs, limits and measured loads |
 //! | `scheduler` | Tasks, timers and their fair queueing |
 //! | `calls` | Calls, responses and suspended invocations |
+//! | `guest` | The environment and the effects of one transaction |
 //! | `requests` | The updates and reads of clients |
 //! | `lifecycle` | Deployments, upgrades, exports and deletions |
 //! | `moves` | Moves of services between groups |
 //! | `block` | The phases, and the `BlockContext` that holds all state |
 //!
-//! New code imports only modules from earlier rows. Much existing code still takes the `BlockContext`.
+//! The first five own their state, and import only earlier rows; `scripts/check_module_order.py` checks that. The last four
+//! take the `BlockContext`, and import each other.
 //!
 //! # Invariants
 //!
@@ -45,6 +46,7 @@ mod resources;
 mod scheduler;
 mod state;
 
+pub use block::events::{EventLeaf, Lease};
 pub use block::executor::extraction::{Extraction, ExtractionError};
 pub use block::executor::{Executor, ExecutorStatus, build_start_header, compute_genesis_header};
 pub use block::record_formats::visit_record_formats;
@@ -52,7 +54,6 @@ pub use block::speculation::SpeculationCounts;
 pub use block::*;
 #[cfg(feature = "injection")]
 pub use calls::injection::{Injection, Injections};
-pub use guest::events::{EventLeaf, Lease};
 pub use guest::modules::{CompileJob, CompileResult, ModuleCache, ModuleSettings};
 pub use lifecycle::reused_indices::{list_next_event_indices, record_first_restore};
 pub use requests::delegation::DelegationError;

@@ -7,7 +7,6 @@ pub(crate) mod diagnostics;
 pub(crate) mod http_quota;
 pub(crate) mod idempotency;
 pub mod ledger;
-pub(crate) mod query_cache;
 pub(crate) mod reads;
 pub mod record_table;
 mod replies;

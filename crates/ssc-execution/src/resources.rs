@@ -1,9 +1,7 @@
 //! What work costs, and the bounds on fuel, storage and disk space.
 
-pub(crate) mod capacity;
 pub(crate) mod cost;
 pub(crate) mod disk_report;
-pub(crate) mod disk_space;
 pub(crate) mod read_cost;
 pub(crate) mod scrub;
 pub(crate) mod service_load;

@@ -33,7 +33,7 @@ mod source_usage;
 mod stalls;
 mod start_share;
 pub(crate) mod task;
-mod timer_backlog;
+pub(crate) mod timer_backlog;
 pub(crate) mod timers;
 pub(crate) mod waits;
 

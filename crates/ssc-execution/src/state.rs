@@ -3,6 +3,7 @@
 pub(crate) mod clock;
 pub(crate) mod erasure;
 pub(crate) mod error;
+pub(crate) mod event_head;
 pub(crate) mod expiring_usage;
 pub(crate) mod key_generation;
 pub(crate) mod key_owner;
@@ -10,7 +11,7 @@ pub(crate) mod keys;
 pub(crate) mod outcomes;
 pub(crate) mod protocol_version;
 pub(crate) mod restoration;
+pub(crate) mod ring_usage;
 pub(crate) mod row_cache;
-pub(crate) mod service_state;
 pub(crate) mod services;
 pub(crate) mod write_log;

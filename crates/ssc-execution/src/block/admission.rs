@@ -6,8 +6,8 @@ use ssc_types::{
 };
 
 use crate::Payload;
+use crate::block::abort::accept_abort;
 use crate::block::context::BlockContext;
-use crate::calls::abort::accept_abort;
 use crate::lifecycle::{list_owned_namespaces, may_manage, pin_module, reject_unauthorized, upload_module};
 use crate::moves::{find_foreign_route, run_move_action};
 use crate::requests::delegation::{build_caller, has_wrong_signer, reject_expired_delegation};

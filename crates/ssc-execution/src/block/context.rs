@@ -27,10 +27,10 @@ pub struct BlockContext<'a> {
 #[derive(Default)]
 pub struct BlockOutput {
     pub replies: Replies,
-    pub events: crate::guest::events::BlockEvents,
+    pub events: crate::block::events::BlockEvents,
     pub statistics: BlockStatistics,
     pub logs: Vec<LogLine>,
-    pub errors: crate::guest::error_reports::ErrorReports,
+    pub errors: crate::block::error_reports::ErrorReports,
     pub load_sample: LoadSample,
     /// The storage that the timer of the running task has freed by its start, or 0.
     pub started_timer_bytes: u64,

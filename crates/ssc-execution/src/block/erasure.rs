@@ -6,9 +6,9 @@ use crate::block::context::BlockContext;
 use crate::guest::storage::{StorageEffects, StorageView};
 use crate::lifecycle::reclaim::{ENTRY_COST_BYTES, STAGE_BUDGET_BYTES, read_page};
 use crate::lifecycle::save_preimages;
-use crate::resources::capacity::RingUsage;
 use crate::state::erasure::PurgedEvents;
 use crate::state::keys::{Key, Table, decode_record, join_key, read_record, scan_records};
+use crate::state::ring_usage::RingUsage;
 use crate::state::services::Service;
 
 /// What the turn of a service and each of its tombstones count against the budget.

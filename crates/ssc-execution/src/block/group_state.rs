@@ -11,8 +11,9 @@ use ssc_store::StateTree;
 use ssc_types::{GroupId, Limits, Registry, RouteTable, StateError, StateRead, StateWrite, Timestamp};
 
 pub use self::open_calls::OpenCalls;
+use crate::block::call_windows::CallWindows;
+use crate::block::disk_space::DiskState;
 use crate::calls::call_deadlines::CallDeadlines;
-use crate::calls::call_windows::CallWindows;
 use crate::calls::invocation_table::InvocationTable;
 use crate::calls::shortcut::ShortcutTargets;
 use crate::calls::timed_waits::TimedWaits;
@@ -20,9 +21,9 @@ use crate::calls::wire::Outbox;
 use crate::calls::worker_polls::WorkerPolls;
 use crate::guest::host::CallLedgers;
 use crate::guest::modules::ResidentModules;
+use crate::guest::service_state::ServiceStates;
 use crate::lifecycle::PendingUpgrades;
 use crate::resources::cost::MIN_DEBT_DIVISOR;
-use crate::resources::disk_space::DiskState;
 use crate::resources::read_cost::ReadCosts;
 use crate::resources::scrub::ScrubState;
 use crate::resources::work_limits::EarlierLimits;
@@ -33,7 +34,6 @@ use crate::scheduler::waits::TimerKey;
 use crate::state::clock::GroupClock;
 use crate::state::keys::{Table, decode_record};
 use crate::state::protocol_version::{FrozenState, strip_version};
-use crate::state::service_state::ServiceStates;
 use crate::state::services::ServiceTable;
 
 /// The one record that every block rewrites.

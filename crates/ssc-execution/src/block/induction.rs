@@ -3,8 +3,8 @@
 use ssc_messaging::{Slice, SliceError};
 use ssc_types::{Bytes, RejectionReason, ServiceName, StateError};
 
+use crate::block::call_windows::induct_window_message;
 use crate::block::context::BlockContext;
-use crate::calls::call_windows::induct_window_message;
 use crate::calls::message_kind::MessageKind;
 use crate::calls::wire::{Incoming, MessageReader, iter_receivers};
 use crate::moves::{

@@ -1,11 +1,11 @@
 //! The order of the phases of a block. Each phase uses the [`BlockContext`], which uses none of them.
 
 use crate::block::admission::Admission;
+use crate::block::call_windows::{apply_received_grants, send_grants};
 use crate::block::context::BlockContext;
 use crate::block::speculation::Speculator;
+use crate::block::stream_repair::repair_streams;
 use crate::block::waves::run_tasks;
-use crate::calls::call_windows::{apply_received_grants, send_grants};
-use crate::calls::stream_repair::repair_streams;
 use crate::lifecycle::reclaim::reclaim_deleted_services;
 use crate::lifecycle::reclaim_unused;
 use crate::moves::{advance_moves, answer_move_peers, mirror_writes};

@@ -7,13 +7,13 @@ use ssc_types::{
     PublicKey, RegistryRecord, RequestId, ServiceHead, ServiceName, Timestamp,
 };
 
+use crate::block::{disk_space, error_reports, service_log};
 use crate::calls::invocation::{Invocation, SlotState};
 use crate::calls::shortcut;
 use crate::calls::wire;
-use crate::guest::{error_reports, service_log};
 use crate::lifecycle::reused_indices;
 use crate::requests::idempotency;
-use crate::resources::{disk_space, work_limits};
+use crate::resources::work_limits;
 use crate::scheduler::task::{CallOrigin, InvocationKey, Task};
 use crate::scheduler::{postponement, task, waits};
 use crate::state::expiring_usage::ExpiringUsage;

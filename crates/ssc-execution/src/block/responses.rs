@@ -4,10 +4,10 @@ use ssc_messaging::Callee;
 use ssc_runtime::Handle;
 use ssc_types::{CallOutcome, FailureReason, GroupId, StateError};
 
+use crate::block::call_windows::end_exemption;
 use crate::block::context::BlockContext;
-use crate::calls::call_windows::end_exemption;
+use crate::block::error_reports::{ErrorKind, describe_error, truncate_outcome};
 use crate::calls::invocation::SlotState;
-use crate::guest::error_reports::{ErrorKind, describe_error, truncate_outcome};
 use crate::moves::{record_ended_call, relay_response, take_foreign_request};
 use crate::requests::idempotency::complete_idempotency_key;
 use crate::resources::cost::OUTCOME_BYTE_FUEL;

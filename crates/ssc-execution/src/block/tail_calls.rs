@@ -4,12 +4,12 @@ use ssc_runtime::Handle;
 use ssc_types::{Bytes, CallOutcome, GroupId, StateError};
 
 use crate::block::context::BlockContext;
+use crate::block::disk_space::DiskLevel;
 use crate::calls::invocation::SlotState;
 use crate::calls::shortcut::{MAX_REPLY_PART_BYTES, ReplyPart, Shortcut, ShortcutTarget, compute_tail_call_digest};
 use crate::guest::host::TransactionState;
 use crate::guest::tail_reply::append_result;
 use crate::resources::cost::{CALL_FUEL, OUTCOME_BYTE_FUEL};
-use crate::resources::disk_space::DiskLevel;
 use crate::scheduler::task::{CallOrigin, InvocationKey, Origin};
 use crate::state::outcomes::measure_outcome;
 

@@ -5,10 +5,10 @@ use ssc_types::{CallOutcome, Caller, MethodCall, MethodName, RejectionReason, Se
 
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
+use crate::block::error_reports::ErrorKind;
+use crate::block::queued_calls::reject_late_call;
 use crate::block::transaction::Step;
 use crate::calls::invocation::Frame;
-use crate::calls::queued_calls::reject_late_call;
-use crate::guest::error_reports::ErrorKind;
 use crate::lifecycle::{Instruction, delay_during_arrival, run_instruction, withdraw_during_arrival};
 use crate::requests::authorization::{Decision, authorize_update};
 use crate::requests::idempotency::run_keyed_update;

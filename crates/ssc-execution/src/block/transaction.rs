@@ -8,12 +8,12 @@ use ssc_runtime::{End, Entry, Transaction};
 use ssc_types::{CallOutcome, FailureReason, ServiceName, StateWrite};
 
 use crate::ExecutionError;
+use crate::block::abort::abort_invocation;
 use crate::block::context::BlockContext;
-use crate::calls::abort::abort_invocation;
+use crate::block::error_reports::describe_error;
 use crate::calls::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Start, Suspension};
 use crate::calls::invocation_table::{InvocationEntry, build_blob_key};
 use crate::calls::verdict::{Verdict, VerdictInput};
-use crate::guest::error_reports::describe_error;
 use crate::guest::host::{Effects, Reservation, TransactionState};
 use crate::lifecycle::{check_transaction_during_upgrade, save_preimages};
 use crate::requests::idempotency::open_key_store;

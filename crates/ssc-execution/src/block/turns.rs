@@ -6,11 +6,11 @@ use ssc_types::prefetch_value;
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
 use crate::block::group_state::{GroupState, is_lane_blocked};
+use crate::guest::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::lifecycle::run_task_during_upgrade;
 use crate::resources::cost::TASK_FUEL;
 use crate::scheduler::QueueIndex;
 use crate::scheduler::task::Task;
-use crate::state::service_state::PREFETCHED_SERVICE_COUNT;
 
 const MAX_PREFETCHED_ARGUMENT_BYTES: usize = 256;
 

@@ -10,7 +10,7 @@ pub enum MessageKind {
     Responses = 3,
     /// Items that start with [`Item::Block`](crate::calls::wire::Item::Block).
     Calls = 5,
-    /// A step of the protocol of [`call_windows`](crate::calls::call_windows).
+    /// A step of the protocol of [`call_windows`](crate::block::call_windows).
     Window = 0x7c,
     RoutePage = ROUTE_PAGE_TAG,
     /// A fragment of a message of a move.

@@ -10,11 +10,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use ssc_runtime::{CodeCache, LoadCost, Module, Runtime, compute_code_cache_bytes};
+use ssc_runtime::{CodeCache, LoadCost, Module, Runtime};
 use ssc_types::{Bytes, Digest, StateRead};
 
 use crate::ExecutionError;
-use crate::block::context::BlockContext;
 use crate::guest::forks::{Forks, SharedForks};
 use crate::guest::preload::{PreloadJob, Preloads};
 use crate::state::keys::{Table, decode_record, read_required};
@@ -67,7 +66,7 @@ impl ResidentModules {
     }
 
     /// Makes module `id` resident, keeps at most `max_stored_bytes`, and returns the fuel of the load.
-    fn insert_module(&mut self, id: u64, cost: LoadCost, max_stored_bytes: u64) -> u64 {
+    pub fn insert_module(&mut self, id: u64, cost: LoadCost, max_stored_bytes: u64) -> u64 {
         let stored_count = self.iter_newest_ids(max_stored_bytes.max(MAX_RESIDENT_BYTES)).count();
         self.0.drain(..self.0.len() - stored_count);
         let is_stored = self.remove_module(id);
@@ -99,19 +98,6 @@ pub fn sort_by_module<T>(items: &mut [T], keys: impl IntoIterator<Item = (Option
             items.swap(position, source);
             position = source;
         }
-    }
-}
-
-impl BlockContext<'_> {
-    /// Makes module `id` resident, and returns the fuel of its load, or 0 if it was resident.
-    pub fn make_module_resident(&mut self, id: u64) -> Result<u64, ExecutionError> {
-        if self.state.counters.resident_modules.mark_used(id) {
-            return Ok(0);
-        }
-        let cost = self.modules.load_module(self.tree, id)?.1.get_load_cost();
-        // The files of the state take less than twice its size.
-        let spare_bytes = self.get_disk_capacity_bytes().saturating_sub(2 * self.state.counters.storage_bytes);
-        Ok(self.state.counters.resident_modules.insert_module(id, cost, compute_code_cache_bytes(spare_bytes)))
     }
 }
 

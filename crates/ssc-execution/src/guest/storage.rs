@@ -218,8 +218,8 @@ mod tests {
     use ssc_types::{Bytes, Limits, StateWrite, Timestamp};
 
     use super::*;
+    use crate::guest::service_state::ServiceStates;
     use crate::state::keys::{build_storage_key, build_storage_prefix};
-    use crate::state::service_state::ServiceStates;
     use crate::state::services::Service;
 
     const DIRECTIONS: [Direction; 2] = [Direction::Forward, Direction::Reverse];

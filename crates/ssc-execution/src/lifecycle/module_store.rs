@@ -17,9 +17,9 @@ use super::module_access::{grant_module, has_module_access, list_access_keys, li
 use super::retention::{Retained, Retention, is_reclaim_due, schedule_reclaim};
 use super::{CommandResult, SUCCESS, build_command_error};
 use crate::block::context::BlockContext;
+use crate::block::disk_space::DiskLevel;
 use crate::lifecycle::reclaim::read_page;
 use crate::resources::cost::{DATA_BYTE_FUEL, MODULE_BYTE_FUEL};
-use crate::resources::disk_space::DiskLevel;
 use crate::scheduler::task::InvocationKey;
 use crate::state::keys::{Key, Table, decode_record, join_key, read_key_number, read_record, read_required};
 use crate::state::outcomes::{build_failure, build_rejection};

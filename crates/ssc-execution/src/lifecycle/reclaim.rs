@@ -4,8 +4,8 @@
 
 use ssc_types::{Bytes, StateError, StateRead, StateWrite, Timestamp, codec};
 
+use crate::block::abort::abort_invocation;
 use crate::block::context::BlockContext;
-use crate::calls::abort::abort_invocation;
 use crate::guest::storage::compute_entry_bytes;
 use crate::requests::idempotency::erase_idempotency_keys;
 use crate::scheduler::task::InvocationKey;

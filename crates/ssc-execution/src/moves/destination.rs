@@ -25,12 +25,12 @@ use super::source::{MAX_BYTES_BEFORE_HANDOFF, POLL_INTERVAL_MS};
 use super::space::reserve_grants;
 use super::trust::exchange_successors;
 use crate::block::context::BlockContext;
+use crate::block::disk_space::DiskLevel;
 use crate::guest::storage::compute_entry_bytes;
 use crate::lifecycle::reclaim::start_reclaiming;
 use crate::lifecycle::{allocate_service, release_module, store_moved_module, store_moved_schema};
 use crate::requests::idempotency::{GROUP_ID, KeyStore, open_key_store};
 use crate::resources::cost::STATE_ENTRY_FUEL;
-use crate::resources::disk_space::DiskLevel;
 use crate::state::keys::{Key, Table, join_key, read_record};
 use crate::state::services::Service;
 

@@ -8,8 +8,8 @@ use ssc_runtime::Handle;
 use ssc_types::{CallOutcome, FailureReason, GroupId, RequestId, StateError, StateWrite};
 
 use super::read_records;
+use crate::block::call_windows::{add_moved_caller_bytes, end_exemption};
 use crate::block::context::BlockContext;
-use crate::calls::call_windows::{add_moved_caller_bytes, end_exemption};
 use crate::resources::cost::STATE_ENTRY_FUEL;
 use crate::scheduler::task::{CallOrigin, InvocationKey, Origin, RELAY_SERVICE_ID};
 use crate::state::keys::{Key, Table, join_key, read_key_number, read_record};

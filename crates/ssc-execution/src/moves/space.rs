@@ -12,7 +12,7 @@ use super::messages::SourceMessage;
 use super::routes::RoutedCall;
 use super::source::{OutgoingMove, send_to_destination};
 use crate::block::context::BlockContext;
-use crate::resources::disk_space::DiskLevel;
+use crate::block::disk_space::DiskLevel;
 use crate::state::keys::{Key, Table, decode_record, read_record, scan_records};
 
 /// The destination inducts a handoff of this size on any disks.

@@ -25,16 +25,16 @@ use crate::block::context::BlockContext;
 use crate::block::speculation::Speculator;
 use crate::calls::invocation::Slots;
 use crate::guest::host::TransactionState;
+use crate::guest::query_cache::{QueryLimits, QueryResult};
+use crate::guest::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::lifecycle::run_inspection;
 use crate::requests::authorization::find_refusal;
 use crate::requests::delegation::build_caller;
 use crate::requests::delegation::restrict_lookup;
 use crate::requests::idempotency::qualify_expiry;
-use crate::requests::query_cache::{QueryLimits, QueryResult};
 use crate::resources::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
 use crate::scheduler::task::RequestOrigin;
 use crate::state::outcomes::{build_failure, build_rejection, measure_outcome, reject_missing_service};
-use crate::state::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::state::services::Service;
 
 /// The fuel limit of the first pass is `max_query_fuel` divided by this.

@@ -7,8 +7,6 @@ use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
 use ssc_types::{Limits, StateError, StateWrite};
 
-use crate::block::context::BlockContext;
-use crate::scheduler::task::{InvocationKey, Origin};
 use crate::state::keys::{Table, read_record};
 
 /// The limits that can fail a transaction of accepted work.
@@ -61,43 +59,14 @@ impl EarlierLimits {
         }
     }
 
-    fn iter_limits(&self, sequence: u64) -> impl Iterator<Item = WorkLimits> {
-        self.0.iter().rev().take_while(move |(last_sequence, _)| sequence <= *last_sequence).map(|(_, limits)| *limits)
-    }
-}
-
-impl BlockContext<'_> {
-    /// Returns the sequence number with which the running invocation `key` was accepted, if a limit was lowered since.
-    #[inline]
-    pub fn find_earlier_sequence(&self, origin: Origin, key: InvocationKey) -> Result<Option<u64>, StateError> {
-        let Some((last_sequence, _)) = self.state.earlier_limits.0.last() else { return Ok(None) };
-        let sequence = match (origin, key.invocation_id) {
-            (Origin::Timer, 0) => Some(self.output.started_timer_sequence),
-            (_, 0) => None,
-            (Origin::Timer, id) => read_record(self.tree, &Table::EarlierLimits.build_key(&[id]))?.or(Some(id)),
-            (_, id) => Some(id),
-        };
-        Ok(sequence.filter(|sequence| sequence <= last_sequence))
+    /// Returns the last sequence number before the newest change.
+    pub fn get_last_sequence(&self) -> Option<u64> {
+        self.0.last().map(|(sequence, _)| *sequence)
     }
 
-    /// Returns the limits of a transaction, given the result of [`Self::find_earlier_sequence`].
-    #[inline]
-    pub fn compute_work_limits(&self, earlier_sequence: Option<u64>) -> WorkLimits {
-        let earlier_limits =
-            earlier_sequence.into_iter().flat_map(|sequence| self.state.earlier_limits.iter_limits(sequence));
-        earlier_limits.fold(self.limits.into(), WorkLimits::compute_maximum)
-    }
-
-    /// Passes the limits of the timer with `sequence` on to its invocation `key`, which has suspended for the first time.
-    pub fn insert_timer_sequence(&mut self, key: InvocationKey, sequence: u64) {
-        self.tree.put_record(&Table::EarlierLimits.build_key(&[key.invocation_id]), &sequence, true);
-    }
-
-    /// Reverses [`Self::insert_timer_sequence`], if that was called for the invocation `key`, which has ended.
-    pub fn remove_timer_sequence(&mut self, origin: Origin, key: InvocationKey) -> Result<(), StateError> {
-        if self.find_earlier_sequence(origin, key)?.is_some_and(|sequence| sequence != key.invocation_id) {
-            self.tree.delete(&Table::EarlierLimits.build_key(&[key.invocation_id]));
-        }
-        Ok(())
+    /// Returns the maximum of `current` and of the limits that have applied since `sequence`.
+    pub fn raise_limits(&self, current: WorkLimits, sequence: u64) -> WorkLimits {
+        let changes = self.0.iter().rev().take_while(|(last_sequence, _)| sequence <= *last_sequence);
+        changes.map(|(_, limits)| *limits).fold(current, WorkLimits::compute_maximum)
     }
 }

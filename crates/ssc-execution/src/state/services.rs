@@ -24,7 +24,7 @@ pub struct Service {
     pub timer_count: u64,
     /// Its one-way and dropped calls that were rejected or have failed.
     pub one_way_failure_count: u64,
-    pub events: crate::guest::events::EventHead,
+    pub events: crate::state::event_head::EventHead,
     /// The snapshot for which its writes save preimages, or 0.
     pub snapshot_id: u64,
     /// Whether its storage may have the records of an [erasure](crate::state::erasure).
@@ -40,7 +40,7 @@ struct EncodedService {
     storage_bytes: u64,
     timer_count: u64,
     one_way_failure_count: u64,
-    events: crate::guest::events::EventHead,
+    events: crate::state::event_head::EventHead,
     snapshot_id: u64,
 }
 

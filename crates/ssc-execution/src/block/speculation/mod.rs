@@ -22,7 +22,6 @@ use lookahead::Lookahead;
 use parking_lot::Mutex;
 use pool::WorkerPool;
 pub use queries::SpeculativeQuery;
-pub use record::Speculation;
 use ssc_store::StateTree;
 use ssc_types::Timestamp;
 use tasks::TurnJob;

@@ -4,11 +4,12 @@ use smallvec::SmallVec;
 use ssc_store::StateTree;
 use ssc_types::ServiceName;
 
-use super::record::{Input, Resumption};
+use super::record::Input;
 use crate::block::context::BlockContext;
 use crate::block::group_state::{GroupState, is_lane_blocked};
 use crate::calls::invocation::{CONTINUATION_HANDLE, SlotState};
 use crate::calls::invocation_table::{InvocationTable, build_blob_key};
+use crate::guest::speculation::Resumption;
 use crate::resources::cost::DATA_BYTE_FUEL;
 use crate::scheduler::QueueIndex;
 use crate::scheduler::task::{InvocationKey, LaneId, Task};

@@ -1,136 +1,27 @@
-//! A speculative transaction: its inputs, its assumptions and its result.
+//! Runs the transaction of one task on a worker, and records it as a [`Speculation`].
 
-use ssc_runtime::{DevicePolicy, End, Entry, Method, Transaction};
-use ssc_types::{Bytes, Caller, EventIndex, MethodName, ServiceName, prefetch_value};
+use ssc_runtime::{DevicePolicy, End, Entry, Transaction};
+use ssc_types::{Caller, MethodName, ServiceName, prefetch_value};
 
 use super::Worker;
-use crate::calls::invocation::{Frame, Slots};
-use crate::guest::host::{CallLedgers, Effects, TransactionHost, TransactionState};
-use crate::guest::storage::{StorageEffects, StorageView};
+use crate::calls::invocation::Slots;
+use crate::guest::host::{TransactionHost, TransactionState};
+use crate::guest::speculation::{EntryPoint, Resumption, Speculation, VisibleCounters};
+use crate::guest::storage::StorageView;
 use crate::requests::authorization::find_refusal;
 use crate::resources::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, SUSPENSION_FUEL, TASK_FUEL};
 use crate::scheduler::LentTasks;
-use crate::scheduler::task::{InvocationKey, LaneId, QueuedCall, Task};
+use crate::scheduler::task::{LaneId, QueuedCall, Task};
 use crate::scheduler::timers::MethodTimer;
 use crate::state::row_cache::{RowCache, RowReader};
 use crate::state::services::Service;
 use crate::state::write_log::WriteLog;
-
-/// The state in which a suspended invocation resumes.
-pub(super) struct Resumption {
-    pub key: InvocationKey,
-    pub frame: Frame,
-    pub continuation: Bytes,
-    pub slots: Slots,
-}
 
 /// What a task runs. A queued task never changes, but an invocation can until it resumes.
 pub(super) enum Input {
     Lent { lane_index: usize, task_index: usize },
     Timer(Box<MethodTimer>),
     Resume(Box<Resumption>),
-}
-
-enum EntryPoint {
-    Method(Method),
-    Resume(Box<Resumption>),
-}
-
-impl EntryPoint {
-    fn matches_transaction(&self, entry: Entry, transaction: &TransactionState) -> bool {
-        match (self, entry) {
-            (Self::Method(method), _) => entry == Entry::Method(*method),
-            (Self::Resume(resumption), Entry::Resume(continuation)) => {
-                resumption.key == transaction.key
-                    && (std::ptr::eq(&resumption.continuation[..], continuation)
-                        || resumption.continuation == continuation)
-                    && resumption.slots == *transaction.slots
-            }
-            (Self::Resume(_), _) => false,
-        }
-    }
-}
-
-/// The fields of a service record on which the answers of a host can depend.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct VisibleCounters {
-    timer_count: u64,
-    one_way_failure_count: u64,
-    next_event_index: EventIndex,
-    has_been_subscribed: bool,
-}
-
-impl VisibleCounters {
-    fn new(service: &Service) -> Self {
-        Self {
-            timer_count: service.timer_count,
-            one_way_failure_count: service.one_way_failure_count,
-            next_event_index: service.events.next_index,
-            has_been_subscribed: service.events.has_been_subscribed,
-        }
-    }
-}
-
-/// The transaction of one task, which a worker has run.
-pub struct Speculation {
-    pub lane_id: LaneId,
-    module_id: u64,
-    entry_point: EntryPoint,
-    /// For a request, the fuel with which the hook has admitted it.
-    admission_fuel: Option<u64>,
-    /// `None` if the guest has read none of them.
-    counters: Option<VisibleCounters>,
-    result: Transaction,
-    storage: StorageEffects,
-    /// Most transactions have no other effect, and each cache line of this record moves between cores.
-    other_effects: Option<Box<(Effects, Slots)>>,
-}
-
-impl Speculation {
-    pub fn get_first_write_index(&self) -> usize {
-        self.storage.write_range.start
-    }
-
-    /// Returns the fuel of the hook of the module `module_id`, if that has admitted the request of the task.
-    pub fn get_admission_fuel(&self, module_id: u64) -> Option<u64> {
-        self.admission_fuel.filter(|_| self.module_id == module_id)
-    }
-
-    /// Loads what this record points to into the CPU cache.
-    pub fn prefetch_parts(&self) {
-        self.other_effects.as_deref().inspect(|effects| prefetch_value(*effects));
-        if let EntryPoint::Resume(resumption) = &self.entry_point {
-            prefetch_value(&**resumption);
-        }
-        if let End::Replied { value, .. } = &self.result.end {
-            value.first().inspect(|byte| prefetch_value(*byte));
-        }
-    }
-
-    /// Leaves `transaction` and `ledgers` as an exact run would, or changes nothing and returns `None`.
-    #[inline]
-    pub fn adopt_result(
-        self,
-        module_id: u64,
-        entry: Entry,
-        transaction: &mut TransactionState,
-        ledgers: &mut CallLedgers,
-    ) -> Option<Transaction> {
-        if self.module_id != module_id
-            || !self.entry_point.matches_transaction(entry, transaction)
-            || self.counters.is_some_and(|counters| counters != VisibleCounters::new(&transaction.service))
-        {
-            return None;
-        }
-        if let Some(other_effects) = self.other_effects {
-            if !ledgers.acquire_all_credits(transaction.service.id, &other_effects.0) {
-                return None;
-            }
-            (transaction.effects, *transaction.slots) = *other_effects;
-        }
-        transaction.effects.storage = self.storage;
-        Some(self.result)
-    }
 }
 
 impl Worker<'_> {

@@ -18,10 +18,10 @@ use crate::block::context::BlockContext;
 use crate::block::group_state::GroupState;
 use crate::block::speculation::prediction::{has_turn_tasks, predict_turn};
 use crate::block::turns::{TaskBudget, has_budget, run_turn, run_turns};
+use crate::guest::service_state::{MAX_COMMITTED_WRITE_COUNT, PREFETCHED_SERVICE_COUNT, ServiceState};
 use crate::resources::read_cost::CONCURRENT_READ_COUNT;
 use crate::scheduler::task::LaneId;
 use crate::scheduler::{LentTasks, QueueIndex};
-use crate::state::service_state::{MAX_COMMITTED_WRITE_COUNT, PREFETCHED_SERVICE_COUNT, ServiceState};
 use crate::state::services::Service;
 
 /// A longer wave is speculated in parts, which bounds the memory of the results.

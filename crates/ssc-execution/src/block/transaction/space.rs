@@ -3,12 +3,12 @@
 use ssc_types::{CallOutcome, FailureReason, StateError};
 
 use crate::block::context::BlockContext;
+use crate::block::disk_space::DiskDemand;
 use crate::calls::invocation::Frame;
 use crate::calls::verdict::Verdict;
 use crate::guest::host::TransactionState;
 use crate::requests::MAX_INLINE_OUTCOME_BYTES;
 use crate::requests::idempotency::RECORD_OVERHEAD_BYTES;
-use crate::resources::disk_space::DiskDemand;
 use crate::scheduler::task::{Origin, compute_task_bytes};
 use crate::scheduler::timers::MethodTimer;
 use crate::state::outcomes::build_failure;

@@ -12,7 +12,7 @@ use ssc_types::{CallOutcome, FailureReason, GroupId, Limits, MAX_PAYLOAD_BYTES, 
 
 use super::{DiskLevel, DiskState, SMALL_OVERWRITE_BYTES, SMALL_STEP_BYTES};
 use crate::block::context::BlockContext;
-use crate::guest::error_reports::truncate_outcome;
+use crate::block::error_reports::truncate_outcome;
 use crate::requests::MAX_INLINE_OUTCOME_BYTES;
 use crate::resources::cost::STATE_ENTRY_FUEL;
 use crate::scheduler::task::{CallOrigin, InvocationKey, Origin, Task, compute_task_bytes};

@@ -11,7 +11,8 @@ use crate::ExecutionError;
 use crate::block::context::BlockContext;
 use crate::calls::invocation::{SlotState, Slots};
 use crate::calls::invocation_table::build_blob_key;
-use crate::guest::service_log::LogBuffer;
+use crate::guest::log_buffer::LogBuffer;
+use crate::guest::refusals::Refusals;
 use crate::resources::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::scheduler::task::InvocationKey;
 use crate::state::keys::{Table, decode_record, read_record, read_required};
@@ -42,14 +43,6 @@ type Causes = BTreeMap<ErrorKind, BTreeMap<String, u64>>;
 /// The errors of a block, by service ID.
 #[derive(Debug, Default)]
 pub struct ErrorReports(BTreeMap<u64, (ServiceName, Causes)>);
-
-/// The refusals of one transaction.
-#[derive(Debug, Default)]
-pub struct Refusals {
-    pub count: u64,
-    pub discarded_count: u64,
-    pub first_cause: Option<String>,
-}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ErrorRecord {

@@ -5,17 +5,16 @@
 //! Any key can fill that ring with failed requests. So the lines about the actions of operators also go into the *audit ring*,
 //! which only such lines overwrite.
 
-use std::collections::VecDeque;
-
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use ssc_types::{AuditLog, LogEntry, LogPage, MAX_LOG_LINE_COUNT, ServiceName, StateError, StateWrite, codec};
 
 use crate::LogLine;
 use crate::block::context::{BlockContext, BlockOutput};
-use crate::resources::capacity::RingUsage;
+use crate::guest::log_buffer::LogBuffer;
 use crate::resources::cost::{DATA_BYTE_FUEL, LOG_LINE_FUEL, RING_RECORD_OVERHEAD_BYTES};
 use crate::state::keys::{Key, Table, decode_record, join_key, read_record, read_required};
+use crate::state::ring_usage::RingUsage;
 
 /// The number of lines that a block returns to its driver.
 const MAX_OUTPUT_LINE_COUNT: usize = 256;
@@ -26,33 +25,6 @@ impl BlockOutput {
         if self.logs.len() < MAX_OUTPUT_LINE_COUNT {
             self.logs.push(LogLine { service: service.clone(), message: message.to_owned() });
         }
-    }
-}
-
-/// The latest lines of the running transaction.
-#[derive(Debug, Default)]
-pub struct LogBuffer {
-    /// Each line with whether it reports a failure.
-    lines: VecDeque<(String, bool)>,
-    /// The older lines, which the ring would overwrite.
-    dropped_count: u64,
-}
-
-impl LogBuffer {
-    pub fn push_line(&mut self, text: String, is_failure: bool) {
-        if self.lines.len() as u64 == MAX_LOG_LINE_COUNT {
-            self.lines.pop_front();
-            self.dropped_count += 1;
-        }
-        self.lines.push_back((text, is_failure));
-    }
-
-    pub fn iter_lines(&self) -> impl Iterator<Item = &str> {
-        self.lines.iter().map(|(text, _)| text.as_str())
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.lines.is_empty()
     }
 }
 

@@ -5,19 +5,20 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use ssc_types::{
-    Action, Bytes, CallOutcome, Digest, Domain, Event, EventBatch, EventGeneration, EventIndex, Grant, Registry,
+    Action, CallOutcome, Digest, Domain, Event, EventBatch, EventGeneration, EventIndex, Grant, Registry,
     RejectionReason, Request, RequestId, ServiceHead, ServiceName, StateError, StateWrite, SubscriptionRequest,
     Timestamp, codec,
 };
 
 use crate::block::context::BlockContext;
-use crate::resources::capacity::RingUsage;
+use crate::guest::event_effects::EventEffects;
 use crate::state::erasure::{PurgedEvents, build_purge_key};
+use crate::state::event_head::EventHead;
 use crate::state::keys::{Key, Table, build_storage_key, read_record};
 use crate::state::outcomes::build_rejection;
 use crate::state::restoration::compute_service_id_offset;
+use crate::state::ring_usage::RingUsage;
 use crate::state::services::Service;
 
 /// The size at which a leaf or the backlog of a grant is full.
@@ -28,53 +29,6 @@ const EVENT_OVERHEAD_BYTES: usize = 256;
 const EVENT_READ_FUEL: u64 = 1_000;
 /// CBOR `true`.
 const ADMITTING_REPLY: &[u8] = &[0xf5];
-
-/// The part of a service record that describes its events.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "EncodedEventHead", into = "EncodedEventHead")]
-pub struct EventHead {
-    pub next_index: EventIndex,
-    pub revocation_count: u64,
-    /// Whether the service has ever admitted a subscriber. Until then its events need no leaf.
-    pub has_been_subscribed: bool,
-    /// What the events count against the quota and the capacity.
-    pub usage: RingUsage,
-    /// The expiry of the newest event.
-    last_expiry: Timestamp,
-    /// The public ID of a service that was imported or has moved, or else 0.
-    original_service_id: u64,
-}
-
-/// The third field is twice the original service ID, plus 1 if the service has been subscribed.
-type EncodedEventHead = (EventIndex, u64, u64, RingUsage, Timestamp);
-
-impl From<EventHead> for EncodedEventHead {
-    fn from(head: EventHead) -> Self {
-        let bits = head.original_service_id << 1 | u64::from(head.has_been_subscribed);
-        (head.next_index, head.revocation_count, bits, head.usage, head.last_expiry)
-    }
-}
-
-impl From<EncodedEventHead> for EventHead {
-    fn from((next_index, revocation_count, bits, usage, last_expiry): EncodedEventHead) -> Self {
-        let (has_been_subscribed, original_service_id) = (bits & 1 == 1, bits >> 1);
-        Self { next_index, revocation_count, has_been_subscribed, usage, last_expiry, original_service_id }
-    }
-}
-
-impl Service {
-    /// Returns the ID by which clients tell the service from others of its name. A move does not change it.
-    pub fn get_public_id(&self) -> u64 {
-        if self.events.original_service_id == 0 { self.id } else { self.events.original_service_id }
-    }
-}
-
-/// What one transaction does to the events of its service.
-#[derive(Debug, Default)]
-pub struct EventEffects {
-    pub values: Vec<Bytes>,
-    pub revokes_subscriptions: bool,
-}
 
 /// A leaf of the reply tree that holds events.
 #[derive(Clone, Debug)]

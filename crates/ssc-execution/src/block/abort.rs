@@ -6,10 +6,10 @@
 use ssc_types::{CallOutcome, Caller, FailureReason, PublicKey, RejectionReason, ServiceName, StateError, StateWrite};
 
 use crate::block::context::BlockContext;
+use crate::block::error_reports::ErrorKind;
 use crate::calls::invocation::CONTINUATION_HANDLE;
 use crate::calls::invocation_table::build_blob_key;
-use crate::guest::error_reports::ErrorKind;
-use crate::guest::service_log::LogBuffer;
+use crate::guest::log_buffer::LogBuffer;
 use crate::lifecycle::{SUCCESS, may_manage, reject_unauthorized};
 use crate::resources::cost::{SLOT_FUEL, SUSPENSION_FUEL};
 use crate::scheduler::task::{InvocationKey, Origin, RequestOrigin};

@@ -10,9 +10,9 @@ use ssc_runtime::StorageValue;
 use ssc_store::{StateTree, WriteSet};
 use ssc_types::{Bytes, StateError, StateRead, prefetch_value};
 
-use crate::block::speculation::Speculation;
+use crate::guest::query_cache::QueryCache;
+use crate::guest::speculation::Speculation;
 use crate::guest::storage::{StorageEffects, StorageView};
-use crate::requests::query_cache::QueryCache;
 use crate::scheduler::task::LaneId;
 use crate::state::keys::{Key, build_storage_key, build_storage_prefix};
 use crate::state::row_cache::{CacheBudget, RowCache, RowReader, is_large_value};

@@ -6,7 +6,7 @@
 //! | Bytes | Level | If they do not fit |
 //! |---|---|---|
 //! | Growth by a new invocation | `Growth` | It fails |
-//! | Calls from other groups | Reserved beside all levels: see [`crate::calls::call_windows`] | Their source refuses them with `NoCredit` |
+//! | Calls from other groups | Reserved beside all levels: see [`crate::block::call_windows`] | Their source refuses them with `NoCredit` |
 //! | Calls to other groups | `Growth` | They are refused with `NoCredit` |
 //! | Log lines | Between `Growth` and `Reserve` | They are dropped |
 //! | Preimages; the pages of a move | `Growth` | The snapshot is dropped; the move fails |

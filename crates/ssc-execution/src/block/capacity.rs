@@ -1,43 +1,9 @@
 //! The storage quota of a service and the storage capacity of a group.
 
-use serde::{Deserialize, Serialize};
-
 use crate::block::context::BlockContext;
-use crate::resources::disk_space::DiskDemand;
+use crate::block::disk_space::DiskDemand;
 use crate::resources::work_limits::WorkLimits;
 use crate::state::services::Service;
-
-/// An upper bound of the size of a ring of records, which needs no read of the record that a write replaces.
-///
-/// A *pass* writes each index of the ring once. Every record of the ring is from the current or the previous pass.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RingUsage {
-    current_pass_bytes: u64,
-    previous_pass_bytes: u64,
-}
-
-impl RingUsage {
-    pub fn get_bytes(&self) -> u64 {
-        self.current_pass_bytes + self.previous_pass_bytes
-    }
-
-    /// Counts the record `index`, which has `value_bytes`, of a ring of `ring_length` records.
-    pub fn add_record(&mut self, index: u64, ring_length: u64, value_bytes: usize) {
-        if index.is_multiple_of(ring_length) {
-            self.previous_pass_bytes = std::mem::take(&mut self.current_pass_bytes);
-        }
-        self.add_to_current_pass(value_bytes);
-    }
-
-    /// Counts a record with `value_bytes` until the next pass has ended.
-    pub fn add_to_current_pass(&mut self, value_bytes: usize) {
-        self.current_pass_bytes += value_bytes as u64 + crate::resources::cost::RING_RECORD_OVERHEAD_BYTES;
-    }
-
-    pub fn compute_growth_bytes(&self, earlier: &Self) -> i64 {
-        self.get_bytes() as i64 - earlier.get_bytes() as i64
-    }
-}
 
 impl BlockContext<'_> {
     /// Checks the quota and the capacity. An invocation that has committed may exceed both by an eighth, so that new

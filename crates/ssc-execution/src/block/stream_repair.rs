@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use ssc_types::{FailureReason, GroupId, RegistryRecord, StateError, StreamGeneration};
 
 use crate::Payload;
+use crate::block::call_windows::repeat_grant;
 use crate::block::context::BlockContext;
-use crate::calls::call_windows::repeat_grant;
 use crate::calls::invocation_table::InvocationTable;
-use crate::guest::service_log::LogBuffer;
+use crate::guest::log_buffer::LogBuffer;
 use crate::moves::repair_moves;
 use crate::resources::cost::SLOT_FUEL;
 use crate::state::outcomes::build_failure;

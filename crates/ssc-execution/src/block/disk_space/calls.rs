@@ -1,12 +1,12 @@
-//! The disk space of calls: in their destination within the [windows](crate::calls::call_windows), and in their source.
+//! The disk space of calls: in their destination within the [windows](crate::block::call_windows), and in their source.
 
 use ssc_messaging::{DiskLimits, MAX_MESSAGE_BYTES};
 use ssc_types::{Bytes, GroupId};
 
 use super::{DiskLevel, SMALL_STEP_BYTES};
+use crate::block::call_windows::compute_max_window;
 use crate::block::context::BlockContext;
 use crate::block::group_state::{GroupState, is_lane_blocked};
-use crate::calls::call_windows::compute_max_window;
 use crate::calls::wire::{Incoming, MessageReader};
 use crate::guest::host::TransactionState;
 use crate::scheduler::task::{LaneId, compute_task_bytes};
