@@ -14,6 +14,7 @@ pub(crate) mod executor;
 pub(crate) mod group_state;
 pub(crate) mod guest_runs;
 mod induction;
+pub(crate) mod key_generation;
 pub(crate) mod module_loads;
 pub(crate) mod phases;
 pub(crate) mod queued_calls;
@@ -38,6 +39,7 @@ mod workers;
 
 use std::sync::Arc;
 
+use crate::state::clock::TimeQuality;
 use ssc_crypto::MerkleTree;
 use ssc_messaging::{Slice, StreamSnapshot};
 use ssc_types::{Digest, Epoch, Header, Height, Request, RequestId, RequestOutcome, ServiceName, Timestamp, View};
@@ -57,17 +59,6 @@ pub struct Payload {
     pub disk_report: Option<Box<crate::DiskReport>>,
     /// The ID up to which the leader has loaded the stored modules. It is part of a block during a move, and of no batch.
     pub loaded_module_id: Option<u64>,
-}
-
-/// What is known about the wall clock reading of a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TimeQuality {
-    /// A quorum has similar clocks. A long interval since the parent is an outage or an undetected step.
-    Plausible,
-    /// The leader has seen its wall clock step forward, so block time does not follow it until it is confirmed.
-    SteppedForward,
-    /// The whole interval since the parent counts as served. It is for in-process groups, which have no heartbeats.
-    Exact,
 }
 
 /// A block to execute.

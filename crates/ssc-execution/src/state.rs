@@ -1,11 +1,11 @@
 //! The layout of the state tree, and the tables and caches that all other layers use.
 
 pub(crate) mod clock;
+pub(crate) mod delegation_error;
 pub(crate) mod erasure;
 pub(crate) mod error;
 pub(crate) mod event_head;
 pub(crate) mod expiring_usage;
-pub(crate) mod key_generation;
 pub(crate) mod key_owner;
 pub(crate) mod keys;
 pub(crate) mod outcomes;

@@ -9,32 +9,20 @@ use ssc_execution::{CompileJob, CompileResult};
 use ssc_store::{
     DiskSpace, FileSystem, LogJob, LogJobResult, ServeJob, SyncJob, SyncJobResult, SyncResponse, TreeJob, TreeJobResult,
 };
-use ssc_types::{Bytes, Digest, MemberIndex, MonotonicTime, ReplicaId, ServerMessage, codec};
+use ssc_types::{Bytes, Digest, MemberIndex, MonotonicTime, ReplicaId, codec};
 
-use crate::admin::backup_pins::{BackupJob, BackupResult};
+use crate::admin::backup_pins::BackupJob;
 use crate::dissemination::in_flight_batches::{InFlightBatches, compute_ping_number};
-use crate::dissemination::message::PeerMessage;
-use crate::dissemination::own_batch::{OwnBatchJob, OwnBatchResult};
+use crate::dissemination::message::{PeerMessage, Priority};
 use crate::dissemination::unverified_batches::VerificationJob;
+use crate::ingress::client_sink::{ClientFrame, ClientId, ClientSink};
+use crate::ingress::own_batch::{OwnBatchJob, OwnBatchResult};
 use crate::ingress::reply_job::ReplyJob;
 use crate::membership::member_keys::MemberKeys;
-use crate::pipeline::{ExecutionJob, ExecutionResult};
+use crate::pipeline::{BackgroundJob, ExecutionJob, ExecutionResult};
 
 /// Work below this estimated CPU time gains less from another thread than the two thread switches cost.
 const MIN_THREADED_COST_US: u64 = 250;
-
-/// Identifies a client connection. The driver never reuses one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ClientId(pub u64);
-
-/// Messages of one priority are delivered in order. A high-priority message may overtake a bulk one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Priority {
-    /// Consensus, batches and slices.
-    High,
-    /// Catch-up and state sync.
-    Bulk,
-}
 
 /// An effect. Whatever must be durable before a message is sent is already durable when its action is returned.
 pub enum Action {
@@ -142,12 +130,21 @@ pub(crate) enum WorkResult {
     Compile(CompileResult),
     Sync(SyncJobResult),
     Serve(MemberIndex, SyncResponse),
-    Backup(BackupResult),
+    Backup(ClientFrame),
     MeasureDisk(u64, std::io::Result<Option<DiskSpace>>),
     Execute(Box<ExecutionResult>),
     VerifyBatches(Vec<(Digest, bool)>),
     BuildBatch(OwnBatchResult),
-    BuildReplies(Vec<Action>),
+    BuildReplies(Vec<ClientFrame>),
+}
+
+impl From<BackgroundJob> for Work {
+    fn from(job: BackgroundJob) -> Self {
+        match job {
+            BackgroundJob::Compile(job) => Self::Compile(job),
+            BackgroundJob::Tree(job) => Self::Tree(job),
+        }
+    }
 }
 
 impl Job {
@@ -314,16 +311,13 @@ impl Outbox {
         }
     }
 
-    pub fn send_client(&mut self, client: ClientId, message: &ServerMessage) {
-        self.actions.push_back(Action::SendClient { client, message: codec::encode(message) });
-    }
-
-    pub fn send_clients(&mut self, clients: impl Iterator<Item = ClientId>, message: &ServerMessage) {
-        let message = codec::encode(message);
-        self.actions.extend(clients.map(|client| Action::SendClient { client, message: message.clone() }));
-    }
-
     pub fn run_job(&mut self, work: Work) {
         self.actions.push_back(Action::RunJob(Job(Box::new(work))));
+    }
+}
+
+impl ClientSink for Outbox {
+    fn send_frame(&mut self, (client, message): ClientFrame) {
+        self.actions.push_back(Action::SendClient { client, message });
     }
 }

@@ -5,7 +5,6 @@ pub(crate) mod batch;
 pub(crate) mod batch_pool;
 pub(crate) mod in_flight_batches;
 pub(crate) mod message;
-pub(crate) mod own_batch;
 pub(crate) mod paced_batches;
 pub(crate) mod send_window;
 pub(crate) mod unverified_batches;

@@ -9,6 +9,8 @@
 //! performs the actions of [`Replica::poll_action`]. Disk writes, verification, execution and other slow work are
 //! [`Job`]s. Only reads of the log and the state are synchronous.
 //!
+//! The top-level modules form layers, whose order `scripts/check_module_order.py` states and checks. Only `replica` sees all.
+//!
 #![doc = include_str!("membership.md")]
 
 mod action;
@@ -24,19 +26,20 @@ mod pipeline;
 mod replica;
 mod sync;
 
-pub use action::{Action, ClientId, Job, JobLane, JobResult, Priority};
+pub use action::{Action, Job, JobLane, JobResult};
 pub use config::{ReplicaConfig, ReplicaSettings};
 pub use dissemination::batch::{BatchError, BatchList, BatchReference};
-pub use dissemination::message::PeerMessage;
+pub use dissemination::message::{LoadReport, PeerMessage, Priority};
 pub use dissemination::paced_batches::BatchPart;
 pub use dissemination::send_window::{PartAcknowledgement, PartStamp};
 pub use error::{PeerError, ReplicaError};
+pub use ingress::client_sink::ClientId;
 pub use log::block_log::is_initial_state_record;
-pub use log::logged_block::{CompleteBlock, LoggedBlock};
-pub use log::replay::{LogReplay, ReplayedBlock};
+pub use log::logged_block::LoggedBlock;
 pub use membership::key_fallback::KeyFallback;
 pub use membership::member_keys::{MemberKeys, PendingSecret};
-pub use ordering::load_balancer::LoadReport;
+pub use pipeline::complete_block::CompleteBlock;
+pub use pipeline::replay::{LogReplay, ReplayedBlock};
 pub use replica::{ControllerStatus, Replica};
 pub use ssc_execution::DiskReport;
 pub use ssc_execution::{KeyOwner, get_build_version, is_storage_key};

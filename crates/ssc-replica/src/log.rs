@@ -5,5 +5,4 @@ pub(crate) mod log_retention;
 pub(crate) mod log_writer;
 pub(crate) mod logged_block;
 pub(crate) mod peer_votes;
-pub(crate) mod replay;
 pub(crate) mod view_starts;

@@ -6,8 +6,10 @@
 //! one execution and one rollback per view.
 
 pub(crate) mod block_window;
+pub(crate) mod complete_block;
 mod handle;
 mod job;
+pub(crate) mod replay;
 pub(crate) mod write_throttle;
 
 use std::collections::VecDeque;
@@ -17,7 +19,7 @@ use ssc_execution::{ExecutedBlock, ExecutionError, Executor, KeyGenerationAttemp
 use ssc_store::{LogPosition, StateTree};
 use ssc_types::{Digest, Epoch, Header, Height, MonotonicTime, Now, View};
 
-pub(crate) use self::handle::{Command, ExecutorHandle, ExecutorReport, SyncLease};
+pub(crate) use self::handle::{BackgroundJob, Command, ExecutorHandle, ExecutorReport, SyncLease};
 pub(crate) use self::job::{ExecutionJob, ExecutionRequest, ExecutionResult};
 use crate::pipeline::block_window::WindowBlock;
 

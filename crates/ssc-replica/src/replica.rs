@@ -61,7 +61,6 @@ use crate::pipeline::write_throttle::WriteThrottle;
 use crate::sync::catch_up::CatchUp;
 use crate::sync::serve_budget::ServeBudget;
 pub use balancing::ControllerStatus;
-pub(crate) use forks::HistoryTip;
 use syncing::State;
 
 /// The period of the checks that run only while the replica has work or waiters.

@@ -12,8 +12,9 @@ use ssc_types::{AuditLog, LogEntry, LogPage, MAX_LOG_LINE_COUNT, ServiceName, St
 use crate::LogLine;
 use crate::block::context::{BlockContext, BlockOutput};
 use crate::guest::log_buffer::LogBuffer;
-use crate::resources::cost::{DATA_BYTE_FUEL, LOG_LINE_FUEL, RING_RECORD_OVERHEAD_BYTES};
+use crate::resources::cost::{DATA_BYTE_FUEL, LOG_LINE_FUEL};
 use crate::state::keys::{Key, Table, decode_record, join_key, read_record, read_required};
+use crate::state::ring_usage::RING_RECORD_OVERHEAD_BYTES;
 use crate::state::ring_usage::RingUsage;
 
 /// The number of lines that a block returns to its driver.

@@ -44,8 +44,6 @@ pub const TASK_OVERHEAD_BYTES: usize = 256;
 pub const SLOT_OVERHEAD_BYTES: u64 = 256;
 /// What a storage entry counts beside its key and value, against quotas.
 pub const ENTRY_OVERHEAD_BYTES: usize = 16;
-/// What an event or a log line counts beside its value, against quotas.
-pub const RING_RECORD_OVERHEAD_BYTES: u64 = 48;
 /// What the records of a service count beside its controllers and storage formats, against the capacity.
 pub const SERVICE_OVERHEAD_BYTES: u64 = 512;
 /// What a controller and its index entry count against the capacity.

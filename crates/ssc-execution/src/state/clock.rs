@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
 use ssc_types::{CLOCK_CONFIRMATION_MS, ClockStatus, MIN_CLOCK_STEP_MS, StateError, StateWrite, Timestamp, codec};
 
-use crate::TimeQuality;
 use crate::state::keys::{Table, read_record};
 
 /// A longer interval between two blocks is a gap. It covers the heartbeat of an idle group and the clock skew.
@@ -23,6 +22,17 @@ pub const MAX_BLOCK_INTERVAL_MS: u64 = 15_000;
 pub const MAX_TIMER_ADVANCE_MS: u64 = 15_000;
 /// While timer time is ahead of block time, it omits one of this many milliseconds.
 const SLEW_PERIOD_MS: u64 = 16;
+
+/// What is known about the wall clock reading of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TimeQuality {
+    /// A quorum has similar clocks. A long interval since the parent is an outage or an undetected step.
+    Plausible,
+    /// The leader has seen its wall clock step forward, so block time does not follow it until it is confirmed.
+    SteppedForward,
+    /// The whole interval since the parent counts as served. It is for in-process groups, which have no heartbeats.
+    Exact,
+}
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct GroupClock {

@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// What an event or a log line counts beside its value, against quotas.
+pub const RING_RECORD_OVERHEAD_BYTES: u64 = 48;
+
 /// An upper bound of the size of a ring of records, which needs no read of the record that a write replaces.
 ///
 /// A *pass* writes each index of the ring once. Every record of the ring is from the current or the previous pass.
@@ -26,7 +29,7 @@ impl RingUsage {
 
     /// Counts a record with `value_bytes` until the next pass has ended.
     pub fn add_to_current_pass(&mut self, value_bytes: usize) {
-        self.current_pass_bytes += value_bytes as u64 + crate::resources::cost::RING_RECORD_OVERHEAD_BYTES;
+        self.current_pass_bytes += value_bytes as u64 + RING_RECORD_OVERHEAD_BYTES;
     }
 
     pub fn compute_growth_bytes(&self, earlier: &Self) -> i64 {

@@ -9,7 +9,7 @@ use ssc_types::{
     AdminError, AdminReply, BACKUP_PART_BYTES, Bytes, CheckpointId, Digest, Height, MonotonicTime, ServerMessage, codec,
 };
 
-use crate::action::{Action, ClientId};
+use crate::ingress::client_sink::{ClientFrame, ClientId};
 
 /// How long the log after a pinned checkpoint is kept after the pin or the last read of the log.
 const LOG_TIMEOUT: Duration = Duration::from_secs(45);
@@ -83,14 +83,12 @@ pub(crate) struct BackupJob {
     pub task: BackupTask,
 }
 
-pub(crate) struct BackupResult(pub Action);
-
 pub(crate) fn describe_error(error: impl std::error::Error) -> AdminError {
     AdminError::Failed(error.to_string())
 }
 
 impl BackupJob {
-    pub fn run(self) -> BackupResult {
+    pub fn run(self) -> ClientFrame {
         let (client, data) = match self.task {
             BackupTask::Answer(client, data) => (client, data),
             BackupTask::ReadFile { client, digest, offset } => match OpenStateFile::open(self.file_system, digest) {
@@ -101,6 +99,6 @@ impl BackupJob {
             },
         };
         let message = codec::encode(&ServerMessage::Admin(data.map(AdminReply::Data)));
-        BackupResult(Action::SendClient { client, message })
+        (client, message)
     }
 }

@@ -11,7 +11,9 @@ use foldhash::HashMap;
 use ssc_types::{Digest, Height, MemberIndex, MonotonicTime};
 
 use crate::dissemination::batch::{Batch, BatchReference, MAX_BATCH_BYTES, MAX_BLOCK_BATCH_COUNT};
-use crate::ingress::admission::MAX_UNCERTIFIED_REQUEST_BYTES;
+
+/// No own batch with requests is added once the uncertified ones have this size.
+pub(crate) const MAX_UNCERTIFIED_REQUEST_BYTES: usize = 2 << 20;
 
 /// How many own batches with slices may be uncertified.
 const MAX_OWN_SLICE_BATCH_COUNT: usize = 6;

@@ -9,11 +9,44 @@ use ssc_messaging::StreamMessage;
 use ssc_store::{SyncRequest, SyncResponse};
 use ssc_types::{Bytes, Certificate, CheckpointId, Digest, Epoch, Height};
 
-use crate::action::Priority;
 use crate::dissemination::paced_batches::BatchPart;
 use crate::dissemination::send_window::PartAcknowledgement;
-use crate::ordering::load_balancer::LoadReport;
-use crate::replica::HistoryTip;
+use ssc_consensus::Rank;
+use ssc_types::Timestamp;
+
+/// Messages of one priority are delivered in order. A high-priority message may overtake a bulk one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Consensus, batches and slices.
+    High,
+    /// Catch-up and state sync.
+    Bulk,
+}
+
+/// What a member tells its peers about itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadReport {
+    /// The mean wait of a message for the end of a round of its event loop.
+    pub response_delay_us: u32,
+    /// By sender, the mean delay of the messages that it receives, beyond the shortest one.
+    pub link_delays_us: Vec<u32>,
+    /// Whether it lags or drains.
+    pub is_lagging: bool,
+    /// Whether it responds much slower than its peers.
+    pub is_slow: bool,
+    /// The pause between blocks that it uses as the leader.
+    pub pause_us: u32,
+    /// Whether its disk has recently limited its batches.
+    pub is_disk_slow: bool,
+}
+
+/// The newest blocks of a member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HistoryTip {
+    /// Its highest certified block, and the time of that block.
+    pub(crate) certified: Option<(BlockId, Timestamp)>,
+    pub(crate) lock: (Epoch, Rank),
+}
 
 /// A message between two replicas. All but [`Self::Stream`] stay within a group.
 #[derive(Clone, Debug, Serialize, Deserialize)]

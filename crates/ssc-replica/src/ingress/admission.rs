@@ -19,6 +19,7 @@ use ssc_types::{DecayingPeak, Digest, MonotonicTime, MovingAverage};
 
 use crate::config::ReplicaSettings;
 use crate::dissemination::batch::MAX_BLOCK_COST_US;
+use crate::dissemination::batch_pool::MAX_UNCERTIFIED_REQUEST_BYTES;
 
 /// The scale at which the size of a batch is that of the settings.
 const FULL_SCALE: u64 = 1024;
@@ -55,8 +56,6 @@ const MAX_BACKLOGGED_SERVICE_COUNT: u64 = 64;
 const MAX_UNCERTIFIED_BATCH_COUNT: usize = 6;
 const WINDOW_BATCH_COUNT: u64 = 3;
 const MAX_BATCH_COST_US: u64 = MAX_BLOCK_COST_US / 2;
-/// No own batch with requests is added once the uncertified ones have this size.
-pub(crate) const MAX_UNCERTIFIED_REQUEST_BYTES: usize = 2 << 20;
 
 /// The requests of an own batch.
 pub(crate) struct BatchedRequests {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ssc_execution::ExecutedBlock;
 use ssc_types::{Reply, ServerMessage, Signature, codec};
 
-use crate::action::{Action, ClientId};
+use crate::ingress::client_sink::{ClientFrame, ClientId};
 use crate::ingress::waiters::build_messages;
 
 pub(crate) struct ReplyJob {
@@ -22,13 +22,13 @@ impl ReplyJob {
         self.replies_by_client.values().map(|replies| replies.len() as u64).sum()
     }
 
-    pub fn run(self) -> Vec<Action> {
-        let mut actions = Vec::new();
+    pub fn run(self) -> Vec<ClientFrame> {
+        let mut frames = Vec::new();
         for (client, replies) in self.replies_by_client {
             let messages = build_messages(&self.block, self.signature, replies);
             let messages = messages.into_iter().chain(self.is_standby.then_some(ServerMessage::Standby));
-            actions.extend(messages.map(|message| Action::SendClient { client, message: codec::encode(&message) }));
+            frames.extend(messages.map(|message| (client, codec::encode(&message))));
         }
-        actions
+        frames
     }
 }

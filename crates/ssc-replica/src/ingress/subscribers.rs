@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ssc_execution::{ExecutedBlock, Lease};
 use ssc_types::{CertifiedEvents, ServerMessage, ServiceName, Signature, Timestamp};
 
-use crate::action::{ClientId, Outbox};
+use crate::ingress::client_sink::{ClientId, ClientSink};
 
 /// The maximum number of pairs of a service and a connection.
 const MAX_LEASE_COUNT: usize = 1 << 17;
@@ -27,7 +27,7 @@ impl Subscribers {
 
     /// Forwards the events of later blocks to `client`, or tells it that there is no capacity. Call it after the
     /// grant is sent.
-    pub fn insert_lease(&mut self, outbox: &mut Outbox, client: ClientId, lease: &Lease) {
+    pub fn insert_lease(&mut self, outbox: &mut impl ClientSink, client: ClientId, lease: &Lease) {
         if let Some(end_time) = self.leases.get_mut(&lease.service).and_then(|clients| clients.get_mut(&client)) {
             *end_time = lease.end_time.max(*end_time);
         } else if self.lease_count < MAX_LEASE_COUNT {
@@ -40,7 +40,12 @@ impl Subscribers {
 
     /// Sends the events of `block` to their subscribers. Without `signature`, only a descendant's certificate covers
     /// the block, so the subscribers must get its events with a new grant.
-    pub fn send_events(&mut self, outbox: &mut Outbox, block: &mut ExecutedBlock, signature: Option<Signature>) {
+    pub fn send_events(
+        &mut self,
+        outbox: &mut impl ClientSink,
+        block: &mut ExecutedBlock,
+        signature: Option<Signature>,
+    ) {
         let time = block.header.time;
         if self.next_sweep_time > time.add_ms(SWEEP_INTERVAL_MS + ssc_types::MIN_CLOCK_STEP_MS) {
             // The block time was corrected, so the leases would last too long.
@@ -79,14 +84,14 @@ impl Subscribers {
         }
     }
 
-    fn end_leases(&mut self, outbox: &mut Outbox, service: ServiceName) {
+    fn end_leases(&mut self, outbox: &mut impl ClientSink, service: ServiceName) {
         let clients = self.leases.remove(&service).unwrap_or_default();
         self.lease_count -= clients.len();
         outbox.send_clients(clients.into_keys(), &ServerMessage::LeasesEnded(service));
     }
 
     /// Sends all subscribers to other replicas, because this one may miss or skip blocks.
-    pub fn end_all_leases(&mut self, outbox: &mut Outbox) {
+    pub fn end_all_leases(&mut self, outbox: &mut impl ClientSink) {
         while let Some(service) = self.leases.keys().next().cloned() {
             self.end_leases(outbox, service);
         }

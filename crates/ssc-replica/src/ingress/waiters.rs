@@ -14,7 +14,7 @@ use ssc_types::{
     RequestId, RequestOutcome, RequestTag, ServerMessage, Signature,
 };
 
-use crate::action::ClientId;
+use crate::ingress::client_sink::ClientId;
 
 /// How long a client may wait. An update that awaits a stalled group takes longer, and its client submits it again.
 const WAITER_LIFETIME: Duration = Duration::from_secs(30);

@@ -11,10 +11,10 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use ssc_types::{MemberIndex, MonotonicTime};
 
 use super::link_delay::{LinkDelay, MeanWait};
+use crate::dissemination::message::LoadReport;
 
 /// The least time between two measurements. They are taken at commits, so an idle group sends no reports.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -33,23 +33,6 @@ const MIN_EXCESS_COUNT: u32 = 3;
 const DISK_INTERVAL: Duration = Duration::from_millis(500);
 /// In how many of the last 8 of those the disk must have been the limit.
 const MIN_DISK_BOUND_COUNT: u32 = 6;
-
-/// What a member tells its peers about itself.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LoadReport {
-    /// The mean wait of a message for the end of a round of its event loop.
-    pub response_delay_us: u32,
-    /// By sender, the mean delay of the messages that it receives, beyond the shortest one.
-    pub link_delays_us: Vec<u32>,
-    /// Whether it lags or drains.
-    pub is_lagging: bool,
-    /// Whether it responds much slower than its peers.
-    pub is_slow: bool,
-    /// The pause between blocks that it uses as the leader.
-    pub pause_us: u32,
-    /// Whether its disk has recently limited its batches.
-    pub is_disk_slow: bool,
-}
 
 #[derive(Clone, Default)]
 struct PeerLoad {

@@ -8,10 +8,15 @@ use ssc_store::{CheckpointBacklog, PinCommand, StoreError, SyncRequest, TreeJobR
 use ssc_types::{Header, Height, MemberIndex, MonotonicTime, Now, QueueStatus, ServiceLoad, StateRead, StreamStatus};
 
 use super::job::{ExecutionJob, ExecutionRequest, ExecutionResult};
-use crate::action::Work;
 
 /// The age at which the [`ExecutorReport`] is renewed before a job.
 const MAX_REPORT_AGE: Duration = Duration::from_millis(500);
+
+/// Work of the executor that runs beside the blocks.
+pub(crate) enum BackgroundJob {
+    Compile(ssc_execution::CompileJob),
+    Tree(ssc_store::TreeJob),
+}
 
 pub(crate) enum Command {
     /// Makes the oldest uncommitted block final.
@@ -170,10 +175,10 @@ impl ExecutorHandle {
     }
 
     /// Returns the next compilation, or with `includes_tree` the next job of the state tree.
-    pub fn poll_background_work(&mut self, includes_tree: bool) -> Option<Work> {
+    pub fn poll_background_job(&mut self, includes_tree: bool) -> Option<BackgroundJob> {
         let executor = self.executor.as_mut()?;
-        let compilation = executor.poll_compile_job().map(Work::Compile);
-        compilation.or_else(|| includes_tree.then(|| executor.get_tree_mut().poll_job())?.map(Work::Tree))
+        let compilation = executor.poll_compile_job().map(BackgroundJob::Compile);
+        compilation.or_else(|| includes_tree.then(|| executor.get_tree_mut().poll_job())?.map(BackgroundJob::Tree))
     }
 
     /// Returns the height above which the log must keep all blocks, unless a block is executing.

@@ -7,8 +7,10 @@ use ssc_types::{
 };
 
 use super::Replica;
-use crate::action::{ClientId, Work};
-use crate::admin::backup_pins::{BackupJob, BackupResult, BackupTask, describe_error};
+use crate::action::Work;
+use crate::admin::backup_pins::{BackupJob, BackupTask, describe_error};
+use crate::ingress::client_sink::ClientId;
+use crate::ingress::client_sink::{ClientFrame, ClientSink};
 use crate::pipeline::Command;
 
 /// The maximum number of commands in progress.
@@ -132,9 +134,9 @@ impl Replica {
         self.outbox.run_job(Work::Backup(BackupJob { file_system: self.file_system.clone(), task }));
     }
 
-    pub(super) fn handle_backup_result(&mut self, result: BackupResult) {
+    pub(super) fn handle_backup_result(&mut self, frame: ClientFrame) {
         self.backup_pins.job_count -= 1;
-        self.outbox.actions.push_back(result.0);
+        self.outbox.send_frame(frame);
     }
 
     /// A pin stops keeping the log before the disk is full.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use ssc_types::{Height, MemberIndex, Now, ReplicaId};
 
 use super::Replica;
+use crate::dissemination::message::LoadReport;
 use crate::dissemination::message::PeerMessage;
-use crate::ordering::load_balancer::LoadReport;
 
 /// How far, in blocks and in block time, execution may trail the certificates while the replica admits requests.
 const MAX_LAG_BLOCK_COUNT: Height = 3;

@@ -9,12 +9,14 @@ use ssc_messaging::Slice;
 use ssc_types::{Action, ClientMessage, DeclineReason, MonotonicTime, Now, Request, ServerMessage};
 
 use super::Replica;
-use crate::action::{ClientId, Work};
+use crate::action::Work;
 use crate::dissemination::batch::{Batch, FULL_BATCH_BYTES, limit_request_cost_us};
 use crate::dissemination::message::PeerMessage;
-use crate::dissemination::own_batch::{CheckedRequest, OwnBatchJob, OwnBatchResult};
 use crate::dissemination::paced_batches::MIN_PACED_REQUEST_BYTES;
+use crate::ingress::client_sink::ClientId;
+use crate::ingress::client_sink::ClientSink;
 use crate::ingress::clients::{RETRY_AFTER_MS, get_shedding_reason};
+use crate::ingress::own_batch::{CheckedRequest, OwnBatchJob, OwnBatchResult};
 use crate::ingress::request_queue::{FlowId, QueuedRequest};
 use crate::ingress::waiters::Waiter;
 

@@ -26,28 +26,17 @@
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use ssc_consensus::{BlockId, Rank};
 use ssc_execution::compute_genesis_header;
-use ssc_types::{
-    Certificate, Digest, Epoch, Header, Height, JOINING_MEMBER_OFFSET, MemberIndex, Now, ReplicaId, Timestamp,
-};
+use ssc_types::{Certificate, Digest, Header, Height, JOINING_MEMBER_OFFSET, MemberIndex, Now, ReplicaId};
 
 use super::{Replica, State};
-use crate::dissemination::message::PeerMessage;
+use crate::dissemination::message::{HistoryTip, PeerMessage};
 use crate::error::{PeerError, ReplicaError};
 use crate::sync::serve_budget::ServeBudget;
 
 /// The cost of a repeated exchange of tips. It allows a burst of 16, and 64 per second.
 const TIP_EXCHANGE_COST_BYTES: usize = 1 << 20;
-
-/// The newest blocks of a member.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct HistoryTip {
-    /// Its highest certified block, and the time of that block.
-    certified: Option<(BlockId, Timestamp)>,
-    lock: (Epoch, Rank),
-}
 
 impl HistoryTip {
     fn get_height(&self) -> Height {
@@ -406,6 +395,8 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
+    use ssc_types::Timestamp;
+
     use super::*;
 
     #[test]

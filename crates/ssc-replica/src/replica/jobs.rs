@@ -6,6 +6,7 @@ use super::Replica;
 use crate::action::{Action, Job, JobResult, Work, WorkResult};
 use crate::dissemination::message::PeerMessage;
 use crate::error::ReplicaError;
+use crate::ingress::client_sink::ClientSink;
 use crate::pipeline::Command;
 
 impl Replica {
@@ -26,9 +27,9 @@ impl Replica {
             WorkResult::Execute(result) => self.handle_executed_block(now, *result),
             WorkResult::VerifyBatches(verdicts) => return self.handle_verdicts(now, verdicts),
             WorkResult::BuildBatch(result) => return self.handle_own_batch(now, result),
-            WorkResult::BuildReplies(actions) => {
+            WorkResult::BuildReplies(frames) => {
                 self.clients.reply_job_count -= 1;
-                return self.outbox.actions.extend(actions);
+                return frames.into_iter().for_each(|frame| self.outbox.send_frame(frame));
             }
             WorkResult::Backup(result) => return self.handle_backup_result(result),
             WorkResult::Sync(result) => self.handle_sync_result(now, result),

@@ -8,6 +8,7 @@ use ssc_types::{Certificate, ClockStatus, DeclineReason, Height, MIN_CLOCK_STEP_
 use super::Replica;
 use crate::action::Work;
 use crate::error::ReplicaError;
+use crate::ingress::client_sink::ClientSink;
 use crate::ingress::reply_job::ReplyJob;
 use crate::ingress::waiters::Waiter;
 use crate::log::block_log::{BlockKey, get_block_key};
@@ -219,7 +220,7 @@ impl Replica {
             return self.start_client_work(now, Work::BuildReplies(Box::new(job)));
         }
         // A grant must precede the events of later blocks.
-        self.outbox.actions.extend(job.run());
+        job.run().into_iter().for_each(|frame| self.outbox.send_frame(frame));
         for (client, lease) in leases {
             self.clients.subscribers.insert_lease(&mut self.outbox, client, &lease);
         }

@@ -199,8 +199,8 @@ impl Replica {
         // A checkpoint replaces the log before it, and a lagging peer can fetch it only with its certificate. So that
         // certificate is durable first (S4).
         let is_certificate_durable = self.log_writer.is_checkpoint_certificate_durable(&self.log.log);
-        while let Some(work) = pipeline.executor.poll_background_work(is_certificate_durable) {
-            self.outbox.run_job(work);
+        while let Some(job) = pipeline.executor.poll_background_job(is_certificate_durable) {
+            self.outbox.run_job(job.into());
         }
         if let Some(retention_height) = pipeline.executor.poll_log_retention_height(now.monotonic)
             && let retention_height = self.backup_pins.limit_retention_height(now.monotonic, retention_height)

@@ -119,8 +119,8 @@ impl Replica {
         }
         match self.state.get_pipeline_mut().filter(|_| is_frozen) {
             Some(pipeline) if pipeline.executor.get_background_status().checkpoint_height < checkpoint.height => {
-                while let Some(work) = pipeline.executor.poll_background_work(true) {
-                    self.outbox.run_job(work);
+                while let Some(job) = pipeline.executor.poll_background_job(true) {
+                    self.outbox.run_job(job.into());
                 }
             }
             _ => {
