@@ -34,7 +34,7 @@ fn deleted_bytes_leave_every_file_and_live_ones_stay() {
         scrub().parse_json(0);
         assert_eq!(find_files(&data_directory, &secret), [""; 0].map(PathBuf::from));
     }
-    assert_eq!(kept.list_lines(), ["init", "a line that stays"]);
+    assert_eq!(kept.list_lines(), ["a line that stays"]);
     cluster.run(&["cluster", "scrub", "--group", "2"]).assert_error(1, "no group 2");
     cluster.run(&["cluster", "scrub", "--timeout-s", "0"]).assert_error(1, "continue it with --resume");
 }
