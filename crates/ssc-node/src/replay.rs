@@ -104,9 +104,12 @@ pub fn replay_data_directory(arguments: &ReplayArguments) -> Result<ReplayReport
 
 fn run_replay(arguments: &ReplayArguments) -> Result<ReplayReport, FileError> {
     let (replica, (_, mut history)) = (arguments.replica, load_history(&arguments.cluster)?);
-    // The directory may be a copy from another member of an added group.
+    // The directory may be a copy from another member of an added or upgraded group.
     for member in 0..=ssc_types::MemberIndex::MAX {
-        if history.get_registry().get_group(replica.group).is_some() {
+        let registry = history.get_registry();
+        if registry.get_group(replica.group).is_some()
+            && registry.get_group_version(replica.group) >= ssc_replica::get_build_version()
+        {
             break;
         }
         let key_path = crate::build_key_path(&arguments.cluster.with_file_name(""), ReplicaId { member, ..replica });
@@ -120,7 +123,9 @@ fn run_replay(arguments: &ReplayArguments) -> Result<ReplayReport, FileError> {
     let file_system =
         ScratchFileSystem::create(data_path, scratch.path()).map_err(|error| FileError::new(data_path, error))?;
     let locate_error = |error| FileError::new(data_path, error);
-    let mut replay = LogReplay::open(Arc::new(file_system), registry.clone(), replica).map_err(locate_error)?;
+    let mut replay =
+        LogReplay::open(Arc::new(file_system), registry.clone(), replica, history.find_upgrade(replica.group))
+            .map_err(locate_error)?;
     let trace_id = (TRACE_MAGIC, registry.cluster, replica.group);
     let mut reference = arguments.reference.as_ref().map(|path| TraceReader::open(path, trace_id)).transpose()?;
     let mut trace = arguments.write_trace.as_ref().map(|path| TraceWriter::create(path, trace_id)).transpose()?;

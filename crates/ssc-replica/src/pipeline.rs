@@ -53,11 +53,7 @@ pub(crate) struct Pipeline {
 impl Pipeline {
     pub fn open(tree: StateTree, config: &crate::ReplicaConfig) -> Result<Self, ExecutionError> {
         let (genesis, scope) = (config.registry.clone(), (config.id.group, config.protocol_version));
-        let mut executor =
-            match config.keys.find_upgrade().filter(|upgrade| upgrade.checkpoint == tree.get_durable_checkpoint()) {
-                Some(upgrade) => Executor::open_after_upgrade(genesis, scope, tree, upgrade)?,
-                None => Executor::open_with_version(genesis, scope, tree)?,
-            };
+        let mut executor = Executor::open_after_upgrade(genesis, scope, tree, config.keys.find_upgrade())?;
         executor.configure_modules(&config.settings.modules);
         Ok(Self {
             applied_header: executor.get_header().clone(),

@@ -237,7 +237,7 @@ impl Simulation {
             self.count_occurrence("handover");
             if certificate.header.is_upgrade() {
                 self.count_occurrence("upgrade");
-                self.check_trials(handover.members.iter().map(|member| self.find_process(member)))?;
+                self.check_upgrade(&certificate.header, &handover.members)?;
             }
             if handover.members.len() != member_counts[group.to_index()] {
                 self.count_occurrence(&format!(

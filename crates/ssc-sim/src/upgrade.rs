@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_replica::{Replica, ReplicaConfig};
-use ssc_store::MemoryFileSystem;
-use ssc_types::{GroupId, MemberChange, PROTOCOL_VERSION, RegistryChange, Release};
+use ssc_store::{MemoryFileSystem, StateTree};
+use ssc_types::{GroupId, Header, Member, MemberChange, PROTOCOL_VERSION, RegistryChange, Release};
 
 use crate::checker::{Property, Violation, require};
 use crate::event::{Event, ProcessIndex};
@@ -24,6 +24,12 @@ fn build_release(fingerprint: &str) -> Release {
 }
 
 impl Process {
+    fn copy_disk(&self) -> MemoryFileSystem {
+        let copy = MemoryFileSystem::new();
+        copy.restore_snapshot(&self.disk.take_snapshot());
+        copy
+    }
+
     /// Selects the binary for the newest version that its files show, and gives the key file the handover to that one.
     pub fn select_binary(&mut self) {
         let (ReplicaConfig { registry, id, keys, protocol_version, .. }, history) = (&mut self.config, &self.history);
@@ -106,10 +112,10 @@ impl Simulation {
 
     /// Runs the next binary on a copy of the disk. In the fault phase, it may be missing or another build.
     pub fn start_trial(&mut self, index: ProcessIndex, version: u32) -> Result<(), Violation> {
-        let (process, copy) = (&self.processes[index], MemoryFileSystem::new());
-        copy.restore_snapshot(&process.disk.take_snapshot());
+        let process = &self.processes[index];
         let config = ReplicaConfig { protocol_version: version, ..process.config.clone() };
-        let mut result = Replica::try_upgrade(&config, Arc::new(copy)).map_err(|error| error.to_string());
+        let mut result =
+            Replica::try_upgrade(&config, Arc::new(process.copy_disk())).map_err(|error| error.to_string());
         let is_expected = result.is_ok() || process.is_disk_failing || process.disk_damage != DiskDamage::None;
         require!(is_expected, Property::NoCrash, "the trial of replica {} has failed: {result:?}", config.id);
         let has_wrong_binary = self.is_fault_phase && self.random.draw_bool(0.05);
@@ -131,16 +137,24 @@ impl Simulation {
         }
     }
 
-    /// Checks that the next binary has opened the checkpoint of each correct process of `members` that is not excused.
-    pub fn check_trials(&self, members: impl Iterator<Item = ProcessIndex>) -> Result<(), Violation> {
-        for process in members.map(|index| &self.processes[index]).filter(|process| process.is_correct()) {
-            let id = process.config.id;
-            require!(
-                process.has_passed_trial || process.excusal_epoch.is_some(),
-                Property::Membership,
-                "replica {id} is upgraded without a trial"
-            );
+    /// Checks the `members` of a group whose first certificate of an upgrade has `header`: each has passed a trial unless it
+    /// is excused, and a quorum has the checkpoint on its disks unless those are faulty.
+    pub fn check_upgrade(&self, header: &Header, members: &[Member]) -> Result<(), Violation> {
+        let mut missing_count = 0;
+        for process in members.iter().map(|member| &self.processes[self.find_process(member)]) {
+            let ReplicaConfig { registry, id, settings, .. } = &process.config;
+            let is_prepared = process.has_passed_trial || process.excusal_epoch.is_some() || !process.is_correct();
+            require!(is_prepared, Property::Membership, "replica {id} is upgraded without a trial");
+            let tree = StateTree::open(Arc::new(process.copy_disk()), settings.tree.clone(), &registry.limits);
+            let has_checkpoint = tree.is_ok_and(|tree| tree.get_durable_checkpoint() == header.checkpoint);
+            missing_count +=
+                usize::from(!has_checkpoint && !process.is_faulty() && process.disk_damage == DiskDamage::None);
         }
+        require!(
+            3 * missing_count < members.len(),
+            Property::Membership,
+            "{missing_count} members lack the state of {header:?}"
+        );
         Ok(())
     }
 

@@ -16,14 +16,14 @@ use crate::harness::{COUNTER_MODULE, Cluster, Service, TEST_MODULE, wait_until};
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns a subscription of a new client that has its first lease.
-async fn open_subscription(cluster: &Cluster, service: &Service<'_>, key: Option<&SigningKey>) -> Subscription {
+pub async fn open_subscription(cluster: &Cluster, service: &Service<'_>, key: Option<&SigningKey>) -> Subscription {
     let mut subscription =
         cluster.create_client().subscribe(key, service.name.parse().unwrap(), SubscriptionOptions::default());
     subscription.request_lease().await.unwrap();
     subscription
 }
 
-async fn receive_text(subscription: &mut Subscription) -> Result<(u64, String), SubscriptionError> {
+pub async fn receive_text(subscription: &mut Subscription) -> Result<(u64, String), SubscriptionError> {
     let event = tokio::time::timeout(TIMEOUT, subscription.receive_event()).await.expect("an event arrives")?;
     Ok((event.index, decode_cbor(&event.value).unwrap()))
 }

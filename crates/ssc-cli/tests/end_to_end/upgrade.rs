@@ -5,8 +5,11 @@ use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use ssc_types::PROTOCOL_VERSION;
+use ssc_client::build_call;
+use ssc_types::{PROTOCOL_VERSION, codec};
 
+use crate::events::{open_subscription, receive_text};
+use crate::gateway::Gateway;
 use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, SSC, TEST_MODULE, wait_until};
 use crate::hosts::Hosts;
 
@@ -278,4 +281,26 @@ fn kills_before_and_during_the_freeze_fail_no_request() {
 #[test]
 fn kills_at_the_handover_and_in_the_next_binary_fail_no_request() {
     upgrade_under_load(["has handed over to a later version", "has_key_share=true"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateway_and_subscription_of_the_previous_version_lose_nothing() {
+    let fleet = Fleet::start();
+    (0..4).for_each(|host| fleet.install_release(host));
+    let cluster = fleet.get_cluster();
+    let (service, client, key) = (cluster.deploy("a", 0, TEST_MODULE), cluster.create_client(), cluster.load_key());
+    let gateway = Gateway::start(cluster, &[]);
+    let mut subscription = open_subscription(cluster, &service, None).await;
+    let mut upgrade = fleet.spawn_upgrade(&["--concurrency", "2"]);
+    let (mut is_upgraded, mut index) = (false, 0u64);
+    while !is_upgraded {
+        is_upgraded = upgrade.has_exited();
+        let call = build_call(&service.name, "emit_events", &(index.to_string(), 1, 1)).unwrap();
+        let body = codec::encode(client.prepare_update(&key, call).get_request());
+        let response = gateway.send_request("POST /v1/requests?group=0", "Accept: application/octet-stream\r\n", body);
+        assert_eq!(response.status, 200, "{response:?}");
+        assert_eq!(receive_text(&mut subscription).await, Ok((index, index.to_string())));
+        index += 1;
+    }
+    assert_eq!(upgrade.wait_for_exit().parse_json(0)["outdated_groups"], json!([]));
 }

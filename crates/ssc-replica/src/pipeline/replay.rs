@@ -31,13 +31,20 @@ pub struct LogReplay {
 
 impl LogReplay {
     /// Opens the data directory of `replica`. It writes to `file_system`, which should therefore be a copy.
-    pub fn open(file_system: Arc<dyn FileSystem>, registry: Genesis, replica: ReplicaId) -> Result<Self, ReplicaError> {
+    /// `upgrade` is the header with which its group has handed over to the version of this build.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        registry: Genesis,
+        replica: ReplicaId,
+        upgrade: Option<&ssc_types::Header>,
+    ) -> Result<Self, ReplicaError> {
         let mut tree = StateTree::open(file_system.clone(), TreeSettings::default(), &registry.limits)?;
         if let Some(error) = tree.get_open_error() {
             return Err(ReplicaError::DamagedCheckpoint(error.to_string()));
         }
         tree.record_writes();
-        let executor = Executor::open(registry.clone(), replica.group, tree)?;
+        let executor =
+            Executor::open_after_upgrade(registry.clone(), (replica.group, crate::get_build_version()), tree, upgrade)?;
         let (log, recovered) =
             BlockLog::open(file_system, registry.cluster, replica, LogSettings::default(), executor.get_header())?;
         let highest_certified_height = recovered.highest_certificate.map_or(0, |certificate| certificate.header.height);

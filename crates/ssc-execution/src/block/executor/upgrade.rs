@@ -32,14 +32,17 @@ pub fn build_start_header(upgrade: &Header) -> Header {
 }
 
 impl Executor {
-    /// Continues in `version` from the handover of `upgrade`. `tree` has opened at the checkpoint that it names.
+    /// As [`Self::open_with_version`], for a group whose last upgrade has the header `upgrade`. If `tree` has opened at the
+    /// checkpoint that it names, the executor converts that state, and continues from the handover.
     pub fn open_after_upgrade(
         genesis: Genesis,
         (group, version): (GroupId, u32),
         mut tree: StateTree,
-        upgrade: &Header,
+        upgrade: Option<&Header>,
     ) -> Result<Self, ExecutionError> {
-        assert_eq!(tree.get_durable_checkpoint(), upgrade.checkpoint, "the tree must be at the last checkpoint");
+        let Some(upgrade) = upgrade.filter(|upgrade| upgrade.checkpoint == tree.get_durable_checkpoint()) else {
+            return Self::open_with_version(genesis, (group, version), tree);
+        };
         let annotation = tree.get_checkpoint_annotation().expect("the last checkpoint follows a block");
         let (parent, start): (Header, _) =
             (decode_record(b"checkpoint annotation", &annotation)?, build_start_header(upgrade));
@@ -54,7 +57,10 @@ impl Executor {
                 ..start
             })
         });
-        Self::open_with_version(genesis, (group, version), tree)
+        let executor = Self::open_with_version(genesis, (group, version), tree)?;
+        let has_move = executor.state.as_ref().is_some_and(|state| state.moves.has_unfinished_batch());
+        assert!(!has_move, "group {group} has frozen its state during a move");
+        Ok(executor)
     }
 
     /// Checks that `version` can convert and load `tree`, which has opened at any checkpoint of the version before.
