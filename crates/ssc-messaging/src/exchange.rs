@@ -32,6 +32,8 @@ struct PeerEntry {
     group: PeerGroup,
     assignment: Assignment,
     connected_members: MemberSet,
+    /// The member of the own group that carries the pair regardless of its rank.
+    preferred_carrier: Option<MemberIndex>,
     deadline: Option<MonotonicTime>,
     is_scheduled: bool,
     is_ready: bool,
@@ -43,6 +45,7 @@ impl PeerEntry {
             group: PeerGroup::default(),
             assignment: Assignment::new(registry, own_id.group, own_id.member, peer),
             connected_members: MemberSet::default(),
+            preferred_carrier: None,
             deadline: None,
             is_scheduled: false,
             is_ready: false,
@@ -63,6 +66,8 @@ pub struct StreamExchange {
     presumed_members: MemberSet,
     grace_period_end: Option<MonotonicTime>,
     standby_members: MemberSet,
+    /// The arguments of the last [`Self::set_preferred_carrier`], and the number of groups then.
+    carrier_preference: (MemberIndex, usize, usize),
     /// The peer groups that need a step at the next [`Self::advance`].
     scheduled_peers: Vec<GroupId>,
     deadlines: BTreeSet<(MonotonicTime, GroupId)>,
@@ -87,6 +92,7 @@ impl StreamExchange {
             presumed_members: MemberSet::ALL,
             grace_period_end: None,
             standby_members: MemberSet::default(),
+            carrier_preference: Default::default(),
             scheduled_peers: Vec::new(),
             deadlines: BTreeSet::new(),
             ready_peers: VecDeque::new(),
@@ -120,6 +126,7 @@ impl StreamExchange {
             connected_peers: entry.connected_members,
             live_members,
             standby_members: self.standby_members,
+            preferred_carrier: entry.preferred_carrier,
             induction_latency: self.induction_latency.get_estimate(self.now),
             actions: &mut self.actions,
             deadline: None,
@@ -184,6 +191,27 @@ impl StreamExchange {
         if std::mem::replace(&mut self.standby_members, members) != members {
             self.peers.iter_mut().for_each(|entry| entry.group.puller.handle_standby_change());
             self.schedule_all_peers();
+        }
+    }
+
+    /// Returns the number of groups of the cluster.
+    pub fn get_group_count(&self) -> usize {
+        self.peers.len()
+    }
+
+    /// Makes `member` of the own group carry `pair_count` pairs of streams, even if it is on standby. All groups take the
+    /// pairs in the same order, so both sides of a pair tend to agree.
+    pub fn set_preferred_carrier(&mut self, member: MemberIndex, pair_count: usize) {
+        let preference = (member, pair_count, self.peers.len());
+        if std::mem::replace(&mut self.carrier_preference, preference) == preference {
+            return;
+        }
+        for index in 0..self.peers.len() {
+            let carrier = ((self.own_group.id.to_index() + index) % self.peers.len() < pair_count).then_some(member);
+            if std::mem::replace(&mut self.peers[index].preferred_carrier, carrier) != carrier {
+                self.peers[index].group.puller.handle_standby_change();
+                self.schedule_peer(GroupId(index as u16));
+            }
         }
     }
 

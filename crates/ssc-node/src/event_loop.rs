@@ -231,6 +231,7 @@ impl EventLoop {
         if std::mem::take(&mut self.has_input) || is_due {
             if let Some(sample) = self.contention.poll_sample(start_time) {
                 self.replica.set_cpu_contention(sample.contention);
+                self.replica.observe_steal(sample.steal_fraction, sample.duration);
                 self.lanes.observe_cpu_sample(sample);
             }
             self.replica.set_threads(self.lanes.get_thread_count(), self.lanes.has_execution_thread());

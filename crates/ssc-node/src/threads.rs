@@ -89,7 +89,7 @@ impl ThreadBudget {
     }
 
     /// Records a sample of the event loop.
-    pub(crate) fn observe_sample(&mut self, CpuSample { contention, run_time, duration }: CpuSample) {
+    pub(crate) fn observe_sample(&mut self, CpuSample { contention, run_time, duration, .. }: CpuSample) {
         let (count, execution_time) =
             (std::mem::take(&mut self.execution_count), std::mem::take(&mut self.execution_time));
         let busy_time = run_time + execution_time * u32::from(self.has_execution_thread());
@@ -116,7 +116,12 @@ mod tests {
     use super::*;
 
     fn build_sample(contention: f64, run_time_ms: u64) -> CpuSample {
-        CpuSample { contention, run_time: Duration::from_millis(run_time_ms), duration: Duration::from_secs(1) }
+        CpuSample {
+            contention,
+            steal_fraction: 0.0,
+            run_time: Duration::from_millis(run_time_ms),
+            duration: Duration::from_secs(1),
+        }
     }
 
     #[test]

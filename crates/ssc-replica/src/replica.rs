@@ -53,6 +53,7 @@ use crate::ingress::clients::Clients;
 use crate::log::block_log::BlockLog;
 use crate::log::log_writer::LogWriter;
 use crate::ordering::leader_monitor::LeaderMonitor;
+use crate::ordering::leader_streams::LeaderStreams;
 use crate::ordering::load_balancer::LoadBalancer;
 use crate::ordering::pacer::Pacer;
 use crate::pipeline::Pipeline;
@@ -96,6 +97,7 @@ pub struct Replica {
     write_throttle: WriteThrottle,
     load_balancer: LoadBalancer,
     paced_batches: PacedBatches<(Arc<Batch>, BatchedRequests)>,
+    leader_streams: LeaderStreams,
     leader_monitor: LeaderMonitor,
 
     consensus: Consensus,
@@ -208,6 +210,7 @@ impl Replica {
             write_throttle: WriteThrottle::new(now.monotonic, &config.registry.limits),
             paced_batches: PacedBatches::new(),
             load_balancer: LoadBalancer::new(id.member, group.members.len(), now.monotonic),
+            leader_streams: LeaderStreams::default(),
             leader_monitor: LeaderMonitor::default(),
             consensus,
             window: BlockWindow::default(),

@@ -36,6 +36,11 @@ impl Cpu {
             contention: f64::from(is_contended),
         }
     }
+
+    /// Hosts with several cores are slow because of their hypervisor, and the others for no visible cause.
+    pub fn compute_steal_fraction(&self) -> f64 {
+        if self.thread_count.get() > 1 { 1.0 - 1.0 / f64::from(self.slowdown) } else { 0.0 }
+    }
 }
 
 /// What a running process has spent and shown.
@@ -73,6 +78,7 @@ impl Simulation {
         let current = running.replica.get_controller_status();
         let previous = std::mem::replace(&mut running.cpu_usage.controllers, current);
         for (name, has_started) in [
+            ("leader_streams", current.is_carrying_leader && !previous.is_carrying_leader),
             ("pacing", current.is_pausing && !previous.is_pausing),
             ("standby", current.is_slow && !previous.is_slow),
             ("reduced_window", current.is_window_reduced && !previous.is_window_reduced),

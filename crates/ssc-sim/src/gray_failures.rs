@@ -14,6 +14,7 @@ use crate::workload::Operation;
 const GROUP_SIZES: [usize; 4] = [7; 4];
 const TICK_INTERVAL: Duration = Duration::from_millis(1);
 const TICKS_PER_UPDATE: u32 = 10;
+const TICKS_PER_STEAL_SAMPLE: u32 = 500;
 const FAULT_TICK: u32 = 1000;
 /// The updates from this tick on are measured, which leaves 3 s for the recovery.
 const MEASUREMENT_TICK: u32 = 4000;
@@ -26,10 +27,12 @@ pub enum GrayCase {
     SlowCpu(usize, f64),
     /// The member at this offset from the leader loses this fraction of its messages, each of which takes 200 ms longer.
     PacketLoss(usize, f64),
+    /// The leader loses a quarter of its time in stalls of up to 4 ms, which its host reports as steal time.
+    Steal,
     /// The leader and its successor are paused.
     PausedMembers,
     /// One member, another every 6 s, stalls as in [`Self::SlowCpu`] for 20% of the time. The others stall for 4 to 40 ms at
-    /// a time, for 2%.
+    /// a time, for 2%. The hosts report the stalls as steal time.
     NoisyHosts,
 }
 
@@ -62,6 +65,7 @@ impl Simulation {
         let (start_time, start_view_sum) = (self.queue.get_time(), self.sum_views());
         let mut faulty_members = Vec::new();
         let mut stall_end_times = vec![Duration::ZERO; self.processes.len()];
+        let mut steal_times = stall_end_times.clone();
         for tick in 0..TICK_COUNT {
             if tick == FAULT_TICK || (case == GrayCase::NoisyHosts && tick % 6000 == FAULT_TICK) {
                 faulty_members = self.start_gray_fault(case, &mut random);
@@ -69,15 +73,24 @@ impl Simulation {
             for (index, end_time) in stall_end_times.iter_mut().enumerate() {
                 let (fraction, max_stall_ms) = match (case, faulty_members.contains(&index)) {
                     (GrayCase::SlowCpu(_, fraction), true) => (fraction, 200),
+                    (GrayCase::Steal, true) => (0.25, 4u64),
                     (GrayCase::NoisyHosts, true) => (0.2, 200),
                     (GrayCase::NoisyHosts, false) => (0.02, 40),
                     _ => continue,
                 };
-                let stall = random.draw_duration_ms(max_stall_ms / 10, max_stall_ms);
+                let stall = random.draw_duration_ms(max_stall_ms.div_ceil(10), max_stall_ms);
                 let probability = TICK_INTERVAL.div_duration_f64(stall) * fraction / (1.0 - fraction);
                 if *end_time < self.queue.get_time() && random.draw_bool(probability) {
                     *end_time = self.queue.get_time() + stall + TICK_INTERVAL;
                     self.stall_process(index, stall);
+                    steal_times[index] += stall;
+                }
+            }
+            if tick % TICKS_PER_STEAL_SAMPLE == 0 && matches!(case, GrayCase::Steal | GrayCase::NoisyHosts) {
+                let duration = TICKS_PER_STEAL_SAMPLE * TICK_INTERVAL;
+                for (process, steal_time) in self.processes.iter_mut().zip(&mut steal_times) {
+                    let replica = &mut process.running.as_mut().expect("no process of a gray case stops").replica;
+                    replica.observe_steal(std::mem::take(steal_time).div_duration_f64(duration), duration);
                 }
             }
             if tick % TICKS_PER_UPDATE == 0 {
@@ -110,6 +123,7 @@ impl Simulation {
             let get_member = |offset| members[(leader + offset) % members.len()];
             match case {
                 GrayCase::SlowCpu(offset, _) => get_member(offset),
+                GrayCase::Steal => get_member(0),
                 GrayCase::PacketLoss(offset, fraction) => {
                     self.processes[get_member(offset)].loss_fraction = fraction;
                     get_member(offset)

@@ -278,6 +278,7 @@ impl Simulation {
                 replica.merge_history(now, &process.history);
                 replica.set_threads(process.cpu.thread_count, process.cpu.thread_count.get() > 1);
                 replica.set_cpu_contention(process.cpu.contention);
+                replica.observe_steal(process.cpu.compute_steal_fraction(), Duration::from_secs(60));
                 process.running = Some(Box::new(Running {
                     replica,
                     key_fallback,

@@ -248,6 +248,7 @@ fn draw_settings(random: &mut Random) -> ReplicaSettings {
     }
     settings.consensus.max_unapplied_block_count =
         [2, 16, 4096][settings.consensus.rejoin_interval.as_millis() as usize % 3];
+    settings.exchange.max_full_mesh_group_count = [0, 128][settings.exchange.window_bytes % 2];
     settings.sync.max_duplicate_bytes = settings.sync.max_buffered_bytes as u64 / 4;
     settings
 }

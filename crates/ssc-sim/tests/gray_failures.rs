@@ -36,6 +36,11 @@ fn follower_with_packet_loss_is_avoided() {
 }
 
 #[test]
+fn leader_with_short_stalls_is_replaced_once_for_its_steal_time() {
+    assert_eq!(run_gray_seed(GrayCase::Steal, 0).unwrap().view_change_count, GROUP_COUNT);
+}
+
+#[test]
 fn f_paused_members_are_avoided() {
     check_case(GrayCase::PausedMembers, 2);
 }

@@ -85,29 +85,46 @@ pub(super) struct Context<'a> {
     pub live_members: MemberSet,
     /// The members of the own group that carry streams only if no other is live.
     pub standby_members: MemberSet,
+    /// The member of the own group that comes before all others.
+    pub preferred_carrier: Option<MemberIndex>,
     pub induction_latency: Duration,
     pub actions: &'a mut VecDeque<ExchangeAction>,
     /// The earliest time at which this peer group needs another step.
     pub deadline: Option<MonotonicTime>,
 }
 
+/// The order in which members carry a pair of streams. Their ranks decide within one tier.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum CarrierTier {
+    Preferred,
+    Regular,
+    Standby,
+}
+
 impl Context<'_> {
-    /// Returns the rank of `member` of the own group, with the standby members after all others.
-    pub fn get_priority_rank(&self, member: MemberIndex) -> (bool, usize) {
-        (self.standby_members.contains(member), self.assignment.own_order.get_rank(member))
+    fn get_tier(&self, member: MemberIndex) -> CarrierTier {
+        match self.standby_members.contains(member) {
+            _ if self.preferred_carrier == Some(member) => CarrierTier::Preferred,
+            false => CarrierTier::Regular,
+            true => CarrierTier::Standby,
+        }
+    }
+
+    /// Returns the position of `member` of the own group among the carriers of this pair.
+    pub fn get_priority_rank(&self, member: MemberIndex) -> (CarrierTier, usize) {
+        (self.get_tier(member), self.assignment.own_order.get_rank(member))
     }
 
     /// Returns the live member of the own group that comes first, from `first_member` on if there is one.
     pub fn find_carrier(&self, first_member: Option<MemberIndex>) -> MemberIndex {
         let first_rank = first_member.map(|member| self.get_priority_rank(member));
         let own_member = self.assignment.get_own_member();
-        let find_first = |is_standby| {
-            self.assignment.own_order.iter_ranked_members().find(|&(rank, member)| {
-                let is_candidate = self.live_members.contains(member) && Some((is_standby, rank)) >= first_rank;
-                self.standby_members.contains(member) == is_standby && (is_candidate || member == own_member)
-            })
-        };
-        find_first(false).or_else(|| find_first(true)).map_or(own_member, |(_, member)| member)
+        let members = self.assignment.own_order.iter_ranked_members();
+        let candidates =
+            members.map(|(rank, member)| ((self.get_tier(member), rank), member)).filter(|&(rank, member)| {
+                member == own_member || (self.live_members.contains(member) && Some(rank) >= first_rank)
+            });
+        candidates.min().map_or(own_member, |(_, member)| member)
     }
 
     pub fn send_message(&mut self, member: MemberIndex, message: StreamMessage) {

@@ -9,7 +9,7 @@ use super::context::{Context, MemberSet};
 use super::inbox::Progress;
 use super::puller::Puller;
 use super::server::{Server, Subscription};
-use super::{ExchangeAction, ExchangeError, StreamMessage};
+use super::{ExchangeAction, ExchangeError, StreamMessage, SubscriptionId};
 use crate::{CertifiedStreams, Continuity, MessageList, Slice, SliceError};
 
 /// How long an unused connection stays open.
@@ -39,6 +39,12 @@ impl OwnGroup {
     /// Returns the streams to serve. After a handover there are none until the first certificate of the new epoch.
     fn get_current_streams(&self, peer: GroupId) -> Option<&CertifiedStreams> {
         self.find_streams(peer).filter(|streams| streams.epoch == self.registry.groups[self.id.to_index()].epoch)
+    }
+
+    fn has_exchanged_messages(&self, peer: GroupId) -> bool {
+        self.find_streams(peer).is_some_and(|CertifiedStreams { snapshot, .. }| {
+            snapshot.get_head(peer).end_index > 0 || snapshot.get_inducted_index(peer) > 0
+        })
     }
 
     pub fn get_continuity(&self, peer: GroupId) -> Continuity {
@@ -76,6 +82,8 @@ pub(super) struct PeerGroup {
     next_conflict_time: MonotonicTime,
     /// Whether the messages of the last slice did not continue the stream, because of a forgery or a fork.
     has_mismatched_messages: bool,
+    /// The last subscription whose server has subscribed in return or has been sent a head.
+    announced_subscription: SubscriptionId,
 }
 
 impl PeerGroup {
@@ -200,27 +208,37 @@ impl PeerGroup {
         own_group: &OwnGroup,
         state: &impl StateRead,
     ) -> Result<(), StateError> {
-        let previous_subscription = self.puller.get_subscription();
-        self.puller.advance(context);
+        let is_pair_used = own_group.registry.groups.len() <= context.settings.max_full_mesh_group_count
+            || own_group.has_exchanged_messages(context.peer)
+            || !self.server.get_subscribers().is_empty();
+        self.puller.advance(context, is_pair_used);
         self.server.send_redirects(context);
         let mut required_members: MemberSet =
             self.puller.get_server().into_iter().chain(self.puller.get_next_server()).collect();
         let mut result = Ok(());
         if let Some(streams) = own_group.get_current_streams(context.peer) {
-            if let Some(server) =
-                self.puller.get_server().filter(|_| self.puller.get_subscription() != previous_subscription)
-                && !self.server.get_subscribers().contains(server)
-                && context.find_carrier(None) == context.assignment.get_own_member()
-                && streams.snapshot.get_acknowledged_index(context.peer)
-                    < streams.snapshot.get_head(context.peer).end_index
-            {
-                context.send_message(server, StreamMessage::ProbeReply(streams.build_head_slice(context.peer)));
-            }
+            self.announce_carrier(context, streams);
             required_members = required_members.union(self.server.send_probes(context, streams));
             result = self.server.send_slices(context, streams, state);
         }
         self.update_connections(context, required_members);
         result
+    }
+
+    /// Sends the first unacknowledged head to a server that has not subscribed in return. It may be pulling from a paused member.
+    fn announce_carrier(&mut self, context: &mut Context, streams: &CertifiedStreams) {
+        let (subscription, peer) = (self.puller.get_subscription(), context.peer);
+        let Some(server) = self.puller.get_server().filter(|_| subscription != self.announced_subscription) else {
+            return;
+        };
+        if self.server.get_subscribers().contains(server) {
+            self.announced_subscription = subscription;
+        } else if streams.snapshot.get_acknowledged_index(peer) < streams.snapshot.get_head(peer).end_index
+            && context.find_carrier(None) == context.assignment.get_own_member()
+        {
+            self.announced_subscription = subscription;
+            context.send_message(server, StreamMessage::ProbeReply(streams.build_head_slice(peer)));
+        }
     }
 
     fn update_connections(&mut self, context: &mut Context, required_members: MemberSet) {

@@ -103,6 +103,8 @@ pub struct ExchangeSettings {
     pub induction_timeout: Duration,
     /// How long a puller first waits for a connection before it tries the next server.
     pub connect_timeout: Duration,
+    /// In a cluster with more groups, a pair is connected only from its first message on, which waits for that connection.
+    pub max_full_mesh_group_count: usize,
     /// Lingering messages leave this long, times the number of peer groups, after the previous slice of their stream.
     pub linger_interval_per_group: Duration,
     /// The limit of that product. Twice this must leave time for an acknowledgement within `probe_timeout`.
@@ -119,6 +121,7 @@ impl Default for ExchangeSettings {
             takeover_timeout: Duration::from_millis(400),
             induction_timeout: Duration::from_millis(1000),
             connect_timeout: Duration::from_millis(250),
+            max_full_mesh_group_count: 128,
             linger_interval_per_group: Duration::from_millis(2),
             max_linger_interval: Duration::from_millis(100),
         }

@@ -1,6 +1,6 @@
 //! Whether this replica pulls the stream from one peer group, and from which server.
 //!
-//! The live member of lowest rank that is not on standby pulls. It leaves its server at once if the connection closes or
+//! The preferred carrier pulls, or else the live member of lowest rank that is not on standby. It leaves its server at once if the connection closes or
 //! a slice is forged, and follows a redirect once it is connected to the new server.
 //! Silent faults are found by the source, whose probes announce the certified head on every link: a replica that does
 //! not see an announced head arrive in time subscribes to the announcer. Links of higher rank wait longer, so usually
@@ -20,8 +20,10 @@ use crate::{Slice, SliceError};
 
 /// How long a puller does not return to its preferred server after that server has misbehaved or a stall.
 const PREFERRED_SERVER_PENALTY: Duration = Duration::from_secs(30);
-/// The minimum interval between two stops in favour of a member of lower rank, which may be faulty.
+/// How long after a stop in favour of a member of lower rank a takeover prevents the next stop. That member may be faulty.
 const YIELD_INTERVAL: Duration = Duration::from_secs(10);
+/// How long a stream is idle before its puller stops in favour of the preferred carrier, which no batch shows to pull.
+const IDLE_YIELD_DELAY: Duration = Duration::from_secs(1);
 /// A subscription that lasts this long resets the backoff.
 const STABLE_SUBSCRIPTION_AGE: Duration = Duration::from_secs(5);
 /// How long a slice in a peer's batch counts as evidence that the peer pulls.
@@ -77,6 +79,12 @@ pub(super) struct Puller {
     has_used_preferred_server: bool,
     preferred_server_penalty_end: MonotonicTime,
     next_yield_time: MonotonicTime,
+    /// Whether this replica pulls because of a stall.
+    has_taken_over: bool,
+    /// Since when this replica pulls although another member is the preferred carrier.
+    replacement_time: Option<MonotonicTime>,
+    /// What `next_yield_time` becomes at a takeover.
+    yield_interval_end: MonotonicTime,
     /// Until this time the server of the last takeover may deliver before another announcer replaces it.
     next_takeover_time: MonotonicTime,
     /// The member that appeared to pull at the last takeover. While a backlog remains, this replica does not yield to it.
@@ -146,7 +154,9 @@ impl Puller {
 
     fn stop_pulling(&mut self, context: &mut Context) {
         self.unsubscribe(context);
-        self.pending_redirect_time = None;
+        // When this replica pulls again, the target may be paused.
+        (self.redirect_target, self.pending_redirect_time) = (None, None);
+        (self.has_taken_over, self.replacement_time) = (false, None);
         self.reset_inbox();
     }
 
@@ -263,7 +273,7 @@ impl Puller {
             && !self.is_responsible(context)
             && !(has_backlog && self.displaced_puller == Some(origin))
         {
-            self.next_yield_time = context.now + YIELD_INTERVAL;
+            self.yield_interval_end = context.now + YIELD_INTERVAL;
             self.stop_pulling(context);
         }
     }
@@ -296,14 +306,16 @@ impl Puller {
         });
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
+    /// Unless `is_pair_used`, the puller starts only for a stall.
+    pub fn advance(&mut self, context: &mut Context, is_pair_used: bool) {
         if !context.is_active || context.is_broken {
             self.announcements.clear();
             return self.stop_pulling(context);
         }
-        if self.upstream.is_none() && self.is_responsible(context) {
+        if self.upstream.is_none() && is_pair_used && self.is_responsible(context) {
             self.select_server(context, self.get_preferred_server(context), Duration::ZERO);
         }
+        self.yield_idle_stream(context);
         self.follow_new_carrier(context);
         if let (Some(target), Some(time)) = (self.redirect_target, self.pending_redirect_time)
             && context.connected_peers.contains(target)
@@ -315,6 +327,21 @@ impl Puller {
         self.check_announcements(context);
         self.check_induction_timeout(context);
         self.maintain_subscription(context);
+    }
+
+    fn yield_idle_stream(&mut self, context: &mut Context) {
+        if self.upstream.is_none()
+            || self.has_taken_over
+            || context.preferred_carrier.is_none()
+            || self.is_responsible(context)
+        {
+            self.replacement_time = None;
+        } else if self.inbox.held_bytes == 0 {
+            let start_time = self.last_activity_time.max(*self.replacement_time.get_or_insert(context.now));
+            if context.poll_deadline(start_time + IDLE_YIELD_DELAY) {
+                self.stop_pulling(context);
+            }
+        }
     }
 
     /// Takes the announcement of a new carrier as a redirect, if the current server is silent and has not delivered it.
@@ -357,6 +384,7 @@ impl Puller {
                 } else {
                     self.select_server(context, announcement.server, Duration::ZERO);
                 }
+                (self.has_taken_over, self.next_yield_time) = (true, self.yield_interval_end);
                 self.displaced_puller = self.last_observation.map(|(origin, _)| origin);
                 self.next_takeover_time = context.now + context.settings.takeover_timeout / 2;
             }

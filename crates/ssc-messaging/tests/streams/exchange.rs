@@ -252,3 +252,94 @@ fn stream_drains_while_faulty_and_lagging_members_cover_all_links() {
         }
     }
 }
+
+/// Makes the member of rank 6 on each side carry the pair if its entry of `is_preferred` is set. It is on standby, like a leader.
+fn prefer_last_members(network: &mut Network, is_preferred: [bool; 2]) {
+    for (id, exchange) in &mut network.exchanges {
+        let member = get_ranked_member(id.group.0, 7, 6).member;
+        exchange.set_standby_members([member].into_iter());
+        exchange.set_preferred_carrier(member, 2 * usize::from(is_preferred[id.group.to_index()]));
+    }
+}
+
+#[test]
+fn streams_move_to_and_from_preferred_carriers_without_a_stall_or_a_second_puller() {
+    let mut network = Network::new(&[7, 7], ExchangeSettings::default());
+    let healthy_ms = measure_delivery_ms(&mut network);
+    for is_preferred in [[true, true], [false, true], [true, true], [true, false], [false, false]] {
+        prefer_last_members(&mut network, is_preferred);
+        let mut slice_count = 0;
+        for _ in 0..80 {
+            slice_count = network.batched_slice_count;
+            network.push_message(1, 0, b"response");
+            let delivery_ms = measure_delivery_ms(&mut network);
+            assert!(delivery_ms <= healthy_ms + 60, "{is_preferred:?}: {delivery_ms} ms instead of {healthy_ms} ms");
+            network.run_for(40);
+        }
+        assert_eq!(network.batched_slice_count - slice_count, 2, "{is_preferred:?}");
+        let [left, right] = [0, 1].map(|side| get_ranked_member(side as u16, 7, 6 * usize::from(is_preferred[side])));
+        assert_eq!(Vec::from_iter(network.connections.clone()), [(left, right)], "{is_preferred:?}");
+    }
+}
+
+#[test]
+fn streams_leave_a_silent_preferred_carrier_before_the_probe_timeout() {
+    for (is_silent, idle_ms) in [[true, false], [true, true]].into_iter().flat_map(|sides| [(sides, 0), (sides, 2000)])
+    {
+        let mut network = Network::new(&[7, 7], ExchangeSettings::default());
+        prefer_last_members(&mut network, [true; 2]);
+        network.run_for(7000);
+        for side in (0..2).filter(|side| is_silent[*side]) {
+            network.set_fault(get_ranked_member(side as u16, 7, 6), Fault::Silent);
+        }
+        network.run_for(250);
+        prefer_last_members(&mut network, is_silent.map(|is_silent| !is_silent));
+        network.run_for(idle_ms);
+        network.push_message(1, 0, b"response");
+        let delivery_ms = measure_delivery_ms(&mut network);
+        assert!(delivery_ms <= 250, "{is_silent:?} after {idle_ms} ms: {delivery_ms} ms");
+        assert_eq!(network.count_inducted(1, 0), 1, "{is_silent:?} after {idle_ms} ms");
+    }
+}
+
+#[test]
+fn faulty_preferred_carriers_stall_a_stream_for_less_than_2_s_and_at_most_twice_in_10_s() {
+    use Fault::*;
+    for fault in [Killed, Silent, Delaying, ForgingMessages, ForgingSignatures, LosingBatches, Announcing] {
+        for sides in [&[0][..], &[1], &[0, 1]] {
+            let mut network = Network::new(&[7, 7], ExchangeSettings::default());
+            prefer_last_members(&mut network, [true; 2]);
+            for _ in 0..20 {
+                network.push_message(1, 0, b"response");
+                measure_delivery_ms(&mut network);
+            }
+            let (end_ms, mut stall_count) = (network.time_ms + 9000, 0);
+            while network.time_ms < end_ms {
+                sides.iter().for_each(|&side| network.set_fault(get_ranked_member(side, 7, 6), fault));
+                let delivery_ms = measure_delivery_ms(&mut network);
+                assert!(delivery_ms < 2000, "{fault:?} on {sides:?}: {delivery_ms} ms");
+                stall_count += u32::from(delivery_ms > 400);
+                // The carriers resume just long enough to displace their successors.
+                network.faults.clear();
+                network.run_for(100);
+                measure_delivery_ms(&mut network);
+            }
+            assert!(stall_count <= 2, "{fault:?} on {sides:?}: {stall_count} stalls");
+        }
+    }
+}
+
+#[test]
+fn large_cluster_connects_a_pair_at_its_first_message() {
+    let healthy_ms = measure_delivery_ms(&mut Network::new(&[7, 7], ExchangeSettings::default()));
+    for (fault, max_delivery_ms) in [(None, healthy_ms + 50), (Some(0), 2000), (Some(1), 2000)] {
+        let settings = ExchangeSettings { max_full_mesh_group_count: 2, ..ExchangeSettings::default() };
+        let mut network = Network::new(&[7, 7, 4], settings);
+        assert_eq!((network.connections.len(), network.packet_count), (0, 0));
+        fault.inspect(|&side| network.set_fault(get_ranked_member(side, 7, 0), Fault::Silent));
+        let delivery_ms = measure_delivery_ms(&mut network);
+        assert!(delivery_ms <= max_delivery_ms, "{delivery_ms} ms with a silent member on side {fault:?}");
+        network.run_for(2500);
+        assert!(network.is_drained() && (fault.is_some() || network.connections.len() == 1));
+    }
+}

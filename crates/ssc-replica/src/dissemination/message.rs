@@ -38,6 +38,16 @@ pub struct LoadReport {
     pub pause_us: u32,
     /// Whether its disk has recently limited its batches.
     pub is_disk_slow: bool,
+    /// The number of pairs of streams that it carries as the leader.
+    pub carried_pair_count: u16,
+    /// The thousandths of the CPU time of its host that the hypervisor has recently withheld.
+    pub steal_permille: u16,
+}
+
+impl LoadReport {
+    pub(crate) fn can_lead(&self) -> bool {
+        !self.is_slow && !self.is_lagging
+    }
 }
 
 /// The newest blocks of a member.

@@ -5,13 +5,16 @@
 //! and on the [link](super::link_delay) from each peer. All members execute the same blocks, so load raises those delays
 //! alike. A member is *slow* if its rounds, or most links to it or from it, take much longer than the others.
 //!
+//! Under load those delays hide a host that loses half of its CPU time, so members also report their steal time. It depends neither on
+//! the load nor on the role, so a small difference suffices: the leader resigns, and at a larger one a member is slow.
+//!
 //! A member is on *standby* while it leads, lags, drains, has stopped reporting or is slow. It still votes and signs.
 //! Each member judges only itself, by medians that f peers cannot move beyond the honest reports. So they cannot make a
 //! correct leader resign, and a member that lies about itself is no worse than one that drops slices.
 
 use std::time::Duration;
 
-use ssc_types::{MemberIndex, MonotonicTime};
+use ssc_types::{MemberIndex, MonotonicTime, View};
 
 use super::link_delay::{LinkDelay, MeanWait};
 use crate::dissemination::message::LoadReport;
@@ -29,6 +32,13 @@ const EXCESS_MULTIPLE: f64 = 1.5;
 const RECOVERY_DIVISOR: f64 = 4.0;
 /// In how many of the last 64 measurements an excessive delay must not have fallen, so that one stall changes no view.
 const MIN_EXCESS_COUNT: u32 = 3;
+/// The time constant with which the steal time is forgotten.
+const STEAL_SMOOTHING_DURATION: Duration = Duration::from_millis(1500);
+/// The steal time of a member is compared with this multiple of that of its peers; see `journal/steal-time.md`.
+const STEAL_MULTIPLE: f64 = 1.25;
+/// The excess in thousandths at which a leader resigns, and at which a member is slow. It stays slow down to half of that.
+const LEADER_STEAL_MARGIN: f64 = 40.0;
+const SLOW_STEAL_MARGIN: f64 = 200.0;
 /// The least time between two measurements of the disk.
 const DISK_INTERVAL: Duration = Duration::from_millis(500);
 /// In how many of the last 8 of those the disk must have been the limit.
@@ -46,6 +56,8 @@ pub(crate) struct LoadBalancer {
     /// By member. The own entry stays empty.
     peers: Vec<PeerLoad>,
     own_member: MemberIndex,
+    /// The current view and its leader.
+    leadership: Option<(View, MemberIndex)>,
     interval_start_time: MonotonicTime,
     round_wait: MeanWait,
     response_delay_us: u32,
@@ -54,6 +66,10 @@ pub(crate) struct LoadBalancer {
     /// One bit per measurement, the newest lowest: whether the delay was excessive and has not fallen.
     excess_history: u64,
     is_slow: bool,
+    steal_permille: f64,
+    /// By how much that exceeded the steal time of the peers at the last measurement.
+    steal_excess_permille: f64,
+    has_high_steal: bool,
     /// The number of report intervals until the standby for a lag ends.
     lag_count: u32,
     /// Only a commit sets it, so a member resigns at most once while its group certifies nothing.
@@ -87,8 +103,24 @@ impl LoadBalancer {
         (self.peers.len() - 1) / 3
     }
 
+    /// Returns whether `view` is new. The previous leader may be paused, so it is on standby until its next report.
+    pub fn enter_view(&mut self, view: View, leader: MemberIndex) -> bool {
+        let previous = self.leadership.replace((view, leader));
+        if let Some((_, previous_leader)) = previous.filter(|(_, previous_leader)| *previous_leader != leader)
+            && let Some(peer) = self.peers.get_mut(usize::from(previous_leader))
+        {
+            peer.missed_report_count = MAX_MISSED_REPORT_COUNT;
+        }
+        previous != self.leadership
+    }
+
     pub fn observe_round(&mut self, duration: Duration) {
         self.round_wait.observe_stall(duration, Duration::ZERO);
+    }
+
+    pub fn observe_steal(&mut self, fraction: f64, duration: Duration) {
+        let weight = duration.div_duration_f64(duration + STEAL_SMOOTHING_DURATION);
+        self.steal_permille += weight * (1000.0 * fraction.clamp(0.0, 1.0) - self.steal_permille);
     }
 
     /// Records the arrival of a packet that `member` sent at `send_time_us` of its own clock.
@@ -135,6 +167,9 @@ impl LoadBalancer {
         let has_fallen = excess_us < std::mem::replace(&mut self.excess_us, excess_us);
         self.excess_history = self.excess_history << 1 | u64::from(f64::from(excess_us) > threshold_us && !has_fallen);
         self.is_slow = f64::from(excess_us) > threshold_us / if self.is_slow { RECOVERY_DIVISOR } else { 1.0 };
+        self.steal_excess_permille = self.compare_steal_permille().unwrap_or(0.0);
+        self.has_high_steal =
+            self.steal_excess_permille > SLOW_STEAL_MARGIN / if self.has_high_steal { 2.0 } else { 1.0 };
 
         self.may_resign = true;
         let interval_count = elapsed.div_duration_f64(REPORT_INTERVAL) as u32;
@@ -209,26 +244,45 @@ impl LoadBalancer {
         Some((excess_us, response_delay_us.max(self.compute_upper_median(compute_delay_to).unwrap_or(0))))
     }
 
-    /// Returns whether this replica is so slow that it should carry no streams and clients.
-    pub fn is_slow(&self) -> bool {
-        self.is_slow
+    /// Returns by how much the own steal time exceeds that of f + 1 peers that could lead, of which one is honest.
+    fn compare_steal_permille(&self) -> Option<f64> {
+        let values = self.collect_values(|_, report| report.can_lead().then_some(report.steal_permille.into()));
+        Some(self.steal_permille - STEAL_MULTIPLE * f64::from(*values.get(self.get_fault_tolerance())?))
     }
 
-    /// Returns whether this replica, which leads, resigns now: it is repeatedly slow and an honest peer is not, or its disk would pace
-    /// the group. Each certificate needs the header of the leader, so a quorum cannot leave that disk behind.
+    /// Returns whether this replica is so slow that it should carry no streams and clients.
+    pub fn is_slow(&self) -> bool {
+        self.is_slow || self.has_high_steal
+    }
+
+    fn is_repeatedly_slow(&self) -> bool {
+        self.is_slow && self.excess_history.count_ones() >= MIN_EXCESS_COUNT
+    }
+
+    /// Returns whether this replica is so slow that a leader would resign. The streams that it carries may be the cause, so
+    /// one that returns them instead resigns only at the next excess.
+    pub fn poll_repeated_slowness(&mut self) -> bool {
+        let is_slow = self.is_repeatedly_slow();
+        if is_slow {
+            self.excess_history = (1 << (MIN_EXCESS_COUNT - 1)) - 1;
+        }
+        is_slow
+    }
+
+    /// Returns whether this replica, which leads, resigns now: it is repeatedly slow and an honest peer is not, such a peer has
+    /// less steal time, or its disk would pace the group. Each certificate needs the header of the leader, so a quorum cannot leave that disk behind.
     pub fn poll_resignation(&mut self) -> bool {
-        let successor_count =
-            self.iter_current_reports().filter(|(_, report)| !report.is_slow && !report.is_lagging).count();
+        let successor_count = self.iter_current_reports().filter(|(_, report)| report.can_lead()).count();
         let is_due = self.may_resign
-            && (self.is_slow
-                && self.excess_history.count_ones() >= MIN_EXCESS_COUNT
-                && successor_count > self.get_fault_tolerance()
+            && (self.is_repeatedly_slow() && successor_count > self.get_fault_tolerance()
+                || self.steal_excess_permille > LEADER_STEAL_MARGIN
                 || self.disk_history.count_ones() >= MIN_DISK_BOUND_COUNT);
         if is_due {
             let (excess_us, response_delay_us) = (self.excess_us, self.response_delay_us);
             tracing::info!(
                 excess_us,
                 response_delay_us,
+                steal_permille = self.steal_permille as u16,
                 "resigning, because this replica responds much slower than its peers"
             );
             self.may_resign = false;
@@ -237,13 +291,15 @@ impl LoadBalancer {
         is_due
     }
 
-    pub fn build_report(&self, pause: Duration, is_disk_slow: bool) -> LoadReport {
+    pub fn build_report(&self, pause: Duration, is_disk_slow: bool, carried_pair_count: u16) -> LoadReport {
         LoadReport {
             is_disk_slow,
+            carried_pair_count,
             response_delay_us: self.response_delay_us,
             link_delays_us: self.link_delays_us.clone(),
             is_lagging: self.lag_count > 0,
-            is_slow: self.is_slow,
+            is_slow: self.is_slow(),
+            steal_permille: self.steal_permille as u16,
             pause_us: pause.as_micros() as u32,
         }
     }
@@ -267,7 +323,7 @@ impl LoadBalancer {
         if member == leader {
             self.peers.len() > 1
         } else if member == self.own_member {
-            self.lag_count > 0 || self.is_slow
+            self.lag_count > 0 || self.is_slow()
         } else {
             self.is_lagging(member)
                 || self.peers[usize::from(member)].report.as_ref().is_some_and(|report| report.is_slow)
@@ -365,6 +421,50 @@ mod tests {
                 assert!(balancer.measure_delays(now, 0, false) && !balancer.poll_resignation(), "seed {seed}");
             }
         }
+    }
+
+    #[test]
+    fn leader_resigns_for_steal_time_only_if_f_plus_one_peers_have_less() {
+        for (own_permille, peer_permilles, resigns, is_slow) in [
+            (30, [0; 6], false, false),
+            (60, [0; 6], true, false),
+            (400, [0, 0, 300, 300, 400, 400], false, false),
+            (400, [0, 0, 200, 500, 500, 500], true, false),
+            (400, [0, 0, 100, 500, 500, 500], true, true),
+        ] {
+            let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
+            for (peer, steal_permille) in (1..).zip(peer_permilles) {
+                let link_delays_us = vec![0; 7];
+                balancer.handle_report(peer, LoadReport { steal_permille, link_delays_us, ..LoadReport::default() });
+            }
+            balancer.observe_steal(f64::from(own_permille) / 1000.0, Duration::from_secs(100));
+            assert!(balancer.measure_delays(REPORT_INTERVAL, 0, false));
+            assert_eq!((balancer.poll_resignation(), balancer.is_slow()), (resigns, is_slow), "{peer_permilles:?}");
+        }
+    }
+
+    #[test]
+    fn leader_that_returns_its_streams_resigns_only_at_a_further_excess() {
+        let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
+        for round_count in 1..=MIN_EXCESS_COUNT {
+            balancer.observe_round(Duration::from_millis(200));
+            run_intervals(&mut balancer, 1, |_, _| 0);
+            assert_eq!(balancer.poll_repeated_slowness(), round_count == MIN_EXCESS_COUNT);
+        }
+        run_intervals(&mut balancer, 5, |_, _| 0);
+        assert!(balancer.is_slow() && !balancer.poll_resignation());
+        balancer.observe_round(Duration::from_millis(200));
+        run_intervals(&mut balancer, 1, |_, _| 0);
+        assert!(balancer.poll_resignation());
+    }
+
+    #[test]
+    fn previous_leader_is_on_standby_until_it_reports() {
+        let mut balancer = LoadBalancer::new(0, 4, Duration::ZERO);
+        assert!(balancer.enter_view(1, 1) && !balancer.enter_view(1, 1) && balancer.enter_view(2, 2));
+        assert!(balancer.is_standby(1, 2) && !balancer.is_standby(3, 2));
+        run_intervals(&mut balancer, 1, |_, _| 0);
+        assert!(!balancer.is_standby(1, 2));
     }
 
     #[test]

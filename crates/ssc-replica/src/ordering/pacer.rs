@@ -68,6 +68,8 @@ pub(crate) struct Pacer {
     transaction_cost: MovingAverage,
     cpu_contention: f64,
     pause: Duration,
+    /// The newest proposal that an own batch has directly preceded.
+    last_batch_height: Height,
 }
 
 /// One stall must not slow down the blocks after it, so a sample counts at most about twice the mean.
@@ -117,6 +119,15 @@ impl Pacer {
         }
     }
 
+    /// Makes a batch due that directly precedes the own proposal at `height`, unless one has. Returns whether it did.
+    pub fn release_last_batch(&mut self, now: MonotonicTime, height: Height) -> bool {
+        let is_first = std::mem::replace(&mut self.last_batch_height, height) != height;
+        if is_first {
+            self.next_batch_time = now;
+        }
+        is_first
+    }
+
     /// Returns whether the replica spends CPU time on latency, which is while blocks are short and no core is shared.
     pub fn is_eager(&self) -> bool {
         self.cpu_contention == 0.0 && self.commit_latency.get_mean() < MAX_EAGER_COMMIT_LATENCY
@@ -129,6 +140,10 @@ impl Pacer {
 
     pub fn observe_block_cost(&mut self, cost_us: u64) {
         self.block_cost.add_sample(Duration::from_micros(cost_us));
+    }
+
+    pub fn get_block_cost(&self) -> Duration {
+        self.block_cost.get_mean().max(self.guest_cost.get_mean())
     }
 
     /// Records an applied block. One that leaves a backlog is full, however little fuel the limits allow it.
@@ -221,7 +236,7 @@ impl Pacer {
 
     /// Moves the pause of the leader halfway to its target.
     pub fn update_pause(&mut self) {
-        let cost = self.block_cost.get_mean().max(self.guest_cost.get_mean());
+        let cost = self.get_block_cost();
         let size_factor = (2.0 - 2.0 * cost.div_duration_f64(UNPAUSED_BLOCK_COST)).clamp(0.0, 1.0);
         self.set_pause((self.pause + self.commit_latency.get_mean().mul_f64(self.cpu_contention * size_factor)) / 2);
     }

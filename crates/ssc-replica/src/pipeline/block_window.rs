@@ -78,7 +78,7 @@ impl WindowBlock {
         self.list.batches.iter().zip(&self.batches).filter(|(_, batch)| batch.is_none()).map(|(entry, _)| &entry.digest)
     }
 
-    pub fn iter_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
+    pub fn iter_batches(&self) -> impl Iterator<Item = &Arc<Batch>> + Clone {
         self.batches.iter().flatten()
     }
 

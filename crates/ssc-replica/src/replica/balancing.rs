@@ -7,6 +7,7 @@ use ssc_types::{Height, MemberIndex, Now, ReplicaId};
 use super::Replica;
 use crate::dissemination::message::LoadReport;
 use crate::dissemination::message::PeerMessage;
+use crate::ordering::leader_streams::LeaderLoad;
 
 /// How far, in blocks and in block time, execution may trail the certificates while the replica admits requests.
 const MAX_LAG_BLOCK_COUNT: Height = 3;
@@ -19,6 +20,8 @@ pub struct ControllerStatus {
     pub is_pausing: bool,
     /// Whether the replica is on standby because it responds much slower than its peers.
     pub is_slow: bool,
+    /// Whether the replica leads and carries the streams.
+    pub is_carrying_leader: bool,
     /// Whether the admission window is below its initial size.
     pub is_window_reduced: bool,
     /// How often the replica has resigned as the leader because it was slow.
@@ -33,6 +36,7 @@ impl Replica {
         ControllerStatus {
             is_pausing: !self.pacer.get_pause().is_zero(),
             is_slow: self.load_balancer.is_slow(),
+            is_carrying_leader: self.is_leader() && self.leader_streams.is_carrying(),
             is_window_reduced: self.clients.admission.is_window_reduced(),
             resignation_count: self.load_balancer.resignation_count,
             read_fuel: self.state.get_executor_status().map_or(0, |status| status.get_read_fuel()),
@@ -57,9 +61,18 @@ impl Replica {
         self.pacer.set_cpu_contention(contention);
     }
 
+    /// Records that the hypervisor has withheld `fraction` of the CPU time of the host during the last `duration`.
+    pub fn observe_steal(&mut self, fraction: f64, duration: Duration) {
+        self.load_balancer.observe_steal(fraction, duration);
+    }
+
     /// Returns the leader. The next block waits for it, so the driver writes to it first.
     pub fn get_leader(&self) -> ReplicaId {
         ReplicaId { member: self.consensus.get_status().leader, ..self.config.id }
+    }
+
+    pub(super) fn is_leader(&self) -> bool {
+        self.get_leader() == self.config.id
     }
 
     /// A quorum does not wait for its slowest members, and their replies and slices would be late by their lag.
@@ -77,12 +90,15 @@ impl Replica {
     }
 
     pub(super) fn build_load_report(&self) -> PeerMessage {
-        PeerMessage::Load(self.load_balancer.build_report(self.pacer.get_pause(), self.write_throttle.is_disk_slow()))
+        let (pause, is_disk_slow) = (self.pacer.get_pause(), self.write_throttle.is_disk_slow());
+        let pair_count = if self.is_leader() { self.leader_streams.get_pair_count() } else { 0 };
+        PeerMessage::Load(self.load_balancer.build_report(pause, is_disk_slow, pair_count))
     }
 
     pub(super) fn handle_load_report(&mut self, member: MemberIndex, report: LoadReport) {
         if member == self.consensus.get_status().leader {
             self.pacer.set_pause(Duration::from_micros(report.pause_us.into()));
+            self.leader_streams.follow_leader(report.carried_pair_count);
         }
         self.load_balancer.handle_report(member, report);
     }
@@ -91,8 +107,15 @@ impl Replica {
     pub(super) fn report_load(&mut self, now: Now) {
         let leader = self.consensus.get_status().leader;
         let is_host_saturated = self.pacer.is_contended() || self.write_throttle.is_group_slow();
-        if !self.load_balancer.measure_delays(now.monotonic, leader, is_host_saturated) {
+        let has_extra_load = self.is_leader() && self.leader_streams.is_carrying();
+        if !self.load_balancer.measure_delays(now.monotonic, leader, is_host_saturated || has_extra_load) {
             return;
+        }
+        if self.is_leader() && self.config.get_group().members.len() > 1 {
+            let is_slow =
+                if has_extra_load { self.load_balancer.poll_repeated_slowness() } else { self.load_balancer.is_slow() };
+            let load = LeaderLoad { is_slow, block_cost: self.pacer.get_block_cost() };
+            self.leader_streams.update_pair_count(now.monotonic, load, self.exchange.get_group_count());
         }
         if self.load_balancer.measure_disk_wait(now.monotonic) && leader == self.config.id.member {
             self.pacer.update_pause();
@@ -102,6 +125,10 @@ impl Replica {
 
     /// Reports a lag at once, and tells the exchange who is on standby. A slow member resigns before its first proposal.
     pub(super) fn balance_load(&mut self, now: Now) {
+        let status = self.consensus.get_status();
+        if self.load_balancer.enter_view(status.view, status.leader) {
+            self.leader_streams.handle_view_change(now.monotonic);
+        }
         if self.consensus.is_leading() && self.load_balancer.poll_resignation() {
             self.consensus.resign(now);
         }
@@ -110,6 +137,7 @@ impl Replica {
         if (self.is_execution_delayed() || self.availability.is_draining()) && self.load_balancer.observe_lag() {
             self.outbox.broadcast(&self.build_load_report());
         }
-        self.exchange.set_standby_members(self.load_balancer.iter_standby_members(self.consensus.get_status().leader));
+        self.exchange.set_standby_members(self.load_balancer.iter_standby_members(status.leader));
+        self.exchange.set_preferred_carrier(status.leader, self.leader_streams.get_pair_count().into());
     }
 }

@@ -62,6 +62,7 @@ impl Replica {
     /// Records time in which the driver has worked for the replica, and has waited neither for input nor for a log write.
     pub fn observe_busy_time(&mut self, duration: Duration) {
         self.clients.admission.observe_busy_time(duration);
+        self.leader_streams.observe_busy_time(duration);
     }
 
     /// Applies the checks that cost less than the signature, and returns the flow of `request`.

@@ -201,8 +201,9 @@ impl Replica {
             let entry = self.window.blocks.get(&get_block_key(block));
             let cost_us = entry.map_or(0, WindowBlock::compute_cost_us);
             let batches = entry.into_iter().flat_map(WindowBlock::iter_batches);
-            self.clients.admission.observe_commit(batches.map(|batch| batch.get_request_cost_us()).sum());
+            self.clients.admission.observe_commit(batches.clone().map(|batch| batch.get_request_cost_us()).sum());
             self.pacer.observe_block_cost(cost_us);
+            self.leader_streams.observe_slices(batches.map(|batch| batch.slice_bytes).sum());
             let has_capacity = self.write_throttle.find_max_block_bytes().is_none()
                 && 2 * cost_us < MAX_BLOCK_COST_US
                 && 2 * list.compute_size() < self.write_throttle.compute_full_block_bytes();
@@ -278,6 +279,13 @@ impl Replica {
                 || (has_work && self.check_due(now, time) && !self.is_proposal_awaiting_attestations(&proposed));
             if !is_due {
                 return;
+            }
+            // The slices that have arrived since the certificate share a packet with the proposal.
+            if self.exchange.has_slices() && self.pacer.release_last_batch(now.monotonic, slot.parent_height + 1) {
+                self.send_own_batch(now);
+                if self.clients.batch_job_count > 0 {
+                    return;
+                }
             }
             let max_bytes = self.write_throttle.find_max_block_bytes().unwrap_or(u64::MAX);
             let max_bytes = max_bytes.min(self.write_throttle.compute_full_block_bytes());
