@@ -9,8 +9,7 @@ use ssc_types::*;
 #[test]
 fn message_layouts_are_unchanged() {
     let config = TracerConfig::default().record_samples_for_structs(true);
-    let mut tracer = Tracer::new(config.default_borrowed_str_value("a/b").default_string_value("a/b".into()));
-    // The default string is a valid service name, and no valid method name.
+    let mut tracer = Tracer::new(config.default_borrowed_str_value("a/b").default_string_value("a".into()));
     let call = MethodCall { service: "a/b".parse().unwrap(), method: "a".parse().unwrap(), argument: Bytes::new() };
     let mut samples = Samples::new();
     tracer.trace_value(&mut samples, &call).unwrap();
@@ -32,7 +31,7 @@ fn message_layouts_are_unchanged() {
         DiagnosticQuery, InvocationOrigin, Caller, AdminCommand, DrainStep, BackupCommand,
         ServerMessage, DeclineReason, RequestOutcome, CallOutcome, RejectionReason, FailureReason, UnknownReason,
         ReplicaPhase, AdminReply, AdminError, AdminRole, Result<AdminReply, AdminError>,
-        RegistryRecord, RegistryChange, RegistryPosition, StreamFault,
+        WorkerCommand, AttemptResult, TrialStatus, RegistryRecord, RegistryChange, RegistryPosition, StreamFault,
         ssc_replica::PeerMessage, ssc_replica::BatchList, ssc_messaging::StreamMessage, ssc_store::BlobPart,
         ssc_consensus::Message, ssc_consensus::Lock, ssc_consensus::SafetyRecord, ssc_crypto::KeyGenerationMessage,
     }
@@ -55,7 +54,7 @@ fn message_layouts_are_unchanged() {
         };
         layouts[&name].visit(&mut visit_format).unwrap();
     }
-    assert_eq!(list_owners, ["Command", "Inspection", "DiagnosticQuery", "Upgrade", "ImportPlan"]);
+    assert_eq!(list_owners, ["Command", "Inspection", "DiagnosticQuery", "Upgrade", "ImportPlan", "WorkerCommand"]);
     let lines = layouts.iter().map(|(name, layout)| format!("{name} {}\n", serde_json::to_string(layout).unwrap()));
     expect_test::expect_file!["wire_formats.txt"].assert_eq(&String::from_iter(lines));
 }

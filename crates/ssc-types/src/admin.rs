@@ -95,8 +95,8 @@ pub enum AdminReply {
     Data(crate::Bytes),
     /// The result of [`AdminCommand::GetRecoveryStatus`].
     RecoveryStatus(RecoveryStatus),
-    /// The release that has passed [`AdminCommand::TryNextRelease`], or why none has. It is `None` until the trial ends.
-    Trial(Option<Result<crate::Release, String>>),
+    /// The result of [`AdminCommand::TryNextRelease`].
+    Trial(crate::TrialStatus),
 }
 
 /// What the restart of a halted group must know about a member beside its phase.

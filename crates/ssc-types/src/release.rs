@@ -28,6 +28,17 @@ impl std::fmt::Display for Release {
     }
 }
 
+/// The state of a trial, in which the binary of the next protocol version opens the checkpoint of a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TrialStatus {
+    /// It runs, or waits for another trial.
+    Running,
+    /// This release has opened the checkpoint.
+    Passed(Release),
+    /// The binary is missing or has failed, with this cause.
+    Failed(String),
+}
+
 /// A change of a protocol version that does not fit the registry.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UpgradeError {

@@ -5,13 +5,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures_util::future::join_all;
 use serde_json::json;
 use ssc_client::{Client, RegistryHistory};
 use ssc_types::{
     AdminCommand, AdminReply, GroupId, MemberChange, Registry, RegistryChange, RegistryRecord, Release, ReplicaId,
+    TrialStatus,
 };
 
 use super::membership::{ExcusalArguments, Plan, find_group};
@@ -201,8 +202,9 @@ async fn run_trial(client: &Client, replica: ReplicaId) -> Result<Release> {
         ensure!(phase.counts_for_quorum(), "it is in the phase {phase}");
         loop {
             match client.run_admin_command(replica, command.clone()).await? {
-                AdminReply::Trial(Some(result)) => return result.map_err(|cause| anyhow!("{}", cause.escape_debug())),
-                AdminReply::Trial(None) => tokio::time::sleep(TRIAL_POLL_INTERVAL).await,
+                AdminReply::Trial(TrialStatus::Running) => tokio::time::sleep(TRIAL_POLL_INTERVAL).await,
+                AdminReply::Trial(TrialStatus::Passed(release)) => return Ok(release),
+                AdminReply::Trial(TrialStatus::Failed(cause)) => bail!("{}", cause.replace(char::is_control, " ")),
                 _ => bail!("it has sent the reply to another command"),
             }
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ssc_execution::Executor;
 use ssc_store::{FileSystem, StateTree};
-use ssc_types::{AdminReply, Height, Now, Release};
+use ssc_types::{AdminReply, Height, Now, Release, TrialStatus};
 
 use super::Replica;
 use crate::action::Action;
@@ -69,11 +69,11 @@ impl Replica {
 
     pub(super) fn poll_commanded_trial(&mut self, trial_id: u64) -> AdminReply {
         let requester = Requester::Command(trial_id);
-        let result = self.upgrade.trials.find_result(requester).map(|result| result.release.clone());
-        if result.is_none() {
+        let Some(result) = self.upgrade.trials.find_result(requester) else {
             self.start_trial(requester);
-        }
-        AdminReply::Trial(result)
+            return AdminReply::Trial(TrialStatus::Running);
+        };
+        AdminReply::Trial(result.release.clone().map_or_else(TrialStatus::Failed, TrialStatus::Passed))
     }
 
     /// Returns whether the replica may take part in the key generation that has started at `start_height`. That of an
