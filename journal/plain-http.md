@@ -27,6 +27,20 @@ displacing signed requests.
 - The further chunks of a response first ignored the client's rate limit, so one request could cause queries at any rate.
 - The parameter of the method was first exported under its own name, so renaming it changed the interface.
 
+## Concurrent downloads
+
+The first version passed all tests with one download at a time, and failed with 16. A block holds 5 MiB of replies, which is ten chunks, and a
+gateway gives up at once when a group is overloaded. Now the first query asks for 64 KiB, and the further ones take turns, six at a time per group, and are
+repeated until the gateway's timeout. The three changes were measured only together, once each, with bodies of 5 MB.
+
+| Downloads at once | Before: complete, cut off, status 503 | After | Longest, after |
+|---|---|---|---|
+| 16 | 5, 6, 5 | 16, 0, 0 | 0.6 s |
+| 128 | 5, 28, 95 | 121, 0, 7 | 6.3 s |
+
+More than 80 large responses that start in one block still get 503, before any byte. During the 128 downloads, the median of another
+service's GET rose from 11 to 27 ms, and none failed.
+
 ## Measurements
 
 One group of 4 and a gateway with one worker thread, built with `--profile quick`, on a shared AMD EPYC host of 32 cores at a load average
@@ -40,5 +54,5 @@ of 58. `examples/request_rate.rs` of `ssc-gateway` keeps 512 connections busy fo
 | The same with a new query string each time, which no cache answers | 11,195; 17,619; 11,768; 11,924; 11,368 | 52, 43, 46, 48, 45 |
 
 An earlier series without the third route had ratios of 0.94, 1.04, 1.42, 1.35 and 1.17. The GET is probably cheaper because it encodes no proof and
-passes fewer layers. A body of 5 MB took 120 to 214 ms in six downloads. Its chunks are queried one after another, so a download gets 512 KiB per
+passes fewer layers. A body of 5 MB took 120 to 214 ms in six downloads, before the change above, and 192 ms in one after it. Its chunks are queried one after another, so a download gets 512 KiB per
 query latency. Querying ahead would raise that, and was not built.

@@ -30,7 +30,7 @@ use crate::inputs::{
     check_inputs,
 };
 use crate::route_certificates::{RouteParameters, fetch_route_certificate};
-use crate::service_http::route_service_request;
+use crate::service_http::{ChunkCapacity, route_service_request};
 use crate::subscriptions::{convert_transient_errors, relay_subscription, stream_public_events};
 use crate::warnings::WarningThrottle;
 use crate::{ClusterKeys, GatewaySettings};
@@ -54,6 +54,7 @@ pub(crate) struct Context {
     pub(crate) client: Client,
     pub(crate) subscriber_capacity: Arc<Semaphore>,
     pub(crate) subscriber_warning: WarningThrottle,
+    pub(crate) chunk_capacity: ChunkCapacity,
     start_time: Instant,
 }
 
@@ -67,6 +68,7 @@ impl Context {
             client,
             subscriber_capacity,
             subscriber_warning: Default::default(),
+            chunk_capacity: Default::default(),
             start_time: Instant::now(),
         }
     }

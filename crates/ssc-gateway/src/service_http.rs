@@ -21,6 +21,8 @@ use ssc_sdk::http::{HttpResult, QUERY_METHOD, UPDATE_METHOD};
 use ssc_sdk::{HttpRequest, HttpResponse};
 use ssc_types::{CallOutcome, FailureReason, MAX_PAYLOAD_BYTES, MethodCall, RejectionReason, ServiceName};
 
+pub(crate) use self::chunks::ChunkCapacity;
+use self::chunks::FIRST_CHUNK_BYTES;
 use self::conditions::Conditions;
 use self::header_filter::{add_gateway_headers, filter_request_headers, filter_response_headers};
 pub use self::target::ServiceDomain;
@@ -114,8 +116,8 @@ async fn serve_request(
     request: Request,
 ) -> Result<Response, HttpError> {
     let (head, body) = request.into_parts();
-    if head.method == Method::CONNECT {
-        return Err(HttpError::MethodNotAllowed);
+    if head.method == Method::CONNECT || !target.path.starts_with('/') {
+        return Err(build_invalid_error("expected a request for a path"));
     }
     let mut request = build_request(&head, &target)?;
     let mut body = read_limited_body(body, &context, address, MAX_BODY_BYTES).await?;
@@ -127,7 +129,8 @@ async fn serve_request(
         if !request.body.is_empty() {
             return Err(build_invalid_error(format!("a {} request takes no body", head.method)));
         }
-        request.set_chunk_range(if head.method == Method::HEAD { 0..0 } else { conditions.predict_range() });
+        let range = if head.method == Method::HEAD { 0..0 } else { conditions.predict_range() };
+        request.set_chunk_range(range.start..range.end.min(range.start.saturating_add(FIRST_CHUNK_BYTES)));
     }
     let endpoint = Endpoint { context, address, service: target.service };
     let first = endpoint.send_request(&request).await?;
@@ -142,7 +145,7 @@ async fn serve_request(
     if let Some(conditions) = conditions.filter(|_| status == StatusCode::OK) {
         (status, range) = conditions.select_response(&mut headers, range.end, head.method == Method::GET);
     }
-    let has_content = !matches!(status, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED);
+    let has_content = !matches!(status, StatusCode::NO_CONTENT | StatusCode::RESET_CONTENT | StatusCode::NOT_MODIFIED);
     if has_content {
         headers.insert(header::CONTENT_LENGTH, HeaderValue::from(range.end - range.start));
     }

@@ -1,21 +1,41 @@
 //! The body of a response. A further chunk is queried only when the connection takes it, so a response holds about two.
 //!
 //! All its bytes belong to the `ETag` in its head. Otherwise it ends in an error, which closes the connection before the announced
-//! length.
+//! length. A browser does not repeat such a response, so a chunk waits for its turn and outlasts an overload of the group.
 
 use std::ops::Range;
 use std::pin::Pin;
 use std::task::{self, Poll, ready};
+use std::time::Duration;
 
 use axum::body::{Body, Bytes, HttpBody};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use hyper::body::{Frame, SizeHint};
 use ssc_sdk::{HttpRequest, HttpResponse};
+use ssc_types::MAX_GROUP_COUNT;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
 
 use super::{Endpoint, build_response_error};
 use crate::body::charge_response;
 use crate::error::HttpError;
+
+/// The first query of a response asks for at most this many bytes, because it is neither queued nor repeated.
+pub(super) const FIRST_CHUNK_BYTES: u64 = 64 << 10;
+/// The further chunks that a gateway queries from one group at a time. They take 3 MiB of the 5 MiB of replies in a block.
+const MAX_PENDING_CHUNK_COUNT: usize = 6;
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// The permits to query a chunk, by group.
+pub(crate) struct ChunkCapacity(Vec<Semaphore>);
+
+impl Default for ChunkCapacity {
+    fn default() -> Self {
+        Self((0..MAX_GROUP_COUNT).map(|_| Semaphore::new(MAX_PENDING_CHUNK_COUNT)).collect())
+    }
+}
 
 /// Returns the bytes in `range` of the body of which `first`, the response to `request`, has `first_range`.
 pub(super) fn build_body(
@@ -52,16 +72,30 @@ struct ChunkReader {
 }
 
 impl ChunkReader {
+    async fn query_chunk(&self) -> Result<HttpResponse, HttpError> {
+        let Endpoint { context, service, .. } = &self.endpoint;
+        let semaphore = &context.chunk_capacity.0[context.client.route_service(service).to_index()];
+        let _permit = semaphore.acquire().await.expect("the semaphore is never closed");
+        let (deadline, mut delay) = (Instant::now() + context.settings.timeout, INITIAL_RETRY_DELAY);
+        loop {
+            match self.endpoint.send_request(&self.request).await {
+                Err(HttpError::Unavailable(_)) if Instant::now() + delay < deadline => sleep(delay).await,
+                result => return result,
+            }
+            delay = MAX_RETRY_DELAY.min(2 * delay);
+        }
+    }
+
     async fn read_chunk(&mut self) -> Result<Option<Bytes>, HttpError> {
         if self.remaining_range.is_empty() {
             return Ok(None);
         }
         // One request could otherwise cause queries at any rate.
         while let Err(HttpError::RateLimited(delay)) = self.endpoint.context.admit_request(self.endpoint.address) {
-            tokio::time::sleep(delay).await;
+            sleep(delay).await;
         }
         self.request.set_chunk_range(self.remaining_range.clone());
-        let next = self.endpoint.send_request(&self.request).await?;
+        let next = self.query_chunk().await?;
         let chunk = self.first.accept_chunk(&self.request, next).map_err(build_response_error)?;
         self.remaining_range.start += chunk.len() as u64;
         charge_response(&self.endpoint.context, self.endpoint.address, chunk.0).map(Some)

@@ -135,6 +135,25 @@ fn large_body_supports_ranges_and_conditions_and_never_mixes_versions() {
 }
 
 #[test]
+fn concurrent_downloads_through_several_gateways_finish_although_a_block_holds_few_chunks() {
+    let cluster = Cluster::start(1, 4);
+    let prefix = build_prefix(&cluster.deploy("http", 0, HTTP_MODULE).name);
+    let (gateways, body) = ([(); 3].map(|()| Gateway::start(&cluster, &[])), build_large_body(0, 3_000_000));
+    std::thread::scope(|scope| {
+        for (gateway, total_bytes) in gateways.iter().cycle().zip(body.len() - 48..body.len()) {
+            let (route, expected) = (format!("GET {prefix}/large?{total_bytes}"), &body[..total_bytes]);
+            scope.spawn(move || {
+                let mut response = None;
+                wait_until("the response starts", || {
+                    response.insert(gateway.send_request(&route, "", "")).status != 503
+                });
+                assert!(response.is_some_and(|response| response.body == expected));
+            });
+        }
+    });
+}
+
+#[test]
 fn update_beyond_the_quota_gets_status_429() {
     let cluster = Cluster::start_with_limits(&[1], Limits { max_http_update_rate: 1, ..Limits::default() });
     let (service, gateway) = (cluster.deploy("http", 0, HTTP_MODULE), Gateway::open_dev(&cluster));
