@@ -27,6 +27,8 @@ const MAX_UTILIZATION: f64 = 0.9;
 const MAX_BLOCK_COST: Duration = Duration::from_millis(5);
 /// The leader sends each slice to all followers, so bulk transfers stay on their links.
 const MAX_SLICE_BYTES_PER_S: f64 = 12e6;
+/// If slices of this size take this long, they would hold up the proposals behind them on a slow link.
+const SLOW_TRANSFER: (u64, Duration) = (64 << 10, Duration::from_millis(500));
 
 /// What the leader knows about itself at a measurement.
 #[derive(Clone, Copy, Default)]
@@ -82,12 +84,14 @@ impl LeaderStreams {
     /// Takes a measurement of the leader in a cluster of `group_count` groups.
     pub fn update_pair_count(&mut self, now: MonotonicTime, load: LeaderLoad, group_count: usize) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.measurement_time, now));
+        let is_transfer_slow = self.slice_bytes > SLOW_TRANSFER.0 && elapsed > SLOW_TRANSFER.1;
         let update_mean = |mean: f64, total: f64| {
             (mean * SMOOTHING_DURATION.as_secs_f64() + total) / (SMOOTHING_DURATION + elapsed).as_secs_f64()
         };
         self.utilization = update_mean(self.utilization, std::mem::take(&mut self.busy_time).as_secs_f64());
         self.slice_bytes_per_s = update_mean(self.slice_bytes_per_s, std::mem::take(&mut self.slice_bytes) as f64);
         let is_overloaded = load.is_slow
+            || is_transfer_slow
             || (self.utilization > MAX_UTILIZATION && load.block_cost > MAX_BLOCK_COST)
             || self.slice_bytes_per_s > MAX_SLICE_BYTES_PER_S;
         if self.is_carrying() && is_overloaded {
@@ -142,6 +146,18 @@ mod tests {
                 LeaderLoad { is_slow: false, block_cost: Duration::from_millis(block_cost_ms) }
             });
             assert!(counts[20..].iter().all(|count| (*count > 0) == is_carrying), "{busy_ms} ms: {counts:?}");
+        }
+    }
+
+    #[test]
+    fn large_slices_on_a_slow_link_stay_with_the_followers() {
+        for (slice_bytes, is_carrying) in [(1000, true), (100_000, false)] {
+            let mut streams = LeaderStreams::default();
+            for index in 1..10 {
+                streams.observe_slices(slice_bytes);
+                streams.update_pair_count(index * Duration::from_secs(1), LeaderLoad::default(), 60);
+            }
+            assert_eq!(streams.is_carrying(), is_carrying, "{slice_bytes} bytes");
         }
     }
 
