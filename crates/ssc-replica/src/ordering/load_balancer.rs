@@ -48,6 +48,7 @@ const MIN_DISK_BOUND_COUNT: u32 = 6;
 struct PeerLoad {
     report: Option<LoadReport>,
     missed_report_count: u32,
+    has_led_since_report: bool,
     link: LinkDelay,
 }
 
@@ -109,7 +110,7 @@ impl LoadBalancer {
         if let Some((_, previous_leader)) = previous.filter(|(_, previous_leader)| *previous_leader != leader)
             && let Some(peer) = self.peers.get_mut(usize::from(previous_leader))
         {
-            peer.missed_report_count = MAX_MISSED_REPORT_COUNT;
+            peer.has_led_since_report = true;
         }
         previous != self.leadership
     }
@@ -146,7 +147,7 @@ impl LoadBalancer {
     pub fn handle_report(&mut self, member: MemberIndex, report: LoadReport) {
         if report.link_delays_us.len() == self.peers.len() {
             let peer = &mut self.peers[usize::from(member)];
-            (peer.report, peer.missed_report_count) = (Some(report), 0);
+            (peer.report, peer.missed_report_count, peer.has_led_since_report) = (Some(report), 0, false);
         }
     }
 
@@ -325,8 +326,10 @@ impl LoadBalancer {
         } else if member == self.own_member {
             self.lag_count > 0 || self.is_slow()
         } else {
+            let peer = &self.peers[usize::from(member)];
             self.is_lagging(member)
-                || self.peers[usize::from(member)].report.as_ref().is_some_and(|report| report.is_slow)
+                || peer.has_led_since_report
+                || peer.report.as_ref().is_some_and(|report| report.is_slow)
         }
     }
 }
@@ -462,7 +465,7 @@ mod tests {
     fn previous_leader_is_on_standby_until_it_reports() {
         let mut balancer = LoadBalancer::new(0, 4, Duration::ZERO);
         assert!(balancer.enter_view(1, 1) && !balancer.enter_view(1, 1) && balancer.enter_view(2, 2));
-        assert!(balancer.is_standby(1, 2) && !balancer.is_standby(3, 2));
+        assert!(balancer.is_standby(1, 2) && !balancer.is_lagging(1) && !balancer.is_standby(3, 2));
         run_intervals(&mut balancer, 1, |_, _| 0);
         assert!(!balancer.is_standby(1, 2));
     }
