@@ -121,6 +121,17 @@ export class ProfileCalls {
     };
   }
 
+  creditTopUp(user: PublicKey, id: bigint, amount: bigint): ssc.Call<"update", ssc.Result<null, Error>> {
+    ssc.codec.checkArgumentCount(arguments.length, 3);
+    return {
+      kind: "update",
+      service: this.$service,
+      method: "credit_top_up",
+      argument: [PublicKeyCodec.encode(user), ssc.codec.u64.encode(id), ssc.codec.u64.encode(amount)],
+      reply: ssc.codec.defineResult(ssc.codec.unit, ErrorCodec),
+    };
+  }
+
   /** Creates `amount` for each of `users`, and their accounts. Only the administrator may call it. */
   mint(users: Array<PublicKey>, amount: bigint): ssc.Call<"update", ssc.Result<null, Error>> {
     ssc.codec.checkArgumentCount(arguments.length, 2);

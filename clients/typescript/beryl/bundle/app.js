@@ -752,26 +752,44 @@ var ClientClock = class {
   }
 };
 
+// src/http_web.ts
+var ACCEPT_HEADERS = { Accept: "application/octet-stream" };
+function startRequest(url, body) {
+  const controller = new AbortController();
+  let reader;
+  const options = { method: "POST", headers: ACCEPT_HEADERS, body, credentials: "omit", redirect: "error" };
+  return {
+    response: fetch(url, { ...options, signal: controller.signal }).then(({ status, headers, body: body2 }) => {
+      reader = body2?.getReader();
+      return { status, headers, readChunk: async () => (await reader?.read())?.value };
+    }),
+    abort(reason) {
+      controller.abort(reason);
+      reader?.cancel().catch(() => void 0);
+    }
+  };
+}
+
 // src/transport.ts
 var MAX_MESSAGE_BYTES = (1 << 20) + (16 << 10);
 var MAX_DETAIL_BYTES = 300;
 var MAX_DELAY_MS = 2 ** 31 - 1;
-var BINARY_TYPE = "application/octet-stream";
 var Exchange = class {
   constructor(signal) {
     this.signal = signal;
     signal?.addEventListener("abort", this.forwardAbort);
   }
   signal;
-  controller = new AbortController();
+  closure;
   timer;
-  reader;
+  request;
+  response;
   chunks = [];
   bufferedBytes = 0;
   forwardAbort = () => this.close(this.signal?.reason);
   /** Replaces the signal that closes the exchange. */
   setSignal(signal) {
-    if (this.controller.signal.aborted) return;
+    if (this.closure) return;
     this.signal?.removeEventListener("abort", this.forwardAbort);
     this.signal = signal;
     if (signal?.aborted) this.forwardAbort();
@@ -780,28 +798,27 @@ var Exchange = class {
   /** Replaces the time at which the exchange fails. */
   setTimeout(timeoutMs) {
     clearTimeout(this.timer);
-    if (this.controller.signal.aborted) return;
+    if (this.closure) return;
     const error = () => new Error(`the response did not end within ${timeoutMs} ms`);
     this.timer = setTimeout(() => this.close(error()), Math.min(timeoutMs, MAX_DELAY_MS));
   }
   close(reason = "closed") {
     clearTimeout(this.timer);
     this.signal?.removeEventListener("abort", this.forwardAbort);
-    this.controller.abort(reason);
-    this.reader?.cancel().catch(() => void 0);
+    if (this.closure) return;
+    this.closure = { reason };
+    this.request?.abort(reason);
   }
+  /** Replaces the outcome of a wait during which the exchange was closed. */
+  throwIfClosed = () => {
+    if (this.closure) throw this.closure.reason;
+  };
   /** Returns the headers of the response, which has status 200. */
   async postRequest(gateway, path, body) {
     this.signal?.throwIfAborted();
-    const response = await fetch(gateway.replace(/\/+$/, "") + path, {
-      method: "POST",
-      headers: { Accept: BINARY_TYPE },
-      body: joinBytes([body]),
-      credentials: "omit",
-      redirect: "error",
-      signal: this.controller.signal
-    });
-    this.reader = response.body?.getReader();
+    this.throwIfClosed();
+    this.request = startRequest(gateway.replace(/\/+$/, "") + path, joinBytes([body]));
+    const response = this.response = await this.request.response.finally(this.throwIfClosed);
     if (response.status === 200) return response.headers;
     const detail = new TextDecoder().decode((await this.readBody()).subarray(0, MAX_DETAIL_BYTES));
     const retryAfterMs = 1e3 * Number(response.headers.get("Retry-After")) || 0;
@@ -824,8 +841,7 @@ var Exchange = class {
   /** Returns `false` if the body ends before `length` bytes are buffered. */
   async fillBuffer(length) {
     while (this.bufferedBytes < length) {
-      const chunk = (await this.reader?.read())?.value;
-      this.controller.signal.throwIfAborted();
+      const chunk = await this.response?.readChunk().finally(this.throwIfClosed);
       if (!chunk) return false;
       this.chunks.push(chunk);
       this.bufferedBytes += chunk.length;
@@ -1233,7 +1249,7 @@ var Gateways = class {
       const path = `/v1/routes?group=${group}&service=${service}`;
       const headers = await exchange.postRequest(attempt.gateway, path, new Uint8Array());
       const certificate = await exchange.readBody();
-      if (certificate.length === 0) return headers.has("Retry-After") ? "inconclusive" : void 0;
+      if (certificate.length === 0) return headers.get("Retry-After") !== null ? "inconclusive" : void 0;
       await followHandovers(clusterKeys, group, await skipSourceGroup(certificate), attempt);
       return await verifyRouteCertificate(clusterKeys, group, await computeNameHash(service), certificate);
     } finally {
@@ -2209,6 +2225,16 @@ var ProfileCalls = class {
       method: "cancel_transfer",
       argument: [codec_exports.u64.encode(sequence)],
       reply: codec_exports.defineResult(codec_exports.defineOption(codec_exports.u64), ErrorCodec)
+    };
+  }
+  creditTopUp(user, id, amount) {
+    codec_exports.checkArgumentCount(arguments.length, 3);
+    return {
+      kind: "update",
+      service: this.$service,
+      method: "credit_top_up",
+      argument: [PublicKeyCodec.encode(user), codec_exports.u64.encode(id), codec_exports.u64.encode(amount)],
+      reply: codec_exports.defineResult(codec_exports.unit, ErrorCodec)
     };
   }
   /** Creates `amount` for each of `users`, and their accounts. Only the administrator may call it. */
