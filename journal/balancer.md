@@ -51,3 +51,11 @@ runs, and the third reported no balance. The figures are p50 / p99 of `transfer`
 
 Every window with moves met the objective. **These runs show no gain, and two are worse.** The one with 254 ms missed the objective, without a move. Other processes shared the pinned cores, and the latencies suggest
 that no group was near saturation, but the cause was not established. Only separate hosts can show the gain.
+
+## Why few groups gain nothing
+
+With `beryl_peak.toml` on 4 groups, the busiest has 1.05 to 1.08 times the mean load in two runs, so the balancer moves nothing. The rate of the payments service
+grows with the cluster, and is 15 times lower there than on 60 groups.
+
+On [60 groups on separate hosts](leader-streams.md), two rounds took the busiest group from 1.62 to 1.00 times the mean. At 5x, the group of the payments service then executed a block in 4.1 ms
+against a mean of 8.4 ms, and had a cycle of 30 ms against 36 ms. It was no longer among the slowest groups. No run without the balancer was made on those hosts.

@@ -38,7 +38,7 @@ p50 / p99 of `post` rose from 130 / 308 to 226 / 404 ms at 1x, and from 226 / 43
 six induction latencies raised the median of `post` from 7 to 75 ms on 30 idle local groups. With `one_of_60.toml` at 1x on one machine, it
 changed neither the slices per block nor the CPU time measurably.
 
-**Leader to leader is the best variant, and is not merged.** It lowers `chat` by a further 9 to 18% at all three loads. The prototype
+**Leader to leader is the best variant, and was [merged later](leader-streams.md).** It lowers `chat` by a further 9 to 18% at all three loads. The prototype
 exempts the leader from the test for slowness, and shortens the puller's limits against faulty servers. A product needs that test to allow for the
 leader's extra work, and must move all streams when a leader is paused. Its cost at saturation and on one core is not measured.
 
