@@ -348,6 +348,10 @@ pub struct ReplicaDetails {
     pub disk_capacity_bytes: u64,
     /// What a block is charged for each storage read, from the waits that the members have reported.
     pub read_fuel: u64,
+    /// The recent steal time of its host, in percent.
+    pub steal_percent: u8,
+    /// The number of groups whose streams its leader carries.
+    pub leader_stream_count: u16,
     /// Its queues.
     pub queues: Vec<QueueStatus>,
     /// The streams of its group that have ever carried a message, by peer group.
@@ -373,6 +377,8 @@ impl From<ReplicaStatus> for ReplicaDetails {
             disk_required_bytes: 0,
             disk_capacity_bytes: 0,
             read_fuel: 0,
+            steal_percent: 0,
+            leader_stream_count: 0,
             queues: Vec::new(),
             streams: Vec::new(),
             hot_services: Vec::new(),

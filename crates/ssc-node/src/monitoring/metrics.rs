@@ -72,6 +72,8 @@ impl DetailsCollector {
             ("disk_required_bytes", "The space for the state, the log and merges", self.details.disk_required_bytes),
             ("disk_capacity_bytes", "Its limit, from the reports of the members", self.details.disk_capacity_bytes),
             ("read_fuel", "What a block is charged for each storage read", self.details.read_fuel),
+            ("steal_percent", "The recent steal time of the host", self.details.steal_percent.into()),
+            ("leader_streams", "The groups whose streams the leader carries", self.details.leader_stream_count.into()),
             ("sync_total_bytes", "The checkpoint of a state sync", status.sync.map_or(0, |sync| sync.total_bytes)),
             ("sync_missing_bytes", "What a state sync lacks", status.sync.map_or(0, |sync| sync.missing_bytes)),
             ("disk_total_bytes", "The file system of the data directory", process.disk_total_bytes),

@@ -124,6 +124,10 @@ impl LoadBalancer {
         self.steal_permille += weight * (1000.0 * fraction.clamp(0.0, 1.0) - self.steal_permille);
     }
 
+    pub fn get_steal_percent(&self) -> u8 {
+        (self.steal_permille / 10.0) as u8
+    }
+
     /// Records the arrival of a packet that `member` sent at `send_time_us` of its own clock.
     pub fn observe_arrival(&mut self, now: MonotonicTime, member: MemberIndex, send_time_us: u64) {
         self.peers[usize::from(member)].link.observe_arrival(now, send_time_us);

@@ -146,6 +146,8 @@ impl Replica {
             disk_required_bytes: status.map_or(0, |status| status.required_disk_bytes),
             disk_capacity_bytes: status.map_or(0, |status| status.disk_capacity_bytes),
             read_fuel: status.map_or(0, |status| status.get_read_fuel()),
+            steal_percent: self.load_balancer.get_steal_percent(),
+            leader_stream_count: self.leader_streams.get_pair_count().saturating_sub(1),
             queues: [self.list_queues(), queues].concat(),
             streams,
             hot_services,
