@@ -70,6 +70,7 @@ pub enum Wait {
     Credit { group: GroupId, remaining_ms: u64 },
     Signal { name: String, remaining_ms: u64 },
     ExternalCall { endpoint: ssc_types::EndpointName, lease_count: u32, last_cause: Option<String>, remaining_ms: u64 },
+    Draw,
 }
 
 #[derive(Serialize)]
@@ -154,6 +155,7 @@ impl Wait {
             InvocationWait::Credit { group, deadline } => {
                 Self::Credit { group, remaining_ms: deadline.get_ms_since(time) }
             }
+            InvocationWait::Draw => Self::Draw,
             InvocationWait::Signal { name, deadline } => {
                 Self::Signal { name: String::from_utf8_lossy(&name).into(), remaining_ms: deadline.get_ms_since(time) }
             }
@@ -177,6 +179,7 @@ impl Wait {
             Self::Credit { group, remaining_ms } => {
                 format!("credit for group {group}, for at most {}", format_duration(*remaining_ms))
             }
+            Self::Draw => "random bytes".into(),
             Self::Signal { name, remaining_ms } => {
                 format!("the signal {name:?}, for at most {}", format_duration(*remaining_ms))
             }

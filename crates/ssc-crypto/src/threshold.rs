@@ -11,6 +11,7 @@
 //! `curve25519-dalek` directly, and the tests check that shares and signatures equal the library's bit for bit.
 //! In a group of one member the threshold is 1, and the share is the Ed25519 secret scalar itself.
 
+mod coin;
 mod dealer;
 mod generation;
 mod key_share;
@@ -19,6 +20,7 @@ mod signing;
 #[cfg(test)]
 mod tests;
 
+pub use coin::{CoinId, CoinProof, CoinShare};
 pub use dealer::{ReplicaKeys, deal_cluster, deal_group_key, sign_with_shares};
 pub use generation::{
     KeyGeneration, KeyGenerationError, KeyGenerationMessage, KeyGenerationPhase, KeyGenerationSecret,

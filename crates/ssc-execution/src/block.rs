@@ -7,6 +7,7 @@ pub(crate) mod capacity;
 pub(crate) mod commit;
 pub(crate) mod context;
 pub(crate) mod disk_space;
+mod draws;
 mod erasure;
 pub(crate) mod error_reports;
 pub(crate) mod events;
@@ -57,6 +58,8 @@ pub struct Payload {
     pub key_generation: Option<Box<ssc_crypto::KeyGenerationMessage>>,
     /// The disk space of a member. Execution verifies it too.
     pub disk_report: Option<Box<crate::DiskReport>>,
+    /// The proofs of coins for which draws wait. Execution verifies them too.
+    pub coins: Vec<ssc_crypto::CoinProof>,
     /// The ID up to which the leader has loaded the stored modules. It is part of a block during a move, and of no batch.
     pub loaded_module_id: Option<u64>,
 }
@@ -109,6 +112,10 @@ pub struct BlockStatistics {
     pub external_lease_count: u64,
     /// External calls that ended without a response.
     pub failed_external_call_count: u64,
+    /// Draws of random bytes that got their value.
+    pub draw_count: u64,
+    /// Draws that got a second coin, which only a restore causes.
+    pub reassigned_draw_count: u64,
     /// Requests that were answered as overloaded.
     pub overloaded_request_count: u64,
     /// Anonymous updates that were accepted.

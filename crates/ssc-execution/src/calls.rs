@@ -1,6 +1,7 @@
 //! Calls between services: their encoding and windows, and the invocations that wait for them.
 
 pub(crate) mod call_deadlines;
+pub(crate) mod draws;
 #[cfg(feature = "injection")]
 pub(crate) mod injection;
 pub(crate) mod invocation;

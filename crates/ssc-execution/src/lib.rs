@@ -53,6 +53,7 @@ pub use block::key_generation::KeyGenerationAttempt;
 pub use block::record_formats::visit_record_formats;
 pub use block::speculation::SpeculationCounts;
 pub use block::*;
+pub use calls::draws::{Coin, MAX_PENDING_COIN_COUNT};
 #[cfg(feature = "injection")]
 pub use calls::injection::{Injection, Injections};
 pub use guest::modules::{CompileJob, CompileResult, ModuleCache, ModuleSettings};

@@ -7,6 +7,7 @@ mod availability;
 mod backup;
 mod balancing;
 mod batching;
+mod coins;
 mod disk_space;
 mod drain;
 mod epochs;
@@ -109,6 +110,7 @@ pub struct Replica {
     scrub: Option<scrub::LocalScrub>,
     state: State,
     disk_monitor: disk_space::DiskMonitor,
+    coin_collector: crate::membership::coin_collector::CoinCollector,
     backup_pins: crate::admin::backup_pins::BackupPins,
     /// By member.
     serve_budgets: Vec<ServeBudget>,
@@ -220,6 +222,7 @@ impl Replica {
             scrub: None,
             state,
             disk_monitor: Default::default(),
+            coin_collector: Default::default(),
             backup_pins: Default::default(),
             serve_budgets: vec![ServeBudget::default(); peer_count],
             config,

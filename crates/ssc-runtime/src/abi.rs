@@ -45,6 +45,7 @@ pub const IMPORTS: &[(&str, &[ValType], &[ValType])] = &[
     ("take_signal", &[I32; 2], &[I32]),
     ("wait_for_signal", &[I32, I32, I64], &[I32]),
     ("call_external", &[I32, I32, I32, I32, I64], &[I32]),
+    ("draw_random_bytes", &[], &[I32]),
     ("discard_refusal", &[], &[]),
     ("emit_event", &[I32; 2], &[I64]),
     ("purge_events", &[I64], &[]),

@@ -195,6 +195,11 @@ pub trait Host {
         Err(Refusal::LimitExceeded)
     }
 
+    /// Starts a draw of random bytes, which never times out.
+    fn draw_random_bytes(&mut self) -> Result<Handle, Refusal> {
+        Err(Refusal::LimitExceeded)
+    }
+
     /// Is called for each refusal that an import returns. `subject` describes the call, timer or wait.
     fn observe_refusal(&mut self, _subject: std::fmt::Arguments, _refusal: Refusal) {}
 

@@ -72,6 +72,7 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
         take_signal([name, name_length];);
         wait_for_signal([name, name_length]; timeout_ms: u64);
         call_external([endpoint, endpoint_length], [request, request_length]; timeout_ms: u64);
+        draw_random_bytes(;);
         discard_refusal(;);
         emit_event([value, value_length];);
         purge_events(; end_index: u64);
@@ -336,6 +337,12 @@ fn sleep(guest: &mut Guest, duration_ms: u64) -> ImportResult<i32> {
     charge_message(guest, "sleep", 0)?;
     let result = guest.host.start_sleep(duration_ms)?;
     Ok(encode_handle(guest, "sleep", &[], result))
+}
+
+fn draw_random_bytes(guest: &mut Guest) -> ImportResult<i32> {
+    charge_message(guest, "draw_random_bytes", 0)?;
+    let result = guest.host.draw_random_bytes();
+    Ok(encode_handle(guest, "draw_random_bytes", &[], result))
 }
 
 fn set_timer(guest: &mut Guest, method: Span, argument: Span, delay_ms: u64) -> ImportResult<i32> {

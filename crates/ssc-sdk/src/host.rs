@@ -80,6 +80,7 @@ declare_imports! {
     fn take_signal(name: Source, name_length: usize) -> u32;
     fn wait_for_signal(name: Source, name_length: usize, timeout_ms: i64) -> i32;
     fn call_external(endpoint: Source, endpoint_length: usize, request: Source, length: usize, timeout_ms: i64) -> i32;
+    fn draw_random_bytes() -> i32;
     fn discard_refusal();
     fn emit_event(value: Source, length: usize) -> i64;
     fn purge_events(end_index: i64);
@@ -368,6 +369,11 @@ pub fn call_external(endpoint: &str, request: &[u8], timeout_ms: u64) -> i32 {
             saturate_ms(timeout_ms),
         )
     }
+}
+
+pub fn draw_random_bytes() -> i32 {
+    // SAFETY: the import accesses no memory.
+    unsafe { import::draw_random_bytes() }
 }
 
 pub fn discard_refusal() {

@@ -61,6 +61,7 @@ mod external;
 mod handle;
 mod host;
 mod lifecycle;
+mod random;
 mod schedule;
 mod signal;
 mod signature;
@@ -80,6 +81,7 @@ pub use http::{HttpRequest, HttpResponse};
 pub use lifecycle::{
     ModuleDigest, create_service, delete_service, force_delete_service, force_upgrade_service, upgrade_service,
 };
+pub use random::draw_random_bytes;
 pub use schedule::Schedule;
 pub use signal::{SignalError, send_signal, take_signal, wait_for_signal};
 pub use signature::{SignatureAlgorithm, SignatureError, verify_signature};

@@ -146,6 +146,7 @@ impl Simulation {
             self.schedule_operation(delay, operation);
         }
         self.schedule_external_calls();
+        self.schedule_draws();
         self.is_fault_phase = true;
         self.schedule_growth();
         self.schedule_membership_changes();

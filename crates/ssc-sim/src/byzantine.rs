@@ -142,7 +142,10 @@ impl Adversary {
         match (self.behaviour, &mut message) {
             _ if !random.draw_bool(self.deviation_probability) => {}
             (Mute, _)
-            | (ShareWithholder, Consensus(Message::Share { .. } | Message::Certified(_)))
+            | (
+                ShareWithholder,
+                Consensus(Message::Share { .. } | Message::Certified(_)) | PeerMessage::CoinShare { .. },
+            )
             | (
                 SliceWithholder,
                 Stream(StreamMessage::Slice { .. } | StreamMessage::Probe { .. } | StreamMessage::ProbeReply(_)),
@@ -168,6 +171,7 @@ impl Adversary {
                 self.forge_acknowledgement(slice);
             }
             (Equivocator, Consensus(message)) => self.equivocate(random, recipient, message),
+            (ShareCorrupter, PeerMessage::CoinShare { share, .. }) => share.points[1][random.draw_index(32)] ^= 1,
             (ShareCorrupter, Consensus(Message::Share { share: Some(share), .. })) => {
                 share.0[random.draw_index(32)] ^= 1
             }
@@ -312,8 +316,12 @@ impl Adversary {
 
 /// Returns `batch` after `alter_entries` has got its serial number, requests and slices.
 fn rewrite_batch(batch: &[u8], alter_entries: impl FnOnce(u64, &mut [Request], &mut [Slice])) -> Bytes {
-    type ControlMessages =
-        (Vec<ssc_types::RegistryRecord>, Option<KeyGenerationMessage>, Option<ssc_replica::DiskReport>);
+    type ControlMessages = (
+        Vec<ssc_types::RegistryRecord>,
+        Option<KeyGenerationMessage>,
+        Option<ssc_replica::DiskReport>,
+        Vec<ssc_crypto::CoinProof>,
+    );
     let (serial_number, mut requests, mut slices, rest): (u64, Vec<Request>, Vec<Slice>, ControlMessages) =
         codec::decode(batch).expect("a batch is a serial number, requests, slices and control messages");
     alter_entries(serial_number, &mut requests, &mut slices);

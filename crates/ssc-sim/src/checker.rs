@@ -1,6 +1,7 @@
 //! The checks of the promises. They see what replicas and clients did, and know nothing of the injected faults.
 
 mod devices;
+mod draws;
 mod events;
 mod exports;
 mod files;
@@ -13,6 +14,7 @@ mod timed_waits;
 
 use serde::Serialize;
 
+pub(crate) use self::draws::{check_coin_share, check_draws};
 pub(crate) use self::events::decode_grant;
 pub(crate) use self::files::check_state_files;
 pub(crate) use self::history::{History, check_history};
@@ -55,6 +57,8 @@ pub enum Property {
     Signals,
     /// An external call has one key and one result, which the server has given. No server has received a rejected one.
     ExternalCalls,
+    /// A draw has one coin, of which no correct member reveals a share before the draw is certified.
+    Randomness,
     /// An imported service has the storage, timers, events and idempotency keys of one instant of its source.
     Exports,
     /// A complete backup is fresh, consistent and restorable, and a healthy cluster completes one.

@@ -2,7 +2,7 @@
 ;;
 ;; Memory:  32 marker key   37 marker   768 schema
 ;;          64 head (length, then the last entry: kind, id, detail, balance)   96 key   112 reply   128 device
-;;          171 result key   180 request of an external call   192 its result   224 signal key   232 signal name
+;;          171 result key   180 request of an external call   192 its result   224 signal key   232 signal name, or remaining draws
 ;;          256 awaited handles   512 their call records   1024 argument, or the journal in `list`   102400 result
 (module
   (import "ssc" "get_argument" (func $get_argument (param i32 i32) (result i32)))
@@ -19,6 +19,7 @@
   (import "ssc" "take_signal" (func $take_signal (param i32 i32) (result i32)))
   (import "ssc" "wait_for_signal" (func $wait_for_signal (param i32 i32 i64) (result i32)))
   (import "ssc" "call_external" (func $call_external (param i32 i32 i32 i32 i64) (result i32)))
+  (import "ssc" "draw_random_bytes" (func $draw_random_bytes (result i32)))
   (import "ssc" "take_result" (func $take_result (param i32 i32 i32) (result i32)))
   (import "ssc" "suspend" (func $suspend (param i32 i32 i32)))
   (import "ssc" "reply" (func $reply (param i32 i32 i32)))
@@ -30,7 +31,7 @@
   (data (i32.const 768) "SCHEMA_BYTES")
   ;; The handle of the accepted tail call, or 0.
   (global $tail_handle (mut i32) (i32.const 0))
-  ;; 1 while it waits for a signal, and 2 while it waits for an external call.
+  ;; 1 while it waits for a signal, 2 for an external call, and 3 for a draw.
   (global $wait_kind (mut i32) (i32.const 0))
 
   ;; Returns the key at which the invocation stores the marker of its module's type.
@@ -172,6 +173,10 @@
 
   (func $resume_timed_wait
     (drop (call $take_result (i32.load (i32.const 256)) (i32.const 102400) (i32.const 1024)))
+    (if (i32.eq (global.get $wait_kind) (i32.const 3)) (then
+      (i32.store8 (i32.const 232) (i32.sub (i32.load8_u (i32.const 232)) (i32.const 1)))
+      (if (i32.load8_u (i32.const 232)) (then (return (call $await_timed_wait (i32.const 3) (call $draw_random_bytes)))))
+      (return (call $reply (i32.const 102400) (i32.const 35) (i32.const 0)))))
     (if (i32.eq (global.get $wait_kind) (i32.const 2))
       (then
         (memory.copy (i32.const 192) (i32.const 102400) (i32.const 17))
@@ -200,6 +205,10 @@
     (if (i32.ge_s (local.get $status) (i32.const 0))
       (then (call $storage_put (i32.const 171) (i32.const 5) (i32.const 180) (i32.const 12))))
     (call $await_timed_wait (i32.const 2) (local.get $status)))
+
+  (func (export "ssc_update_draw")
+    (drop (call $get_argument (i32.const 232) (i32.const 1)))
+    (call $await_timed_wait (i32.const 3) (call $draw_random_bytes)))
 
   (func $reply_with_entry (param $key i32) (param $key_length i32)
     (local $length i32)

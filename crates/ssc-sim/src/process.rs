@@ -546,7 +546,13 @@ impl Simulation {
                     }
                     None => message,
                 };
-                self.transmit_message(index, peer, running.connections.get(&peer).copied(), message, priority)?;
+                self.transmit_message(
+                    (index, &running.replica),
+                    peer,
+                    running.connections.get(&peer).copied(),
+                    message,
+                    priority,
+                )?;
             }
             Action::Connect(peer) => {
                 running.dialed_peers.insert(peer);
@@ -592,7 +598,7 @@ impl Simulation {
 
     fn transmit_message(
         &mut self,
-        index: ProcessIndex,
+        (index, replica): (ProcessIndex, &Replica),
         peer: ReplicaId,
         connection: Option<ConnectionId>,
         encoded: Bytes,
@@ -605,6 +611,7 @@ impl Simulation {
         tracing::trace!(%peer, "sends {:.400}", format!("{message:?}"));
         if process.is_correct() && !process.may_hold_lost_blocks {
             self.replica_checker.check_message(process.config.id, process.get_epoch(), &message)?;
+            crate::checker::check_coin_share(&message, replica.get_applied_header())?;
         }
         if let (PeerMessage::Forked, Some(connection)) = (&message, connection) {
             let recipient = &self.processes[self.network.get_peer(connection, index).0];

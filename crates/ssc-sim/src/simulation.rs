@@ -204,6 +204,7 @@ impl Simulation {
         self.schedule_device_sessions();
         self.schedule_signals();
         self.schedule_external_calls();
+        self.schedule_draws();
     }
 
     fn run_fault_phase(&mut self) -> Result<(), Violation> {

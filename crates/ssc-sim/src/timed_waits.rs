@@ -1,4 +1,4 @@
-//! Signals, and external calls with two workers that lose leases, retry and report late.
+//! Signals, draws, and external calls with two workers that lose leases, retry and report late.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use ssc_types::{
     WorkerCommand, WorkerRequest,
 };
 
-use crate::checker::{Violation, check_external_call, check_signal_counts};
+use crate::checker::{Violation, check_draws, check_external_call, check_signal_counts};
 use crate::client::Record;
 use crate::export::decode_cbor;
 use crate::guest::{InvocationId, ServiceIndex, build_call};
@@ -19,6 +19,7 @@ const SIGNAL_NAME_COUNT: u8 = 2;
 const SIGNAL_COUNT: u8 = 6;
 const CALL_COUNT: usize = 10;
 const WORKER_COUNT: usize = 2;
+const DRAWING_UPDATE_COUNT: usize = 5;
 /// How long the workers run after the last call may have started.
 const WORKER_EXTRA_DURATION: Duration = Duration::from_secs(3);
 
@@ -33,6 +34,10 @@ pub enum WaitIntent {
     },
     /// Reads what the call of this step ID has stored.
     ReadResult(InvocationId),
+    /// Draws `count` times in a row, and replies with the last result.
+    Draw {
+        count: u8,
+    },
     Work(WorkerCommand),
 }
 
@@ -71,7 +76,7 @@ pub struct ExternalWorld {
 impl WaitStep {
     pub fn get_idempotency_key(&self) -> Option<IdempotencyKey> {
         use WaitIntent::*;
-        matches!(self.intent, SendSignal(_) | WaitForSignal(_) | CallExternal { .. })
+        matches!(self.intent, SendSignal(_) | WaitForSignal(_) | CallExternal { .. } | Draw { .. })
             .then(|| format!("wait-{}", self.id).parse().expect("the key is valid"))
     }
 
@@ -86,6 +91,7 @@ impl WaitStep {
                 Action::Update(build_call(service, "call_external", argument))
             }
             WaitIntent::ReadResult(id) => Action::Query(build_call(service, "read_result", id.to_le_bytes().into())),
+            WaitIntent::Draw { count } => Action::Update(build_call(service, "draw", vec![count])),
             WaitIntent::Work(command) => {
                 let endpoint = "run".parse().expect("the name is valid");
                 Action::Worker(Box::new(WorkerRequest { service: service.clone(), endpoint, command }))
@@ -110,6 +116,15 @@ impl Simulation {
                 let delay = self.random.draw_up_to(self.scenario.fault_phase_duration);
                 self.schedule_wait_step(delay, service, intent);
             }
+        }
+    }
+
+    pub fn schedule_draws(&mut self) {
+        for _ in 0..DRAWING_UPDATE_COUNT {
+            let service = self.random.draw_index(self.scenario.permanent_service_count);
+            let (delay, count) =
+                (self.random.draw_up_to(self.scenario.fault_phase_duration), self.random.draw_scaled(1, 40) as u8);
+            self.schedule_wait_step(delay, service, WaitIntent::Draw { count });
         }
     }
 
@@ -173,6 +188,10 @@ impl Simulation {
 
     /// Compares what the services have stored with what clients and the server have seen. All waits must have ended.
     pub fn check_timed_waits(&mut self) -> Result<(), Violation> {
+        let indices = (0..self.processes.len()).filter(|_| self.scenario.registry.restored_from.is_none());
+        if check_draws(&self.clients.records, indices.filter_map(|index| self.get_details(index)))? {
+            self.count_occurrence("draw");
+        }
         let first_audit = self.clients.records.len();
         for call in self.workload.external_world.calls.clone() {
             self.schedule_wait_step(Duration::ZERO, call.service, WaitIntent::ReadResult(call.id));

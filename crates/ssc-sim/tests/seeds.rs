@@ -21,6 +21,7 @@ fn fixed_seeds_keep_all_promises_and_reach_the_rare_states() {
         "refused_device",
         "withheld_outcome",
         "signal_taken",
+        "draw",
         "external_response",
         "external_rejection",
         "external_unknown",

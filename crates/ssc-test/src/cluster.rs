@@ -44,14 +44,14 @@ impl TestCluster {
     /// Like [`Self::new`], with other `namespaces` and `limits`.
     #[track_caller]
     pub fn with_settings(group_count: u16, namespaces: &[&str], limits: Limits) -> Self {
-        let (mut registry, _) = ssc_crypto::deal_cluster(&vec![1; group_count.into()], |id| id.to_string(), [0; 32]);
+        let (mut registry, keys) = ssc_crypto::deal_cluster(&vec![1; group_count.into()], |id| id.to_string(), [0; 32]);
         let owners = vec![ssc_types::PublicKey(DEVELOPER_KEY.0)];
         registry.namespaces.extend(namespaces.iter().map(|namespace| (namespace.to_string(), owners.clone())));
         registry.limits = limits;
         if let Err(error) = registry.validate() {
             panic!("invalid cluster: {error}");
         }
-        Self(Rc::new(RefCell::new(Groups::new(registry, Timestamp(START_TIME_MS)))))
+        Self(Rc::new(RefCell::new(Groups::new(registry, keys, Timestamp(START_TIME_MS)))))
     }
 
     /// Creates the service `name` or upgrades it, and panics if that fails. `arguments` is the tuple of the parameters

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
+use ssc_crypto::{CoinProof, GroupKeyShare, ReplicaKeys};
 use ssc_execution::{BlockInput, ExecutedBlock, Executor, Injections, ModuleCache, Payload};
 use ssc_messaging::{CertifiedStreams, Slice};
 use ssc_store::{MemoryFileSystem, StateTree, TreeSettings};
@@ -38,6 +39,8 @@ fn execute_block(executor: &mut Executor, input: &BlockInput) -> ExecutedBlock {
 
 pub struct Group {
     executor: Executor,
+    /// The only share of the group key, with which it reveals its coins.
+    key_share: GroupKeyShare,
     /// Whether the group makes no blocks and serves no slices.
     pub is_paused: bool,
     /// The requests for the next block. They get their expiry there, so none expires during a pause.
@@ -55,15 +58,16 @@ pub struct Groups {
 }
 
 impl Groups {
-    pub fn new(registry: Registry, time: Timestamp) -> Self {
+    pub fn new(registry: Registry, keys: Vec<Vec<ReplicaKeys>>, time: Timestamp) -> Self {
         let registry = Arc::new(registry);
         let injections = Injections::default();
-        let open_group = |(group, _)| {
+        let open_group = |(group, _): (GroupId, _)| {
             let tree = StateTree::open(Arc::new(MemoryFileSystem::new()), TreeSettings::default(), &registry.limits);
             let executor = Executor::open(registry.clone(), group, tree.expect("an empty state opens"));
             let mut executor = executor.unwrap_or_else(|error| panic!("cannot start group {group}: {error}"));
             executor.set_injections(injections.clone());
-            Group { executor, is_paused: false, submissions: Vec::new(), streams: None }
+            let key_share = keys[group.to_index()][0].group_share.clone();
+            Group { executor, key_share, is_paused: false, submissions: Vec::new(), streams: None }
         };
         let groups = registry.iter_groups().map(open_group).collect();
         Self { registry, time, injections, groups, outcomes: HashMap::new(), request_count: 0 }
@@ -142,9 +146,11 @@ impl Groups {
         }
         let mut payload = Payload::default();
         (payload.requests, payload.slices) = (self.take_requests(id), self.pull_slices(id));
-        let Group { executor, streams: certified_streams, .. } = &mut self.groups[id.to_index()];
+        let Group { executor, key_share, streams: certified_streams, .. } = &mut self.groups[id.to_index()];
         let has_work = executor.get_next_work_time().is_some_and(|time| time <= self.time);
-        if !has_work && payload.requests.is_empty() && payload.slices.is_empty() {
+        let coin_ids = executor.list_pending_coins().into_iter().map(|coin| coin.id);
+        payload.coins = coin_ids.map(|id| CoinProof { id, shares: vec![key_share.create_coin_share(&id)] }).collect();
+        if !has_work && payload.requests.is_empty() && payload.slices.is_empty() && payload.coins.is_empty() {
             return false;
         }
         let input = BlockInput {

@@ -1,4 +1,4 @@
-//! Signals and external calls through the SDK, with the committed service for them.
+//! Signals, external calls and draws through the SDK, with the committed service for them.
 
 use ssc_sdk::{CallError, HttpResponse, Refusal, SignalError};
 use ssc_test::{Limits, Module, TestCluster, TestService};
@@ -57,4 +57,17 @@ fn invocation_joins_more_calls_than_one_lease_has() {
     let response = service.call::<u64>("fetch_many", ("cards", 40, 100_000));
     cluster.lease_external_calls(NAME, "cards").into_iter().for_each(|call| call.send_response(HttpResponse::new(200)));
     assert_eq!(response.get_reply(), 40);
+}
+
+#[test]
+fn draws_differ_from_each_other_and_not_between_runs() {
+    let draw_values = || {
+        deploy_service(Limits::default())
+            .1
+            .call::<Result<Vec<ssc_sdk::Bytes>, Refusal>>("draw", (2,))
+            .get_reply()
+            .unwrap()
+    };
+    let values = draw_values();
+    assert!(values[0].len() == 32 && values[0] != values[1] && values == draw_values(), "{values:?}");
 }

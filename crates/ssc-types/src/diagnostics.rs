@@ -170,6 +170,8 @@ pub enum InvocationWait {
         /// When the call times out.
         deadline: Timestamp,
     },
+    /// Random bytes.
+    Draw,
 }
 
 /// How far an invocation has run.

@@ -62,6 +62,8 @@ pub enum Domain {
     Export = 56,
     /// The position of an external call.
     ExternalCall = 64,
+    /// The ID or the value of a threshold coin, or the bytes of a draw.
+    Coin = 65,
     /// An update of the registry.
     RegistryUpdate = 24,
     /// The disk space that a member reports.

@@ -128,6 +128,10 @@ pub struct ReplicaCounters {
     pub external_lease_count: u64,
     /// External calls that ended without a response.
     pub failed_external_call_count: u64,
+    /// Draws of random bytes that got their value.
+    pub draw_count: u64,
+    /// Draws that got a second coin, which only a restore causes.
+    pub reassigned_draw_count: u64,
     /// Requests that certified blocks answered as overloaded.
     pub overloaded_request_count: u64,
     /// Anonymous updates that certified blocks accepted.

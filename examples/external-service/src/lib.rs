@@ -1,7 +1,10 @@
-//! Exposes signals and external calls to tests and benchmarks. It admits every account.
+//! Exposes signals, external calls and draws to tests and benchmarks. It admits every account.
 
 use futures_util::future::join_all;
-use ssc_sdk::{CallError, Cell, HttpRequest, Refusal, SignalError, call_external, send_signal, wait_for_signal};
+use ssc_sdk::{
+    Bytes, CallError, Cell, HttpRequest, Refusal, SignalError, call_external, draw_random_bytes, send_signal,
+    wait_for_signal,
+};
 
 #[ssc_sdk::service]
 pub struct External {
@@ -28,6 +31,16 @@ impl External {
             *total_count += success_count as u64;
             *total_count
         })
+    }
+
+    /// Draws `count` times in a row, and returns all bytes.
+    #[update]
+    async fn draw(&mut self, count: u32) -> Result<Vec<Bytes>, Refusal> {
+        let mut values = Vec::new();
+        for _ in 0..count {
+            values.push(Bytes(draw_random_bytes().await?.into()));
+        }
+        Ok(values)
     }
 
     #[update]

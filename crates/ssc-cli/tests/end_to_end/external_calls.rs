@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use crate::harness::{Cluster, Process, Service, wait_until};
 
-const MODULE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/modules/external-service.wasm");
+pub const MODULE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/modules/external-service.wasm");
 
 /// Serves `router` until `runtime` is dropped, and returns its URL.
 pub fn start_server(runtime: &Runtime, router: axum::Router) -> String {

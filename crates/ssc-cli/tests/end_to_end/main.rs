@@ -8,6 +8,7 @@ mod code_cache;
 mod commands;
 mod diagnostics;
 mod drain;
+mod draws;
 mod events;
 mod external_calls;
 mod gateway;

@@ -158,6 +158,11 @@ fn the_signals_page_works_as_written() {
 }
 
 #[test]
+fn the_randomness_page_works_as_written() {
+    follow_page("randomness.md", "app", 4);
+}
+
+#[test]
 fn the_gateway_page_works_as_written() {
     follow_page("gateway.md", "app", 10);
 }

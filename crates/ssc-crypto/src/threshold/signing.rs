@@ -18,7 +18,7 @@ use zeroize::Zeroizing;
 
 use super::GroupKeyShare;
 
-static COFACTOR_INVERSE: LazyLock<Scalar> = LazyLock::new(|| Scalar::from(8u8).invert());
+pub(super) static COFACTOR_INVERSE: LazyLock<Scalar> = LazyLock::new(|| Scalar::from(8u8).invert());
 
 /// The public hiding and binding commitments of a [`SigningNonce`], each divided by the cofactor.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

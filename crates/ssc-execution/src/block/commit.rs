@@ -126,6 +126,8 @@ impl BlockContext<'_> {
                     self.stop_timed_wait(key, handle, *timer, subject);
                     sleep_change -= 1;
                 }
+                (SlotState::Draw(coin), true, false) => self.state.draws.insert_draw(key, handle, coin.as_deref()),
+                (SlotState::Draw(coin), false, true) => self.state.draws.remove_draw(key, handle, coin.as_deref()),
                 (&mut SlotState::CreditWait(wait), true, false) => {
                     let (caller, invocation) = (key.service_id, key.invocation_id);
                     self.state.waiters.insert_waiter(CreditWaiter { wait, caller, invocation, handle });

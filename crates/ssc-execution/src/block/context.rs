@@ -40,6 +40,8 @@ pub struct BlockOutput {
     pub started_timer_run: Option<Box<crate::calls::invocation::TimerRun>>,
     /// The names of the signals that the running transaction has committed.
     pub sent_signals: std::collections::BTreeSet<ssc_types::Bytes>,
+    /// The services whose handoff waits for their draws. This block assigns them no further coin.
+    pub leaving_service_ids: std::collections::BTreeSet<u64>,
     pub speculation_counts: crate::SpeculationCounts,
 }
 

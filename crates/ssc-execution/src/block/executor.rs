@@ -133,6 +133,12 @@ impl Executor {
         self.state.as_ref()?.key_generations.attempt.clone()
     }
 
+    /// Returns the coins of the current group key for which draws wait after the newest executed block, oldest first.
+    pub fn list_pending_coins(&self) -> Vec<crate::Coin> {
+        let key = self.get_registry().groups[self.group.to_index()].key;
+        self.state.iter().flat_map(|state| state.draws.iter_coins()).filter(|coin| coin.key == key).copied().collect()
+    }
+
     /// Returns the stream heads of the newest executed block.
     pub fn get_stream_snapshot(&self) -> Arc<StreamSnapshot> {
         self.streams.clone()
@@ -297,8 +303,8 @@ impl Executor {
     /// The cached rows stay, except those of the services that the discarded blocks created or wrote.
     pub fn roll_back(&mut self, header: &Header) -> Result<(), ExecutionError> {
         let previous = self.state.take().map(
-            |GroupState { invocations, credits, waiters, timed_waits, counters, service_states, .. }| {
-                (OpenCalls { invocations, credits, waiters, timed_waits }, (counters, service_states))
+            |GroupState { invocations, credits, waiters, timed_waits, draws, counters, service_states, .. }| {
+                (OpenCalls { invocations, credits, waiters, timed_waits, draws }, (counters, service_states))
             },
         );
         let (mut open_calls, previous) = previous.unzip();
@@ -408,7 +414,7 @@ impl Executor {
             BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, output };
         #[cfg(feature = "test-release")]
         crate::block::test_release::send_greetings(&mut context)?;
-        crate::block::phases::execute_payloads(&mut context, speculator, input.payloads, needs_replies)?;
+        crate::block::phases::execute_payloads(&mut context, speculator, input, needs_replies)?;
         self.streams = state.streams.finish_block(tree, state.clock.timer_time)?;
         self.clock = state.clock;
         self.history = state.history.clone();

@@ -14,6 +14,7 @@ pub use self::open_calls::OpenCalls;
 use crate::block::call_windows::CallWindows;
 use crate::block::disk_space::DiskState;
 use crate::calls::call_deadlines::CallDeadlines;
+use crate::calls::draws::Draws;
 use crate::calls::invocation_table::InvocationTable;
 use crate::calls::shortcut::ShortcutTargets;
 use crate::calls::timed_waits::TimedWaits;
@@ -95,6 +96,7 @@ pub struct GroupState {
     pub credits: Credits,
     pub waiters: CreditWaiters,
     pub timed_waits: TimedWaits,
+    pub draws: Draws,
     pub worker_polls: WorkerPolls,
     pub streams: Streams,
     pub outbox: Outbox,
@@ -123,7 +125,7 @@ impl GroupState {
         let counters = tree.get(&key)?.map_or_else(|| Ok(Counters::default()), |value| decode_counters(&value))?;
         let history = self::registry::load_history(genesis, tree, protocol_version)?;
         let registry = &history.get_registry().clone();
-        let OpenCalls { invocations, credits, waiters, timed_waits } =
+        let OpenCalls { invocations, credits, waiters, timed_waits, draws } =
             open_calls.map_or_else(|| OpenCalls::load(registry, tree), Ok)?;
         Ok(Self {
             protocol_version,
@@ -145,6 +147,7 @@ impl GroupState {
             credits,
             waiters,
             timed_waits,
+            draws,
             worker_polls: WorkerPolls::load(tree)?,
             streams: Streams::load(registry, group, tree)?,
             service_states: ServiceStates::new(tree.get_reserved_cache_bytes()),
@@ -219,7 +222,11 @@ impl GroupState {
         let is_blocked = |lane_id| {
             lane_id == LaneId::Upgrade || is_lane_blocked(&self.streams, &self.disk, limits, own_group, lane_id)
         };
+        let needs_coin = !self.draws.is_empty()
+            && !self.key_generations.has_waiting_key()
+            && self.draws.iter_assignable_draws(registry.groups[own_group.to_index()].key).next().is_some();
         if counters.deleted_service_count > 0
+            || needs_coin
             || self.services.has_erasing_services
             || self.is_ending_version()
             || self.moves.iter_uninformed_peers(registry, own_group).next().is_some()

@@ -12,16 +12,17 @@ use crate::moves::{advance_moves, answer_move_peers, mirror_writes};
 use crate::requests::Replies;
 use crate::requests::diagnostics::answer_diagnostic_queries;
 use crate::requests::reads::{answer_reads, plan_reads};
-use crate::{BlockStatistics, ExecutionError, Payload};
+use crate::{BlockInput, BlockStatistics, ExecutionError};
 
 /// Without `needs_replies`, reads are skipped unless one can change the state. Whether that one is answered
 /// depends on the budget that the other reads leave.
 pub fn execute_payloads(
     context: &mut BlockContext,
     speculator: &mut Speculator,
-    payloads: &[&Payload],
+    input: &BlockInput,
     needs_replies: bool,
 ) -> Result<(), ExecutionError> {
+    let payloads = input.payloads;
     context.output.replies = Replies::with_capacity(payloads.iter().map(|payload| payload.requests.len()).sum());
     context.state.requests.begin_block(context.limits, context.state.clock);
     context.apply_disk_reports(payloads);
@@ -33,6 +34,8 @@ pub fn execute_payloads(
     if !repair_streams(context, payloads)? {
         advance_moves(context)?;
     }
+    // A handoff reads invocations from the state tree, so no slot may change before it.
+    context.apply_coin_proofs(payloads)?;
     for payload in payloads {
         context.induct_slices(&payload.slices)?;
     }
@@ -53,6 +56,7 @@ pub fn execute_payloads(
     let admission = Admission::admit_requests(context, payloads)?;
     run_tasks(context, speculator)?;
     context.answer_worker_polls()?;
+    context.assign_coin(input.epoch)?;
     context.state.service_states.flush_writes(context.tree)?;
     context.write_error_reports()?;
     context.state.requests.write_changes(context.tree)?;

@@ -155,8 +155,8 @@ impl BlockContext<'_> {
         self.complete_wait(key, waiter.handle, slot_state)
     }
 
-    /// Completes a sleep or a wait for credit, and returns the name of its service.
-    fn complete_wait(
+    /// Sets the state of a sleep, a draw or a wait for credit, and returns the name of its service.
+    pub(super) fn complete_wait(
         &mut self,
         key: InvocationKey,
         handle: Handle,

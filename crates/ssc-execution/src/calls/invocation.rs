@@ -11,6 +11,7 @@ use ssc_messaging::{Callee, CreditWait};
 use ssc_runtime::{Handle, WaitMode};
 use ssc_types::{Bytes, CallOutcome, Caller, Refusal, ServiceName, Timestamp};
 
+use crate::calls::draws::Coin;
 use crate::calls::shortcut::Shortcut;
 use crate::calls::timed_waits::WaitSubject;
 use crate::resources::cost::SLOT_OVERHEAD_BYTES;
@@ -63,6 +64,8 @@ pub enum SlotState {
         timer: TimerKey,
         subject: Box<WaitSubject>,
     },
+    /// A draw of random bytes, with its coin once a block has assigned one.
+    Draw(Option<Box<Coin>>),
 }
 
 /// Identifies one run of a scheduled timer, also after a move.
@@ -86,9 +89,12 @@ impl From<CallOutcome> for SlotState {
 impl SlotState {
     pub fn is_ready(&self) -> bool {
         match self {
-            Self::Call { .. } | Self::Sleep(_) | Self::CreditWait(_) | Self::TimerRun(_) | Self::TimedWait { .. } => {
-                false
-            }
+            Self::Call { .. }
+            | Self::Sleep(_)
+            | Self::CreditWait(_)
+            | Self::TimerRun(_)
+            | Self::TimedWait { .. }
+            | Self::Draw(_) => false,
             Self::ShortcutCall { .. } => self.get_shortcut_reply().is_some(),
             _ => true,
         }

@@ -632,6 +632,11 @@ impl Host for TransactionHost<'_, '_> {
         result
     }
 
+    fn draw_random_bytes(&mut self) -> Result<Handle, Refusal> {
+        self.check_handle_limit(self.transaction.slots)?;
+        Ok(self.transaction.slots.push_slot(SlotState::Draw(None), false))
+    }
+
     fn observe_refusal(&mut self, subject: std::fmt::Arguments, refusal: Refusal) {
         let refusals = &mut self.transaction.effects.refusals;
         refusals.count += 1;

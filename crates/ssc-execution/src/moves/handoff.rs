@@ -130,6 +130,13 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
         return Ok(Ok(()));
     }
 
+    // The destination would give a draw another value.
+    if services.iter().any(|moved| context.state.draws.has_assigned_draw(moved.service.id)) {
+        context.output.leaving_service_ids.extend(services.iter().map(|moved| moved.service.id));
+        outgoing.next_work_time = context.state.clock.timer_time;
+        return Ok(Ok(()));
+    }
+
     (outgoing.batch.stage, outgoing.status.phase) = (Stage::HandedOff, MovePhase::Installing);
     let schemas = read_moved_schemas(context, module_ids)?;
     send_to_destination(context, outgoing, SourceMessage::Schemas(schemas));

@@ -132,6 +132,10 @@ fn install_invocation(
                 context.state.credits.acquire_credit(*callee, service_id, *bytes);
             }
             SlotState::CreditWait(wait) => reroute(&mut wait.callee),
+            // A correct source hands off no draw with a coin, which could block the handovers of this group.
+            SlotState::Draw(coin) => {
+                context.output.statistics.reassigned_draw_count += u64::from(coin.take().is_some())
+            }
             _ => {}
         }
         if let Some((callee, _)) = slot.state.get_open_call() {

@@ -320,6 +320,7 @@ fn describe_wait(slot: &HandleSlot, state: &GroupState) -> Option<InvocationWait
         }
         SlotState::Sleep(timer) => Some(InvocationWait::Sleep { due_time: state.compute_due_block_time(timer) }),
         SlotState::TimedWait { timer, ref subject } => Some(subject.describe_wait(state.compute_due_block_time(timer))),
+        SlotState::Draw(_) => Some(InvocationWait::Draw),
         SlotState::CreditWait(wait) => Some(InvocationWait::Credit {
             group: wait.callee.group,
             deadline: state.clock.convert_to_block_time(wait.deadline),

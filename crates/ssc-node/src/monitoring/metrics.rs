@@ -110,6 +110,8 @@ impl DetailsCollector {
             ("external_calls", "External calls that services made", counters.external_call_count),
             ("external_leases", "Leases of external calls", counters.external_lease_count),
             ("failed_external_calls", "External calls without a response", counters.failed_external_call_count),
+            ("draws", "Draws of random bytes that got their value", counters.draw_count),
+            ("reassigned_draws", "Draws that were repeated after a restore", counters.reassigned_draw_count),
             ("declined_requests", "Requests that this replica declined", counters.declined_request_count),
             ("shed_requests", "Those that it declined for lack of capacity", counters.shed_request_count),
             ("overloaded_requests", "Requests that blocks answered as overloaded", counters.overloaded_request_count),

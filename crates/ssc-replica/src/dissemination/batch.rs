@@ -33,6 +33,8 @@ const RECORD_COST_US: u64 = 64 * ssc_types::MAX_OPERATOR_COUNT as u64;
 const KEY_GENERATION_COST_US: u64 = 5000;
 /// Execution verifies one signature.
 const DISK_REPORT_COST_US: u64 = 64;
+/// Execution verifies each share of a coin. Hashing its ID costs as much.
+const COIN_SHARE_COST_US: u64 = 150;
 const SIGNED_ENTRY_COST_US: u64 = 24;
 const UNSIGNED_ENTRY_COST_US: u64 = 5;
 pub(crate) const BYTES_PER_COST_US: u64 = 256;
@@ -76,6 +78,7 @@ struct BatchContent {
     records: Vec<Arc<RegistryRecord>>,
     key_generation: Option<Box<ssc_crypto::KeyGenerationMessage>>,
     disk_report: Option<Box<ssc_execution::DiskReport>>,
+    coins: Vec<ssc_crypto::CoinProof>,
 }
 
 /// A decoded batch with its bytes.
@@ -97,8 +100,8 @@ impl Batch {
     /// Encodes an own batch.
     pub fn encode(serial_number: u64, payload: Payload) -> Self {
         let requests: Vec<&Request> = payload.requests.iter().map(|(_, request)| request).collect();
-        let Payload { slices, records, key_generation, disk_report, .. } = &payload;
-        let encoded = codec::encode(&(serial_number, requests, slices, records, key_generation, disk_report));
+        let Payload { slices, records, key_generation, disk_report, coins, .. } = &payload;
+        let encoded = codec::encode(&(serial_number, requests, slices, records, key_generation, disk_report, coins));
         Self::assemble(Self::compute_digest(&encoded), encoded, payload)
     }
 
@@ -108,7 +111,7 @@ impl Batch {
         if encoded.len() > MAX_BATCH_BYTES {
             return Err(BatchError::TooLarge { size, count: 1 });
         }
-        let BatchContent { requests, slices, records, key_generation, disk_report, .. } =
+        let BatchContent { requests, slices, records, key_generation, disk_report, coins, .. } =
             codec::decode_shared(&encoded)?;
         let count = requests.len() + slices.len() + records.len();
         let list_bytes: usize = requests.iter().map(Request::measure_list_bytes).sum();
@@ -119,7 +122,7 @@ impl Batch {
         let batch = Self::assemble(
             digest,
             encoded,
-            Payload { requests, slices, records, key_generation, disk_report, loaded_module_id: None },
+            Payload { requests, slices, records, key_generation, disk_report, coins, loaded_module_id: None },
         );
         if batch.cost_us > MAX_BLOCK_COST_US { Err(BatchError::TooLarge { size, count }) } else { Ok(batch) }
     }
@@ -132,6 +135,7 @@ impl Batch {
             + payload.records.len() as u64 * RECORD_COST_US
             + u64::from(payload.key_generation.is_some()) * KEY_GENERATION_COST_US
             + u64::from(payload.disk_report.is_some()) * DISK_REPORT_COST_US
+            + payload.coins.iter().map(|proof| (1 + proof.shares.len() as u64) * COIN_SHARE_COST_US).sum::<u64>()
             + encoded.len() as u64 / BYTES_PER_COST_US;
         let slice_bytes = payload.slices.iter().map(Slice::get_size_bytes).sum();
         let request_signatures = payload.requests.iter().map(|(_, request)| request.count_signatures() as u32);

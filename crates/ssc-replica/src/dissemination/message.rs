@@ -142,6 +142,15 @@ pub enum PeerMessage {
     BatchPart(BatchPart),
     /// Answers a [`Self::BatchPart`].
     PartAcknowledgement(PartAcknowledgement),
+    /// The sender's share of a coin for which draws wait.
+    CoinShare {
+        /// The certified block that has assigned the coin, for traces.
+        height: Height,
+        /// The coin.
+        id: ssc_crypto::CoinId,
+        /// The share.
+        share: Box<ssc_crypto::CoinShare>,
+    },
 }
 
 impl PeerMessage {

@@ -48,6 +48,7 @@ impl Replica {
         self.submit_registry_records(now);
         self.run_key_generation(now);
         self.run_share_recovery(now)?;
+        self.reveal_coins(now);
         self.monitor_disk(now);
         self.close_ended_pins(now);
 

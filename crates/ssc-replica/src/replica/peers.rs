@@ -164,6 +164,7 @@ impl Replica {
             // Any other member would be as slow with that batch, so its delay must end no view.
             PeerMessage::SendTime(_) if self.paced_batches.is_receiving(now.monotonic, member) => {}
             PeerMessage::SendTime(time_us) => self.load_balancer.observe_arrival(now.monotonic, member, time_us),
+            PeerMessage::CoinShare { id, share, .. } => self.coin_collector.handle_share(member, id, *share),
             PeerMessage::Ready(height) => self.pacer.observe_ready(now.monotonic, member, height),
             PeerMessage::Ping(serial_number) => self.outbox.send_member(member, &PeerMessage::Pong(serial_number)),
             PeerMessage::Pong(serial_number) => {

@@ -190,6 +190,8 @@ impl Replica {
             self.counters.external_call_count += block.statistics.external_call_count;
             self.counters.external_lease_count += block.statistics.external_lease_count;
             self.counters.failed_external_call_count += block.statistics.failed_external_call_count;
+            self.counters.draw_count += block.statistics.draw_count;
+            self.counters.reassigned_draw_count += block.statistics.reassigned_draw_count;
             self.counters.failed_timer_count += block.statistics.failed_timer_count;
             self.counters.overloaded_request_count += block.statistics.overloaded_request_count;
             self.counters.http_update_count += block.statistics.http_update_count;

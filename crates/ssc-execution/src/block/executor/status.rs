@@ -35,6 +35,8 @@ pub struct ExecutorStatus {
     pub newest_module_id: Option<u64>,
     /// The read fuel that this replica has measured. It is not part of the state.
     pub measured_read_fuel: u64,
+    /// The value of [`Executor::list_pending_coins`].
+    pub pending_coins: Vec<crate::Coin>,
     member_capacities: MemberCapacities,
     read_costs: ReadCosts,
     completed_key_generation: Option<Arc<(PublicKey, KeyGeneration)>>,
@@ -87,6 +89,7 @@ impl Executor {
             newest_module_id: state
                 .filter(|state| state.moves.has_incoming_batch())
                 .map(|state| state.counters.last_module_id),
+            pending_coins: self.list_pending_coins(),
             measured_read_fuel: self.speculator.disk_meter.compute_read_fuel(),
             read_costs: state.map(|state| state.read_costs.clone()).unwrap_or_default(),
             member_capacities: state.map(|state| state.disk.capacities.clone()).unwrap_or_default(),

@@ -105,12 +105,14 @@ impl Executor {
         }
         // A move copies records without converting them.
         let may_freeze = !self.is_upgrade_abandoned && !state.moves.has_unfinished_batch();
-        let may_finish = |tree: &mut StateTree| release.is_none() || (may_freeze && tree.try_freeze());
+        // The next key would give a draw another value.
+        let has_coin = state.draws.iter_coins().any(|coin| coin.key == registry.groups[index].key);
+        let may_finish = |tree: &mut StateTree| !has_coin && (release.is_none() || (may_freeze && tree.try_freeze()));
         let mut handover = state.key_generations.apply_block(&mut self.tree, registry, self.group, input, may_finish);
         if let Some(Handover { key, members, .. }) = handover.take_if(|_| release.is_some()) {
             self.tree.put_record(&FrozenState::build_key(), state.frozen.insert(FrozenState { key, members }), true);
         }
-        if release.is_some() || previous_registry.groups[index].next_release.is_some() {
+        if release.is_some() || previous_registry.groups[index].next_release.is_some() || !state.draws.is_empty() {
             self.next_work_time = state.compute_next_work_time(registry, self.group);
         }
         handover

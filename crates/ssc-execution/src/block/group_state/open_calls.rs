@@ -6,6 +6,7 @@ use ssc_messaging::{CreditWaiter, CreditWaiters, Credits};
 use ssc_store::StateTree;
 use ssc_types::{Height, Registry, StateError};
 
+use crate::calls::draws::Draws;
 use crate::calls::invocation::{Invocation, SlotState};
 use crate::calls::invocation_table::InvocationTable;
 use crate::calls::timed_waits::TimedWaits;
@@ -16,12 +17,13 @@ pub struct OpenCalls {
     pub credits: Credits,
     pub waiters: CreditWaiters,
     pub timed_waits: TimedWaits,
+    pub draws: Draws,
 }
 
 impl OpenCalls {
     pub fn load(registry: &Registry, tree: &StateTree) -> Result<Self, StateError> {
-        let (invocations, waiters, timed_waits) = Default::default();
-        let mut calls = Self { invocations, credits: Credits::new(registry), waiters, timed_waits };
+        let (invocations, waiters, timed_waits, draws) = Default::default();
+        let mut calls = Self { invocations, credits: Credits::new(registry), waiters, timed_waits, draws };
         calls.invocations = InvocationTable::load(tree, |key, record| calls.add_slots(key, record))?;
         Ok(calls)
     }
@@ -35,6 +37,8 @@ impl OpenCalls {
                 self.waiters.insert_waiter(CreditWaiter { wait, caller, invocation, handle: slot.handle });
             } else if let SlotState::TimedWait { timer, subject } = &slot.state {
                 self.timed_waits.insert_wait(key, slot.handle, timer.sequence, subject);
+            } else if let SlotState::Draw(coin) = &slot.state {
+                self.draws.insert_draw(key, slot.handle, coin.as_deref());
             }
         }
     }
@@ -51,6 +55,8 @@ impl OpenCalls {
                     self.waiters.remove_waiter(wait.callee, wait.sequence);
                 } else if let SlotState::TimedWait { timer, subject } = &slot.state {
                     self.timed_waits.remove_wait(key, slot.handle, timer.sequence, subject);
+                } else if let SlotState::Draw(coin) = &slot.state {
+                    self.draws.remove_draw(key, slot.handle, coin.as_deref());
                 }
             }
         }

@@ -8,6 +8,7 @@
   (import "ssc" "take_signal" (func $take_signal (param i32 i32) (result i32)))
   (import "ssc" "wait_for_signal" (func $wait_for_signal (param i32 i32 i64) (result i32)))
   (import "ssc" "call_external" (func $call_external (param i32 i32 i32 i32 i64) (result i32)))
+  (import "ssc" "draw_random_bytes" (func $draw_random_bytes (result i32)))
   (import "ssc" "sleep" (func $sleep (param i64) (result i32)))
   (import "ssc" "take_result" (func $take_result (param i32 i32 i32) (result i32)))
   (import "ssc" "drop_handle" (func $drop_handle (param i32)))
@@ -63,6 +64,8 @@
     (call $call_external (i32.const 16) (i32.const 5) (call $read_argument) (i64.const 10000)))
 
   (func (export "ssc_update_call") (global.set $mode (i32.const 2)) (call $await_status (call $start_call)))
+
+  (func (export "ssc_update_draw") (global.set $mode (i32.const 2)) (call $await_status (call $draw_random_bytes)))
 
   (func (export "ssc_update_call_and_reply") (call $reply_with_number (call $start_call)))
 

@@ -1,5 +1,6 @@
-//! Signals and external calls.
+//! Signals, external calls and draws.
 
+mod draws;
 mod external_calls;
 mod signals;
 
@@ -54,8 +55,8 @@ fn upgrade_service(cluster: &mut Cluster, service: &str) {
 fn finish_test(mut cluster: Cluster) {
     cluster.drain_work();
     for group in &cluster.groups {
-        let queues = ["signal_waiters", "external_calls", "waiting_workers"];
-        assert_eq!(queues.map(|queue| group.count_queue_entries(queue)), [0; 3]);
+        let queues = ["signal_waiters", "external_calls", "waiting_workers", "draws"];
+        assert_eq!(queues.map(|queue| group.count_queue_entries(queue)), [0; 4]);
     }
     (0..3).for_each(|seed| cluster.verify_replay(seed));
 }

@@ -1,0 +1,113 @@
+use ssc_crypto::{CoinId, CoinProof, KeyGenerationSecret, ReplicaKeys};
+
+use super::*;
+use crate::moves::{build_order, build_scope};
+use crate::registry::{build_payload, sign_change};
+
+/// Returns the keys of the only member of `group`, as the harness has dealt them.
+fn derive_keys(group: usize) -> ReplicaKeys {
+    ssc_crypto::deal_cluster(&[1, 1], |id| id.to_string(), [3; 32]).1.remove(group).remove(0)
+}
+
+fn build_proof(group: usize, id: CoinId) -> CoinProof {
+    CoinProof { id, shares: vec![derive_keys(group).group_share.create_coin_share(&id)] }
+}
+
+fn list_coins(cluster: &Cluster, group: usize) -> Vec<CoinId> {
+    cluster.groups[group].replica.executor.list_pending_coins().iter().map(|coin| coin.id).collect()
+}
+
+/// Runs a block of `group` with the proofs of its pending coins.
+fn reveal_coins(cluster: &mut Cluster, group: usize) {
+    let mut payload = std::mem::take(&mut cluster.groups[group].payload);
+    payload.coins = list_coins(cluster, group).into_iter().map(|id| build_proof(group, id)).collect();
+    cluster.run_block(group, Some(payload));
+}
+
+#[track_caller]
+fn wait_for_bytes(cluster: &mut Cluster, id: RequestId) -> Bytes {
+    let outcome = wait_without_timeout(cluster, id);
+    let RequestOutcome::Completed(CallOutcome::Replied(result)) = outcome else { panic!("no reply: {outcome:?}") };
+    assert!(result.len() == 35 && result.starts_with(&[0, 0x58, 32]), "{result:?}");
+    result
+}
+
+#[test]
+fn draw_ends_only_with_the_proof_of_its_own_coin() {
+    let (mut cluster, service) = create_cluster(build_limits());
+    let sibling = cluster.submit_update(&service, "draw", "");
+    let [first, second] = [(); 2].map(|()| start_update(&mut cluster, &service, "draw", ""));
+    let [first_coin, second_coin] = list_coins(&cluster, 0).try_into().unwrap();
+    let renamed_proof = CoinProof { id: first_coin, ..build_proof(0, second_coin) };
+    let empty_proof = CoinProof { id: first_coin, shares: Vec::new() };
+    let coins = vec![
+        build_proof(1, first_coin),
+        renamed_proof,
+        empty_proof,
+        build_proof(0, second_coin),
+        build_proof(0, second_coin),
+    ];
+    cluster.time = cluster.time.add_ms(86_400_000);
+    cluster.run_block(0, Some(ssc_execution::Payload { coins, ..Default::default() }));
+    let second_bytes = wait_for_bytes(&mut cluster, second);
+    assert_eq!((list_coins(&cluster, 0), cluster.outcomes.get(&first)), (vec![first_coin], None));
+    reveal_coins(&mut cluster, 0);
+    let [first_bytes, sibling_bytes] = [first, sibling].map(|id| wait_for_bytes(&mut cluster, id));
+    assert!(first_bytes != sibling_bytes && first_bytes != second_bytes);
+    finish_test(cluster);
+}
+
+#[test]
+fn further_draws_wait_for_a_coin_and_a_deletion_ends_them_all() {
+    let (mut cluster, service) = create_cluster(build_limits());
+    let ids = [(); 10].map(|()| start_update(&mut cluster, &service, "draw", ""));
+    assert_eq!(list_coins(&cluster, 0).len(), ssc_execution::MAX_PENDING_COIN_COUNT);
+    assert_eq!(cluster.groups[0].replica.executor.get_next_work_time(), None);
+    reveal_coins(&mut cluster, 0);
+    assert_eq!(list_coins(&cluster, 0).len(), 1);
+    wait_for_bytes(&mut cluster, ids[7]);
+    cluster.submit_delete(&service);
+    assert_eq!(expect_failure(&wait_without_timeout(&mut cluster, ids[9])), (FailureReason::Aborted, true));
+    assert_eq!(list_coins(&cluster, 0), []);
+    finish_test(cluster);
+}
+
+#[test]
+fn handoff_waits_for_assigned_draws_and_takes_the_later_ones_along() {
+    let (mut cluster, service) = create_cluster(build_limits());
+    let first = start_update(&mut cluster, &service, "draw", "");
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(&service), 1));
+    cluster.run_rounds(200);
+    let second = start_update(&mut cluster, &service, "draw", "");
+    assert_eq!((cluster.find_host(&service), list_coins(&cluster, 0).len()), (Some(GroupId(0)), 1));
+    reveal_coins(&mut cluster, 0);
+    assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+    assert_eq!([0, 1].map(|group| list_coins(&cluster, group).len()), [0, 1]);
+    reveal_coins(&mut cluster, 1);
+    assert_ne!(wait_for_bytes(&mut cluster, first), wait_for_bytes(&mut cluster, second));
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.reassigned_draw_count), 0);
+    finish_test(cluster);
+}
+
+#[test]
+fn handover_waits_for_assigned_draws_and_postpones_the_later_ones() {
+    let (mut cluster, service) = create_cluster(build_limits());
+    let first = start_update(&mut cluster, &service, "draw", "");
+    let change = RegistryChange::ReplaceMembers { group: GroupId(0), epoch: 0, replacements: Vec::new() };
+    cluster.run_block(0, Some(build_payload(&[&sign_change(&cluster.registry, change)])));
+    let secret = KeyGenerationSecret::generate(&mut <rand_chacha::ChaCha8Rng as rand::SeedableRng>::seed_from_u64(0));
+    for _ in 0..3 {
+        let attempt = cluster.groups[0].replica.executor.get_key_generation().unwrap();
+        let key_generation = secret.build_message(&attempt.transcript, &derive_keys(0).identity).map(Box::new);
+        cluster.run_block(0, Some(ssc_execution::Payload { key_generation, ..Default::default() }));
+    }
+    start_update(&mut cluster, &service, "draw", "");
+    let executor = &cluster.groups[0].replica.executor;
+    assert!(executor.get_key_generation().unwrap().transcript.get_group_key().is_some());
+    assert_eq!((&executor.get_header().handover, list_coins(&cluster, 0).len()), (&None, 1));
+    reveal_coins(&mut cluster, 0);
+    assert!(cluster.groups[0].replica.executor.get_header().handover.is_some());
+    assert_eq!((list_coins(&cluster, 0), cluster.groups[0].count_queue_entries("draws")), (vec![], 1));
+    wait_for_bytes(&mut cluster, first);
+    cluster.verify_replay(0);
+}
