@@ -6,6 +6,7 @@
 //! the proofs need not trust it: it can delay or drop a request, but not forge, alter or repeat one. `docs/gateway.md`
 //! describes the routes.
 
+mod accept_pacing;
 mod admission;
 mod body;
 mod cluster_keys;

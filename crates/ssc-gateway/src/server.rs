@@ -33,6 +33,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectReader;
 use tower_http::add_extension::AddExtension;
 
+use crate::accept_pacing::AcceptPacer;
 use crate::admission::ConnectionPermit;
 use crate::departure::DepartureDetector;
 use crate::keep_alive::{Phase, PhaseTracker, ResponseGuard};
@@ -99,7 +100,9 @@ impl Gateway {
         let keep_alive = HeaderValue::try_from(format!("timeout={}", settings.idle_timeout.as_secs()));
         let keep_alive = keep_alive.expect("the value is ASCII");
         let [capacity_warning, accept_warning, client_warning]: [WarningThrottle; 3] = Default::default();
+        let mut pacer = AcceptPacer::default();
         loop {
+            pacer.wait_for_turn().await;
             if capacity.available_permits() == 0 {
                 let count = settings.max_connection_count;
                 capacity_warning.log_warning(format_args!("all {count} connections are in use; see --max-connections"));

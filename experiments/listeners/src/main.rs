@@ -22,8 +22,7 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<()> {
-    let build_runtime = |mut builder: tokio::runtime::Builder| builder.worker_threads(3).enable_all().build();
-    let runtime = || build_runtime(tokio::runtime::Builder::new_multi_thread());
+    let runtime = || tokio::runtime::Builder::new_multi_thread().worker_threads(8).enable_all().build();
     match Command::parse() {
         Command::FanOut(options) => runtime()?.block_on(subscriptions::measure_fan_out(options)),
         Command::Leases(options) => runtime()?.block_on(subscriptions::measure_leases(options)),
