@@ -356,6 +356,17 @@ mod tests {
     }
 
     #[test]
+    fn unreported_stalls_of_the_peers_do_not_shrink_the_window() {
+        let (origin, receiver, distance) = (PacedBatches::new(), PacedBatches::new(), Duration::from_millis(1));
+        let mut peers = FastPeers { origin, receiver, time: Duration::ZERO, distance, last_peer: 3 };
+        (0..3).for_each(|_| _ = peers.count_round_trips());
+        for stall_ms in [90, 40, 120, 60, 0].repeat(20) {
+            peers.distance = distance + Duration::from_millis(stall_ms);
+            assert_eq!(peers.count_round_trips(), 0);
+        }
+    }
+
+    #[test]
     fn parts_with_a_gap_or_beyond_the_size_limit_are_discarded() {
         let mut batches = PacedBatches::<()>::new();
         let mut handle_part = |offset, size, is_last| {

@@ -15,6 +15,10 @@ const MIN_FACTOR: f64 = 0.5;
 const MAX_FACTOR: f64 = 4.0;
 /// A smaller window at most doubles, because the burst of a shaper can hide a slow link from it.
 const MIN_FAST_WINDOW_BYTES: f64 = (64 << 10) as f64;
+/// A window shrinks only once all parts have been late for this long. A thread that waits for a core delays only some.
+const MIN_LATE_DURATION: Duration = Duration::from_millis(100);
+/// A fast link stays fast, and a small window there costs far more than a large one.
+const MIN_FAST_LATE_DURATION: Duration = Duration::from_millis(500);
 /// A window that was unused for this long halves with each half-life, because the link may have changed.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 const IDLE_HALF_LIFE: Duration = Duration::from_millis(250);
@@ -51,6 +55,8 @@ pub(super) struct SendWindow {
     peak_unacknowledged_bytes: usize,
     /// Toward the peer and from it. They include the offset between the two clocks.
     base_delays_us: [Option<i128>; 2],
+    /// The start of the current run of acknowledgements whose queue delay exceeds the target.
+    late_time: Option<MonotonicTime>,
     /// The position of the part that replaces the base delays.
     probe_position: u64,
 }
@@ -105,18 +111,24 @@ impl SendWindow {
         if stamp.end_position == self.probe_position {
             self.base_delays_us = [None, self.base_delays_us[1].filter(|_| is_peer_sending)];
         }
+        let busy_us = i128::from(round_duration_us) + round_duration.as_micros() as i128;
         let times_us = [stamp.send_time_us, arrival_time_us, now.as_micros() as u64].map(i128::from);
         let [queue_delay_us, reverse_queue_delay_us] = [0, 1].map(|direction| {
             let (delay_us, base_us) =
                 (times_us[direction + 1] - times_us[direction], &mut self.base_delays_us[direction]);
-            let busy_us = i128::from(round_duration_us) + direction as i128 * round_duration.as_micros() as i128;
             (delay_us - *base_us.insert(base_us.unwrap_or(delay_us).min(delay_us)) - busy_us).max(1) as f64
         });
-        let max_factor = if self.size_bytes < MIN_FAST_WINDOW_BYTES { 2.0 } else { MAX_FACTOR };
-        let compute_factor = |delay_us: f64| (TARGET_QUEUE_DELAY_US / delay_us).sqrt().clamp(MIN_FACTOR, max_factor);
+        let (max_factor, min_late_duration) = match self.size_bytes < MIN_FAST_WINDOW_BYTES {
+            true => (2.0, MIN_LATE_DURATION),
+            false => (MAX_FACTOR, MIN_FAST_LATE_DURATION),
+        };
+        self.late_time = (queue_delay_us > TARGET_QUEUE_DELAY_US).then(|| self.late_time.unwrap_or(now));
         // A queue at the peer holds back acknowledgements and then releases many, so a window that filled that time would burst.
-        let gain =
-            compute_factor(queue_delay_us).min(compute_factor(queue_delay_us + reverse_queue_delay_us).max(1.0)) - 1.0;
+        let (delay_us, min_factor) = match self.late_time.is_some_and(|time| now >= time + min_late_duration) {
+            true => (queue_delay_us, MIN_FACTOR),
+            false => (queue_delay_us + reverse_queue_delay_us, 1.0),
+        };
+        let gain = (TARGET_QUEUE_DELAY_US / delay_us).sqrt().clamp(min_factor, max_factor) - 1.0;
         // Only a window that is in use grows.
         let max_bytes = self.size_bytes.max(max_factor * self.peak_unacknowledged_bytes as f64).min(MAX_WINDOW_BYTES);
         self.size_bytes = (self.size_bytes + gain * size as f64).clamp(0.0, max_bytes);

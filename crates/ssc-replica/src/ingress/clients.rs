@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use ssc_types::{DeclineReason, FLOW_INDEX_SHIFT, FlowIndex, MonotonicTime, Request};
 
 use crate::config::ReplicaSettings;
+use crate::dissemination::paced_batches::MIN_PACED_REQUEST_BYTES;
 use crate::ingress::admission::Admission;
 use crate::ingress::held_deployments::HeldDeployments;
 use crate::ingress::request_queue::{FlowId, RequestQueue};
@@ -69,7 +70,8 @@ impl Clients {
         let is_congested = self.admission.is_overloaded(now) || 2 * self.request_queue.get_cost_us() >= max_cost_us;
         let call = request.action.get_call().filter(|_| is_congested);
         let is_for_dominant_service = call.is_some_and(|call| self.request_queue.observe_service(&call.service));
-        let flow = FlowId { client, index: (tag >> FLOW_INDEX_SHIFT) as FlowIndex, is_for_dominant_service };
+        let is_large = request.action.get_call().is_some_and(|call| call.argument.len() >= MIN_PACED_REQUEST_BYTES);
+        let flow = FlowId { client, index: (tag >> FLOW_INDEX_SHIFT) as FlowIndex, is_for_dominant_service, is_large };
         if !self.request_queue.has_capacity(flow, max_cost_us) {
             self.admission.observe_shedding(now);
             return Err(get_shedding_reason(flow));

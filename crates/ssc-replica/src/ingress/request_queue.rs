@@ -28,6 +28,8 @@ pub(crate) struct FlowId {
     pub client: ClientId,
     pub index: FlowIndex,
     pub is_for_dominant_service: bool,
+    /// Large requests wait for the links too, so they must not take the capacity for the small ones of their client.
+    pub is_large: bool,
 }
 
 /// A request whose signature is not verified yet.
@@ -223,7 +225,7 @@ mod tests {
         let (service, method) = ("test/a".parse().unwrap(), "read".parse().unwrap());
         let action = Action::Query(MethodCall { service, method, argument: vec![0; argument_bytes].into() });
         let request = Request { nonce: Nonce([0; 16]), expiry: Timestamp(0), action, authentication: None };
-        let id = FlowId { client: ClientId(client), index: 0, is_for_dominant_service: false };
+        let id = FlowId { client: ClientId(client), index: 0, is_for_dominant_service: false, is_large: false };
         let offer_query = |_: &usize| {
             let has_capacity = queue.has_capacity(id, MAX_FLOW_COST_US);
             if has_capacity {
@@ -242,7 +244,7 @@ mod tests {
         let command = Command::Create { module: Default::default(), argument: Default::default(), controllers };
         let action = Action::Manage { service: "test/a".parse().unwrap(), command };
         let request = Request { nonce: Nonce([0; 16]), expiry: Timestamp(0), action, authentication: None };
-        let id = FlowId { client: ClientId(1), index: 0, is_for_dominant_service: false };
+        let id = FlowId { client: ClientId(1), index: 0, is_for_dominant_service: false, is_large: false };
         let (mut queue, mut memory_bytes) = (RequestQueue::default(), 0);
         while queue.has_capacity(id, u64::MAX) {
             assert!(memory_bytes < MAX_FLOW_BYTES, "the flow holds {memory_bytes} bytes");
@@ -263,8 +265,12 @@ mod tests {
     fn size_of_a_flow_is_limited_at_any_cost_limit_until_its_requests_leave() {
         let mut queue = RequestQueue::default();
         offer_queries(&mut queue, 0, 1, 10, 1 << 20);
-        let [heavy, light] =
-            [1, 2].map(|client| FlowId { client: ClientId(client), index: 0, is_for_dominant_service: false });
+        let [heavy, light] = [1, 2].map(|client| FlowId {
+            client: ClientId(client),
+            index: 0,
+            is_for_dominant_service: false,
+            is_large: false,
+        });
         let request = queue.take_requests(1, 1).remove(0).request;
         while queue.has_capacity(heavy, u64::MAX) {
             let waiter = Waiter { client: heavy.client, tag: 0 };

@@ -213,3 +213,18 @@ fn a_queued_copy_of_a_certified_large_request_is_declined_and_a_later_one_gets_t
     submit_request(&mut group, 2, 3, request);
     assert_eq!(take_answers(&mut group), [(3, None)].into());
 }
+
+#[test]
+fn large_requests_that_wait_for_the_links_leave_capacity_for_the_small_ones_of_their_client() {
+    let mut group = Group::start();
+    for (tag, argument_bytes) in (0..).zip([1 << 20; 20].into_iter().chain([0])) {
+        let (now, request) = (group.get_now(), group.build_query(argument_bytes));
+        group.replicas[1].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag, request });
+    }
+    group.run_step();
+    let declined_tags = Vec::from_iter(group.client_messages.iter().filter_map(|(_, message)| match message {
+        ServerMessage::Declined { tag, .. } => Some(*tag),
+        _ => None,
+    }));
+    assert_eq!(declined_tags, Vec::from_iter(10..20));
+}
