@@ -37,3 +37,17 @@ average of 21 to 31. Each class has about 1,250 operations per run. Latencies ar
 
 The CPU time was not measured. A transfer saves a continuation and a guest resumption in B. It adds two stream items and up to
 two writes in A. A chain of tail calls saves only one block, because a target is not passed on.
+
+## Second review
+
+A model that had not written the code read the shortcut for losses and wrong answers, and found none. It followed a part through moves of each of the three services,
+repairs, dropped handles, and a response that arrives after the joined reply. These planted faults show that the checks cover it:
+
+| Fault | Caught by |
+|---|---|
+| `tail-call-digest-without-block`, `tail-call-join-without-digest` | `copy_for_a_lost_call_does_not_answer_the_call_that_reuses_its_numbers` |
+| `tail-call-part-from-any-group` | `parts_count_only_from_the_groups_of_the_forwarder_and_the_callee` |
+| `tail-call-copy-with-other-result` | The simulator, at seed 1 |
+
+The simulator's comparison of replies had become weaker with tail calls: it accepted trailing bytes, and in the copy of a service the results of any tail call. It now
+requires the exact length and the chain of the invocation.
