@@ -63,7 +63,7 @@ fn run_own_version(arguments: NodeArguments, id: ReplicaId) -> Result<(), NodeEr
         .map_err(|cause| NodeError::from_system("handle signals", cause))?;
     raise_address_space_limit()?;
     let (mut config, history) = load_config(&arguments, id)?;
-    if release::run_requested_trial(&config)? {
+    if release::run_requested_trial(&mut config, &arguments.get_data_path(id))? {
         return Ok(());
     }
     let mut version =

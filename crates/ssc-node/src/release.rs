@@ -30,6 +30,8 @@ const FINGERPRINT_NAME: &str = "fingerprint";
 /// The subdirectory of the data directory for a trial.
 const TRIAL_NAME: &str = "trial";
 const TRIAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A trial shares the cores of a replica that serves.
+const TRIAL_NICE_INCREMENT: i32 = 10;
 const TRIAL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_COPY_ATTEMPT_COUNT: usize = 8;
 /// The end of the output of a failed trial that its result quotes.
@@ -47,11 +49,15 @@ pub(crate) fn check_expected_version() -> Result<(), FileError> {
     }
 }
 
-/// Runs the trial if this process was started for one, and returns whether it was.
-pub(crate) fn run_requested_trial(config: &ReplicaConfig) -> Result<bool, FileError> {
+/// Runs the trial if this process was started for one, and returns whether it was. The running replica has `data_path`.
+pub(crate) fn run_requested_trial(config: &mut ReplicaConfig, data_path: &Path) -> Result<bool, FileError> {
     let Some(path) = std::env::var_os(TRIAL_VARIABLE).map(PathBuf::from) else { return Ok(false) };
+    crate::process::lower_thread_priority(TRIAL_NICE_INCREMENT);
+    config.settings.modules.code_cache = crate::code_directory::open_code_cache(data_path, config.id, 1);
     let file_system = OsFileSystem::open(&path).map_err(|error| FileError::new(&path, error))?;
-    Replica::try_upgrade(config, Arc::new(file_system)).map_err(|error| FileError::new(&path, error))?;
+    let deadline = Instant::now() + TRIAL_TIMEOUT / 2;
+    Replica::try_upgrade(config, Arc::new(file_system), || Instant::now() < deadline)
+        .map_err(|error| FileError::new(&path, error))?;
     let fingerprint = format!("{:016x}", get_execution_fingerprint());
     fs::write(path.join(FINGERPRINT_NAME), fingerprint).map_err(|error| FileError::new(&path, error))?;
     Ok(true)

@@ -115,7 +115,7 @@ impl Simulation {
         let process = &self.processes[index];
         let config = ReplicaConfig { protocol_version: version, ..process.config.clone() };
         let mut result =
-            Replica::try_upgrade(&config, Arc::new(process.copy_disk())).map_err(|error| error.to_string());
+            Replica::try_upgrade(&config, Arc::new(process.copy_disk()), || true).map_err(|error| error.to_string());
         let is_expected = result.is_ok() || process.is_disk_failing || process.disk_damage != DiskDamage::None;
         require!(is_expected, Property::NoCrash, "the trial of replica {} has failed: {result:?}", config.id);
         let has_wrong_binary = self.is_fault_phase && self.random.draw_bool(0.05);

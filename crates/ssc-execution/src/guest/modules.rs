@@ -57,6 +57,11 @@ impl ResidentModules {
         self.0.iter().position(|entry| entry.0 == id).map(|index| self.0.remove(index)).is_some()
     }
 
+    /// Iterates over the resident and the stored modules, most recently used first.
+    pub fn iter_ids(&self) -> impl Iterator<Item = u64> {
+        self.iter_newest_ids(u64::MAX)
+    }
+
     /// Iterates over the most recently used modules that fit into `max_bytes`.
     fn iter_newest_ids(&self, max_bytes: u64) -> impl Iterator<Item = u64> {
         self.0.iter().rev().scan(max_bytes, |free_bytes, (id, bytes)| {

@@ -275,7 +275,10 @@ impl Replica {
                 self.state.get_executor_status().is_some_and(|status| status.header.block_digest == slot.parent_digest);
             let has_work = has_batches || (is_parent_executed && self.has_runnable_work(now));
             let time = self.compute_proposal_time(&proposed);
+            // The group pauses until its frozen state has handed over, which takes a fixed number of blocks.
+            let is_frozen = self.state.get_executor_status().is_some_and(|status| status.header.is_frozen());
             let is_due = slot.is_required
+                || is_frozen
                 || (has_work && self.check_due(now, time) && !self.is_proposal_awaiting_attestations(&proposed));
             if !is_due {
                 return;

@@ -43,13 +43,18 @@ impl Upgrade {
 
 impl Replica {
     /// Checks that the binary of `config` can take over the checkpoint in `file_system` from the previous protocol
-    /// version. It may write there, so that must be a copy.
-    pub fn try_upgrade(config: &ReplicaConfig, file_system: Arc<dyn FileSystem>) -> Result<(), ReplicaError> {
+    /// version. It may write there, so that must be a copy. While `may_compile` returns true, it then fills the code cache.
+    pub fn try_upgrade(
+        config: &ReplicaConfig,
+        file_system: Arc<dyn FileSystem>,
+        may_compile: impl Fn() -> bool,
+    ) -> Result<(), ReplicaError> {
         let tree = StateTree::open(file_system, config.settings.tree.clone(), &config.registry.limits)?;
         if let Some(error) = tree.get_open_error() {
             return Err(ReplicaError::DamagedCheckpoint(error.to_string()));
         }
-        Ok(Executor::try_upgrade(&config.registry, (config.id.group, config.protocol_version), tree)?)
+        let scope = (config.id.group, config.protocol_version);
+        Ok(Executor::try_upgrade(&config.registry, scope, tree, &config.settings.modules, may_compile)?)
     }
 
     /// Handles the result of an [`Action::TryRelease`]: the release that has opened the checkpoint, or why none has.

@@ -11,7 +11,7 @@ use super::Executor;
 use crate::block::group_state::GroupState;
 use crate::state::keys::decode_record;
 use crate::state::protocol_version::{FrozenState, start_version};
-use crate::{BlockInput, ExecutionError};
+use crate::{BlockInput, ExecutionError, ModuleCache, ModuleSettings};
 
 /// Converts a state of the version before `version`. It must depend on that state alone. Its writes stay in memory, and
 /// the group pauses meanwhile, so a release converts a large table in later blocks instead.
@@ -64,17 +64,23 @@ impl Executor {
     }
 
     /// Checks that `version` can convert and load `tree`, which has opened at any checkpoint of the version before.
+    ///
+    /// While `may_compile` returns true, it then loads the modules in use. The code cache holds nothing for a new binary, so
+    /// the first blocks of `version` would otherwise compile them all.
     pub fn try_upgrade(
         genesis: &Genesis,
         (group, version): (GroupId, u32),
         mut tree: StateTree,
+        settings: &ModuleSettings,
+        may_compile: impl Fn() -> bool,
     ) -> Result<(), ExecutionError> {
         tree.begin_upgrade(tree.get_height() + 1);
         convert_state(&mut tree, version)?;
         tree.finish_block();
-        GroupState::load(genesis, (group, version), &tree, None)?;
-        // The Wasm engine must start on this host too.
-        crate::ModuleCache::new().map(drop)
+        let (state, mut modules) = (GroupState::load(genesis, (group, version), &tree, None)?, ModuleCache::new()?);
+        modules.apply_settings(&ModuleSettings { memory_bytes: 0, ..settings.clone() });
+        let mut ids = state.counters.resident_modules.iter_ids().take_while(|_| may_compile());
+        ids.try_for_each(|id| modules.load_module(&tree, id).map(drop))
     }
 
     /// Lets the following blocks execute as if no upgrade were pending, for a restore into another cluster.
