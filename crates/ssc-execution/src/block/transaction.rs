@@ -109,6 +109,7 @@ impl BlockContext<'_> {
             slots: &mut invocation.slots,
             effects: Effects::default(),
             max_read_count: u64::MAX,
+            skipped_keys: None,
         };
         let Transaction { fuel_used, end } = self.run_task_guest(frame.module_id, entry, &mut transaction)?;
         self.charge_fuel(self.compute_read_fuel(transaction.effects.storage.read_count));

@@ -37,6 +37,7 @@ use crate::scheduler::schedule::Schedule;
 use crate::scheduler::task::{CallPayload, InvocationKey, compute_task_bytes};
 use crate::scheduler::timers::{MethodTimer, TimerEffects};
 use crate::scheduler::waits::TimerKey;
+use crate::state::keys::Key;
 use crate::state::keys::{decode_record, read_required};
 use crate::state::row_cache::KeyRange;
 use crate::state::services::Service;
@@ -145,6 +146,8 @@ pub struct TransactionState<'a> {
     pub effects: Effects,
     /// A get or scan beyond this many reads ends the guest as out of fuel.
     pub max_read_count: u64,
+    /// If present, such a get instead appends its key, and finds no value. The result of the guest is then worthless.
+    pub skipped_keys: Option<&'a mut Vec<Key>>,
 }
 
 impl<'a> TransactionState<'a> {
@@ -171,6 +174,7 @@ impl<'a> TransactionState<'a> {
             reservations,
             effects,
             max_read_count: u64::MAX,
+            skipped_keys: None,
         }
     }
 }
@@ -499,7 +503,10 @@ impl Host for TransactionHost<'_, '_> {
 
     fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError> {
         self.transaction.effects.depends_on_service.set(true);
-        self.check_read_limit(1)?;
+        if let Err(error) = self.check_read_limit(1) {
+            self.transaction.skipped_keys.as_mut().ok_or(error)?.push(Key::from_slice(key));
+            return Ok(None);
+        }
         let result = self.storage.get_value(key).map_err(HostError::State);
         convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)
     }

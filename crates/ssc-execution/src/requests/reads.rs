@@ -33,6 +33,7 @@ use crate::requests::delegation::build_caller;
 use crate::requests::delegation::restrict_lookup;
 use crate::requests::idempotency::qualify_expiry;
 use crate::resources::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
+use crate::resources::read_cost::CONCURRENT_READ_COUNT;
 use crate::scheduler::task::RequestOrigin;
 use crate::state::outcomes::{build_failure, build_rejection, measure_outcome, reject_missing_service};
 use crate::state::services::Service;
@@ -41,6 +42,8 @@ use crate::state::services::Service;
 const SHORT_QUERY_DIVISOR: u64 = 32;
 /// The first pass allows each query at least this many storage reads.
 const MIN_SHORT_QUERY_READ_COUNT: u64 = 5;
+/// Fewer queries get the share of this many, because the first pass does not overlap the reads of one query.
+const MIN_SHARING_QUERY_COUNT: usize = 2 * CONCURRENT_READ_COUNT;
 /// The part of one service is the block's fuel or reply bytes divided by this.
 const SERVICE_SHARE_DIVISOR: u64 = 8;
 /// A grant with up to this many events counts as a query of its service, so the backlogs of others do not displace it.
@@ -58,6 +61,8 @@ struct QueryUsage {
 #[derive(Default)]
 struct QueryPass {
     limits: QueryLimits,
+    /// In the second pass, the read limit of the first, if it had one.
+    loaded_read_count: Option<u64>,
     /// The size of the replies of the block from which no read is answered.
     max_reply_bytes: u64,
     has_run_deferred_query: bool,
@@ -122,7 +127,12 @@ impl QueryPass {
             let max_fuel = self.get_max_fuel(context).saturating_sub(context.output.statistics.query_fuel_used);
             // The service of the previous query returns its rows.
             context.state.service_states.flush_writes(context.tree)?;
-            speculator.overlap_queries(context, (reads, &self.services), self.limits, max_fuel);
+            speculator.overlap_queries(
+                context,
+                (reads, &self.services),
+                (self.limits, self.loaded_read_count),
+                max_fuel,
+            );
         }
         Ok(())
     }
@@ -140,11 +150,13 @@ pub fn answer_reads(
     plan.group_by_service();
     plan.link_identical_queries();
     let query_count = plan.reads.iter().filter(|read| read.service_index.is_some() && !read.is_repetition).count();
-    let read_count = (context.limits.max_block_fuel / 4).checked_div(context.compute_read_fuel(query_count as u64));
+    let sharing_count = query_count.max(MIN_SHARING_QUERY_COUNT) as u64;
+    let read_count = (context.limits.max_block_fuel / 4).checked_div(context.compute_read_fuel(sharing_count));
+    let read_count = read_count.map(|count| count.max(MIN_SHORT_QUERY_READ_COUNT));
     let limits = QueryLimits {
         is_first_pass: true,
         fuel: context.limits.max_query_fuel / SHORT_QUERY_DIVISOR,
-        read_count: read_count.map_or(u64::MAX, |count| count.max(MIN_SHORT_QUERY_READ_COUNT)),
+        read_count: read_count.unwrap_or(u64::MAX),
     };
     let is_speculated = speculator.speculate_queries(context, &mut plan, limits, context.limits.max_block_fuel);
     // Reads keep half of the reply bytes, even if the last task has exceeded the other half.
@@ -174,6 +186,7 @@ pub fn answer_reads(
         }
     }
     pass.limits = QueryLimits { is_first_pass: false, fuel: context.limits.max_query_fuel, read_count: u64::MAX };
+    pass.loaded_read_count = read_count;
     for index in 0..remaining.len() {
         pass.overlap_queries(context, speculator, &mut remaining[index..])?;
         if !answer_read(context, remaining[index], &mut pass)? {

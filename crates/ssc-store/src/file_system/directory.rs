@@ -78,6 +78,10 @@ impl NamedFile {
         self.file.try_read_at(offset, buffer)
     }
 
+    pub fn prefetch_range(&self, range: std::ops::Range<u64>) {
+        self.file.prefetch_range(range);
+    }
+
     /// Returns the result and the duration of [`Self::read_into`].
     pub fn measure_read_into(&self, offset: u64, buffer: &mut [u8]) -> (Result<bool, StoreError>, Duration) {
         let mut result = Ok(false);

@@ -14,6 +14,7 @@ mod slow_reads;
 mod space;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -71,6 +72,9 @@ pub trait File: Send + Sync {
     /// Fills `buffer` from `offset` without waiting for the disk. Returns false if that is known to be impossible, and
     /// `None` if [`Self::read_at`] has to find out.
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> Option<bool>;
+
+    /// Starts to read `range` into the cache of the operating system, if it can.
+    fn prefetch_range(&self, _range: Range<u64>) {}
 
     /// Calls `read`, which reads this file once, and returns its duration.
     fn measure_read(&self, read: &mut dyn FnMut()) -> Duration {

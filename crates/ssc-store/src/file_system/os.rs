@@ -155,6 +155,17 @@ impl File for fs::File {
         None
     }
 
+    #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, range: std::ops::Range<u64>) {
+        // The read that follows reports any error.
+        let _ = rustix::fs::fadvise(
+            self,
+            range.start,
+            (range.end - range.start).try_into().ok(),
+            rustix::fs::Advice::WillNeed,
+        );
+    }
+
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         self.write_all_at(data, offset)
     }
@@ -173,6 +184,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let file = OsFileSystem::open(directory.path()).unwrap().create_file("table").unwrap();
         file.write_at(0, b"content").unwrap();
+        file.prefetch_range(0..100);
         let mut buffer = [0; 4];
         assert!(file.try_read_at(3, &mut buffer) != Some(true) || buffer == *b"tent");
         assert_ne!(file.try_read_at(4, &mut buffer), Some(true));

@@ -15,6 +15,9 @@ const QUEUE_DEPTH: usize = 32;
 const MIN_SEQUENTIAL_READ_COUNT: u32 = 2;
 const READAHEAD_BYTES: u64 = 128 << 10;
 
+/// A prefetched byte serves one read, at most this long after it has arrived, so that prefetches form no page cache.
+const PREFETCH_RETENTION: Duration = Duration::from_millis(50);
+
 struct Disk {
     latency: Duration,
     /// When each position of the queue is free.
@@ -55,6 +58,26 @@ impl Readahead {
     }
 }
 
+/// The prefetched ranges of a file that have not been read, each with the time of its arrival.
+#[derive(Default)]
+struct Prefetches(Vec<(Range<u64>, Instant)>);
+
+impl Prefetches {
+    fn find_index(&mut self, range: &Range<u64>, now: Instant) -> Option<usize> {
+        self.0.retain(|(_, time)| now < *time + PREFETCH_RETENTION);
+        self.0.iter().position(|(other, _)| other.start <= range.start && range.end <= other.end)
+    }
+
+    /// Removes `range` if it has been prefetched, and returns the time of its arrival.
+    fn take_range(&mut self, range: &Range<u64>, now: Instant) -> Option<Instant> {
+        let index = self.find_index(range, now)?;
+        let (other, time) = self.0.swap_remove(index);
+        let remainders = [other.start..range.start, range.end..other.end].into_iter();
+        self.0.extend(remainders.filter(|range| !range.is_empty()).map(|range| (range, time)));
+        Some(time)
+    }
+}
+
 /// Delays the reads of another file system.
 pub struct SlowReadFileSystem {
     inner: Arc<dyn FileSystem>,
@@ -68,7 +91,12 @@ impl SlowReadFileSystem {
     }
 
     fn wrap_file(&self, inner: Arc<dyn File>) -> Arc<dyn File> {
-        Arc::new(SlowReadFile { inner, disk: self.disk.clone(), readahead: Mutex::default() })
+        Arc::new(SlowReadFile {
+            inner,
+            disk: self.disk.clone(),
+            readahead: Mutex::default(),
+            prefetches: Mutex::default(),
+        })
     }
 }
 
@@ -110,6 +138,7 @@ struct SlowReadFile {
     inner: Arc<dyn File>,
     disk: Arc<Disk>,
     readahead: Mutex<Readahead>,
+    prefetches: Mutex<Prefetches>,
 }
 
 impl File for SlowReadFile {
@@ -118,16 +147,31 @@ impl File for SlowReadFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        if self.readahead.lock().observe_read(offset..offset + buffer.len() as u64) {
-            let now = Instant::now();
-            std::thread::sleep(self.disk.queue_read(now) - now);
+        let (range, now) = (offset..offset + buffer.len() as u64, Instant::now());
+        let prefetched_time = self.prefetches.lock().take_range(&range, now);
+        let queue_read = || self.readahead.lock().observe_read(range).then(|| self.disk.queue_read(now));
+        if let Some(time) = prefetched_time.or_else(queue_read).filter(|time| *time > now) {
+            std::thread::sleep(time - now);
         }
         self.inner.read_at(offset, buffer)
     }
 
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> Option<bool> {
-        let is_fetched = self.readahead.lock().contains_range(&(offset..offset + buffer.len() as u64));
+        let (range, now, mut prefetches) =
+            (offset..offset + buffer.len() as u64, Instant::now(), self.prefetches.lock());
+        let is_fetched = match prefetches.find_index(&range, now) {
+            Some(index) => prefetches.0[index].1 <= now,
+            None => self.readahead.lock().contains_range(&range),
+        };
+        drop(prefetches);
         Some(is_fetched && self.read_at(offset, buffer).is_ok())
+    }
+
+    fn prefetch_range(&self, range: Range<u64>) {
+        let (now, mut prefetches) = (Instant::now(), self.prefetches.lock());
+        if prefetches.find_index(&range, now).is_none() {
+            prefetches.0.push((range, self.disk.queue_read(now)));
+        }
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
@@ -142,6 +186,17 @@ impl File for SlowReadFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn prefetched_byte_serves_one_read_until_it_expires() {
+        let now = Instant::now();
+        let mut prefetches = Prefetches(vec![(0..30, now)]);
+        assert_eq!(
+            [10..20, 10..20, 5..15, 0..10].map(|range| prefetches.take_range(&range, now).is_some()),
+            [true, false, false, true]
+        );
+        assert_eq!(prefetches.take_range(&(20..30), now + PREFETCH_RETENTION), None);
+    }
 
     #[test]
     fn reads_beyond_the_queue_depth_wait_for_earlier_ones() {

@@ -8,8 +8,12 @@ use ssc_types::Direction;
 use super::block::Block;
 use super::index::TableIndex;
 use super::reader::OpenTable;
-use super::{BlockLocation, Entry, MAX_SHARED_BLOCK_BYTES, Table, TableReader, compare_keys};
+use super::{BlockLocation, Entry, MAX_SHARED_BLOCK_BYTES, Table, TableReader, compare_keys, expects_disk_waits};
 use crate::StoreError;
+
+/// The number of blocks that one read fetches for a seek, and for a scan beyond those, on a thread that expects disk waits.
+const SEEK_BLOCK_COUNT: usize = 2;
+const READAHEAD_BLOCK_COUNT: usize = 4;
 
 /// A block, and the index of the current entry in it.
 pub(super) struct Position {
@@ -135,9 +139,28 @@ pub(crate) struct RunCursor<'a> {
     /// `None` at a large entry, until [`Self::read_entry`].
     data: Option<Position>,
     key: SmallVec<[u8; 64]>,
+    /// The number of further blocks that the last prefetch covers.
+    prefetched_count: usize,
+}
+
+/// Returns the index of the table at which a seek of `key` starts. It may be out of range.
+fn find_start_table(run: &[Arc<Table>], key: &[u8], direction: Direction) -> usize {
+    match direction {
+        Direction::Forward => run.partition_point(|table| compare_keys(&table.last_key, key).is_lt()),
+        Direction::Reverse => run.partition_point(|table| compare_keys(&table.first_key, key).is_lt()).wrapping_sub(1),
+    }
 }
 
 impl<'a> RunCursor<'a> {
+    /// Starts the read that [`Self::seek`] needs.
+    pub fn prefetch_seek(reader: &TableReader, run: &[Arc<Table>], key: &[u8], direction: Direction) {
+        if let Some(table) = run.get(find_start_table(run, key, direction)).map(|table| reader.open_table(table))
+            && let Some(index) = table.index
+        {
+            table.prefetch_blocks(index.find_block(key), SEEK_BLOCK_COUNT, direction);
+        }
+    }
+
     /// Returns a cursor at the first entry at or after `key`, or in reverse at the last entry before `key`.
     pub fn seek(
         reader: &'a TableReader,
@@ -145,16 +168,20 @@ impl<'a> RunCursor<'a> {
         key: &[u8],
         direction: Direction,
     ) -> Result<Option<Self>, StoreError> {
-        let table_index = match direction {
-            Direction::Forward => run.partition_point(|table| compare_keys(&table.last_key, key).is_lt()),
-            Direction::Reverse => {
-                run.partition_point(|table| compare_keys(&table.first_key, key).is_lt()).wrapping_sub(1)
-            }
-        };
+        let table_index = find_start_table(run, key, direction);
         let Some(table) = run.get(table_index).map(|table| reader.open_table(table)) else { return Ok(None) };
         let block_position = BlockPosition::at_key(table, key)?;
-        let mut cursor =
-            Self { reader, direction, run, table_index, table, block_position, data: None, key: SmallVec::new() };
+        let mut cursor = Self {
+            reader,
+            direction,
+            run,
+            table_index,
+            table,
+            block_position,
+            data: None,
+            key: SmallVec::new(),
+            prefetched_count: SEEK_BLOCK_COUNT - 1,
+        };
         cursor.enter_data_block(|block| Position::at_key(block, key))?;
         if direction == Direction::Reverse && compare_keys(key, &run[table_index].last_key).is_le() {
             return Ok(cursor.advance()?.then_some(cursor));
@@ -191,6 +218,7 @@ impl<'a> RunCursor<'a> {
         if self.data.as_mut().is_some_and(|data| data.advance(direction)) {
             self.load_key();
         } else if self.block_position.advance(self.table, self.direction)? {
+            self.prefetch_next_blocks();
             self.enter_data_block(|block| Position::at_start(block, direction))?;
         } else {
             return self.skip_table();
@@ -206,6 +234,17 @@ impl<'a> RunCursor<'a> {
         self.block_position = BlockPosition::at_start(self.table, self.direction)?;
         let direction = self.direction;
         self.enter_data_block(|block| Position::at_start(block, direction)).map(|()| true)
+    }
+
+    fn prefetch_next_blocks(&mut self) {
+        if self.prefetched_count > 0 {
+            self.prefetched_count -= 1;
+        } else if let BlockPosition::Pinned { block_index, .. } = self.block_position
+            && expects_disk_waits()
+        {
+            self.table.prefetch_blocks(block_index, READAHEAD_BLOCK_COUNT, self.direction);
+            self.prefetched_count = READAHEAD_BLOCK_COUNT - 1;
+        }
     }
 
     fn enter_data_block(&mut self, find_position: impl FnOnce(Block) -> Position) -> Result<(), StoreError> {

@@ -28,6 +28,12 @@ pub fn count_disk_waits<T>(work: impl FnOnce() -> T) -> (T, usize) {
     (work(), WAIT_COUNT.get() - start_count)
 }
 
+/// Returns whether the calling thread has an observer, and so expects its reads to need the disk.
+#[inline]
+pub(crate) fn expects_disk_waits() -> bool {
+    OBSERVER.with_borrow(Option::is_some)
+}
+
 pub(super) fn record_disk_wait() {
     WAIT_COUNT.set(WAIT_COUNT.get() + 1);
 }

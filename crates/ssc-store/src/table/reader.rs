@@ -12,9 +12,9 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
-use quick_cache::{UnitWeighter, Weighter};
+use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 use smallvec::SmallVec;
-use ssc_types::{Digest, Timestamp, prefetch_value};
+use ssc_types::{Digest, Direction, Timestamp, prefetch_value};
 
 use super::block::Block;
 use super::cursor::BlockPosition;
@@ -22,13 +22,16 @@ use super::disk_wait::{observe_disk_wait, record_disk_wait};
 use super::filter::{BUCKET_BYTES, PAGE_BYTES, compute_bucket_offset, hash_key, probe_bucket};
 use super::index::{Bucket, TableIndex};
 use super::writer::{CHECKSUM_BYTES, compute_checksum};
-use super::{BlockLocation, Table};
+use super::{BlockLocation, MAX_SHARED_BLOCK_BYTES, Table};
 use crate::StoreError;
 use crate::blob::open_blob;
 use crate::file_system::{Directory, NamedFile};
 
 /// The memory that a cached block takes beyond its contents.
 const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 128;
+
+/// The part of the cache for blocks that have been read once. It keeps what workers load until their transactions run again.
+const MIN_NEW_BLOCK_BYTES: f64 = (4 << 20) as f64;
 
 /// On a file system that does not tell whether a read needs the disk, one that takes this long has needed it.
 const MIN_DISK_READ_DURATION: Duration = Duration::from_micros(50);
@@ -94,7 +97,14 @@ pub(crate) struct TableReader {
 impl TableReader {
     pub fn new(directory: Directory, cache_bytes: u64, max_open_files: usize) -> Self {
         let (hasher, block_count) = (FixedState::default(), (cache_bytes / 4096) as usize);
-        let blocks = Cache::with(block_count, cache_bytes, BlockWeighter, hasher.clone(), DefaultLifecycle::default());
+        let new_block_share = (MIN_NEW_BLOCK_BYTES / cache_bytes as f64).clamp(0.03, 0.33);
+        let mut options = OptionsBuilder::new();
+        options
+            .estimated_items_capacity(block_count)
+            .weight_capacity(cache_bytes)
+            .hot_allocation(1.0 - new_block_share);
+        let options = options.build().expect("the options are valid");
+        let blocks = Cache::with_options(options, BlockWeighter, hasher.clone(), DefaultLifecycle::default());
         let files =
             Cache::with(max_open_files, max_open_files as u64, UnitWeighter, hasher, DefaultLifecycle::default());
         Self {
@@ -189,6 +199,15 @@ impl TableReader {
         Ok(None)
     }
 
+    /// Starts the read that [`Self::find_value`] probably needs.
+    pub fn prefetch_value<'a>(&self, tables: impl Iterator<Item = &'a Table>, key: &[u8]) {
+        let key_hash = hash_key(key);
+        let mut tables = tables.map(|table| self.open_table(table)).map_while(|table| Some((table, table.index?)));
+        if let Some((table, index)) = tables.find(|(_, index)| probe_bucket(&index.get_bucket(key_hash).0, key_hash)) {
+            table.prefetch_blocks(index.find_block(key), 1, Direction::Forward);
+        }
+    }
+
     pub fn open_table<'a>(&'a self, table: &'a Table) -> OpenTable<'a> {
         OpenTable {
             reader: self,
@@ -207,19 +226,19 @@ impl TableReader {
         self.read_uncached(*digest, location).inspect(|data| self.blocks.lock().insert(key, data.clone()))
     }
 
+    fn open_file(&self, digest: Digest) -> Result<NamedFile, StoreError> {
+        if let Some(file) = self.files.lock().get(&digest) {
+            return Ok(file.clone());
+        }
+        let (file, _) = open_blob(&self.directory, digest)?;
+        self.files.lock().insert(digest, file.clone());
+        Ok(file)
+    }
+
     fn read_uncached(&self, digest: Digest, location: BlockLocation) -> Result<BlockData, StoreError> {
         let mut data: BlockData = std::iter::repeat_n(0, location.length as usize).collect();
         let buffer = Arc::get_mut(&mut data).expect("a new block is not shared");
-        let open_file = self.files.lock().get(&digest).cloned();
-        let file = match open_file {
-            Some(file) => file,
-            None => {
-                let (file, _) = open_blob(&self.directory, digest)?;
-                self.files.lock().insert(digest, file.clone());
-                file
-            }
-        };
-        let is_complete = self.read_block(&file, location.offset, buffer)?;
+        let is_complete = self.read_block(&self.open_file(digest)?, location.offset, buffer)?;
         self.read_count.fetch_add(1, Ordering::Relaxed);
         match data.split_last_chunk() {
             Some((contents, checksum)) if is_complete && compute_checksum(contents, location.offset) == *checksum => {
@@ -299,6 +318,29 @@ impl OpenTable<'_> {
             length: (PAGE_BYTES.min(filter_bytes - page_index * PAGE_BYTES) + CHECKSUM_BYTES) as u32,
         };
         self.reader.read_cached(&self.table.digest, location)
+    }
+
+    /// Starts one read of up to `count` data blocks from `first_index` on, unless the first is cached. It stops at a large entry.
+    pub(super) fn prefetch_blocks(self, first_index: usize, count: usize, direction: Direction) {
+        let Some(index) = self.index else { return };
+        let first_key = (get_table_key(&self.table.digest), index.get_location(first_index).offset);
+        if self.reader.blocks.lock().contains_key(&first_key) {
+            return;
+        }
+        let step = if direction == Direction::Forward { 1 } else { -1 };
+        let ranges = (0..count as isize)
+            .map_while(|distance| {
+                first_index.checked_add_signed(distance * step).filter(|other| *other < index.get_block_count())
+            })
+            .map(|block_index| index.get_location(block_index))
+            .take_while(|location| u64::from(location.length) <= MAX_SHARED_BLOCK_BYTES)
+            .map(|location| location.offset..location.offset + u64::from(location.length));
+        // The read that follows reports any error.
+        if let Some(range) = ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
+            && let Ok(file) = self.reader.open_file(self.table.digest)
+        {
+            file.prefetch_range(range);
+        }
     }
 
     pub(super) fn read_root_block(self) -> Result<Block, StoreError> {

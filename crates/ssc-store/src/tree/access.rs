@@ -15,7 +15,7 @@ use super::record_arena::{Write, WrittenValue};
 use super::write_buffer::{WriteBuffer, borrow_applied_buffer};
 use super::write_set::WRITE_SET_KIND;
 use crate::StoreError;
-use crate::table::{Entry, NO_EXPIRY, RunCursor, compare_keys, compute_lower_bound};
+use crate::table::{Entry, NO_EXPIRY, RunCursor, compare_keys, compute_lower_bound, expects_disk_waits};
 
 /// A scan consults the cache of empty ranges once per this many consecutive entries without a value.
 const GAP_LOOKUP_INTERVAL: u64 = 16;
@@ -111,6 +111,12 @@ impl StateTree {
         [current].into_iter().chain(self.checkpointer.get_frozen_memtable())
     }
 
+    /// Starts the read of a file that a get of `key` probably needs, without waiting for it.
+    pub fn prefetch_value(&self, key: &[u8]) {
+        let tables = self.checkpointer.newest.manifest.levels.iter().flat_map(|level| level.iter_candidates(key));
+        self.reader.prefetch_value(tables, key);
+    }
+
     fn find_in_tables(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let tables = self.checkpointer.newest.manifest.levels.iter().flat_map(|level| level.iter_candidates(key));
         Ok(self.reader.find_value(tables, key, self.chain.time)?.flatten())
@@ -140,21 +146,26 @@ impl StateTree {
                 .flat_map(|memtable| memtable.seek(start, end, direction))
                 .map(Source::Memtable),
         );
-        for level in &self.checkpointer.newest.manifest.levels {
+        let runs = self.checkpointer.newest.manifest.levels.iter().flat_map(|level| {
             let inputs = level.merge.iter().flat_map(|merge| {
                 merge.inputs.iter().map(|run| (run, compute_lower_bound(run, start.max(&merge.next_key))))
             });
-            for (run, lower_bound) in inputs.chain([(&level.run, start)]).filter(|(_, lower_bound)| *lower_bound < end)
-            {
-                let run = &run[run.partition_point(|table| compare_keys(&table.last_key, lower_bound).is_lt())..];
-                let run = &run[..run.partition_point(|table| compare_keys(&table.first_key, end).is_lt())];
-                let key = if direction == Direction::Forward { lower_bound } else { end };
-                sources.extend(
-                    RunCursor::seek(&self.reader, run, key, direction)?
-                        .filter(|cursor| compare_keys(cursor.get_key(), end).is_lt())
-                        .map(|cursor| Source::Run { cursor, lower_bound }),
-                );
-            }
+            inputs.chain([(&level.run, start)])
+        });
+        let runs = runs.filter(|(_, lower_bound)| *lower_bound < end).map(|(run, lower_bound)| {
+            let run = &run[run.partition_point(|table| compare_keys(&table.last_key, lower_bound).is_lt())..];
+            let run = &run[..run.partition_point(|table| compare_keys(&table.first_key, end).is_lt())];
+            (run, lower_bound, if direction == Direction::Forward { lower_bound } else { end })
+        });
+        if expects_disk_waits() {
+            runs.clone().for_each(|(run, _, key)| RunCursor::prefetch_seek(&self.reader, run, key, direction));
+        }
+        for (run, lower_bound, key) in runs {
+            sources.extend(
+                RunCursor::seek(&self.reader, run, key, direction)?
+                    .filter(|cursor| compare_keys(cursor.get_key(), end).is_lt())
+                    .map(|cursor| Source::Run { cursor, lower_bound }),
+            );
         }
         Ok(MergingCursor::new(sources, direction))
     }

@@ -14,6 +14,7 @@ mod pool;
 mod prediction;
 mod queries;
 mod record;
+mod runahead;
 mod tasks;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -49,6 +50,8 @@ pub struct SpeculationCounts {
     pub conflict_count: u64,
     /// Those that have run only to load their rows.
     pub probe_count: u64,
+    /// The queries that have run only to find their keys.
+    pub runahead_count: u64,
 }
 
 /// The workers of an executor, and the decision when to use them.

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use ssc_runtime::{End, Entry};
 use ssc_types::{CallOutcome, Caller, FailureReason, MethodCall};
 
+use super::runahead::{Runahead, load_values, run_queries_ahead};
 use super::{Speculator, Worker, share_tree};
 use crate::block::context::BlockContext;
 use crate::calls::invocation::Slots;
@@ -74,33 +75,47 @@ impl Speculator {
     }
 
     /// Starts the queries `reads` in order with `limits`, so that their waits for the disk overlap, until they are expected
-    /// to use `max_fuel`. The service of each must exist.
+    /// to use `max_fuel`. The service of each must exist. Each has already run with `loaded_read_count` reads, if present.
     pub fn overlap_queries(
         &mut self,
         context: &mut BlockContext,
-        (reads, services): (Vec<&mut Read>, &[QueriedService]),
-        limits: QueryLimits,
+        (mut reads, services): (Vec<&mut Read>, &[QueriedService]),
+        (limits, loaded_read_count): (QueryLimits, Option<u64>),
         max_fuel: u64,
     ) {
         let caches = &mut context.state.service_states.rows;
         let mut take_rows = |service: Service| (service, Mutex::new(caches.take_rows(service.id)));
         let services = Vec::from_iter(services.iter().map(|service| service.record.map(&mut take_rows)));
+        let get_target =
+            |read: &Read| read.service_index.and_then(|index| services[index].as_ref()).expect("the service exists");
+        let mut runaheads = Vec::new();
+        if let Some(read_count) = loaded_read_count {
+            self.use_workers(context, CONCURRENT_READ_COUNT, max_fuel, |context, pool, workers| {
+                let targets = Vec::from_iter(reads.iter().map(|read| get_target(read)));
+                let reads = reads.iter_mut().map(|read| &mut **read).zip(targets).collect();
+                let (workers, limits) = (share_tree(workers, context.tree), QueryLimits { read_count, ..limits });
+                runaheads = run_queries_ahead(pool, workers, reads, limits, max_fuel);
+                load_values(pool, context.tree, &mut runaheads);
+            });
+            self.counts.runahead_count += runaheads.len() as u64;
+            // In a shuffled order, the first query may not have run.
+            reads.truncate(runaheads.len().max(1));
+        }
+        runaheads.resize_with(reads.len(), Runahead::default);
         let [started_count, finished_count, finished_fuel] = [const { AtomicU64::new(0) }; 3];
         self.use_workers(context, CONCURRENT_READ_COUNT, max_fuel, |context, pool, workers| {
-            let cache = &context.state.service_states.queries;
-            pool.run_blocking_jobs(share_tree(workers, context.tree), reads.into_iter(), |worker, read| {
+            let (cache, jobs) = (&context.state.service_states.queries, reads.into_iter().zip(runaheads));
+            pool.run_blocking_jobs(share_tree(workers, context.tree), jobs, |worker, (read, runahead)| {
                 // Each running query is expected to use the mean fuel of the finished ones.
                 let mean_fuel = finished_fuel.load(Ordering::Relaxed) / finished_count.load(Ordering::Relaxed).max(1);
                 if mean_fuel.saturating_mul(started_count.load(Ordering::Relaxed)) > max_fuel {
                     return;
                 }
                 started_count.fetch_add(1, Ordering::Relaxed);
-                let (service, rows) =
-                    read.service_index.and_then(|index| services[index].as_ref()).expect("the service exists");
-                let start_fuel = worker.fuel.own_fuel;
+                let ((service, rows), start_fuel) = (get_target(read), worker.fuel.own_fuel);
                 read.has_overlapped = true;
                 read.speculation = worker.borrow_rows(rows, |worker, rows| {
-                    worker.run_query(cache, service, (rows, &mut WriteLog::default()), read, limits)
+                    worker.run_query(cache, service, (rows, &mut runahead.into_write_log()), read, limits)
                 });
                 finished_count.fetch_add(1, Ordering::Relaxed);
                 finished_fuel.fetch_add(worker.fuel.own_fuel - start_fuel, Ordering::Relaxed);
