@@ -60,7 +60,8 @@ pub use guest::modules::{CompileJob, CompileResult, ModuleCache, ModuleSettings}
 pub use lifecycle::reused_indices::{list_next_event_indices, record_first_restore};
 pub use requests::validate_request;
 pub use resources::disk_report::{DiskReport, MemberCapacity, UNLIMITED_CAPACITY_BYTES};
-pub use resources::read_cost::is_read_fuel_outdated;
+pub use resources::reported_costs::Costs;
+pub use resources::service_meter::CpuClock;
 pub use ssc_runtime::CodeCache;
 pub use state::clock::TimeQuality;
 pub use state::delegation_error::DelegationError;

@@ -304,10 +304,12 @@ impl Scheduler {
         self.paused_count = self.paused_count + u64::from(is_paused) - u64::from(was_paused);
     }
 
-    /// Returns whether the next block can run a task.
-    pub fn has_runnable_task(&self, is_blocked: impl Fn(LaneId) -> bool) -> bool {
-        let mut records = self.heap.iter().map(|Reverse((.., index))| &self.queues[*index].record);
-        records.any(|record| record.select_lane(record.last_lane_id, false, &is_blocked, |_| true).is_some())
+    /// Iterates over the services of which the next block can run a task, in no particular order.
+    pub fn iter_runnable_services(&self, is_blocked: impl Fn(LaneId) -> bool) -> impl Iterator<Item = &ServiceName> {
+        self.heap.iter().filter_map(move |Reverse((.., index))| {
+            let Queue { record, service, .. } = &self.queues[*index];
+            record.select_lane(record.last_lane_id, false, &is_blocked, |_| true).map(|_| service)
+        })
     }
 
     /// Returns the service for which a task in a stored segment is still queued.

@@ -90,6 +90,8 @@ pub struct ReplicaSettings {
     pub tree: TreeSettings,
     /// The memory and the directory for compiled modules.
     pub modules: ssc_execution::ModuleSettings,
+    /// Without it, the replica reports no service as slow.
+    pub cpu_clock: Option<ssc_execution::CpuClock>,
     /// The settings of state sync.
     pub sync: SyncSettings,
 }
@@ -110,6 +112,7 @@ impl Default for ReplicaSettings {
             log: LogSettings::default(),
             tree: TreeSettings::default(),
             modules: ssc_execution::ModuleSettings::default(),
+            cpu_clock: None,
             sync: SyncSettings::default(),
         }
     }

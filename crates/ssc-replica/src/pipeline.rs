@@ -55,6 +55,7 @@ impl Pipeline {
         let (genesis, scope) = (config.registry.clone(), (config.id.group, config.protocol_version));
         let mut executor = Executor::open_after_upgrade(genesis, scope, tree, config.keys.find_upgrade())?;
         executor.configure_modules(&config.settings.modules);
+        executor.set_cpu_clock(config.settings.cpu_clock);
         Ok(Self {
             applied_header: executor.get_header().clone(),
             applied_key_generation: executor.get_key_generation(),

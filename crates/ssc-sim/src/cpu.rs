@@ -2,6 +2,7 @@
 //!
 //! A job that the node would run on its event loop blocks the process. The other ones overlap its steps.
 
+use std::cell::Cell;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
@@ -41,6 +42,12 @@ impl Cpu {
     pub fn compute_steal_fraction(&self) -> f64 {
         if self.thread_count.get() > 1 { 1.0 - 1.0 / f64::from(self.slowdown) } else { 0.0 }
     }
+}
+
+/// A CPU clock that advances by 20 ms at each reading, so that every timed turn seems slow.
+pub fn read_stepping_clock() -> Duration {
+    thread_local!(static READING_COUNT: Cell<u32> = const { Cell::new(0) });
+    Duration::from_millis(20) * READING_COUNT.replace(READING_COUNT.get() + 1)
 }
 
 /// What a running process has spent and shown.
@@ -83,6 +90,7 @@ impl Simulation {
             ("standby", current.is_slow && !previous.is_slow),
             ("reduced_window", current.is_window_reduced && !previous.is_window_reduced),
             ("read_fuel", current.read_fuel > 0 && previous.read_fuel == 0),
+            ("slow_service", current.has_slow_service && !previous.has_slow_service),
             ("resignation", current.resignation_count > previous.resignation_count),
         ] {
             if has_started {

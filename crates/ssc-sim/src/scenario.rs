@@ -114,7 +114,10 @@ impl Scenario {
                 JobLane::Verification | JobLane::Clients => random.draw_duration_us(50, 3000),
             }),
         };
-        let processes = scenario.create_processes(random, keys);
+        let mut processes = scenario.create_processes(random, keys);
+        for process in processes.iter_mut().filter(|_| scenario.operation_count % 4 == 1) {
+            process.config.settings.cpu_clock = Some(crate::cpu::read_stepping_clock);
+        }
         for (index, process) in processes.iter().enumerate().filter(|_| scenario.operation_count.is_multiple_of(3)) {
             // The replicas report these durations, and no read waits.
             let duration_ms = [100, 10, 1000, 0][(index + scenario.operation_count as usize) % 4];

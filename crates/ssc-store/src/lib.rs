@@ -29,7 +29,7 @@ pub use log::{
     Log, LogJob, LogJobResult, LogPosition, LogRecovery, LogSettings, MAX_RECORD_BYTES, is_log_name, is_spare_name,
 };
 pub use sync::{BlobPart, ServeJob, StateSync, SyncJob, SyncJobResult, SyncRequest, SyncResponse, SyncSettings};
-pub use table::{DiskWaitObserver, count_disk_waits, set_disk_wait_observer};
+pub use table::{DiskWaitObserver, count_disk_waits, get_thread_disk_wait, set_disk_wait_observer};
 pub use tree::{
     BlockInfo, BlockSummary, CheckpointBacklog, FullMergeStep, MAX_PIN_COUNT, PinCommand, RecordedWrite, SizeScale,
     StateEntry, StateTree, TreeJob, TreeJobResult, TreeSettings, TreeStatistics, WRITE_SET_KIND, WriteApplier,

@@ -356,6 +356,8 @@ pub struct ReplicaDetails {
     pub steal_percent: u8,
     /// The number of groups whose streams its leader carries.
     pub leader_stream_count: u16,
+    /// The number of services whose share is reduced because they take longer than their fuel.
+    pub slow_service_count: u64,
     /// Its queues.
     pub queues: Vec<QueueStatus>,
     /// The streams of its group that have ever carried a message, by peer group.
@@ -383,6 +385,7 @@ impl From<ReplicaStatus> for ReplicaDetails {
             read_fuel: 0,
             steal_percent: 0,
             leader_stream_count: 0,
+            slow_service_count: 0,
             queues: Vec::new(),
             streams: Vec::new(),
             hot_services: Vec::new(),

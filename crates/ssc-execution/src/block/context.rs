@@ -32,6 +32,7 @@ pub struct BlockOutput {
     pub logs: Vec<LogLine>,
     pub errors: crate::block::error_reports::ErrorReports,
     pub load_sample: LoadSample,
+    pub turn_times: crate::resources::service_meter::TurnTimes,
     /// The storage that the timer of the running task has freed by its start, or 0.
     pub started_timer_bytes: u64,
     /// The sequence of the timer that has started last.
@@ -54,7 +55,7 @@ impl BlockContext<'_> {
     /// Returns what the block is charged for `read_count` storage reads, beyond the fuel of their transaction.
     #[inline]
     pub fn compute_read_fuel(&self, read_count: u64) -> u64 {
-        read_count * self.state.read_costs.get_group_fuel()
+        read_count * self.state.costs.get_group_costs().read_fuel
     }
 
     pub fn owns_any_namespace(&self, key: &PublicKey) -> bool {

@@ -239,11 +239,11 @@ impl BlockContext<'_> {
         let (disk, mut has_changed) = (&mut self.state.disk, false);
         for report in payloads.iter().filter_map(|payload| payload.disk_report.as_deref()) {
             if disk.capacities.add_report(report, scope, group, self.tree.get_height()) {
-                self.state.read_costs.set_member_fuel(self.tree, group, report.capacity.key, report.read_fuel);
+                self.state.costs.set_report(self.tree, group, report.capacity.key, &report.costs);
                 has_changed = true;
             }
         }
-        self.state.read_costs.update_group_fuel(group);
+        self.state.costs.update_group_costs(group);
         disk.capacity_bytes = disk.capacities.compute_group_bytes(group);
         disk.size_scale = self.tree.adapt_checkpoints(self.group, disk.capacity_bytes);
         (disk.file_bytes, disk.handoff_bytes) = (self.tree.get_file_bytes(), 0);

@@ -6,6 +6,7 @@ mod status;
 mod upgrade;
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use ssc_crypto::{Genesis, MerkleTree, RegistryHistory};
 use ssc_messaging::StreamSnapshot;
@@ -21,6 +22,7 @@ use crate::block::group_state::{GroupState, OpenCalls};
 use crate::block::speculation::{SpeculationCounts, Speculator};
 use crate::guest::modules::ModuleCache;
 use crate::resources::service_load::LoadTable;
+use crate::resources::service_meter::{CpuClock, ServiceMeter};
 use crate::state::clock::GroupClock;
 use crate::state::keys::{decode_record, parse_storage_owner};
 use crate::{BlockInput, CompileJob, CompileResult, ExecutedBlock, ExecutionError};
@@ -55,6 +57,7 @@ pub struct Executor {
     tree: StateTree,
     modules: ModuleCache,
     speculator: Speculator,
+    service_meter: ServiceMeter,
     header: Header,
     /// `None` after a rollback that could not read the state. The next block tries again.
     state: Option<GroupState>,
@@ -99,6 +102,7 @@ impl Executor {
             tree,
             modules: ModuleCache::new()?,
             speculator,
+            service_meter: ServiceMeter::default(),
             header,
             state: Some(state),
             streams,
@@ -225,7 +229,9 @@ impl Executor {
         if input.payloads.iter().any(|payload| !payload.records.is_empty()) {
             self.last_record_height = height;
         }
-        let mut output = BlockOutput::default();
+        let mut output =
+            BlockOutput { turn_times: self.service_meter.begin_block(clock.timer_time), ..BlockOutput::default() };
+        let start_time = Instant::now();
         if !executes_nothing && let Err(error) = self.apply_block(input, clock, reply_root.is_none(), &mut output) {
             // The first error is the cause. If the reload fails too, the next block repeats it.
             self.state = None;
@@ -249,7 +255,16 @@ impl Executor {
             read_count,
         );
         self.speculator.finish_block(self.clock.timer_time, &output, &mut self.modules);
-        let BlockOutput { replies, mut events, statistics, logs, load_sample, .. } = output;
+        let BlockOutput { replies, mut events, statistics, logs, load_sample, turn_times, .. } = output;
+        // A simulation must not depend on the real time.
+        let duration =
+            self.speculator.pool.shuffle_seed.map_or_else(|| start_time.elapsed(), |_| Duration::from_secs(1));
+        self.service_meter.finish_block(
+            clock.timer_time,
+            duration,
+            statistics.fuel_used + statistics.query_fuel_used,
+            turn_times,
+        );
         self.load_table.add_sample(self.clock.timer_time, load_sample);
         let (replies, mut leaves) = if reply_root.is_none() { replies.into_parts() } else { Default::default() };
         let event_leaves = if reply_root.is_none() {
@@ -345,6 +360,11 @@ impl Executor {
     /// Returns whether an uploaded module is being loaded, for which a block that deploys it would have to wait.
     pub fn is_preloading(&self) -> bool {
         self.modules.is_preloading()
+    }
+
+    /// Sets the clock with which the replica finds the services that take longer than their fuel.
+    pub fn set_cpu_clock(&mut self, clock: Option<CpuClock>) {
+        self.service_meter.clock = clock;
     }
 
     /// Returns whether recent blocks have waited for the disk, so that the next one should not run on an event loop.

@@ -25,7 +25,7 @@ use crate::guest::modules::ResidentModules;
 use crate::guest::service_state::ServiceStates;
 use crate::lifecycle::PendingUpgrades;
 use crate::resources::cost::MIN_DEBT_DIVISOR;
-use crate::resources::read_cost::ReadCosts;
+use crate::resources::reported_costs::ReportedCosts;
 use crate::resources::scrub::ScrubState;
 use crate::resources::work_limits::EarlierLimits;
 use crate::scheduler::Scheduler;
@@ -87,7 +87,7 @@ pub struct GroupState {
     pub timer_jumps: TimerJumps,
     pub disk: DiskState,
     pub scrub: ScrubState,
-    pub read_costs: ReadCosts,
+    pub costs: ReportedCosts,
     pub requests: crate::requests::RequestLedger,
     pub services: ServiceTable,
     pub scheduler: Scheduler,
@@ -138,7 +138,7 @@ impl GroupState {
             earlier_limits: EarlierLimits::load(tree)?,
             disk: DiskState::load(tree)?,
             scrub: ScrubState::load(tree)?,
-            read_costs: ReadCosts::load(tree, &registry.groups[group.to_index()])?,
+            costs: ReportedCosts::load(tree, &registry.groups[group.to_index()])?,
             requests: crate::requests::RequestLedger::load(tree)?,
             services: ServiceTable::load(tree)?,
             scheduler: Scheduler::load(tree)?,
@@ -231,9 +231,15 @@ impl GroupState {
             || self.is_ending_version()
             || self.moves.iter_uninformed_peers(registry, own_group).next().is_some()
             || self.disk.has_runnable_resumption(&self.streams, limits)
-            || self.scheduler.has_runnable_task(is_blocked)
         {
             return Some(counters.block_time);
+        }
+        let mut cooldown_end_time = None;
+        for service in self.scheduler.iter_runnable_services(is_blocked) {
+            cooldown_end_time = self.costs.find_cooldown_end(service, counters.block_time);
+            if cooldown_end_time.is_none() {
+                return Some(counters.block_time);
+            }
         }
         // While an acknowledgement is outstanding, blocks must follow without a gap for its timeout to run.
         let awaits_acknowledgement = registry.iter_groups().any(|(group, _)| {
@@ -250,6 +256,7 @@ impl GroupState {
             self.timer_jumps.find_next_due_time(&self.clock, counters.first_timer.filter(|_| counters.timer_count > 0)),
             self.waiters.get_next_deadline(),
             self.worker_polls.compute_next_work_time(&self.timed_waits),
+            cooldown_end_time,
             self.upgrades.compute_next_work_time(&self.invocations, counters.block_time),
             expiry_time.filter(|time| time.get_ms_since(counters.block_time) <= limits.max_timer_delay_ms),
             self.streams.get_next_ack_deadline(),

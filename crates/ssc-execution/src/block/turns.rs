@@ -8,7 +8,8 @@ use crate::block::context::BlockContext;
 use crate::block::group_state::{GroupState, is_lane_blocked};
 use crate::guest::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::lifecycle::run_task_during_upgrade;
-use crate::resources::cost::TASK_FUEL;
+use crate::resources::cost::{COOLDOWN_TASK_DIVISOR, TASK_FUEL};
+use crate::resources::service_meter::TurnTimer;
 use crate::scheduler::QueueIndex;
 use crate::scheduler::task::Task;
 
@@ -78,7 +79,13 @@ fn prefetch_invocations(context: &BlockContext, index: QueueIndex, task: &Task) 
 pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudget) -> Result<(), ExecutionError> {
     let service = context.state.scheduler.get_service(index).clone();
     let (max_turn_fuel, mut turn_fuel) = (context.state.scheduler.get_turn_fuel(index), 0);
-    while turn_fuel < max_turn_fuel && has_budget(context, budget) {
+    let (slowdown, timer_time) =
+        (context.state.costs.get_group_costs().get_slowdown(&service), context.state.clock.timer_time);
+    let timer = context.output.turn_times.find_clock(slowdown).map(TurnTimer::start);
+    while turn_fuel < max_turn_fuel
+        && has_budget(context, budget)
+        && (slowdown == 1 || context.state.costs.find_cooldown_end(&service, timer_time).is_none())
+    {
         let GroupState { scheduler, streams, disk, .. } = &mut *context.state;
         let is_blocked = |lane_id| is_lane_blocked(streams, disk, context.limits, context.group, lane_id);
         let Some(task) = scheduler.pop_task(index, context.tree, context.limits.max_block_fuel, is_blocked)? else {
@@ -99,8 +106,16 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
         }
         let fuel = context.output.statistics.fuel_used - start_fuel;
         context.output.load_sample.observe_entry(context.time, &service, fuel);
+        // The share of a service is one of time.
+        let fuel = fuel * slowdown;
+        if slowdown > 1 && fuel > context.limits.max_block_fuel / COOLDOWN_TASK_DIVISOR {
+            context.state.costs.start_cooldown(context.tree, timer_time, fuel);
+        }
         context.state.scheduler.charge_fuel(index, fuel, context.limits.max_block_fuel);
         turn_fuel += fuel;
+    }
+    if let Some(timer) = timer {
+        context.output.turn_times.add_time(&service, timer.measure_ns(), turn_fuel / slowdown);
     }
     context.state.scheduler.end_turn(index, turn_fuel);
     Ok(context.state.service_states.flush_writes(context.tree)?)

@@ -5,7 +5,7 @@
 //! queries with the full limit, and gives each service a part of the budget for those that need it. A read that finds
 //! no budget is answered as overloaded. A query whose module is not resident is deferred, and pays for the load.
 //!
-//! While storage reads have a [charge](crate::resources::read_cost), the first pass also divides the reads that half of its budget
+//! While storage reads have a [charge](crate::resources::disk_meter), the first pass also divides the reads that half of its budget
 //! covers equally among the queries, so those that read much displace none that read little.
 
 mod plan;
@@ -33,7 +33,7 @@ use crate::requests::delegation::build_caller;
 use crate::requests::delegation::restrict_lookup;
 use crate::requests::idempotency::qualify_expiry;
 use crate::resources::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
-use crate::resources::read_cost::CONCURRENT_READ_COUNT;
+use crate::resources::disk_meter::CONCURRENT_READ_COUNT;
 use crate::scheduler::task::RequestOrigin;
 use crate::state::outcomes::{build_failure, build_rejection, measure_outcome, reject_missing_service};
 use crate::state::services::Service;

@@ -3,6 +3,7 @@
 //! That capacity is the (f + 1)-th smallest report. So f members can neither lower it below the smallest honest report
 //! nor raise it above the largest one.
 
+use crate::resources::reported_costs::Costs;
 use serde::{Deserialize, Serialize};
 use ssc_crypto::{SigningKey, verify_signature};
 use ssc_types::{
@@ -25,19 +26,19 @@ pub struct MemberCapacity {
 
 impl MemberCapacity {
     /// Heights continue across epochs, so the statement uses epoch 0.
-    fn build_statement(&self, cluster: ClusterId, group: GroupId, read_fuel: u64) -> Statement {
+    fn build_statement(&self, cluster: ClusterId, group: GroupId, costs: &Costs) -> Statement {
         Scope { cluster, group, epoch: 0 }
-            .build_statement(Purpose::DiskReport, &Digest::hash_value(Domain::DiskReport, &(self, read_fuel)))
+            .build_statement(Purpose::DiskReport, &Digest::hash_value(Domain::DiskReport, &(self, costs)))
     }
 }
 
-/// The signed measurements of the disk of a member.
+/// The signed measurements of a member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskReport {
-    /// Its space.
+    /// The space of its disk.
     pub capacity: MemberCapacity,
-    /// What a storage read costs it beyond the fuel of the transaction.
-    pub read_fuel: u64,
+    /// What takes it longer than fuel predicts.
+    pub costs: Costs,
     /// The signature of its key.
     pub signature: Signature,
 }
@@ -50,10 +51,10 @@ impl DiskReport {
         group: GroupId,
         height: Height,
         capacity_bytes: u64,
-        read_fuel: u64,
+        costs: Costs,
     ) -> Self {
         let capacity = MemberCapacity { key: identity.get_public_key(), height, capacity_bytes };
-        Self { capacity, read_fuel, signature: identity.sign(&capacity.build_statement(cluster, group, read_fuel)) }
+        Self { capacity, signature: identity.sign(&capacity.build_statement(cluster, group, &costs)), costs }
     }
 }
 
@@ -74,9 +75,9 @@ impl MemberCapacities {
 
     /// Applies a report in the block at `height`, and returns whether it is new and valid.
     pub fn add_report(&mut self, report: &DiskReport, scope: Scope, group: &Group, height: Height) -> bool {
-        let DiskReport { capacity, read_fuel, signature } = *report;
+        let DiskReport { capacity, ref costs, signature } = *report;
         let is_member = |key: PublicKey| group.members.iter().any(|member| member.key == key);
-        let statement = capacity.build_statement(scope.cluster, scope.group, read_fuel);
+        let statement = capacity.build_statement(scope.cluster, scope.group, costs);
         let is_valid = is_member(capacity.key)
             && capacity.height < height
             && self.0.iter().all(|stored| stored.key != capacity.key || stored.height < capacity.height)

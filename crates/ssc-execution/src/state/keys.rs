@@ -46,8 +46,8 @@ pub enum Table {
     EarlierLimits = 0x77,
     /// Nothing → the times of the group. 1 → the jumps of its timer time. 2 → the cursor in a backlog of timers.
     Clock = 0x71,
-    /// Nothing → the read fuel that the members have reported.
-    ReadCosts = 0x84,
+    /// Nothing → the costs that the members have reported.
+    ReportedCosts = 0x84,
     /// What limits the writes of accepted work on full disks.
     DiskPressure = 0x79,
     /// Nothing → the disk space that the members have reported.

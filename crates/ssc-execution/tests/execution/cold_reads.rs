@@ -124,3 +124,47 @@ fn queries_with_many_reads_are_refused_and_displace_none_with_few() {
     compare_disk_bound_variants(&cluster);
     cluster.finish_test();
 }
+
+/// `store` writes 1,000 rows of 2,000 bytes. `read` gets 100 keys, of which the last 10 are absent, and replies with the sum of
+/// the lengths and first words. `follow` does the same along a chain in which each value names the next key.
+const ROWS_MODULE: &str = r#"(module
+  (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+  (import "ssc" "storage_get" (func $get (param i32 i32 i32 i32) (result i32)))
+  (import "ssc" "storage_put" (func $put (param i32 i32 i32 i32)))
+  (memory (export "memory") 1) (data (i32.const 8) "\1a")
+  (func (export "ssc_update_store") (local $key i32)
+    (loop
+      (i32.store (i32.const 0) (i32.shl (local.get $key) (i32.const 8)))
+      (i32.store (i32.const 16) (i32.add (local.get $key) (i32.const 7)))
+      (call $put (i32.const 0) (i32.const 4) (i32.const 16) (i32.const 2000))
+      (br_if 0 (i32.lt_u (local.tee $key (i32.add (local.get $key) (i32.const 1))) (i32.const 1000))))
+    (call $reply (i32.const 8) (i32.const 5) (i32.const 0)))
+  (func $read (param $is_chain i32) (param $key i32) (local $count i32) (local $length i32)
+    (loop
+      (i32.store (i32.const 0) (i32.shl (local.get $key) (i32.const 8)))
+      (local.set $length (call $get (i32.const 0) (i32.const 4) (i32.const 16) (i32.const 2000)))
+      (i32.store (i32.const 9) (i32.add (i32.load (i32.const 9)) (i32.add (local.get $length) (i32.load (i32.const 16)))))
+      (local.set $key (select (i32.load (i32.const 16)) (i32.add (local.get $key) (i32.const 11)) (local.get $is_chain)))
+      (br_if 0 (i32.lt_u (local.tee $count (i32.add (local.get $count) (i32.const 1))) (i32.const 100))))
+    (call $reply (i32.const 8) (i32.const 5) (i32.const 0)))
+  (func (export "ssc_query_read") (call $read (i32.const 0) (i32.const 10)))
+  (func (export "ssc_query_follow") (call $read (i32.const 1) (i32.const 3))))"#;
+
+#[test]
+fn long_queries_run_ahead_and_have_the_results_of_a_fast_disk() {
+    let (mut cluster, names) = (Cluster::new(1, build_limits()), [0, 1, 2].map(|index| format!("dev/rows{index}")));
+    cluster.deploy_services(&names, wat::parse_str(ROWS_MODULE).unwrap().leak(), ());
+    for name in &names {
+        cluster.call_update::<u32>(name, "store", ());
+        (0..12).for_each(|_| cluster.run_block(0, Some(Default::default())));
+    }
+    let sums = [0, READ_FUEL].map(|read_fuel| {
+        cluster.set_read_fuel(0, read_fuel);
+        let queries = names.iter().flat_map(|name| ["read", "follow"].map(|method| (name, method)));
+        let ids = Vec::from_iter(queries.map(|(name, method)| cluster.submit_query(name, method, ())));
+        Vec::from_iter(ids.into_iter().map(|id| cluster.wait_for_reply::<u32>(id)))
+    });
+    assert_eq!(sums[0], sums[1]);
+    assert_eq!(compare_disk_bound_variants(&cluster).runahead_count, 6);
+    cluster.finish_test();
+}

@@ -1,7 +1,7 @@
 //! The capacity that the members report for their disks, and the bounds on retained outcomes.
 
 use ssc_crypto::SigningKey;
-use ssc_execution::{DiskReport, UNLIMITED_CAPACITY_BYTES};
+use ssc_execution::{Costs, DiskReport, UNLIMITED_CAPACITY_BYTES};
 use ssc_types::*;
 
 use crate::harness::*;
@@ -11,18 +11,22 @@ const OVERLOADED: RequestOutcome = RequestOutcome::Unknown(UnknownReason::Overlo
 
 impl Cluster {
     fn sign_report(&self, group: usize, capacity_bytes: u64) -> DiskReport {
-        self.sign_measurements(group, capacity_bytes, 0)
+        self.sign_measurements(group, capacity_bytes, Costs::default())
     }
 
-    fn sign_measurements(&self, group: usize, capacity_bytes: u64, read_fuel: u64) -> DiskReport {
+    fn sign_measurements(&self, group: usize, capacity_bytes: u64, costs: Costs) -> DiskReport {
         let (_, keys) = ssc_crypto::deal_cluster(&vec![1; self.groups.len()], |id| id.to_string(), [3; 32]);
         let height = self.groups[group].replica.executor.get_header().height;
         let (identity, group) = (&keys[group][0].identity, GroupId(group as u16));
-        DiskReport::sign(identity, self.registry.cluster, group, height, capacity_bytes, read_fuel)
+        DiskReport::sign(identity, self.registry.cluster, group, height, capacity_bytes, costs)
     }
 
     pub fn set_read_fuel(&mut self, group: usize, read_fuel: u64) {
-        self.order_report(group, self.sign_measurements(group, UNLIMITED_CAPACITY_BYTES, read_fuel));
+        self.set_costs(group, Costs { read_fuel, ..Costs::default() });
+    }
+
+    pub fn set_costs(&mut self, group: usize, costs: Costs) {
+        self.order_report(group, self.sign_measurements(group, UNLIMITED_CAPACITY_BYTES, costs));
     }
 
     /// Orders `report`, and returns the capacity of `group`.
@@ -48,8 +52,11 @@ fn forged_foreign_and_replayed_reports_change_nothing() {
     let (mut cluster, _) = Cluster::with_services(build_limits(), [0]);
     let (early, mut forged) = (cluster.sign_report(0, 1), cluster.sign_report(0, 2));
     forged.capacity.capacity_bytes = 3;
-    let foreign = DiskReport::sign(&SigningKey::from_seed([7; 32]), cluster.registry.cluster, GroupId(0), 1, 4, 0);
-    for report in [forged, foreign] {
+    let foreign =
+        DiskReport::sign(&SigningKey::from_seed([7; 32]), cluster.registry.cluster, GroupId(0), 1, 4, Costs::default());
+    let mut altered = cluster.sign_report(0, 5);
+    altered.costs.read_fuel = 5000;
+    for report in [forged, foreign, altered] {
         assert_eq!(cluster.order_report(0, report), UNLIMITED_CAPACITY_BYTES);
     }
     cluster.set_capacity(1 << 30);

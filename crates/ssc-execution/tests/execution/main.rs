@@ -28,6 +28,7 @@ mod requests;
 mod rollback;
 mod scheduling;
 mod scrub;
+mod slow_services;
 mod tail_calls;
 mod threads;
 mod timed_waits;

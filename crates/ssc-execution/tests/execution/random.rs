@@ -351,7 +351,7 @@ pub fn run_seed(seed: u64, module: &'static [u8]) -> Cluster {
         workload.submit_diagnostics(round);
         (0..workload.random.random_range(0..5)).for_each(|_| workload.submit_operation());
         workload.submit_untraced_operations();
-        let Workload { cluster, random, .. } = &mut workload;
+        let Workload { cluster, random, names, .. } = &mut workload;
         cluster.max_slice_bytes = *[1, usize::MAX].choose(random).unwrap();
         for index in 0..3 {
             let is_down = &mut cluster.groups[index].is_down;
@@ -360,7 +360,9 @@ pub fn run_seed(seed: u64, module: &'static [u8]) -> Cluster {
                 cluster.run_block(index, None);
             }
             if seed % 2 == 1 && round % 30 == 10 && !cluster.groups[index].is_down {
-                cluster.set_read_fuel(index, [2_000, 0, 2_000_000, 30_000][(round / 30 + index) % 4]);
+                let read_fuel = [2_000, 0, 2_000_000, 30_000][(round / 30 + index) % 4];
+                let slow_services = vec![(names[round / 30].parse().unwrap(), 32)];
+                cluster.set_costs(index, ssc_execution::Costs { read_fuel, slow_services });
             }
         }
         cluster.run_rounds(1);

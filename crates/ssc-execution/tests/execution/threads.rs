@@ -31,7 +31,7 @@ pub fn compare_disk_bound_variants(cluster: &Cluster) -> SpeculationCounts {
 }
 
 /// Executes the blocks of `cluster` on all variants, and returns the counts of the first, which are reproducible.
-fn compare_variants(cluster: &Cluster) -> SpeculationCounts {
+pub fn compare_variants(cluster: &Cluster) -> SpeculationCounts {
     compare_disk_bound_variants(cluster);
     VARIANTS.map(|(thread_count, shuffle_seed, cache_bytes)| {
         let settings = TreeSettings { cache_bytes, ..TreeSettings::default() };

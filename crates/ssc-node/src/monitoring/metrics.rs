@@ -74,6 +74,7 @@ impl DetailsCollector {
             ("read_fuel", "What a block is charged for each storage read", self.details.read_fuel),
             ("steal_percent", "The recent steal time of the host", self.details.steal_percent.into()),
             ("leader_streams", "The groups whose streams the leader carries", self.details.leader_stream_count.into()),
+            ("slow_services", "The services that take longer than their fuel", self.details.slow_service_count),
             ("sync_total_bytes", "The checkpoint of a state sync", status.sync.map_or(0, |sync| sync.total_bytes)),
             ("sync_missing_bytes", "What a state sync lacks", status.sync.map_or(0, |sync| sync.missing_bytes)),
             ("disk_total_bytes", "The file system of the data directory", process.disk_total_bytes),

@@ -28,6 +28,8 @@ pub struct ControllerStatus {
     pub resignation_count: u64,
     /// What a block is charged for each storage read.
     pub read_fuel: u64,
+    /// Whether the share of a service is reduced because it takes longer than its fuel.
+    pub has_slow_service: bool,
 }
 
 impl Replica {
@@ -39,7 +41,11 @@ impl Replica {
             is_carrying_leader: self.is_leader() && self.leader_streams.is_carrying(),
             is_window_reduced: self.clients.admission.is_window_reduced(),
             resignation_count: self.load_balancer.resignation_count,
-            read_fuel: self.state.get_executor_status().map_or(0, |status| status.get_read_fuel()),
+            read_fuel: self.state.get_executor_status().map_or(0, |status| status.get_group_costs().read_fuel),
+            has_slow_service: self
+                .state
+                .get_executor_status()
+                .is_some_and(|status| !status.get_group_costs().slow_services.is_empty()),
         }
     }
 

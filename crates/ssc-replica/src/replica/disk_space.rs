@@ -1,10 +1,10 @@
-//! Measures the disk of the replica, and reports its capacity and its read fuel to the group when that could change a decision.
+//! Measures the disk of the replica, and reports its capacity and its costs to the group when that could change a decision.
 //!
 //! A measurement follows applied blocks, so an idle replica makes one per heartbeat and sends nothing.
 
 use std::time::Duration;
 
-use ssc_execution::{DiskReport, Payload, UNLIMITED_CAPACITY_BYTES, is_read_fuel_outdated};
+use ssc_execution::{DiskReport, Payload, UNLIMITED_CAPACITY_BYTES};
 use ssc_store::{DiskSpace, PinCommand, SizeScale};
 use ssc_types::{Height, MonotonicTime, Now};
 
@@ -78,10 +78,9 @@ impl Replica {
         let (executor, height) = (&pipeline.executor, pipeline.get_applied_header().height);
         let (status, key) = (executor.get_status(), self.config.keys.identity.get_public_key());
         let required_bytes = status.required_disk_bytes;
-        let has_new_read_fuel = height > self.disk_monitor.report_height
-            && is_read_fuel_outdated(status.get_reported_read_fuel(&key), status.measured_read_fuel);
-        if std::mem::take(&mut self.disk_monitor.is_report_pending) || has_new_read_fuel {
-            self.report_disk(now, has_new_read_fuel);
+        let has_new_costs = height > self.disk_monitor.report_height && status.has_new_costs(&key);
+        if std::mem::take(&mut self.disk_monitor.is_report_pending) || has_new_costs {
+            self.report_disk(now, has_new_costs);
         }
         let DiskMonitor { is_measuring, next_time, measurement, .. } = self.disk_monitor;
         let has_grown = measurement.is_some_and(|previous| {
@@ -123,7 +122,7 @@ impl Replica {
         (monitor.measurement, monitor.is_report_pending) = (Some(Measurement { required_bytes, capacity_bytes }), true);
     }
 
-    fn report_disk(&mut self, now: Now, has_new_read_fuel: bool) {
+    fn report_disk(&mut self, now: Now, has_new_costs: bool) {
         let Some((pipeline, measurement)) = self.state.get_pipeline().zip(self.disk_monitor.measurement) else {
             return;
         };
@@ -140,11 +139,11 @@ impl Replica {
         let is_in_flight = self.pool.iter_sender(id.member).any(|pooled| pooled.batch.payload.disk_report.is_some());
         let has_new_capacity =
             is_significant(capacity_bytes.abs_diff(reported_bytes), capacity_bytes.min(reported_bytes), required_bytes);
-        if !is_in_flight && (has_new_capacity || has_new_read_fuel) {
+        if !is_in_flight && (has_new_capacity || has_new_costs) {
             let (cluster, height) = (self.config.registry.cluster, pipeline.get_applied_header().height);
             let capacity_bytes = if has_new_capacity { capacity_bytes } else { reported_bytes };
             let report =
-                DiskReport::sign(identity, cluster, id.group, height, capacity_bytes, status.measured_read_fuel);
+                DiskReport::sign(identity, cluster, id.group, height, capacity_bytes, status.measured_costs.clone());
             self.disk_monitor.report_height = height;
             self.broadcast_payload(now, Payload { disk_report: Some(Box::new(report)), ..Payload::default() });
             self.wake_at(now.monotonic);

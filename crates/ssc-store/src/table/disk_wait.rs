@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Observes the reads of the state that may wait for the disk. Its methods must not read the state.
 pub trait DiskWaitObserver {
@@ -15,6 +16,7 @@ pub trait DiskWaitObserver {
 thread_local! {
     static OBSERVER: RefCell<Option<Arc<dyn DiskWaitObserver>>> = const { RefCell::new(None) };
     static WAIT_COUNT: Cell<usize> = const { Cell::new(0) };
+    static TOTAL_WAIT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// Replaces the observer of the calling thread.
@@ -34,7 +36,13 @@ pub(crate) fn expects_disk_waits() -> bool {
     OBSERVER.with_borrow(Option::is_some)
 }
 
-pub(super) fn record_disk_wait() {
+/// Returns how long the calling thread has waited for the disk since its start.
+pub fn get_thread_disk_wait() -> Duration {
+    TOTAL_WAIT.get()
+}
+
+pub(super) fn record_disk_wait(duration: Duration) {
+    TOTAL_WAIT.set(TOTAL_WAIT.get() + duration);
     WAIT_COUNT.set(WAIT_COUNT.get() + 1);
 }
 

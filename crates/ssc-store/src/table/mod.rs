@@ -22,7 +22,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub(crate) use cursor::RunCursor;
 pub(crate) use disk_wait::expects_disk_waits;
-pub use disk_wait::{DiskWaitObserver, count_disk_waits, set_disk_wait_observer};
+pub use disk_wait::{DiskWaitObserver, count_disk_waits, get_thread_disk_wait, set_disk_wait_observer};
 pub(crate) use filter::hash_key;
 pub(crate) use key::{InlineKey, KeyWindow, WINDOW_BYTES, compare_keys};
 pub(crate) use reader::{TableMetadata, TableReader};

@@ -256,7 +256,7 @@ impl TableReader {
         }
         let (result, duration) = observe_disk_wait(|| file.measure_read_into(offset, buffer));
         if is_in_memory == Some(false) || duration >= MIN_DISK_READ_DURATION {
-            record_disk_wait();
+            record_disk_wait(duration);
             self.disk_wait_ns.fetch_add(duration.as_nanos() as u64, Ordering::Relaxed);
         }
         result

@@ -9,7 +9,7 @@ use ssc_types::{ClockStatus, Header, PublicKey, ServiceName, Timestamp};
 
 use super::Executor;
 use crate::resources::disk_report::MemberCapacities;
-use crate::resources::read_cost::ReadCosts;
+use crate::resources::reported_costs::{Costs, ReportedCosts};
 
 /// An immutable summary of the state after one block.
 pub struct ExecutorStatus {
@@ -33,12 +33,12 @@ pub struct ExecutorStatus {
     pub disk_capacity_bytes: u64,
     /// The ID of the newest stored module, if a move into this group is in progress.
     pub newest_module_id: Option<u64>,
-    /// The read fuel that this replica has measured. It is not part of the state.
-    pub measured_read_fuel: u64,
     /// The value of [`Executor::list_pending_coins`].
     pub pending_coins: Vec<crate::Coin>,
+    /// The costs that this replica has measured. They are not part of the state.
+    pub measured_costs: Costs,
     member_capacities: MemberCapacities,
-    read_costs: ReadCosts,
+    reported_costs: ReportedCosts,
     completed_key_generation: Option<Arc<(PublicKey, KeyGeneration)>>,
     /// `None` if all services are backlogged.
     backlogged_services: Option<HashSet<ServiceName>>,
@@ -56,14 +56,14 @@ impl ExecutorStatus {
         (completed_key == key).then_some(transcript)
     }
 
-    /// Returns what a block is charged for each storage read.
-    pub fn get_read_fuel(&self) -> u64 {
-        self.read_costs.get_group_fuel()
+    /// Returns the costs that blocks are charged.
+    pub fn get_group_costs(&self) -> &Costs {
+        self.reported_costs.get_group_costs()
     }
 
-    /// Returns the read fuel that the member `key` has reported.
-    pub fn get_reported_read_fuel(&self, key: &PublicKey) -> u64 {
-        self.read_costs.get_member_fuel(key)
+    /// Returns whether this replica, which is the member `key`, should report its costs.
+    pub fn has_new_costs(&self, key: &PublicKey) -> bool {
+        self.reported_costs.find_report(key).unwrap_or(&Costs::default()).is_outdated(&self.measured_costs)
     }
 
     /// Returns the disk space that the member `key` has reported.
@@ -90,8 +90,11 @@ impl Executor {
                 .filter(|state| state.moves.has_incoming_batch())
                 .map(|state| state.counters.last_module_id),
             pending_coins: self.list_pending_coins(),
-            measured_read_fuel: self.speculator.disk_meter.compute_read_fuel(),
-            read_costs: state.map(|state| state.read_costs.clone()).unwrap_or_default(),
+            measured_costs: Costs {
+                read_fuel: self.speculator.disk_meter.compute_read_fuel(),
+                slow_services: self.service_meter.list_slow_services(),
+            },
+            reported_costs: state.map(|state| state.costs.clone()).unwrap_or_default(),
             member_capacities: state.map(|state| state.disk.capacities.clone()).unwrap_or_default(),
             completed_key_generation: state.and_then(|state| state.key_generations.completed.clone()),
             backlogged_services: self.collect_backlogged_services(),

@@ -12,7 +12,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use ssc_store::{DiskWaitObserver, set_disk_wait_observer};
 
-use crate::resources::read_cost::CONCURRENT_READ_COUNT;
+use crate::resources::disk_meter::CONCURRENT_READ_COUNT;
 
 const _: () = assert!(CONCURRENT_READ_COUNT <= u64::BITS as usize, "`idle_threads` has one bit per thread");
 

@@ -17,7 +17,7 @@ use super::{Speculator, share_tree};
 use crate::block::context::BlockContext;
 use crate::block::group_state::GroupState;
 use crate::resources::cost::HEAVY_BUDGET_DIVISOR;
-use crate::resources::read_cost::CONCURRENT_READ_COUNT;
+use crate::resources::disk_meter::CONCURRENT_READ_COUNT;
 use crate::scheduler::task::Task;
 use crate::scheduler::{LentTasks, QueueIndex};
 use crate::state::keys::{Key, Table};

@@ -31,7 +31,7 @@ use crate::block::context::{BlockContext, BlockOutput};
 use crate::guest::forks::WorkerModules;
 use crate::guest::host::{BlockView, TreeAccess};
 use crate::guest::modules::ModuleCache;
-use crate::resources::read_cost::DiskMeter;
+use crate::resources::disk_meter::DiskMeter;
 use crate::state::row_cache::{CacheBudget, RowCache};
 
 /// Less expected work than this takes about as long as waking the workers and waiting for them.

@@ -38,7 +38,8 @@ pub(super) fn predict_turn(
     budget_bytes: &mut u64,
     inputs: &mut Vec<(LaneId, Input)>,
 ) -> Option<(ServiceName, Service)> {
-    if *budget_bytes == 0 {
+    let GroupState { scheduler, costs, clock, .. } = &*context.state;
+    if *budget_bytes == 0 || costs.find_cooldown_end(scheduler.get_service(queue), clock.timer_time).is_some() {
         return None;
     }
     let (GroupState { scheduler, services, invocations, streams, disk, .. }, tree) =

@@ -14,7 +14,7 @@ use crate::guest::host::TransactionState;
 use crate::guest::query_cache::{QueryCache, QueryLimits, QueryResult};
 use crate::requests::delegation::build_caller;
 use crate::requests::reads::{QueriedService, Read, ReadPlan, find_query_method};
-use crate::resources::read_cost::CONCURRENT_READ_COUNT;
+use crate::resources::disk_meter::CONCURRENT_READ_COUNT;
 use crate::state::outcomes::build_failure;
 use crate::state::row_cache::RowCache;
 use crate::state::services::Service;
@@ -90,13 +90,15 @@ impl Speculator {
             |read: &Read| read.service_index.and_then(|index| services[index].as_ref()).expect("the service exists");
         let mut runaheads = Vec::new();
         if let Some(read_count) = loaded_read_count {
+            let mut uncounted_wait_ns = 0;
             self.use_workers(context, CONCURRENT_READ_COUNT, max_fuel, |context, pool, workers| {
                 let targets = Vec::from_iter(reads.iter().map(|read| get_target(read)));
                 let reads = reads.iter_mut().map(|read| &mut **read).zip(targets).collect();
                 let (workers, limits) = (share_tree(workers, context.tree), QueryLimits { read_count, ..limits });
                 runaheads = run_queries_ahead(pool, workers, reads, limits, max_fuel);
-                load_values(pool, context.tree, &mut runaheads);
+                uncounted_wait_ns = load_values(pool, context.tree, &mut runaheads);
             });
+            self.disk_meter.add_wait(uncounted_wait_ns);
             self.counts.runahead_count += runaheads.len() as u64;
             // In a shuffled order, the first query may not have run.
             reads.truncate(runaheads.len().max(1));

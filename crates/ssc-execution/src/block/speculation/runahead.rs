@@ -5,6 +5,7 @@
 //! remain unknown, so the exact run reads them one at a time.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use ssc_runtime::Entry;
@@ -18,7 +19,7 @@ use crate::guest::host::TransactionState;
 use crate::requests::delegation::build_caller;
 use crate::requests::query_cache::QueryLimits;
 use crate::requests::reads::{Read, find_query_method};
-use crate::resources::read_cost::CONCURRENT_READ_COUNT;
+use crate::resources::disk_meter::CONCURRENT_READ_COUNT;
 use crate::state::keys::{Key, build_storage_key};
 use crate::state::row_cache::{RowCache, RowHint};
 use crate::state::services::Service;
@@ -102,9 +103,12 @@ pub(super) fn run_queries_ahead(
 }
 
 /// Reads the values of `runaheads`. The exact run reports a read error.
-pub(super) fn load_values(pool: &mut WorkerPool, tree: &StateTree, runaheads: &mut [Runahead]) {
+///
+/// The read fuel assumes that all threads wait, but a few of them can saturate a core. So it returns by how many nanoseconds
+/// their waits fall short of that.
+pub(super) fn load_values(pool: &mut WorkerPool, tree: &StateTree, runaheads: &mut [Runahead]) -> u64 {
+    let (start_time, start_wait_ns) = (Instant::now(), tree.get_disk_wait_ns());
     let key_count: usize = runaheads.iter().map(|runahead| runahead.rows.len()).sum();
-    // The read fuel is right only if all threads wait.
     let chunk_key_count = (key_count / CONCURRENT_READ_COUNT).clamp(1, MAX_CHUNK_KEY_COUNT);
     let chunks = runaheads
         .iter_mut()
@@ -126,4 +130,8 @@ pub(super) fn load_values(pool: &mut WorkerPool, tree: &StateTree, runaheads: &m
             loaded_bytes.fetch_add(value.as_ref().map_or(0, Bytes::len), Ordering::Relaxed);
         }
     });
+    let (duration_ns, wait_ns) = (start_time.elapsed().as_nanos() as u64, tree.get_disk_wait_ns() - start_wait_ns);
+    // A simulation must not depend on the real time.
+    let has_waited = wait_ns > duration_ns && pool.shuffle_seed.is_none();
+    if has_waited { (duration_ns * key_count.min(CONCURRENT_READ_COUNT) as u64).saturating_sub(wait_ns) } else { 0 }
 }

@@ -19,7 +19,8 @@ use crate::block::group_state::GroupState;
 use crate::block::speculation::prediction::{has_turn_tasks, predict_turn};
 use crate::block::turns::{TaskBudget, has_budget, run_turn, run_turns};
 use crate::guest::service_state::{MAX_COMMITTED_WRITE_COUNT, PREFETCHED_SERVICE_COUNT, ServiceState};
-use crate::resources::read_cost::CONCURRENT_READ_COUNT;
+use crate::resources::disk_meter::CONCURRENT_READ_COUNT;
+use crate::resources::service_meter::{CpuClock, TurnTimer};
 use crate::scheduler::task::LaneId;
 use crate::scheduler::{LentTasks, QueueIndex};
 use crate::state::services::Service;
@@ -57,6 +58,9 @@ struct Turn {
     /// Whether a read has missed the row cache, if a worker has run the turn.
     has_missed: Option<bool>,
     disk_wait_count: usize,
+    /// Present if the turn is timed.
+    clock: Option<CpuClock>,
+    duration_ns: u64,
 }
 
 #[derive(Default)]
@@ -75,6 +79,7 @@ impl Worker<'_> {
         let turn = &mut *job.lock_turn();
         let Some((name, mut service)) = turn.service.take() else { return };
         let (state, mut turn_fuel) = (&mut turn.state, 0);
+        let timer = turn.clock.map(TurnTimer::start);
         self.budget.miss_count = 0;
         turn.tasks.prefetch_tasks();
         state.rows.prefetch_pages();
@@ -96,6 +101,7 @@ impl Worker<'_> {
             turn_fuel += fuel;
         }
         state.prepare_flush(service.id, self.budget);
+        turn.duration_ns = timer.map_or(0, TurnTimer::measure_ns);
         turn.has_missed = Some(self.budget.miss_count > 0);
     }
 }
@@ -118,7 +124,9 @@ fn prepare_turns(context: &mut BlockContext, queues: &[QueueIndex], jobs: &[Turn
         }
         jobs.get(index + 2).inspect(|job| ssc_types::prefetch_value(*job));
         let turn = &mut *job.lock_turn();
-        turn.max_fuel = context.state.scheduler.get_turn_fuel(*queue);
+        let slowdown = context.state.costs.get_group_costs().get_slowdown(context.state.scheduler.get_service(*queue));
+        turn.max_fuel = context.state.scheduler.get_turn_fuel(*queue).div_ceil(slowdown);
+        turn.clock = context.output.turn_times.find_clock(slowdown);
         let max_count = turn.max_fuel.div_ceil(SHORT_TASK_FUEL);
         turn.service = predict_turn(context, *queue, max_count as usize, &mut budget_bytes, &mut turn.inputs);
         turn.state.service_id = turn.service.as_ref().map(|(_, service)| service.id);
@@ -159,8 +167,13 @@ fn merge_turns(
         missed_count += usize::from(turn.has_missed.take() == Some(true));
         context.state.service_states.activate_state(&mut turn.state);
         context.state.scheduler.return_tasks(queues[index], &mut turn.tasks);
+        let (duration_ns, start_fuel) = (std::mem::take(&mut turn.duration_ns), context.output.statistics.fuel_used);
         drop(turn);
         run_turn(context, queues[index], budget)?;
+        // A full block leaves the results of a worker unused.
+        if duration_ns > 0 && context.output.statistics.fuel_used > start_fuel {
+            context.output.turn_times.add_time(context.state.scheduler.get_service(queues[index]), duration_ns, 0);
+        }
         if context.output.statistics.fuel_used - applied_fuel >= APPLY_INTERVAL_FUEL || index + 1 == jobs.len() {
             applied_fuel = context.output.statistics.fuel_used;
             let applier = context.tree.get_write_applier();

@@ -1,0 +1,170 @@
+//! The costs that fuel does not predict, which the members measure and report through blocks.
+//!
+//! **Invariant:** a result depends on a measurement only through a report that a block has ordered. The group uses the
+//! (f + 1)-th largest report of each cost, so f members can neither raise it above the largest honest one nor lower it below the
+//! smallest. No cost is charged to a transaction, so none changes its outcome.
+
+use serde::{Deserialize, Serialize};
+use ssc_types::{Group, PublicKey, ServiceName, StateError, StateRead, StateWrite, Timestamp};
+
+use crate::state::keys::{Key, Table, read_record};
+
+/// A higher read fuel counts as this, which is that of a disk with about 1,000 reads per second.
+const MAX_READ_FUEL: u64 = 2_000_000;
+/// A member reports a change of the read fuel by more than this plus a quarter.
+const MIN_READ_FUEL_CHANGE: u64 = 2_000;
+/// The further services of a report do not count.
+pub const MAX_SLOW_SERVICE_COUNT: usize = 16;
+/// A higher slowdown counts as this.
+pub const MAX_SLOWDOWN: u64 = 32;
+/// After the start of a long task, all slow services wait for this multiple of its duration, up to [`MAX_COOLDOWN_MS`]. The
+/// next block has been proposed before the task ran, so a multiple of 2 would leave the others at most one more.
+const COOLDOWN_MULTIPLE: u64 = 3;
+const MAX_COOLDOWN_MS: u64 = 3_000;
+
+/// What one member has measured, or what its group uses.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Costs {
+    /// What a storage read costs beyond the fuel of its transaction.
+    pub read_fuel: u64,
+    /// The *slow* services in the order of their names, each with its *slowdown*: the nanoseconds per unit of its fuel.
+    pub slow_services: Vec<(ServiceName, u64)>,
+}
+
+impl Costs {
+    /// Returns 1 for a service that is not slow.
+    #[inline]
+    pub fn get_slowdown(&self, service: &ServiceName) -> u64 {
+        self.slow_services.iter().find(|(name, _)| name == service).map_or(1, |(_, slowdown)| *slowdown)
+    }
+
+    fn apply_bounds(&self) -> Self {
+        let services = self.slow_services.iter().take(MAX_SLOW_SERVICE_COUNT);
+        Self {
+            read_fuel: self.read_fuel.min(MAX_READ_FUEL),
+            slow_services: services
+                .map(|(name, slowdown)| (name.clone(), (*slowdown).clamp(1, MAX_SLOWDOWN)))
+                .collect(),
+        }
+    }
+
+    /// Returns whether a member that has reported `self` should report `measured`.
+    pub fn is_outdated(&self, measured: &Self) -> bool {
+        let measured = measured.apply_bounds();
+        let min_change = MIN_READ_FUEL_CHANGE + self.read_fuel.min(measured.read_fuel) / 4;
+        // A read fuel limits the first pass of the queries, so even a small one is withdrawn.
+        self.read_fuel.abs_diff(measured.read_fuel) > min_change
+            || (self.read_fuel > 0 && measured.read_fuel == 0)
+            || self.slow_services != measured.slow_services
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Record {
+    /// Without the default ones.
+    reports: Vec<(PublicKey, Costs)>,
+    /// In timer time.
+    cooldown_end_time: Timestamp,
+}
+
+/// The reports of the members of a group.
+#[derive(Clone, Debug, Default)]
+pub struct ReportedCosts {
+    record: Record,
+    group_costs: Costs,
+}
+
+fn build_record_key() -> Key {
+    Table::ReportedCosts.build_key(&[])
+}
+
+impl ReportedCosts {
+    pub fn load(state: &impl StateRead, group: &Group) -> Result<Self, StateError> {
+        let mut costs =
+            Self { record: read_record(state, &build_record_key())?.unwrap_or_default(), ..Self::default() };
+        costs.update_group_costs(group);
+        Ok(costs)
+    }
+
+    #[inline]
+    pub fn get_group_costs(&self) -> &Costs {
+        &self.group_costs
+    }
+
+    pub fn find_report(&self, key: &PublicKey) -> Option<&Costs> {
+        self.record.reports.iter().find(|report| report.0 == *key).map(|report| &report.1)
+    }
+
+    /// Stores a verified report of the member `key`. [`Self::update_group_costs`] must follow.
+    pub fn set_report(&mut self, state: &mut impl StateWrite, group: &Group, key: PublicKey, costs: &Costs) {
+        let costs = Some(costs.apply_bounds()).filter(|costs| *costs != Costs::default());
+        if costs.as_ref() != self.find_report(&key) {
+            let reports = &mut self.record.reports;
+            reports.retain(|(other, _)| *other != key && group.members.iter().any(|member| member.key == *other));
+            reports.extend(costs.map(|costs| (key, costs)));
+            state.put_record(&build_record_key(), &self.record, false);
+        }
+    }
+
+    /// Applies a change of the reports or of the members of `group`.
+    pub fn update_group_costs(&mut self, group: &Group) {
+        let reports = Vec::from_iter(group.members.iter().filter_map(|member| self.find_report(&member.key)));
+        let select_cost = |get_cost: &dyn Fn(&Costs) -> u64| {
+            let mut costs = Vec::from_iter(reports.iter().map(|report| get_cost(report)));
+            costs.sort_unstable();
+            costs.into_iter().nth_back(group.get_fault_tolerance()).unwrap_or(0)
+        };
+        let mut names = Vec::from_iter(reports.iter().flat_map(|report| &report.slow_services).map(|(name, _)| name));
+        names.sort_unstable();
+        names.dedup();
+        let services = names.into_iter().map(|name| (name.clone(), select_cost(&|report| report.get_slowdown(name))));
+        let slow_services = services.filter(|(_, slowdown)| *slowdown > 1).collect();
+        self.group_costs = Costs { read_fuel: select_cost(&|report| report.read_fuel), slow_services };
+    }
+
+    /// Returns the end of the *cooldown* in which `service` runs no task, if it is slow and that is after `timer_time`.
+    #[inline]
+    pub fn find_cooldown_end(&self, service: &ServiceName, timer_time: Timestamp) -> Option<Timestamp> {
+        Some(self.record.cooldown_end_time)
+            .filter(|time| *time > timer_time && self.group_costs.get_slowdown(service) > 1)
+    }
+
+    /// Records that a slow service has started a task of `duration_ns` at `timer_time`.
+    pub fn start_cooldown(&mut self, state: &mut impl StateWrite, timer_time: Timestamp, duration_ns: u64) {
+        let cooldown_ms = (COOLDOWN_MULTIPLE * duration_ns / 1_000_000).min(MAX_COOLDOWN_MS);
+        self.record.cooldown_end_time = timer_time.add_ms(cooldown_ms);
+        state.put_record(&build_record_key(), &self.record, false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ssc_types::MemoryState;
+
+    use super::*;
+
+    #[test]
+    fn f_members_neither_raise_nor_lower_a_cost() {
+        let (registry, _) = ssc_crypto::deal_cluster(&[7, 4], |id| id.to_string(), [3; 32]);
+        let (group, state) = (&registry.groups[0], &mut MemoryState::default());
+        let (mut costs, name) = (ReportedCosts::default(), "a/b".parse::<ServiceName>().unwrap());
+        for (values, read_fuel, slowdown) in [
+            ([u64::MAX, u64::MAX, 0, 0, 0, 0, 0], 0, 1),
+            ([u64::MAX, u64::MAX, 5, 6, 7, 8, 9], 9, 9),
+            ([0, 0, 5, 6, 7, 8, 9], 7, 7),
+            ([u64::MAX; 7], MAX_READ_FUEL, MAX_SLOWDOWN),
+        ] {
+            for (member, value) in group.members.iter().zip(values) {
+                let report = Costs { read_fuel: value, slow_services: vec![(name.clone(), value); 100] };
+                costs.set_report(state, group, member.key, &report);
+                assert_eq!(costs.find_report(&member.key).unwrap().slow_services.len(), MAX_SLOW_SERVICE_COUNT);
+                assert!(!costs.find_report(&member.key).unwrap().is_outdated(&report));
+            }
+            costs.update_group_costs(group);
+            assert_eq!((costs.group_costs.read_fuel, costs.group_costs.get_slowdown(&name)), (read_fuel, slowdown));
+            assert_eq!(ReportedCosts::load(state, group).unwrap().group_costs, costs.group_costs);
+        }
+        // The reports of former members do not count.
+        assert_eq!(ReportedCosts::load(state, &registry.groups[1]).unwrap().group_costs, Costs::default());
+    }
+}

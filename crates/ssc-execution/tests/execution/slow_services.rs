@@ -1,0 +1,68 @@
+//! Services that the members have reported as slow get less fuel, and wait after a long task.
+
+use ssc_execution::Costs;
+use ssc_types::*;
+
+use crate::harness::*;
+use crate::threads::compare_variants;
+
+const SLOWDOWN: u64 = 8;
+
+fn report_slow_services(cluster: &mut Cluster, names: &[&String]) {
+    let slow_services = names.iter().map(|name| (name.parse().unwrap(), SLOWDOWN)).collect();
+    cluster.set_costs(0, Costs { slow_services, ..Costs::default() });
+}
+
+#[test]
+fn long_task_of_a_slow_service_starts_a_cooldown_in_which_only_others_run() {
+    let limits = Limits { max_block_fuel: 20_000_000, max_transaction_fuel: 10_000_000, ..build_limits() };
+    let (mut cluster, [first, second, neighbour]) = Cluster::with_services(limits, [0; 3]);
+    report_slow_services(&mut cluster, &[&first, &second]);
+    let ids = Vec::from_iter(
+        [&first, &second].repeat(2).into_iter().map(|name| cluster.submit_update(name, "loop_forever", ())),
+    );
+    let mut start_times = Vec::new();
+    for round in 0..40 {
+        let id = (round % 4 == 1).then(|| cluster.submit_update(&neighbour, "append", ("x",)));
+        let height = cluster.groups[0].replica.executor.get_header().height;
+        cluster.run_rounds(1);
+        assert!(id.is_none_or(|id| cluster.outcomes.contains_key(&id)));
+        let has_run_block = cluster.groups[0].replica.executor.get_header().height > height;
+        let long_task_count = u64::from(has_run_block) * cluster.groups[0].statistics.fuel_used / 10_000_000;
+        assert!(long_task_count <= 1 && has_run_block == (id.is_some() || long_task_count == 1), "round {round}");
+        start_times.extend((long_task_count == 1).then_some(cluster.time));
+    }
+    // The duration is 80 ms, and a round has 25 ms.
+    assert_eq!(Vec::from_iter(start_times.windows(2).map(|times| times[1].get_ms_since(times[0]))), [250; 3]);
+    for id in ids {
+        assert_eq!(expect_failure(&cluster.wait_for_outcome(id)), (FailureReason::OutOfFuel, false));
+    }
+
+    // A withdrawn report ends the cooldown.
+    cluster.run_update(&first, "loop_forever", ());
+    report_slow_services(&mut cluster, &[]);
+    let id = cluster.submit_update(&first, "append", ("x",));
+    cluster.run_rounds(1);
+    assert!(cluster.outcomes.contains_key(&id));
+    compare_variants(&cluster);
+    cluster.finish_test();
+}
+
+#[test]
+fn backlog_of_a_slow_service_gets_its_share_divided_by_its_slowdown() {
+    let limits = Limits { max_block_fuel: 8_000_000, max_transaction_fuel: 1_000_000, ..build_limits() };
+    let (mut cluster, [slow, fast]) = Cluster::with_services(limits, [0; 2]);
+    report_slow_services(&mut cluster, &[&slow]);
+    let ids =
+        [&slow, &fast].map(|name| Vec::from_iter((0..1500).map(|_| cluster.submit_update(name, "append", ("x",)))));
+    cluster.run_rounds(3);
+    let [slow_count, fast_count] =
+        ids.map(|ids| ids.iter().filter(|id| cluster.outcomes.contains_key(id)).count() as u64);
+    assert!(
+        fast_count < 1500 && (fast_count / slow_count).abs_diff(SLOWDOWN) <= 1,
+        "{slow_count} and {fast_count} tasks"
+    );
+    cluster.drain_work();
+    compare_variants(&cluster);
+    cluster.finish_test();
+}
