@@ -33,17 +33,14 @@ use crate::requests::delegation::build_caller;
 use crate::requests::delegation::restrict_lookup;
 use crate::requests::idempotency::qualify_expiry;
 use crate::resources::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, TASK_FUEL};
-use crate::resources::disk_meter::CONCURRENT_READ_COUNT;
 use crate::scheduler::task::RequestOrigin;
 use crate::state::outcomes::{build_failure, build_rejection, measure_outcome, reject_missing_service};
 use crate::state::services::Service;
 
 /// The fuel limit of the first pass is `max_query_fuel` divided by this.
 const SHORT_QUERY_DIVISOR: u64 = 32;
-/// The first pass allows each query at least this many storage reads.
-const MIN_SHORT_QUERY_READ_COUNT: u64 = 5;
-/// Fewer queries get the share of this many, because the first pass does not overlap the reads of one query.
-const MIN_SHARING_QUERY_COUNT: usize = 2 * CONCURRENT_READ_COUNT;
+/// The bounds of the storage reads of a query in the first pass, in which they do not overlap.
+const SHORT_QUERY_READ_COUNTS: (u64, u64) = (2, 8);
 /// The part of one service is the block's fuel or reply bytes divided by this.
 const SERVICE_SHARE_DIVISOR: u64 = 8;
 /// A grant with up to this many events counts as a query of its service, so the backlogs of others do not displace it.
@@ -150,9 +147,9 @@ pub fn answer_reads(
     plan.group_by_service();
     plan.link_identical_queries();
     let query_count = plan.reads.iter().filter(|read| read.service_index.is_some() && !read.is_repetition).count();
-    let sharing_count = query_count.max(MIN_SHARING_QUERY_COUNT) as u64;
+    let sharing_count = query_count.max(1) as u64;
     let read_count = (context.limits.max_block_fuel / 4).checked_div(context.compute_read_fuel(sharing_count));
-    let read_count = read_count.map(|count| count.max(MIN_SHORT_QUERY_READ_COUNT));
+    let read_count = read_count.map(|count| count.clamp(SHORT_QUERY_READ_COUNTS.0, SHORT_QUERY_READ_COUNTS.1));
     let limits = QueryLimits {
         is_first_pass: true,
         fuel: context.limits.max_query_fuel / SHORT_QUERY_DIVISOR,

@@ -10,7 +10,7 @@ const MIN_READ_FUEL: u64 = 1_000;
 /// Guests use about this much fuel per nanosecond, so a full block takes equally long with any read fuel.
 const FUEL_PER_NS: u64 = 2;
 /// The measurement covers about this many of the newest reads.
-const WINDOW_READ_COUNT: u64 = 8_192;
+const WINDOW_READ_COUNT: u64 = 4_096;
 
 /// What overlapping the reads costs per block and per transaction. It is done while the recent waits exceed that.
 const OVERLAP_BLOCK_COST_NS: u64 = 500_000;

@@ -144,7 +144,7 @@ mod tests {
             (20, 165, 20_000_000, Some(7), true),
             (20, 20, 20_000_000, None, false),
             (200, 0, 0, None, false),
-            (3, 900, 1_000_000, Some(MAX_SLOWDOWN), true),
+            (3, 900, 10_000_000, Some(MAX_SLOWDOWN), true),
             (200, 0, 0, None, false),
         ] {
             for _ in 0..block_count {

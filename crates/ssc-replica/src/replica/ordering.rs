@@ -25,6 +25,10 @@ const LARGE_BATCH_COST_US: u64 = 5000;
 /// A leader with several cores also does so once their batches together have this cost.
 const MIN_OVERLAPPING_BLOCK_COST_US: u64 = 10_000;
 
+/// While reads wait for the disks, this many uncertified blocks keep them busy, unless ordering takes this long.
+const MAX_COLD_BLOCK_COUNT: Height = 2;
+const MAX_COLD_PREPARE_LATENCY: Duration = Duration::from_millis(30);
+
 impl Replica {
     /// Feeds consensus and performs its actions until it has none.
     pub(super) fn run_consensus(&mut self, now: Now) -> Result<(), ReplicaError> {
@@ -219,6 +223,14 @@ impl Replica {
         Ok(())
     }
 
+    /// Returns whether a child of the block at `parent_height` would only queue behind blocks that wait for the disks. Its
+    /// requests then join a later block, whose budget refuses the excess.
+    fn is_execution_saturated(&self, parent_height: Height) -> bool {
+        parent_height >= self.log.get_certified_height() + MAX_COLD_BLOCK_COUNT
+            && self.pacer.get_prepare_latency() < MAX_COLD_PREPARE_LATENCY
+            && self.state.get_executor_status().is_some_and(|status| status.get_group_costs().read_fuel > 0)
+    }
+
     /// Returns the batches of the uncertified ancestors of the next proposal.
     fn collect_proposed_digests(&self) -> Vec<Digest> {
         let lists = self.consensus.iter_uncertified_chain().filter_map(|block| self.decode_batch_list(&block));
@@ -279,7 +291,10 @@ impl Replica {
             let is_frozen = self.state.get_executor_status().is_some_and(|status| status.header.is_frozen());
             let is_due = slot.is_required
                 || is_frozen
-                || (has_work && self.check_due(now, time) && !self.is_proposal_awaiting_attestations(&proposed));
+                || (has_work
+                    && !self.is_execution_saturated(slot.parent_height)
+                    && self.check_due(now, time)
+                    && !self.is_proposal_awaiting_attestations(&proposed));
             if !is_due {
                 return;
             }

@@ -132,6 +132,6 @@ pub(super) fn load_values(pool: &mut WorkerPool, tree: &StateTree, runaheads: &m
     });
     let (duration_ns, wait_ns) = (start_time.elapsed().as_nanos() as u64, tree.get_disk_wait_ns() - start_wait_ns);
     // A simulation must not depend on the real time.
-    let has_waited = wait_ns > duration_ns && pool.shuffle_seed.is_none();
+    let has_waited = wait_ns > 0 && pool.shuffle_seed.is_none();
     if has_waited { (duration_ns * key_count.min(CONCURRENT_READ_COUNT) as u64).saturating_sub(wait_ns) } else { 0 }
 }
