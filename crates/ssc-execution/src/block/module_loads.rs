@@ -14,6 +14,8 @@ impl BlockContext<'_> {
         let cost = self.modules.load_module(self.tree, id)?.1.get_load_cost();
         // The files of the state take less than twice its size.
         let spare_bytes = self.get_disk_capacity_bytes().saturating_sub(2 * self.state.counters.storage_bytes);
-        Ok(self.state.counters.resident_modules.insert_module(id, cost, compute_code_cache_bytes(spare_bytes)))
+        let stored_bytes =
+            compute_code_cache_bytes(spare_bytes) * 100 / self.state.costs.get_group_costs().code_size_percent;
+        Ok(self.state.counters.resident_modules.insert_module(id, cost, stored_bytes))
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The cache survives rollbacks, and affects neither results nor fuel. [`ResidentModules`] orders modules by their last use.
 //! The newest [`MAX_RESIDENT_BYTES`] are *resident*: every replica keeps their instances, and they run without a charge. Older
-//! ones are *stored*, as far as the [`CodeCache`] holds them on the disks that the members have reported, and their use costs a
+//! ones are *stored*, as far as the [`CodeCache`] holds them at the disk space and the code size that the members have reported, and their use costs a
 //! read of their code. Any other one costs a compilation. So a load exceeds its charge only after a restart, a rollback or a loss
 //! of files. A replica with more memory keeps more modules, and saves those reads.
 
@@ -20,6 +20,8 @@ use crate::state::keys::{Table, decode_record, read_required};
 
 /// The total [`ssc_runtime::LoadCost::memory_bytes`] of the resident modules. It is part of the protocol.
 const MAX_RESIDENT_BYTES: u64 = 512 << 20;
+/// The same total for the stored modules. It bounds their list, which every block rewrites.
+const MAX_STORED_BYTES: u64 = 16 << 30;
 /// The highest memory of the cache. It bounds the address space and the memory mappings of the instances.
 const MAX_CACHE_BYTES: u64 = 4 << 30;
 
@@ -72,7 +74,7 @@ impl ResidentModules {
 
     /// Makes module `id` resident, keeps at most `max_stored_bytes`, and returns the fuel of the load.
     pub fn insert_module(&mut self, id: u64, cost: LoadCost, max_stored_bytes: u64) -> u64 {
-        let stored_count = self.iter_newest_ids(max_stored_bytes.max(MAX_RESIDENT_BYTES)).count();
+        let stored_count = self.iter_newest_ids(max_stored_bytes.clamp(MAX_RESIDENT_BYTES, MAX_STORED_BYTES)).count();
         self.0.drain(..self.0.len() - stored_count);
         let is_stored = self.remove_module(id);
         self.0.push((id, cost.memory_bytes));
@@ -136,11 +138,32 @@ impl CompileJob {
     }
 }
 
+#[derive(Clone, Copy)]
+struct ModuleSizes {
+    estimated_bytes: u64,
+    code_bytes: u64,
+    instance_bytes: u64,
+    max_instance_bytes: u64,
+}
+
+impl ModuleSizes {
+    fn measure(module: &Module) -> Self {
+        Self {
+            estimated_bytes: module.get_load_cost().memory_bytes,
+            code_bytes: module.measure_code_bytes(),
+            instance_bytes: module.measure_instance_bytes(),
+            max_instance_bytes: module.estimate_instance_bytes(),
+        }
+    }
+}
+
 struct CachedModule {
     /// `None` after a rollback, which can give the ID to another module.
     id: Option<u64>,
     digest: Digest,
     last_use: u64,
+    /// As of the last block that has used the module. Measuring hundreds of idle ones would miss the CPU cache for each.
+    sizes: ModuleSizes,
     module: Box<Module>,
     forks: Option<Box<Forks>>,
 }
@@ -150,9 +173,12 @@ pub struct ModuleCache {
     runtime: Runtime,
     modules: Vec<CachedModule>,
     /// Modules without an instance, most recently evicted first.
-    evicted_modules: VecDeque<(Digest, Box<Module>)>,
+    evicted_modules: VecDeque<(Digest, Box<Module>, ModuleSizes)>,
     memory_bytes: u64,
     use_count: u64,
+    /// Its value at the end of the last block.
+    block_use_count: u64,
+    code_size_percent: u64,
     /// Whether a block has ended since the last search for a job that found none.
     may_have_job: bool,
     /// A compilation cannot be cancelled, so no other one queues behind it.
@@ -169,6 +195,8 @@ impl ModuleCache {
             evicted_modules: VecDeque::new(),
             memory_bytes: MAX_RESIDENT_BYTES,
             use_count: 0,
+            block_use_count: 0,
+            code_size_percent: 100,
             may_have_job: false,
             is_compiling: false,
             preloads: Preloads::default(),
@@ -183,12 +211,19 @@ impl ModuleCache {
     /// Accounts for grown instances, and installs the code that other replicas have optimized.
     pub(crate) fn finish_block(&mut self) {
         self.may_have_job = true;
-        self.evict_modules();
-        for cached in &mut self.modules {
+        let start_use_count = std::mem::replace(&mut self.block_use_count, self.use_count);
+        for cached in self.modules.iter_mut().filter(|cached| cached.last_use > start_use_count) {
             if cached.module.install_stored_code() {
                 cached.forks = Default::default();
             }
+            cached.sizes = ModuleSizes::measure(&cached.module);
         }
+        self.evict_modules();
+    }
+
+    /// Returns the size of the loaded code relative to the estimate of its modules, or 100 while all are resident.
+    pub(crate) fn get_code_size_percent(&self) -> u64 {
+        self.code_size_percent
     }
 
     pub(crate) fn load_module(
@@ -263,9 +298,11 @@ impl ModuleCache {
         self.is_compiling = false;
         if let Some(cached) = self.modules.iter_mut().find(|cached| cached.digest == digest) {
             cached.module.install(result);
-            cached.forks = None;
+            (cached.forks, cached.sizes) = (None, ModuleSizes::measure(&cached.module));
         } else if let Some(index) = self.find_evicted_index(digest) {
-            self.evicted_modules[index].1.install(result);
+            let (_, module, sizes) = &mut self.evicted_modules[index];
+            module.install(result);
+            *sizes = ModuleSizes::measure(module);
         }
     }
 
@@ -281,13 +318,20 @@ impl ModuleCache {
             return Ok(index);
         }
         let module = match self.find_evicted_index(digest).and_then(|index| self.evicted_modules.remove(index)) {
-            Some((_, module)) => module,
+            Some((_, module, _)) => module,
             None => Box::new(match self.preloads.take_module(digest) {
                 Some(result) => result?,
                 None => self.runtime.load_module(&read_required(state, &Table::ModuleCode.build_key(&[id]))?)?,
             }),
         };
-        self.modules.push(CachedModule { id: Some(id), digest, last_use: u64::MAX, module, forks: Default::default() });
+        self.modules.push(CachedModule {
+            id: Some(id),
+            digest,
+            last_use: u64::MAX,
+            sizes: ModuleSizes::measure(&module),
+            module,
+            forks: None,
+        });
         self.evict_modules();
         Ok(0)
     }
@@ -296,28 +340,39 @@ impl ModuleCache {
     /// Afterwards `modules` starts with the most recently used one.
     fn evict_modules(&mut self) {
         self.modules.sort_by_key(|cached| std::cmp::Reverse(cached.last_use));
-        let measure_code = |module: &Module| module.measure_code_bytes().max(MIN_EVICTED_BYTES);
-        let (mut estimated_bytes, mut total_bytes, mut resident_count) = (0, 0, 0);
-        for CachedModule { module, .. } in &self.modules {
-            estimated_bytes += module.get_load_cost().memory_bytes;
+        let count_code = |sizes: &ModuleSizes| sizes.code_bytes.max(MIN_EVICTED_BYTES);
+        let (mut estimated_bytes, mut code_bytes, mut total_bytes, mut resident_count) = (0, 0, 0, 0);
+        for CachedModule { sizes, last_use, module, .. } in &mut self.modules {
+            // A block that loads many modules must count the instances of the earlier ones.
+            if *last_use > self.block_use_count {
+                *sizes = ModuleSizes::measure(module);
+            }
+            estimated_bytes += sizes.estimated_bytes;
+            code_bytes += sizes.code_bytes;
             let is_resident = estimated_bytes <= MAX_RESIDENT_BYTES;
             resident_count += usize::from(is_resident);
             total_bytes += match is_resident {
-                true => module.measure_code_bytes() + module.estimate_instance_bytes(),
-                false => measure_code(module) + module.measure_instance_bytes(),
+                true => sizes.code_bytes + sizes.max_instance_bytes,
+                false => count_code(sizes) + sizes.instance_bytes,
             };
         }
-        total_bytes += self.evicted_modules.iter().map(|(_, module)| measure_code(module)).sum::<u64>();
+        for (.., sizes) in &self.evicted_modules {
+            estimated_bytes += sizes.estimated_bytes;
+            code_bytes += sizes.code_bytes;
+            total_bytes += count_code(sizes);
+        }
+        self.code_size_percent =
+            if estimated_bytes > MAX_RESIDENT_BYTES { (100 * code_bytes).div_ceil(estimated_bytes) } else { 100 };
         while total_bytes > self.memory_bytes && self.modules.len() > resident_count {
-            let CachedModule { digest, mut module, .. } = self.modules.pop().expect("a module is not resident");
-            total_bytes -= module.measure_instance_bytes();
+            let CachedModule { digest, mut module, sizes, .. } = self.modules.pop().expect("a module is not resident");
+            total_bytes -= sizes.instance_bytes;
             module.drop_instance();
-            self.evicted_modules.push_front((digest, module));
+            self.evicted_modules.push_front((digest, module, sizes));
         }
         while total_bytes > self.memory_bytes
-            && let Some((_, module)) = self.evicted_modules.pop_back()
+            && let Some((.., sizes)) = self.evicted_modules.pop_back()
         {
-            total_bytes -= measure_code(&module);
+            total_bytes -= count_code(&sizes);
         }
     }
 }

@@ -7,8 +7,8 @@
 pub const CONCURRENT_READ_COUNT: usize = 32;
 /// A lower measurement counts as 0.
 const MIN_READ_FUEL: u64 = 1_000;
-/// Guests use about this much fuel per nanosecond, so a full block takes equally long with any read fuel.
-const FUEL_PER_NS: u64 = 2;
+/// The reads of a full block thus take 33 ms by default. Behind a longer block, the leader queues further ones.
+const FUEL_PER_NS: u64 = 3;
 /// The measurement covers about this many of the newest reads.
 const WINDOW_READ_COUNT: u64 = 4_096;
 
@@ -78,9 +78,9 @@ mod tests {
         for (read_count, read_wait_ns, expected_fuel, is_disk_bound) in [
             (4000, 0, 0, false),
             (4000, 100, 0, false),
-            (4000, 480_000, 30_000, true),
-            (0, 0, 30_000, false),
-            (4000, 1 << 30, 1 << 26, true),
+            (4000, 480_000, 45_000, true),
+            (0, 0, 45_000, false),
+            (4000, 1 << 30, 3 << 25, true),
             (4000, 0, 0, false),
         ] {
             for _ in 0..200 {

@@ -13,6 +13,9 @@ use crate::state::keys::{Key, Table, read_record};
 const MAX_READ_FUEL: u64 = 2_000_000;
 /// A member reports a change of the read fuel by more than this plus a quarter.
 const MIN_READ_FUEL_CHANGE: u64 = 2_000;
+/// A lower code size counts as this, and a member reports a change by more than the second value.
+const MIN_CODE_SIZE_PERCENT: u64 = 20;
+const MIN_CODE_SIZE_CHANGE_PERCENT: u64 = 2;
 /// The further services of a report do not count.
 pub const MAX_SLOW_SERVICE_COUNT: usize = 16;
 /// A higher slowdown counts as this.
@@ -23,12 +26,20 @@ const COOLDOWN_MULTIPLE: u64 = 3;
 const MAX_COOLDOWN_MS: u64 = 3_000;
 
 /// What one member has measured, or what its group uses.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Costs {
     /// What a storage read costs beyond the fuel of its transaction.
     pub read_fuel: u64,
     /// The *slow* services in the order of their names, each with its *slowdown*: the nanoseconds per unit of its fuel.
     pub slow_services: Vec<(ServiceName, u64)>,
+    /// The size of the machine code of the loaded modules, relative to the estimate of their memory.
+    pub code_size_percent: u64,
+}
+
+impl Default for Costs {
+    fn default() -> Self {
+        Self { read_fuel: 0, slow_services: Vec::new(), code_size_percent: 100 }
+    }
 }
 
 impl Costs {
@@ -42,6 +53,7 @@ impl Costs {
         let services = self.slow_services.iter().take(MAX_SLOW_SERVICE_COUNT);
         Self {
             read_fuel: self.read_fuel.min(MAX_READ_FUEL),
+            code_size_percent: self.code_size_percent.clamp(MIN_CODE_SIZE_PERCENT, 100),
             slow_services: services
                 .map(|(name, slowdown)| (name.clone(), (*slowdown).clamp(1, MAX_SLOWDOWN)))
                 .collect(),
@@ -56,6 +68,7 @@ impl Costs {
         self.read_fuel.abs_diff(measured.read_fuel) > min_change
             || (self.read_fuel > 0 && measured.read_fuel == 0)
             || self.slow_services != measured.slow_services
+            || self.code_size_percent.abs_diff(measured.code_size_percent) > MIN_CODE_SIZE_CHANGE_PERCENT
     }
 }
 
@@ -108,18 +121,28 @@ impl ReportedCosts {
 
     /// Applies a change of the reports or of the members of `group`.
     pub fn update_group_costs(&mut self, group: &Group) {
-        let reports = Vec::from_iter(group.members.iter().filter_map(|member| self.find_report(&member.key)));
+        if self.record.reports.is_empty() {
+            self.group_costs = Costs::default();
+            return;
+        }
+        let default_costs = &Costs::default();
+        let reports =
+            Vec::from_iter(group.members.iter().map(|member| self.find_report(&member.key).unwrap_or(default_costs)));
         let select_cost = |get_cost: &dyn Fn(&Costs) -> u64| {
             let mut costs = Vec::from_iter(reports.iter().map(|report| get_cost(report)));
             costs.sort_unstable();
-            costs.into_iter().nth_back(group.get_fault_tolerance()).unwrap_or(0)
+            costs[costs.len() - 1 - group.get_fault_tolerance()]
         };
         let mut names = Vec::from_iter(reports.iter().flat_map(|report| &report.slow_services).map(|(name, _)| name));
         names.sort_unstable();
         names.dedup();
         let services = names.into_iter().map(|name| (name.clone(), select_cost(&|report| report.get_slowdown(name))));
         let slow_services = services.filter(|(_, slowdown)| *slowdown > 1).collect();
-        self.group_costs = Costs { read_fuel: select_cost(&|report| report.read_fuel), slow_services };
+        self.group_costs = Costs {
+            read_fuel: select_cost(&|report| report.read_fuel),
+            slow_services,
+            code_size_percent: select_cost(&|report| report.code_size_percent),
+        };
     }
 
     /// Returns the end of the *cooldown* in which `service` runs no task, if it is slow and that is after `timer_time`.
@@ -155,13 +178,18 @@ mod tests {
             ([u64::MAX; 7], MAX_READ_FUEL, MAX_SLOWDOWN),
         ] {
             for (member, value) in group.members.iter().zip(values) {
-                let report = Costs { read_fuel: value, slow_services: vec![(name.clone(), value); 100] };
+                let report = Costs {
+                    read_fuel: value,
+                    slow_services: vec![(name.clone(), value); 100],
+                    code_size_percent: value.saturating_mul(10),
+                };
                 costs.set_report(state, group, member.key, &report);
                 assert_eq!(costs.find_report(&member.key).unwrap().slow_services.len(), MAX_SLOW_SERVICE_COUNT);
                 assert!(!costs.find_report(&member.key).unwrap().is_outdated(&report));
             }
             costs.update_group_costs(group);
             assert_eq!((costs.group_costs.read_fuel, costs.group_costs.get_slowdown(&name)), (read_fuel, slowdown));
+            assert_eq!(costs.group_costs.code_size_percent, (10 * read_fuel).clamp(MIN_CODE_SIZE_PERCENT, 100));
             assert_eq!(ReportedCosts::load(state, group).unwrap().group_costs, costs.group_costs);
         }
         // The reports of former members do not count.

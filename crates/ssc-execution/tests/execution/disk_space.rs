@@ -25,6 +25,10 @@ impl Cluster {
         self.set_costs(group, Costs { read_fuel, ..Costs::default() });
     }
 
+    pub fn set_capacity_and_costs(&mut self, capacity_bytes: u64, costs: Costs) {
+        self.order_report(0, self.sign_measurements(0, capacity_bytes, costs));
+    }
+
     pub fn set_costs(&mut self, group: usize, costs: Costs) {
         self.order_report(group, self.sign_measurements(group, UNLIMITED_CAPACITY_BYTES, costs));
     }

@@ -41,11 +41,9 @@ fn block_loads_only_as_many_modules_as_its_fuel_covers() {
     cluster.finish_test();
 }
 
-#[test]
-fn cycle_of_stored_modules_beyond_the_resident_ones_runs_in_one_block() {
-    let mut cluster = Cluster::new(1, build_limits());
+fn deploy_small_modules(cluster: &mut Cluster) -> Vec<String> {
     // About 28 of them are resident, and 30 compilations exhaust the fuel of a block.
-    let names = Vec::from_iter((0..100).map(|index| {
+    Vec::from_iter((0..100).map(|index| {
         let text = format!(
             r#"(module (import "ssc" "reply" (func $reply (param i32 i32 i32)))
                  (memory (export "memory") 256) (data (i32.const 0) "\f6{index}") {}
@@ -55,12 +53,38 @@ fn cycle_of_stored_modules_beyond_the_resident_ones_runs_in_one_block() {
         let name = format!("dev/cycle{index}");
         cluster.deploy_services(std::slice::from_ref(&name), wat::parse_str(text).unwrap().leak(), ());
         name
-    }));
+    }))
+}
+
+#[test]
+fn cycle_of_stored_modules_beyond_the_resident_ones_runs_in_one_block() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let names = deploy_small_modules(&mut cluster);
     for _ in 0..2 {
         let ids = Vec::from_iter(names.iter().map(|name| cluster.submit_update(name, "run", ())));
         cluster.run_rounds(1);
         assert_eq!(cluster.groups[0].statistics.transaction_count, 100);
         ids.into_iter().for_each(|id| cluster.wait_for_reply(id));
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn small_disks_store_as_many_modules_as_their_measured_code_size_allows() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let names = deploy_small_modules(&mut cluster);
+    let measured_costs = cluster.groups[0].replica.executor.build_status().measured_costs;
+    // The cache gets 768 MiB, the estimate of the modules is 1.8 GiB, and a compilation costs 3,300,000 units.
+    for (costs, is_stored) in [(Default::default(), false), (measured_costs, true)] {
+        cluster.set_capacity_and_costs(4 << 30, costs);
+        let first_block_counts = [(); 2].map(|()| {
+            let ids = Vec::from_iter(names.iter().map(|name| cluster.submit_update(name, "run", ())));
+            cluster.run_rounds(1);
+            let transaction_count = cluster.groups[0].statistics.transaction_count;
+            ids.into_iter().for_each(|id| cluster.wait_for_reply(id));
+            transaction_count
+        });
+        assert_eq!(first_block_counts[1] == 100, is_stored, "{first_block_counts:?}");
     }
     cluster.finish_test();
 }

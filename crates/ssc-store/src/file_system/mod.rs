@@ -76,7 +76,7 @@ pub trait File: Send + Sync {
     /// Starts to read `range` into the cache of the operating system, if it can.
     fn prefetch_range(&self, _range: Range<u64>) {}
 
-    /// Calls `read`, which reads this file once, and returns its duration.
+    /// Calls `read`, which reads this file once, and returns how long it has waited.
     fn measure_read(&self, read: &mut dyn FnMut()) -> Duration {
         let start_time = Instant::now();
         read();

@@ -166,6 +166,19 @@ impl File for fs::File {
         );
     }
 
+    /// A read that was only preempted counts as 0. Otherwise the threads that overlap such reads would prolong them.
+    #[cfg(target_os = "linux")]
+    fn measure_read(&self, read: &mut dyn FnMut()) -> std::time::Duration {
+        use nix::sys::resource::{UsageWho, getrusage};
+
+        let count_sleeps = || getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |usage| usage.voluntary_context_switches());
+        let (sleep_count, start_time) = (count_sleeps(), std::time::Instant::now());
+        read();
+        let duration = start_time.elapsed();
+        // Some sandboxes report no switches.
+        if sleep_count > 0 && count_sleeps() == sleep_count { Default::default() } else { duration }
+    }
+
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         self.write_all_at(data, offset)
     }
@@ -185,6 +198,8 @@ mod tests {
         let file = OsFileSystem::open(directory.path()).unwrap().create_file("table").unwrap();
         file.write_at(0, b"content").unwrap();
         file.prefetch_range(0..100);
+        std::thread::sleep(std::time::Duration::from_millis(1));
+        assert!(file.measure_read(&mut || std::thread::sleep(std::time::Duration::from_millis(1))).as_millis() >= 1);
         let mut buffer = [0; 4];
         assert!(file.try_read_at(3, &mut buffer) != Some(true) || buffer == *b"tent");
         assert_ne!(file.try_read_at(4, &mut buffer), Some(true));

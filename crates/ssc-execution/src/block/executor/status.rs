@@ -93,6 +93,7 @@ impl Executor {
             measured_costs: Costs {
                 read_fuel: self.speculator.disk_meter.compute_read_fuel(),
                 slow_services: self.service_meter.list_slow_services(),
+                code_size_percent: self.modules.get_code_size_percent(),
             },
             reported_costs: state.map(|state| state.costs.clone()).unwrap_or_default(),
             member_capacities: state.map(|state| state.disk.capacities.clone()).unwrap_or_default(),
