@@ -29,6 +29,8 @@ const MAX_EAGER_COMMIT_LATENCY: Duration = Duration::from_millis(6);
 /// The leader waits for the last f members for the prepare latency and the pause, each divided by its constant.
 const GRACE_LATENCY_DIVISOR: u32 = 2;
 const GRACE_PAUSE_DIVISOR: u32 = 8;
+/// Up to this contention, a thread waits for a core at most as long as it runs. Hosts with idle time reach that, and lose by a pause.
+const MAX_UNPAUSED_CONTENTION: f64 = 0.4;
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// Blocks of this estimated cost amortize their fixed cost, and get no pause. It starts to shrink at half of this.
 const UNPAUSED_BLOCK_COST: Duration = Duration::from_millis(10);
@@ -238,7 +240,8 @@ impl Pacer {
     pub fn update_pause(&mut self) {
         let cost = self.get_block_cost();
         let size_factor = (2.0 - 2.0 * cost.div_duration_f64(UNPAUSED_BLOCK_COST)).clamp(0.0, 1.0);
-        self.set_pause((self.pause + self.commit_latency.get_mean().mul_f64(self.cpu_contention * size_factor)) / 2);
+        let contention = (self.cpu_contention - MAX_UNPAUSED_CONTENTION).max(0.0) / (1.0 - MAX_UNPAUSED_CONTENTION);
+        self.set_pause((self.pause + self.commit_latency.get_mean().mul_f64(contention * size_factor)) / 2);
     }
 }
 
@@ -308,7 +311,8 @@ mod tests {
     fn pause_follows_the_commit_latency_only_under_contention_and_for_small_blocks() {
         for (contention, cost_us, fuel, has_backlog, expected_ms) in [
             (0.0, 0, 0, false, 0),
-            (0.5, 0, 0, false, 10),
+            (0.4, 0, 0, false, 0),
+            (0.7, 0, 0, false, 10),
             (1.0, 4000, 30_000, false, 20),
             (1.0, 11_000, 0, false, 0),
             (1.0, 0, 30_000_000, false, 0),
