@@ -83,6 +83,8 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [guest-counters](guest-counters.md) | Counters in Wasm globals, and a codec with fewer copies |
 | [code-cache](code-cache.md) | Compiled code on disk, and many modules |
 | [timer-backlog](timer-backlog.md) | Timers overtake the backlog of other services |
+| [leader-streams](leader-streams.md) | The stages of a hop on separate hosts; streams at the leader win, and shorter block cycles do not |
+| [steal-time](steal-time.md) | The tail is in groups whose leader loses its CPU time; such a leader resigns |
 | [gray-failures](gray-failures.md) | Link delays find slow members; view changes are a symptom |
 | [paced-batches](paced-batches.md) | Large requests travel in acknowledged parts, under a window that follows the queue delay |
 | [client-overload](client-overload.md) | Bounded route checks in Rust, and cheaper verification in TypeScript |
