@@ -466,9 +466,8 @@ export class Client {
     const hopDeadlineMs = limits.deadlineMs - this.timeoutMs / LAST_HOP_DIVISOR;
     for (let hopCount = 0; ; hopCount++) {
       // Only its group can prove that an update which was sent never runs, so the route is checked before the first one.
-      const { answeredGroups, failedGroups } = this.gateways;
-      const isChecked = hopCount === 0 && failedGroups.has(operation.group);
-      if (operation.service !== undefined && !answeredGroups.has(operation.group) && !isChecked) {
+      const isChecked = hopCount === 0 && this.gateways.failedGroups.has(operation.group);
+      if (operation.service !== undefined && !this.gateways.isInService(operation.group) && !isChecked) {
         operation.group = await this.checkRoute(operation.service, operation.group, limits);
       }
       const request = await signRequest();

@@ -58,15 +58,27 @@ export interface VerifiedResponse {
   reportFault: (error: Error) => void;
 }
 
+/** An empty group is retired after `outcome_retention_ms` at the earliest, whose default is longer. */
+const MAX_HOSTING_AGE_MS = 240_000;
+
 export class Gateways {
   private index = 0;
   /** The groups whose last request has ended without a certified outcome. */
   readonly failedGroups = new Set<number>();
   /** The groups that have certified an outcome since a signal last ended one of their requests. */
   readonly answeredGroups = new Set<number>();
+  /** When each group has last certified an outcome other than a route. */
+  private readonly hostingTimesMs = new Map<number, number>();
 
   constructor(private readonly options: ConnectionOptions) {
     if (options.gateways.length === 0) throw new RangeError("gateways must contain at least one URL");
+  }
+
+  /** Returns whether `group` has answered, and cannot have been retired since it last hosted a service. */
+  isInService(group: number): boolean {
+    return (
+      this.answeredGroups.has(group) && Date.now() - (this.hostingTimesMs.get(group) ?? -Infinity) < MAX_HOSTING_AGE_MS
+    );
   }
 
   async sendRequest(request: PreparedRequest, options: SendOptions): Promise<VerifiedResponse> {
@@ -87,6 +99,7 @@ export class Gateways {
         const outcome = await this.runAttempt(exchange, attempt, request, isStreamed);
         this.failedGroups.delete(request.group);
         this.answeredGroups.add(request.group);
+        if (outcome.kind !== "moved") this.hostingTimesMs.set(request.group, Date.now());
         if (!isStreamed || outcome.kind !== "replied") exchange.close();
         const isTransient =
           outcome.kind === "unknown" &&

@@ -57,7 +57,8 @@ export interface ClusterKeys {
   cluster: string;
   max_request_lifetime_ms: number;
   idempotency_retention_ms?: number;
-  groups: { first_slot: number; epoch: number; key: string }[];
+  /** A retired group has the `successor` that routes its names. */
+  groups: { first_slot: number; epoch: number; key: string; successor?: number }[];
 }
 
 /** Throws if `keys` is malformed. */

@@ -51,9 +51,10 @@ export async function routeService(keys: ClusterKeys, service: string): Promise<
 
 export function routeHash(keys: ClusterKeys, hash: bigint): number {
   // An added group has no slots, and no entry until the client has learned its key.
-  return keys.groups.findLastIndex(
+  const slotGroup = keys.groups.findLastIndex(
     (group, index) => index === 0 || (group?.first_slot > 0 && group.first_slot <= hash >> 48n),
   );
+  return keys.groups[slotGroup]?.successor ?? slotGroup;
 }
 
 /** Encodes an `Update` or `Query` action, or throws a `RangeError` if no replica would accept it. */

@@ -34,3 +34,34 @@ test("a client with old keys follows a service into an added group that has chan
   assert.deepEqual([oldKeys.groups.length, newKeys.groups.length], [1, 3]);
   assert.equal(await createClient(newKeys).query(counter.getCount()), 3n);
 });
+
+test("clients with old and new keys find the services of retired groups", async (context) => {
+  const cluster = await Cluster.startCluster("dev", "--groups=3", "--replicas=1");
+  context.after(() => cluster.stopCluster());
+  const [oldKeys, signer] = [await cluster.exportKeys(), await cluster.loadDeveloperKey()];
+  const createClient = (clusterKeys = oldKeys) =>
+    new ssc.Client({ clusterKeys, signer, gateways: [cluster.ready.gateway], requestLifetimeMs: 5000 });
+  const names = Array.from({ length: 8 }, (_, index) => `dev/counter${index}`);
+  const groups = await Promise.all(names.map((name) => ssc.routeService(oldKeys, name)));
+  assert.equal(new Set(groups).size, 3);
+  await cluster.runCommand("registry", "set-limits", "outcome_retention_ms=1000");
+  for (const name of names) await cluster.runCommand("deploy", name, join(ROOT, "examples/modules/counter.wasm"));
+  const addToAll = async (client: ssc.Client, expectedCount: bigint) => {
+    for (const name of names) assert.equal(await client.update(new CounterCalls(name).add(1n)), expectedCount);
+  };
+  const idleClient = createClient();
+  await addToAll(idleClient, 1n);
+
+  await cluster.runCommand("registry", "rotate-key", "2");
+  await cluster.runCommand("cluster", "shrink", "1", "2");
+  await addToAll(createClient(), 2n);
+  const newKeys = await cluster.exportKeys();
+  assert.equal(await ssc.routeService(newKeys, names[groups.indexOf(2)]!), 0);
+  await addToAll(createClient(newKeys), 3n);
+
+  // With the default `outcome_retention_ms`, a client has been idle for this long when it meets a retired group.
+  const readTimeMs = Date.now;
+  const clock = context.mock.method(Date, "now", () => readTimeMs() + 240_000);
+  const operation = addToAll(idleClient, 4n);
+  await operation.finally(() => clock.mock.restore());
+});

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 
 use crate::cut::select_cut;
 use crate::file_copy::FileCopy;
-use crate::index::{GroupIndex, GroupKeys, Index, find_added_genesis_header};
+use crate::index::{GroupIndex, GroupKeys, Index, find_empty_header};
 use crate::log_copy::LogCopy;
 use crate::pin_release::maintain_pins;
 use crate::source::{BrokenStreams, GroupSource, SourceFailure};
@@ -203,15 +203,21 @@ async fn certify_new_blocks<C: ClusterAccess>(sources: &[GroupSource<'_, C>]) ->
     try_join_all(sources.iter().map(certify_new_block)).await
 }
 
-/// Fails unless each group certifies a block, or is an added one from which no other has received anything. Such a group
+/// Fails unless each group certifies a block, is retired, or is an added one from which no other has received anything. Such a group
 /// hosts no name, because it accepts none without messages.
 async fn mark_unstarted_groups<C: ClusterAccess>(
     sources: &mut [GroupSource<'_, C>],
     store: &BackupStore,
 ) -> Result<()> {
     let mark_group = async |source: &mut GroupSource<'_, C>| {
+        let find_header = || find_empty_header(&store.genesis, &source.cluster.get_history(), source.group);
+        if source.is_retired() {
+            source.genesis_header = find_header();
+            return Ok(None);
+        }
         let Err(error) = certify_new_block(source).await else { return Ok(None) };
-        source.genesis_header = find_added_genesis_header(&store.genesis, &source.cluster.get_history(), source.group);
+        source.genesis_header =
+            find_header().filter(|_| !source.cluster.get_history().get_registry().is_retired(source.group));
         if source.genesis_header.is_some() { Ok(Some((source.group, error))) } else { Err(error) }
     };
     for (group, error) in try_join_all(sources.iter_mut().map(mark_group)).await?.into_iter().flatten() {
@@ -268,7 +274,8 @@ async fn pin_checkpoint(source: &GroupSource<'_, impl ClusterAccess>, mut rotati
 
 /// Checks that this build can execute the blocks after each checkpoint of `pins`, as a restore must.
 fn check_versions(history: &ssc_crypto::RegistryHistory, pins: &[Pin]) -> Result<()> {
-    for (group, pin) in (0..).map(GroupId).zip(pins) {
+    for (group, _) in history.get_registry().iter_active_groups().filter(|(group, _)| group.to_index() < pins.len()) {
+        let pin = &pins[group.to_index()];
         let (version, build_version) =
             (history.get_registry().get_group_version(group), ssc_execution::get_build_version());
         ensure!(
@@ -285,7 +292,7 @@ fn check_versions(history: &ssc_crypto::RegistryHistory, pins: &[Pin]) -> Result
     Ok(())
 }
 
-/// Returns `None` if the cluster has gained a group before the cut, or an added one has started.
+/// Returns `None` if the cluster has gained or retired a group before the cut, or an added one has started.
 async fn copy_groups(
     sources: &[GroupSource<'_, impl ClusterAccess>],
     pins: &[Pin],
@@ -306,11 +313,17 @@ async fn copy_groups(
     let mut history = sources[0].cluster.get_history();
     // A block may contain stale or forged records, which execution ignores too.
     logs.iter().flat_map(|log| &log.records).for_each(|record| drop(history.add_record(record.clone())));
-    if history.get_registry().groups.len() != sources.len() {
+    if !history
+        .get_registry()
+        .groups
+        .iter()
+        .map(ssc_types::Group::is_retired)
+        .eq(sources.iter().map(GroupSource::is_retired))
+    {
         return Ok(None);
     }
     check_versions(&history, pins)?;
-    for source in sources.iter().filter(|source| source.genesis_header.is_some()) {
+    for source in sources.iter().filter(|source| source.genesis_header.is_some() && !source.is_retired()) {
         if has_started(sources, source.group).await? {
             return Ok(None);
         }

@@ -22,7 +22,9 @@ impl Backup {
         allows_incomplete: bool,
         mut open_group: impl FnMut(GroupId) -> Result<GroupRestore<'a>>,
     ) -> Result<Extraction> {
-        let (mut group, mut visited_groups) = (self.history.get_registry().route_service(service), BTreeSet::new());
+        let registry = self.history.get_registry();
+        let (mut group, mut visited_groups) =
+            (registry.resolve_group(registry.route_service(service)), BTreeSet::new());
         while visited_groups.insert(group) {
             ensure!(group.to_index() < self.groups.len(), "the backup lacks group {group}");
             let mut executor = open_group(group)?.replay_to_cut()?;

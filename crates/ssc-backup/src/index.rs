@@ -98,12 +98,12 @@ fn compute_cut_time(groups: &[GroupIndex]) -> Timestamp {
     groups.iter().map(|group| group.cut.header.time).max().unwrap_or_default()
 }
 
-/// Returns the header at height 0 of `group`, if a record of `history` has added it to `genesis`.
-pub(crate) fn find_added_genesis_header(
-    genesis: &Registry,
-    history: &RegistryHistory,
-    group: GroupId,
-) -> Option<Header> {
+/// Returns the header at height 0 with which a backup may store `group` as empty: if it is retired, or a record of `history` has
+/// added it to `genesis`.
+pub(crate) fn find_empty_header(genesis: &Registry, history: &RegistryHistory, group: GroupId) -> Option<Header> {
+    if history.get_registry().is_retired(group) {
+        return Some(Header::default());
+    }
     let added_genesis = history.build_genesis(group).filter(|_| genesis.get_group(group).is_none())?;
     Some(ssc_execution::compute_genesis_header(&added_genesis, group))
 }
@@ -141,7 +141,7 @@ impl Backup {
         );
         let keys = GroupKeys::new(genesis, &history);
         for (id, GroupIndex { cut, .. }) in (0..).map(GroupId).zip(&index.groups) {
-            if cut.header.height > 0 || find_added_genesis_header(genesis, &history, id).as_ref() != Some(&cut.header) {
+            if cut.header.height > 0 || find_empty_header(genesis, &history, id).as_ref() != Some(&cut.header) {
                 keys.verify_certificate(id, cut)?;
             }
         }
@@ -168,6 +168,11 @@ impl Backup {
     /// Returns the latest block time of the cut.
     pub fn get_time(&self) -> Timestamp {
         compute_cut_time(&self.groups)
+    }
+
+    /// Returns whether `group` is retired, so that the backup has no state of it.
+    pub fn is_retired(&self, group: GroupId) -> bool {
+        self.history.get_registry().is_retired(group)
     }
 
     /// Returns the last height of each group.

@@ -34,15 +34,24 @@ pub struct GroupRestore<'a> {
 impl GroupRestore<'_> {
     /// Verifies every file, and that the blocks lead to the certified header of the cut. Returns the streams there.
     pub fn verify_group(&self) -> Result<Vec<StreamStatus>> {
-        let executor = self.replay_to_cut()?;
-        Ok(executor.list_streams(executor.get_header().time))
+        if self.backup.is_retired(self.group) {
+            return Ok(Vec::new());
+        }
+        Ok(self.list_streams(&self.replay_to_cut()?))
+    }
+
+    /// A cut may precede the block that discards the streams with a retired group.
+    fn list_streams(&self, executor: &Executor) -> Vec<StreamStatus> {
+        let mut streams = executor.list_streams(executor.get_header().time);
+        streams.retain(|stream| !self.backup.is_retired(stream.peer));
+        streams
     }
 
     /// Verifies the group likewise, and writes the checkpoint from which it starts in `cluster`. No replica may start
     /// from it before [`check_streams`] has accepted the streams of all groups.
     pub fn restore_group(&self, cluster: ClusterId) -> Result<(CheckpointId, Vec<StreamStatus>)> {
         let executor = self.replay_to_cut()?;
-        let streams = executor.list_streams(executor.get_header().time);
+        let streams = self.list_streams(&executor);
         let cut_indices = list_next_event_indices(executor.get_tree())?;
         let (mut tree, parent) = self.execute_to_checkpoint(executor)?;
         delete_cluster_records(&mut tree)?;

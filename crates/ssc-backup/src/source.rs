@@ -126,6 +126,11 @@ impl<'a, C: ClusterAccess> GroupSource<'a, C> {
             .context(SourceFailure(group)))
     }
 
+    /// Returns whether the group was retired at the start of this attempt.
+    pub fn is_retired(&self) -> bool {
+        self.member_count == 0
+    }
+
     /// Runs `attempt` for one member after the other, from `rotation` on, which it leaves at the one that succeeds.
     pub async fn try_members<T>(
         &self,

@@ -16,7 +16,7 @@ mod weights;
 pub use group_load::GroupLoad;
 pub use measurement::{LoadMeter, fetch_slot_hosts, fetch_slot_layout, find_unfinished_move};
 pub use plan::{PlanSettings, PlannedMove, Usage, plan_rebalance};
-pub use shares::plan_shares;
+pub use shares::{plan_evacuation, plan_shares};
 pub use slot_moves::{MoveProgress, MoveTotals, run_slot_moves};
 pub use slots::{SlotLayout, SlotMove};
 pub use watch::{Balancer, BalancerEvent};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use ssc_client::{Client, Hops, SigningKey};
 use ssc_types::{GroupId, HashRange, Inspection, MoveStatus, ReplicaId, Slot, SlotUsage, SlotUsagePage};
 use tokio::time::Instant;
@@ -13,9 +13,11 @@ use crate::slots::{SLOT_COUNT, SlotLayout};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Measures the load of all groups in consecutive intervals.
+/// Measures the load of all open groups in consecutive intervals.
 pub struct LoadMeter {
     start_time: Instant,
+    /// The open groups at `start_time`.
+    groups: Vec<GroupId>,
     /// The report of each serving member at `start_time`, by group.
     reports: Vec<Vec<Option<MemberReport>>>,
 }
@@ -31,16 +33,22 @@ impl LoadMeter {
         let groups = Vec::from_iter(registry.iter_groups().map(|(group, description)| {
             join_all((0..description.members.len() as u8).map(|member| fetch_report(ReplicaId { group, member })))
         }));
-        Self { start_time, reports: join_all(groups).await }
+        Self { start_time, groups: registry.list_open_groups(), reports: join_all(groups).await }
     }
 
-    /// Waits until the interval has lasted for `duration`, starts the next, and returns the load of each group.
+    /// Returns the groups of the last loads. A plan names each by its index here; see [`crate::SlotMove::map_groups`].
+    pub fn get_groups(&self) -> &[GroupId] {
+        &self.groups
+    }
+
+    /// Waits until the interval has lasted for `duration`, starts the next, and returns the load of each of [`Self::get_groups`].
     pub async fn measure_interval(&mut self, client: &Client, duration: Duration) -> Result<Vec<GroupLoad>> {
         tokio::time::sleep_until(self.start_time + duration).await;
         let previous = std::mem::replace(self, Self::start(client).await);
         let registry = client.get_current_registry();
-        let loads = registry.iter_groups().map(|(id, group)| {
-            let [first, last] = [&previous, self].map(|meter| meter.reports.get(id.to_index()).into_iter().flatten());
+        let loads = self.groups.iter().map(|&id| {
+            let group = &registry.groups[id.to_index()];
+            let [first, last] = [&previous, &*self].map(|meter| meter.reports.get(id.to_index()).into_iter().flatten());
             let pairs = first.zip(last).filter_map(|(first, last)| Some([first.as_ref()?, last.as_ref()?]));
             GroupLoad::from_reports(&Vec::from_iter(pairs), group.get_quorum_size())
                 .with_context(|| format!("no quorum of group {id} reports its load; see `ssc status`"))
@@ -60,10 +68,11 @@ pub async fn fetch_slot_hosts(client: &Client, key: &SigningKey) -> Result<Vec<G
     let mut hops = Hops::default();
     while client.wait_for_next_hop(&mut hops).await {
         let mut hosts = vec![Vec::new(); SLOT_COUNT];
-        for (group, names) in (0..).zip(client.run_in_all_groups(|group| client.list_hosted_names(key, group)).await?) {
+        let list_names = async |group| client.list_hosted_names(key, group).await.map(|names| (group, names));
+        for (group, names) in client.run_in_all_groups(list_names).await? {
             for range in names.get_ranges() {
                 let slots = range.get_slots().filter(|&slot| range.first <= HashRange::from_slots(slot, slot).first);
-                slots.for_each(|slot| hosts[usize::from(slot)].push(GroupId(group)));
+                slots.for_each(|slot| hosts[usize::from(slot)].push(group));
             }
         }
         if hosts.iter().all(|groups| groups.len() == 1) {
@@ -73,16 +82,25 @@ pub async fn fetch_slot_hosts(client: &Client, key: &SigningKey) -> Result<Vec<G
     bail!("some slots are between two groups; check `ssc status`, and repeat this command")
 }
 
-/// Returns the hosts of all slots, and the usages of the slots of the groups for which `is_measured` holds.
+/// Returns the hosts of all slots, and the usages of the slots of the groups for which `is_measured` holds. Both name a group
+/// by its index in `groups`.
 pub async fn fetch_slot_layout(
     client: &Client,
     key: &SigningKey,
+    groups: &[GroupId],
     is_measured: impl Fn(GroupId) -> bool,
 ) -> Result<SlotLayout> {
-    let hosts = fetch_slot_hosts(client, key).await?;
-    let fetch_usages =
-        async |group| if is_measured(group) { fetch_slot_usages(client, key, group).await } else { Ok(Vec::new()) };
-    Ok(SlotLayout { hosts, usages: client.run_in_all_groups(fetch_usages).await? })
+    let find_index = |host| {
+        let index = groups.binary_search(&host).map(|index| GroupId(index as u16)).ok();
+        index.with_context(|| {
+            format!("group {host} hosts slots and was not measured; finish `ssc cluster shrink` if it is closed")
+        })
+    };
+    let hosts = fetch_slot_hosts(client, key).await?.into_iter().map(find_index).collect::<Result<_>>()?;
+    let usages = (0..).map(GroupId).zip(groups).map(async |(index, &group)| {
+        if is_measured(index) { fetch_slot_usages(client, key, group).await } else { Ok(Vec::new()) }
+    });
+    Ok(SlotLayout { hosts, usages: try_join_all(usages).await? })
 }
 
 async fn fetch_slot_usages(client: &Client, key: &SigningKey, group: GroupId) -> Result<Vec<(Slot, SlotUsage)>> {

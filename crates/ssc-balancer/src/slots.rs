@@ -31,6 +31,11 @@ pub struct SlotMove {
 }
 
 impl SlotMove {
+    /// Returns the move of a plan that names each group by its index in `groups`.
+    pub fn map_groups(self, groups: &[GroupId]) -> Self {
+        Self { source: groups[self.source.to_index()], destination: groups[self.destination.to_index()], ..self }
+    }
+
     /// Returns the slots as indices.
     pub fn get_indices(&self) -> std::ops::Range<usize> {
         usize::from(self.first_slot)..usize::from(self.last_slot) + 1

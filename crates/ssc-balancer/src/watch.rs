@@ -155,23 +155,25 @@ impl Balancer {
                 return Ok(true);
             }
             Verdict::Undecided => {}
-            Verdict::Hot(groups) => {
-                self.run_round(&groups, max_load_ratio).await?;
+            Verdict::Hot(hot_groups) => {
+                self.run_round(meter.get_groups(), &hot_groups, max_load_ratio).await?;
                 *meter = LoadMeter::start(&self.client).await;
             }
         }
         Ok(false)
     }
 
-    async fn run_round(&mut self, hot_groups: &[GroupId], max_load_ratio: f64) -> Result<()> {
+    /// The policy and `hot_groups` name a group by its index in `groups`.
+    async fn run_round(&mut self, groups: &[GroupId], hot_groups: &[GroupId], max_load_ratio: f64) -> Result<()> {
         let Self { client, key, policy, report_event, .. } = self;
         // The measurements do not cover what another command is moving.
         if let Some(MoveStatus { source, destination, .. }) = find_unfinished_move(client, key).await? {
             bail!("a round is postponed, because a move from group {source} to group {destination} is unfinished");
         }
-        let layout = fetch_slot_layout(client, key, |group| hot_groups.contains(&group)).await?;
+        let layout = fetch_slot_layout(client, key, groups, |group| hot_groups.contains(&group)).await?;
         let round_time = self.start_time.elapsed();
-        let moves = Vec::from_iter(policy.plan_round(round_time, layout).iter().map(|planned| planned.slots));
+        let planned_moves = Vec::from_iter(policy.plan_round(round_time, layout).iter().map(|planned| planned.slots));
+        let moves = Vec::from_iter(planned_moves.iter().map(|slots| slots.map_groups(groups)));
         if moves.is_empty() {
             return Ok(());
         }
@@ -180,7 +182,9 @@ impl Balancer {
         let failed_parts = RefCell::new(Vec::new());
         let result = run_slot_moves(client, key, &moves, self.max_bytes_per_s, |progress| {
             if let MoveProgress::Failed(slots, _) = progress {
-                failed_parts.borrow_mut().push(slots);
+                let [source, destination] = [slots.source, slots.destination]
+                    .map(|id| GroupId(groups.partition_point(|other| *other < id) as u16));
+                failed_parts.borrow_mut().push(SlotMove { source, destination, ..slots });
             }
             if !matches!(progress, MoveProgress::Moved(_)) {
                 report_event(BalancerEvent::Warning { message: progress.to_string() });
@@ -188,7 +192,7 @@ impl Balancer {
         })
         .await;
         let now = self.start_time.elapsed();
-        policy.finish_round(now, &moves, &failed_parts.into_inner());
+        policy.finish_round(now, &planned_moves, &failed_parts.into_inner());
         report_event(BalancerEvent::Moved { moved: result?, duration_s: (now - round_time).as_secs_f64() });
         Ok(())
     }

@@ -73,7 +73,7 @@ impl DevArguments {
         }
         if let Some(replicas) = self.replicas
             && let Some((id, group)) =
-                registry.iter_groups().find(|(_, group)| group.members.len() != usize::from(replicas))
+                registry.iter_active_groups().find(|(_, group)| group.members.len() != usize::from(replicas))
         {
             bail!("--replicas is {replicas}, but group {id} has {} replicas", group.members.len());
         }

@@ -2,6 +2,7 @@
 
 mod host;
 mod rebalance;
+mod shrink;
 mod slot_moves;
 
 use std::path::PathBuf;
@@ -17,6 +18,7 @@ use ssc_types::{GroupId, MAX_GROUP_COUNT, Registry, ReplicaPhase, Slot};
 
 pub use self::host::{NodeGrowArguments, run_node_grow};
 pub use self::rebalance::{RebalanceArguments, run_rebalance};
+pub use self::shrink::{ShrinkArguments, run_shrink};
 use self::slot_moves::{RateArguments, complete_slot_moves, wait_for_unfinished_moves};
 use crate::cluster::ClusterArguments;
 use crate::fleet::print_hosts;
@@ -80,7 +82,8 @@ pub async fn run_grow(arguments: GrowArguments, printer: Printer) -> Result<Exit
     let old_count = registry.groups.len();
     ensure!(
         group_count >= old_count,
-        "the cluster has {old_count} groups, and cannot shrink to {group_count}; a growth to {old_count} finishes any earlier one"
+        "the cluster has {old_count} groups, including retired ones, and cannot grow to {group_count}; a growth to {old_count} \
+         finishes any earlier one, and `ssc cluster shrink` removes groups"
     );
     if let Some(inventory) = inventory.as_ref().filter(|_| group_count > old_count || dry_run || deal.is_some()) {
         let hosts = print_hosts(inventory, inventory.place_added_replicas(&registry)?, printer);
@@ -131,13 +134,14 @@ pub async fn run_grow(arguments: GrowArguments, printer: Printer) -> Result<Exit
 
     // An earlier growth may have been interrupted, so all added groups count.
     let first_group = GroupId(registry.route_slot(Slot::MAX).0 + 1);
-    for (group, _) in registry.iter_groups().skip(first_group.to_index()) {
+    let open_groups = registry.list_open_groups();
+    for &group in open_groups.iter().filter(|group| **group >= first_group) {
         wait_for_quorum(&client, group, timeout).await?;
     }
     wait_for_unfinished_moves(&client, &key).await?;
-    let moves = plan_shares(&fetch_slot_hosts(&client, &key).await?, first_group, registry.groups.len());
+    let moves = plan_shares(&fetch_slot_hosts(&client, &key).await?, first_group, &open_groups);
     let totals = complete_slot_moves(&client, &key, &moves, &rate).await?;
-    let group_count = registry.groups.len();
+    let group_count = registry.iter_active_groups().count();
     printer.print_result(
         &json!({ "group_count": group_count, "moved": totals }),
         format_args!("the cluster has {group_count} groups; moved {totals}"),

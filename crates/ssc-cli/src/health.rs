@@ -59,6 +59,7 @@ pub struct GroupReport {
     pub group: GroupId,
     /// The replicas that take part in certifying blocks.
     pub serving_count: usize,
+    /// It is 0 for a retired group, which has no replicas.
     pub quorum_size: usize,
     /// `None` if it depends on members that run but do not answer this client.
     pub has_quorum: Option<bool>,
@@ -125,7 +126,7 @@ impl Inspector {
             for task in tasks.by_ref().take(group.members.len()) {
                 replicas.push(task.await?);
             }
-            groups.push(GroupReport::new(id, group.get_quorum_size(), replicas));
+            groups.push(GroupReport::new(id, group.get_quorum_size().min(replicas.len()), replicas));
         }
         // The replicas have sent newer records, so some of the addresses above may be outdated.
         if registry != *self.client.get_history().get_registry() {
@@ -185,6 +186,10 @@ impl GroupReport {
         let has_quorum = serving_count >= quorum_size;
         let is_known = has_quorum || serving_count + unknown_count < quorum_size;
         Self { group, serving_count, quorum_size, has_quorum: is_known.then_some(has_quorum), replicas }
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.replicas.is_empty()
     }
 
     /// Returns the details with the median height among the replicas that have a state, so that neither a lagging

@@ -154,6 +154,8 @@ enum ClusterCommand {
     Deal(fleet::ClusterDealArguments),
     /// Add groups to the running cluster, and move their share of the services to them
     Grow(growth::GrowArguments),
+    /// Move all services out of groups, and retire those groups
+    Shrink(growth::ShrinkArguments),
     /// Change the number of members of a group, and wait for the handover
     Resize(registry::ResizeArguments),
     /// Propose moves that even out the measured load and disk use of the groups, and run them with --apply or --watch
@@ -287,6 +289,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
         Command::Cluster(ClusterCommand::Units(arguments)) => fleet::run_cluster_units(arguments, printer),
         Command::Cluster(ClusterCommand::Recover(arguments)) => block_on(recover::run_recover(arguments, printer)),
         Command::Cluster(ClusterCommand::Grow(arguments)) => block_on(growth::run_grow(arguments, printer)),
+        Command::Cluster(ClusterCommand::Shrink(arguments)) => block_on(growth::run_shrink(arguments, printer)),
         Command::Cluster(ClusterCommand::Resize(arguments)) => {
             block_on(registry::run_cluster_resize(arguments, printer))
         }

@@ -67,7 +67,7 @@ pub async fn run_scrub(arguments: ScrubArguments, printer: Printer) -> Result<Ex
         arguments.cluster.create_client(ClientSettings { admin_key: Some(key.clone()), ..Default::default() })?;
     let (registry, public_key) = (client.fetch_registry().await, key.get_public_key());
     ensure!(registry.operators.keys.contains(&public_key), "key {public_key} is no operator");
-    let mut groups = Vec::from_iter(registry.iter_groups().map(|(group, _)| group));
+    let mut groups = Vec::from_iter(registry.iter_active_groups().map(|(group, _)| group));
     if let Some(index) = arguments.group {
         groups.retain(|group| group.0 == index);
         ensure!(!groups.is_empty(), "the cluster has no group {index}");

@@ -45,7 +45,9 @@ pub async fn run_status(arguments: StatusArguments, printer: Printer) -> Result<
         let columns = status.as_ref().map_or_else(|| "unreachable".into(), format_status);
         printer.print_text(format_args!("{replica:7}  {address:address_width$}  {columns}"));
     }
-    for GroupReport { group, serving_count, has_quorum, replicas, .. } in &report.groups {
+    for GroupReport { group, serving_count, has_quorum, replicas, .. } in
+        report.groups.iter().filter(|report| !report.is_retired())
+    {
         let suffix = match has_quorum {
             Some(true) => "",
             Some(false) => ", no quorum",
@@ -88,7 +90,7 @@ async fn list_streams(admin: AdminArguments, group: Option<u16>, printer: Printe
     }
     let is_selected = |id: GroupId| group.is_none_or(|group| group == id.0);
     streams.retain(|stream| is_selected(stream.source) || is_selected(stream.destination));
-    let unknown_groups = report.groups.iter().filter(|report| report.find_details().is_none());
+    let unknown_groups = report.groups.iter().filter(|report| !report.is_retired() && report.find_details().is_none());
     let unknown_groups = Vec::from_iter(unknown_groups.map(|report| report.group));
     let is_relevant = |id: GroupId| {
         is_selected(id)

@@ -163,7 +163,7 @@ impl Tracer {
 pub async fn run_trace(TraceArguments { request_id, request }: TraceArguments, printer: Printer) -> Result<ExitStatus> {
     let (client, key, root) = (request.create_client()?, request.load_key()?, InvocationOrigin::Request(request_id));
     // The ID does not name its group.
-    let searches = client.fetch_registry().await.iter_groups().map(|(group, _)| (group, vec![root])).collect();
+    let searches = client.fetch_registry().await.iter_active_groups().map(|(group, _)| (group, vec![root])).collect();
     let mut tracer = Tracer { client, key, nodes: Vec::new(), unavailable_groups: BTreeMap::new() };
     tracer.search_groups(searches, 1).await?;
     match (tracer.find_node(root), Vec::from_iter(tracer.unavailable_groups.keys().map(GroupId::to_string))) {

@@ -8,6 +8,7 @@ mod member;
 mod pacing;
 mod receive;
 mod restart;
+mod retirement;
 mod retry;
 mod sequence_map;
 
@@ -189,7 +190,7 @@ impl Session {
             overloaded_until: now,
             group,
             members: (0..member_count as u8).map(|member| Member::new(ReplicaId { group, member }, now)).collect(),
-            rotation: Rotation { member: rand::random_range(0..member_count), start_time: now, sent_bytes: 0 },
+            rotation: Rotation { member: rand::random_range(0..member_count.max(1)), start_time: now, sent_bytes: 0 },
             operations: SequenceMap::default(),
             next_operation: 0,
             submissions: Vec::new(),
@@ -211,13 +212,16 @@ impl Session {
     /// Follows a newer registry. A member with a new key or address is dialed at once.
     pub(crate) fn set_registry(&mut self, now: Instant, endpoint: &mut Endpoint, registry: Arc<Registry>) {
         let (group, member_count) = (self.group, registry.groups[self.group.to_index()].members.len());
+        if registry.is_retired(group) {
+            self.finish_retired_operations(&registry);
+        }
         for index in member_count..self.members.len() {
             self.disconnect_member(now, endpoint, index, "a resize has dropped it");
         }
         self.members.truncate(member_count);
         let added_members = self.members.len() as u8..member_count as u8;
         self.members.extend(added_members.map(|member| Member::new(ReplicaId { group, member }, now)));
-        self.rotation.member %= member_count;
+        self.rotation.member %= member_count.max(1);
         for member in &mut self.members {
             if registry.get_member(member.id) != self.registry.get_member(member.id) {
                 (member.redial_time, member.failure_count, member.has_mismatch) = (now, 0, false);
@@ -274,6 +278,10 @@ impl Session {
     }
 
     fn start_operation(&mut self, now: Instant, endpoint: &mut Endpoint, submission: Submission) {
+        if self.members.is_empty() {
+            let result = retirement::build_retired_result(&self.registry, &submission);
+            return self.queue_wakers.extend(submission.responder.send_result(result));
+        }
         if now >= submission.deadline {
             let (group, reference) = (self.group, submission.request.get_reference());
             let cause = format!("the timeout of {:?} passed before the request was sent", self.settings.timeout);

@@ -74,8 +74,9 @@ impl ClusterDirectory {
             let _ = [DEVELOPER_KEY_FILE, OPERATOR_KEY_FILE].map(|name| std::fs::remove_file(path.join(name)));
             let _ = std::fs::remove_dir(path.join("data"));
         }
-        let group_sizes =
-            Vec::from_iter(origin.groups.iter().map(|group| group_size.map_or(group.members.len(), usize::from)));
+        // The keys that are dealt for a retired group are discarded.
+        let get_size = |group: &ssc_types::Group| group_size.map_or(group.members.len().max(1), usize::from);
+        let group_sizes = Vec::from_iter(origin.groups.iter().map(get_size));
         let key_path = source_path.with_file_name(DEVELOPER_KEY_FILE);
         let developer_key = if key_path.exists() { load_signing_key(key_path)? } else { SigningKey::generate() };
         Self::create_from_origin(path, &group_sizes, 0, origin.limits.clone(), Some(origin), &developer_key)
@@ -205,7 +206,9 @@ impl ClusterDirectory {
     }
 
     fn initialize_replicas(&self, keys: &[Vec<ReplicaKeys>]) -> Result<(), FileError> {
-        let replicas = Vec::from_iter(self.registry.iter_replicas().map(|(id, _)| id).zip(keys.iter().flatten()));
+        let replicas = Vec::from_iter(
+            self.registry.iter_replicas().map(|(id, _)| (id, &keys[id.group.to_index()][usize::from(id.member)])),
+        );
         std::thread::scope(|scope| {
             let threads =
                 Vec::from_iter(replicas.chunks(replicas.len().div_ceil(CREATION_THREAD_COUNT)).map(|chunk| {

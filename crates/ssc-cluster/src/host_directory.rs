@@ -57,7 +57,9 @@ pub fn deal_host_directories(path: &Path, inventory: &Inventory) -> Result<Regis
         }
     }
     let group_sizes = vec![inventory.replicas_per_group; inventory.groups];
-    let (dealt, keys) = deal_cluster(&group_sizes, |id| placements[&id].address.clone(), rand::random());
+    // A retired group of a backup has no placement, and its keys are discarded.
+    let get_address = |id| placements.get(&id).map(|placement| placement.address.clone()).unwrap_or_default();
+    let (dealt, keys) = deal_cluster(&group_sizes, get_address, rand::random());
     let registry = inventory.build_registry(dealt.cluster, dealt.groups)?;
     if has_entries(path) {
         return Err(ClusterError::AlreadyExists(path.into()));

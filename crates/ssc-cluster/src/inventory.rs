@@ -213,7 +213,10 @@ impl Inventory {
 
     /// Places the groups that `occupancy` lacks.
     fn place_groups(&self, occupancy: &Occupancy) -> Result<BTreeMap<ReplicaId, Placement>, InventoryError> {
-        let group_count = self.groups - occupancy.group_count;
+        let is_retired = |id: &GroupId| self.origin.as_ref().is_some_and(|origin| origin.is_retired(*id));
+        let groups = (occupancy.group_count..self.groups).map(|index| GroupId(index as u16));
+        let groups = Vec::from_iter(groups.filter(|id| !is_retired(id)));
+        let group_count = groups.len();
         let replica_counts = self.count_replicas_per_host(group_count, &occupancy.replica_counts)?;
         let mut first_indices = BTreeMap::new();
         for (index, host) in self.hosts.iter().enumerate() {
@@ -230,9 +233,8 @@ impl Inventory {
                     let (first_host, second_host) = (first_host.clone(), host.name.clone());
                     return Err(InventoryError::DuplicateAddress { first_host, second_host, address });
                 }
-                let (group, member) =
-                    (occupancy.group_count + placements.len() % group_count, placements.len() / group_count);
-                let replica = ReplicaId { group: GroupId(group as u16), member: member as MemberIndex };
+                let (group, member) = (groups[placements.len() % group_count], placements.len() / group_count);
+                let replica = ReplicaId { group, member: member as MemberIndex };
                 placements.insert(replica, Placement { host_index, address });
             }
         }

@@ -1,7 +1,7 @@
 //! The part of the registry that a client of a gateway needs.
 
 use serde::Serialize;
-use ssc_types::{ClusterId, Epoch, PublicKey, Registry, Slot};
+use ssc_types::{ClusterId, Epoch, GroupId, PublicKey, Registry, Slot};
 
 /// What routes, signs and verifies requests. It omits the addresses of the replicas.
 #[derive(Clone, Debug, Serialize)]
@@ -17,18 +17,24 @@ struct GroupKey {
     first_slot: Slot,
     epoch: Epoch,
     key: PublicKey,
+    /// Only for a retired group: the one that routes its names.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    successor: Option<GroupId>,
 }
 
 impl From<&Registry> for ClusterKeys {
     fn from(registry: &Registry) -> Self {
-        let groups = registry.groups.iter();
+        let groups = registry.iter_groups().map(|(id, group)| GroupKey {
+            first_slot: group.first_slot,
+            epoch: group.epoch,
+            key: group.key,
+            successor: group.is_retired().then(|| registry.resolve_group(id)),
+        });
         Self {
             cluster: registry.cluster,
             max_request_lifetime_ms: registry.limits.max_request_lifetime_ms,
             idempotency_retention_ms: registry.limits.idempotency_retention_ms,
-            groups: groups
-                .map(|group| GroupKey { first_slot: group.first_slot, epoch: group.epoch, key: group.key })
-                .collect(),
+            groups: groups.collect(),
         }
     }
 }

@@ -36,6 +36,9 @@ const MIN_INHERITED_SEGMENT_COUNT: usize = 2;
 /// The same for the small segments of a stream that has had lingering messages.
 const MAX_INHERITED_SEGMENT_COUNT: usize = 16;
 
+/// The generation of the streams with a retired group. They stay empty.
+pub const RETIRED_GENERATION: StreamGeneration = StreamGeneration::MAX;
+
 /// Why a slice is not inducted.
 pub type InductionError = SliceError;
 
@@ -288,6 +291,9 @@ impl Streams {
     ) {
         assert_ne!(destination, self.own_group, "a group has no stream to itself");
         assert!(message.len() <= MAX_MESSAGE_BYTES, "message of {} bytes to group {destination}", message.len());
+        if self.get_generation(destination) == RETIRED_GENERATION {
+            return;
+        }
         let pair = self.mark_changed(destination);
         let frontier = &mut Arc::make_mut(&mut pair.outgoing).frontier;
         if pair.new_segments.last().is_none_or(SegmentBuilder::is_full) {
@@ -325,7 +331,8 @@ impl Streams {
     pub fn begin_induction(&mut self, registry: &Registry, slice: &Slice) -> Result<Option<Induction>, InductionError> {
         slice.check_addressing(registry, self.own_group)?;
         let (source, head) = (slice.source, &slice.head);
-        let pair = self.pairs.get(source.to_index()).ok_or(SliceError::InvalidSource(source))?;
+        let pair = self.pairs.get(source.to_index()).filter(|_| !registry.is_retired(source));
+        let pair = pair.ok_or(SliceError::InvalidSource(source))?;
         let Continuity { generation, fault, .. } = pair.outgoing.continuity;
         if head.continuity.generation != generation {
             return Err(SliceError::WrongGeneration { actual: head.continuity.generation, expected: generation });

@@ -27,7 +27,7 @@ use crate::memory::size_caches;
 use crate::monitoring::{BearerToken, DetailsRequests, start_monitoring_server};
 use crate::partition::start_partition_listener;
 use crate::process::STACK_BYTES;
-use crate::registry::{RegistryFollower, find_replica_genesis, load_replica_history};
+use crate::registry::{RegistryFollower, check_retirement, find_replica_genesis, load_replica_history};
 use crate::release::{self, Releases, TrialRunner};
 use crate::resource_limits::{DescriptorBudget, raise_address_space_limit};
 use crate::threads::ThreadBudget;
@@ -143,9 +143,10 @@ impl NodeArguments {
     }
 }
 
-fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfig, RegistryHistory), FileError> {
+fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfig, RegistryHistory), NodeError> {
     let key_path = arguments.get_key_path(id);
     let (_, history) = load_replica_history(&arguments.cluster, &key_path)?;
+    check_retirement(&history, id, &key_path)?;
     let registry = find_replica_genesis(&history, &arguments.cluster, id)?;
     let keys = load_replica_keys(&registry, &arguments.cluster, id, &key_path)?;
     let mut settings = ReplicaSettings::default();

@@ -192,6 +192,7 @@ impl RegistryFollower {
     /// A faulty leader may have given the handover to this member alone, which then erased its share. So it keeps
     /// dialing until f + 1 members, of which one is honest, have the handover.
     pub(crate) fn check_membership(&mut self, endpoint: &Endpoint, replica: &Replica) -> Result<(), NodeError> {
+        check_retirement(endpoint.get_history(), self.id, &self.key_path)?;
         let group = &self.registry.groups[self.id.group.to_index()];
         let is_stop_due = match &mut self.listing {
             Listing::Withdrawing(receiver @ None) => {
@@ -212,6 +213,7 @@ impl RegistryFollower {
     /// Follows the records of `endpoint` for a replica that has halted for good. Once the registry does not list its key,
     /// erases its share and fails.
     pub(crate) fn follow_without_replica(&mut self, endpoint: &mut Endpoint) -> Result<(), NodeError> {
+        check_retirement(endpoint.get_history(), self.id, &self.key_path)?;
         if endpoint.take_history_change() {
             self.adopt_history(&endpoint.get_history().clone(), endpoint);
         }
@@ -237,6 +239,18 @@ impl RegistryFollower {
         let cause = format_args!("the registry has no replica {} with this key: {remedy}", self.id);
         FileError::new(&self.key_path, cause).into()
     }
+}
+
+/// If `history` retires the group of `id`, stores it, erases the key share in `key_path` and fails.
+pub(crate) fn check_retirement(history: &RegistryHistory, id: ReplicaId, key_path: &Path) -> Result<(), NodeError> {
+    if !history.get_registry().is_retired(id.group) {
+        return Ok(());
+    }
+    save_history(&build_history_path(key_path), history)?;
+    let MemberKeys { identity, handovers, .. } = load_secret_file(key_path)?;
+    replace_key_file(key_path, &MemberKeys { handovers, ..MemberKeys::from_identity(identity) })?;
+    let cause = format_args!("group {} is retired; delete this file and the data directory of replica {id}", id.group);
+    Err(FileError::new(key_path, cause).into())
 }
 
 /// Returns the entry of `key` as the member or the next member `id`.

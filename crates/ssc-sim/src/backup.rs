@@ -73,21 +73,26 @@ impl Simulation {
         let kept_count = NonZeroUsize::new(backups.len()).expect("the last backup stays");
         let prune = async |_: &_| prune_backups(&store, kept_count, &Progress::default()).await;
         self.run_backup_client(Duration::MAX, prune)?.transpose().map_err(build_violation)?;
-        for backup in &backups {
-            let groups = (0..).map(GroupId).take(backup.backup.list_heights().len());
-            let streams = groups.map(|group| backup.select_group(group, MemoryFileSystem::new()).verify_group());
-            streams
-                .collect::<Result<Vec<_>, _>>()
-                .and_then(|streams| check_streams(&streams))
-                .map_err(build_violation)?;
-            (0..self.scenario.permanent_service_count)
-                .try_for_each(|service| self.check_extraction(backup, service))?;
-        }
+        backups.iter().try_for_each(|backup| self.verify_backup(backup))?;
         let backup = &backups[self.random.draw_index(backups.len().max(2) - 1)];
         let old_records = std::mem::take(&mut self.clients).records;
         self.restore_cluster(backup)?;
         self.inherit_records(old_records, backup.start_time)?;
         self.run_scenario()
+    }
+
+    /// Takes a backup of the healthy cluster, and verifies it.
+    pub fn check_new_backup(&mut self) -> Result<(), Violation> {
+        let store = BackupStore::create_in_memory(self.scenario.registry.clone());
+        let backup = self.try_backup(&store, self.queue.get_time() + BACKUP_TIMEOUT)?.map_err(build_violation)?;
+        self.verify_backup(&backup)
+    }
+
+    fn verify_backup(&mut self, backup: &TimedBackup) -> Result<(), Violation> {
+        let groups = (0..).map(GroupId).take(backup.backup.list_heights().len());
+        let streams = groups.map(|group| backup.select_group(group, MemoryFileSystem::new()).verify_group());
+        streams.collect::<Result<Vec<_>, _>>().and_then(|streams| check_streams(&streams)).map_err(build_violation)?;
+        (0..self.scenario.permanent_service_count).try_for_each(|service| self.check_extraction(backup, service))
     }
 
     /// Checks that the export of `service` from `backup` has each update that was acknowledged before the backup started.
@@ -161,7 +166,10 @@ impl Simulation {
         kill_time: Duration,
     ) -> Result<anyhow::Result<TimedBackup>, Violation> {
         let groups = self.operator.history.get_registry().iter_groups();
-        let min_heights = Vec::from_iter(groups.map(|(group, _)| self.replica_checker.get_certified_height(group)));
+        let min_heights = Vec::from_iter(
+            groups
+                .map(|(id, group)| if group.is_retired() { 0 } else { self.replica_checker.get_certified_height(id) }),
+        );
         let max_bytes_per_s =
             NonZeroU64::new(self.random.draw_scaled(100_000, 10_000_000)).expect("the rate is positive");
         let settings = BackupSettings { key: self.scenario.user_key.clone(), max_bytes_per_s, is_full: false };

@@ -153,6 +153,8 @@ impl Adversary {
             | (ChunkWithholder, SyncResponse(_) | Blocks { .. } | Batch(_) | Consensus(Message::Blocks(_))) => {
                 return None;
             }
+            // An altered anonymous update is a valid new one, which anybody may send. The checker would count it as a second run.
+            (Fuzzer | FalseAttester, Batch(batch)) if has_anonymous_update(batch) => {}
             (Fuzzer, _) if random.draw_bool(0.1) => return Some(fuzz_bytes(random, &codec::encode(&message))),
             (Replayer, _) => return Some(self.replay_message(random, codec::encode(&message))),
             (InvalidProposer, Consensus(message)) => self.alter_proposal(message),
@@ -292,7 +294,9 @@ impl Adversary {
         let mut altered = serde_json::to_value(transcript).expect("a transcript has a JSON form");
         let dealer = usize::from(config.id.member);
         let recipient = (dealer + 1) % transcript.get_members().len();
-        altered["announcements"][recipient.to_string()][dealer] = serde_json::json!(vec![9; 32]);
+        // An excused member announces no keys.
+        let Some(key) = altered.pointer_mut(&format!("/announcements/{recipient}/{dealer}")) else { return message };
+        *key = serde_json::json!(vec![9; 32]);
         let altered = serde_json::from_value(altered).expect("the altered key has the same form");
         [prefix, &build_dealing(&altered).expect("the dealer still owes its dealing")].concat().into()
     }
@@ -326,6 +330,14 @@ fn rewrite_batch(batch: &[u8], alter_entries: impl FnOnce(u64, &mut [Request], &
         codec::decode(batch).expect("a batch is a serial number, requests, slices and control messages");
     alter_entries(serial_number, &mut requests, &mut slices);
     codec::encode(&(serial_number, requests, slices, rest))
+}
+
+fn has_anonymous_update(batch: &[u8]) -> bool {
+    let mut has_update = false;
+    rewrite_batch(batch, |_, requests, _| {
+        has_update = requests.iter().any(|request| request.get_sender().is_none() && !request.action.is_read());
+    });
+    has_update
 }
 
 fn corrupt_bytes(random: &mut Random, bytes: &[u8]) -> Bytes {

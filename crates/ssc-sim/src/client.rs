@@ -104,6 +104,10 @@ impl Clients {
         self.attempts[operation].idempotency_key = Some(key);
     }
 
+    pub fn discard_request(&mut self, operation: usize) {
+        self.attempts[operation].request = None;
+    }
+
     pub fn iter_unanswered(&self) -> impl Iterator<Item = &Record> {
         self.records.iter().filter(|record| record.completion.is_none())
     }
@@ -167,6 +171,10 @@ impl Simulation {
         if self.clients.attempts[operation].count != attempt {
             return;
         }
+        let request = self.clients.attempts[operation].request.map(|index| &self.clients.requests[index].1);
+        if !self.follow_retirement(operation, request.map(|request| request.get_request().expiry)) {
+            return;
+        }
         let request_index = self.clients.attempts[operation].request.unwrap_or_else(|| self.prepare_request(operation));
         let attempts = &mut self.clients.attempts[operation];
         (attempts.request, attempts.count) = (Some(request_index), attempt + 1);
@@ -184,6 +192,9 @@ impl Simulation {
         let (operation, ref request) = self.clients.requests[self.clients.tags[tag as usize].0];
         let message = Box::new(ClientMessage::Submit { tag, request: request.get_request().clone() });
         let mut recipients = self.list_group_processes(request.get_group());
+        if recipients.is_empty() {
+            return;
+        }
         let is_running = |index: &ProcessIndex| self.processes[*index].running.is_some();
         if self.clients.avoids_stopped_replicas && recipients.iter().any(is_running) {
             recipients.retain(is_running);

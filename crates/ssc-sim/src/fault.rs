@@ -260,7 +260,8 @@ impl Simulation {
     /// Returns whether `target` may become faulty without exceeding the f faults of its group.
     pub fn has_fault_budget(&self, target: ProcessIndex) -> bool {
         let id = self.processes[target].config.id;
-        self.tolerates_faults(id.group, Some(id.member), None)
+        // The checkers still watch the processes of a retired group, whose size the registry has lost.
+        !self.operator.get_group(id.group).is_retired() && self.tolerates_faults(id.group, Some(id.member), None)
     }
 
     /// Returns whether `group` has at most f faults if `added_member` becomes one, in each size that its next handover can give it

@@ -47,8 +47,10 @@ impl Simulation {
             self.queue.schedule_after(self.random.draw_duration_ms(1, 1000), event);
             self.processes.push(process);
         }
-        self.growth_step_count += group.to_index();
-        for source in (0..group.0).map(GroupId) {
+        let mut sources = self.operator.history.get_registry().list_open_groups();
+        sources.pop();
+        self.growth_step_count += sources.len();
+        for source in sources {
             self.queue.schedule_after(Duration::ZERO, Event::MoveShare(source, group));
         }
         self.finish_growth_step(group);
@@ -78,7 +80,8 @@ impl Simulation {
             }
             return self.queue.schedule_after(POLL_INTERVAL, Event::MoveShare(source, destination));
         }
-        if (0..destination.0).any(|group| !self.has_applied_group(GroupId(group), destination)) {
+        let groups = self.operator.history.get_registry().list_open_groups();
+        if groups.iter().any(|group| *group < destination && !self.has_applied_group(*group, destination)) {
             self.count_occurrence("move_ahead_of_update");
         }
         let first = self.random.draw_index(usize::from(Slot::MAX / 2)) as Slot;

@@ -30,6 +30,7 @@ mod process;
 mod random;
 mod resize;
 mod scenario;
+mod shrink;
 mod simulation;
 mod timed_waits;
 mod upgrade;
@@ -121,6 +122,11 @@ pub fn run_excusal_seed(seed: u64) -> SeedReport {
         (scenario.membership_change_count, scenario.excusal_probability, scenario.outage_group) = (4, 0.7, None);
         simulation.run_scenario()
     })
+}
+
+/// Retires groups under the faults of `seed`, and adds others afterwards.
+pub fn run_shrink_seed(seed: u64) -> SeedReport {
+    run_simulation(seed, Simulation::run_shrink_scenario)
 }
 
 /// Upgrades all groups under the faults of `seed`. Some seeds also excuse members or add groups meanwhile.

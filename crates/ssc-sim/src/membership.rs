@@ -418,7 +418,7 @@ impl Simulation {
                 })
             })?;
             let registry = self.operator.history.get_registry().clone();
-            for (id, group) in registry.iter_groups() {
+            for (id, group) in registry.iter_active_groups() {
                 let mut processes = group.members.iter().map(|member| &self.processes[self.find_process(member)]);
                 let needs_repair =
                     processes.any(|Process { config: ReplicaConfig { keys, .. }, is_destroyed, .. }| {

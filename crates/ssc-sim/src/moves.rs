@@ -75,7 +75,7 @@ impl MoveStep {
     }
 }
 
-/// Checks that only another order, an upgrade or a clock step has kept a move from finishing, and the requests that overlap moves.
+/// Checks that only another order, an upgrade, a closure or a clock step has kept a move from finishing, and the requests that overlap moves.
 pub fn check_moves(records: &[Record]) -> Result<(), Violation> {
     let mut time_reads = Vec::new();
     for record in records {
@@ -88,6 +88,7 @@ pub fn check_moves(records: &[Record]) -> Result<(), Violation> {
                     Some(MovePhase::Failed(cause)) => {
                         cause.contains("cancelled")
                             || cause.contains("upgraded")
+                            || cause.contains("is closed")
                             || (step.has_clock_step && cause.contains("must not decrease"))
                     }
                     Some(_) => true,
@@ -250,6 +251,10 @@ impl Simulation {
         self.schedule_move_step(delay, MoveStep { order, service, ..MoveStep::new(destination, action) });
     }
 
+    pub fn schedule_inspection(&mut self, group: GroupId, inspection: Inspection) {
+        self.schedule_move_step(Duration::ZERO, MoveStep::new(group, Action::Inspect(inspection)));
+    }
+
     fn schedule_move_step(&mut self, delay: Duration, step: MoveStep) {
         let step = MoveStep { has_clock_step: self.scenario.moves.has_clock_step, ..step };
         self.schedule_operation(delay, Operation::MoveStep(Box::new(step)));
@@ -306,7 +311,7 @@ impl Simulation {
         }
         if !self.scenario.faults.is_empty() && self.random.draw_bool(0.2) {
             let group = self.random.draw_item(&[status.source, status.destination]);
-            let processes = self.list_group_processes(group);
+            let processes = self.list_group_processes(self.operator.history.get_registry().resolve_group(group));
             let event =
                 Event::StartFault(self.random.draw_item(&self.scenario.faults), self.random.draw_item(&processes));
             self.queue.schedule_after(self.random.draw_up_to(16 * self.scenario.network_delay), event);

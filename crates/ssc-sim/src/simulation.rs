@@ -40,6 +40,8 @@ pub struct Simulation {
     /// The scheduled steps of growth.
     pub growth_step_count: usize,
     pub is_fault_phase: bool,
+    /// When the fault phase of a shrink ends.
+    pub fault_phase_end: Duration,
     pub replica_checker: ReplicaChecker,
     /// Covers every message that a replica sends, and its time.
     pub trace_hasher: DefaultHasher,
@@ -64,6 +66,7 @@ impl Simulation {
             network: Network::default(),
             clients: Clients::default(),
             is_fault_phase: false,
+            fault_phase_end: Duration::ZERO,
             growth_step_count: 0,
             trace_hasher: DefaultHasher::new(),
             occurrence_counts: BTreeMap::new(),
@@ -207,7 +210,7 @@ impl Simulation {
         self.schedule_draws();
     }
 
-    fn run_fault_phase(&mut self) -> Result<(), Violation> {
+    pub fn run_fault_phase(&mut self) -> Result<(), Violation> {
         self.is_fault_phase = true;
         self.schedule_growth();
         self.schedule_workload();

@@ -3,13 +3,17 @@
 
 use std::collections::BTreeMap;
 
-use ssc_sim::{SeedRange, SeedReport, run_excusal_seed, run_resize_seed, run_upgrade_seed};
+use ssc_sim::{SeedRange, SeedReport, run_excusal_seed, run_resize_seed, run_shrink_seed, run_upgrade_seed};
 
 const THREAD_COUNT: usize = 4;
 
 /// Checks that no seed has a violation, and that some seed reaches each of `expected_occurrences`.
 fn check_seeds(run_seed: fn(u64) -> SeedReport, expected_occurrences: &[&str]) {
-    let SeedRange(seeds) = std::env::var("SSC_MEMBERSHIP_SEEDS").as_deref().unwrap_or("0..32").parse().unwrap();
+    check_seed_range("0..32", run_seed, expected_occurrences);
+}
+
+fn check_seed_range(default_range: &str, run_seed: fn(u64) -> SeedReport, expected_occurrences: &[&str]) {
+    let SeedRange(seeds) = std::env::var("SSC_MEMBERSHIP_SEEDS").as_deref().unwrap_or(default_range).parse().unwrap();
     if let Ok(filter) = std::env::var("SSC_MEMBERSHIP_LOG") {
         let _ = tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).try_init();
     }
@@ -54,5 +58,15 @@ fn groups_are_resized() {
     check_seeds(
         run_resize_seed,
         &["resize_4_to_7", "resize_7_to_4", "resize_7_to_10", "refused_resize", "byzantine_joiner"],
+    );
+}
+
+#[test]
+fn groups_are_retired() {
+    // Each retirement waits for minutes of simulated time.
+    check_seed_range(
+        "0..12",
+        run_shrink_seed,
+        &["retirement_under_faults", "followed_retirement", "growth_after_retirement", "repeated_shrink"],
     );
 }

@@ -89,10 +89,14 @@ impl Registry {
     pub fn build_restored_genesis(&self, fresh: Self) -> Self {
         let Self { cluster, operators, monitors, backup_keys, namespaces, groups, .. } = fresh;
         let groups = self.groups.iter().zip(groups);
-        let groups = groups.map(|(old, Group { key, members, .. })| Group {
-            first_slot: old.first_slot,
-            protocol_version: old.protocol_version,
-            ..Group::new(key, members)
+        let groups = groups.map(|(old, Group { key, members, .. })| match old.is_retired() {
+            true => Group { epoch: 0, ..old.clone() },
+            false => Group {
+                first_slot: old.first_slot,
+                protocol_version: old.protocol_version,
+                successor: old.successor,
+                ..Group::new(key, members)
+            },
         });
         let namespaces = self.namespaces.clone().into_iter().chain(namespaces).collect();
         let (groups, update_digest) = (groups.collect(), Digest::default());

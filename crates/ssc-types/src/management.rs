@@ -368,6 +368,8 @@ pub enum Inspection {
         /// The exclusive end of the keys, if there is one.
         end: Option<Bytes>,
     },
+    /// Returns to any key the [`crate::RetirementStatus`] of this closed group, which may be the answering one.
+    DescribeRetirement(crate::GroupId),
 }
 
 impl Inspection {
@@ -384,6 +386,7 @@ impl Inspection {
             | Self::ListRoutes(_)
             | Self::GetFirstGroupKey(_)
             | Self::ListMoves
+            | Self::DescribeRetirement(_)
             | Self::MeasureSlots(_)
             | Self::HasReceivedFrom(_)
             | Self::ListStreamHeads

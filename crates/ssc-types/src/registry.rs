@@ -106,6 +106,12 @@ pub struct Group {
     /// The release that runs the next epoch, if the pending handover is an upgrade.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_release: Option<crate::Release>,
+    /// Set once the group is closed. After its retirement, the routes to it lead to this group, which knows newer ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<GroupId>,
+    /// Set once the group is retired. It then has no members.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retirement: Option<crate::Retirement>,
 }
 
 impl Group {
@@ -120,6 +126,8 @@ impl Group {
             excused_members: BTreeSet::new(),
             protocol_version: None,
             next_release: None,
+            successor: None,
+            retirement: None,
         }
     }
 
@@ -259,6 +267,9 @@ pub enum RegistryError {
     /// A change of a protocol version does not fit.
     #[error(transparent)]
     Upgrade(#[from] crate::UpgradeError),
+    /// A group cannot be closed or retired, or is retired.
+    #[error(transparent)]
+    Retirement(#[from] crate::RetirementError),
     /// A key has small order.
     #[error(transparent)]
     SmallOrderKey(#[from] crate::SmallOrderKeyError),
@@ -304,9 +315,10 @@ impl Registry {
             return Err(RegistryError::Namespace(namespace.clone()));
         }
         self.limits.validate()?;
+        self.validate_successors()?;
         let (mut previous_slot, last_index) = (None, self.groups.iter().rposition(|group| group.first_slot > 0));
         for (id, group) in self.iter_groups() {
-            if !GROUP_SIZES.contains(&group.members.len()) {
+            if !group.is_retired() && !GROUP_SIZES.contains(&group.members.len()) {
                 return Err(RegistryError::GroupSize(id, group.members.len()));
             }
             let is_ordered = previous_slot.map_or(group.first_slot == 0, |slot| group.first_slot > slot);
@@ -314,6 +326,8 @@ impl Registry {
                 return Err(RegistryError::SlotOrder(id, group.first_slot));
             }
             previous_slot = Some(group.first_slot);
+        }
+        for (id, group) in self.iter_active_groups() {
             group.validate_next_members(
                 id,
                 group.next_members.as_ref().unwrap_or(&group.members),
@@ -332,7 +346,8 @@ impl Registry {
         ((group.to_index() << Slot::BITS) / group_count) as Slot
     }
 
-    /// Returns the group that hosts `service` until it moves. That group always knows a route to it.
+    /// Returns the group that hosts `service` until it moves. That group always knows a route to it, unless it is
+    /// retired; see [`Self::resolve_group`].
     pub fn route_service(&self, service: &ServiceName) -> GroupId {
         if self.groups.len() == 1 { GroupId(0) } else { self.route_slot(service.compute_slot()) }
     }

@@ -106,6 +106,23 @@ pub enum RegistryChange {
         /// The release of the next epoch.
         release: crate::Release,
     },
+    /// Sets [`Group::successor`]. No update reopens the group.
+    CloseGroup {
+        /// An open group other than group 0.
+        group: GroupId,
+        /// Another open group.
+        successor: GroupId,
+    },
+    /// Sets [`Group::retirement`] of a closed group, removes its members and discards its streams. Each group must have
+    /// answered [`crate::Inspection::DescribeRetirement`] without a cause.
+    RetireGroup {
+        /// The group.
+        group: GroupId,
+        /// Its last epoch.
+        epoch: Epoch,
+        /// Its last statement.
+        retirement: crate::Retirement,
+    },
 }
 
 impl RegistryChange {
@@ -129,6 +146,7 @@ impl RegistryChange {
             | Self::ChangeMembers(MemberChange { group, epoch, .. })
             | Self::CancelReplacement { group, epoch }
             | Self::UpgradeGroup { group, epoch, .. }
+            | Self::RetireGroup { group, epoch, .. }
             | Self::SetAddress { group, epoch, .. } => Some((group, epoch)),
             _ => None,
         }
@@ -268,7 +286,8 @@ impl Group {
 impl Registry {
     /// Returns which records the registry reflects.
     pub fn compute_position(&self) -> RegistryPosition {
-        let epochs = self.iter_groups().filter(|(_, group)| group.epoch > 0).map(|(id, group)| (id, group.epoch));
+        let epochs =
+            self.iter_groups().map(|(id, group)| (id, group.get_position_epoch())).filter(|(_, epoch)| *epoch > 0);
         RegistryPosition { version: self.version, epochs: epochs.collect() }
     }
 
@@ -344,6 +363,8 @@ impl Registry {
                 group.excused_members.clear();
             }
             RegistryChange::UpgradeGroup { group, epoch, release } => self.set_next_release(*group, *epoch, release)?,
+            RegistryChange::CloseGroup { group, successor } => self.close_group(*group, *successor)?,
+            RegistryChange::RetireGroup { group, retirement, .. } => self.retire_group(*group, retirement)?,
             RegistryChange::ActivateProtocol { version } => self.activate_version(*version)?,
             RegistryChange::SetLimit { name, value } => self.limits.change_limit(name, *value)?,
         }
@@ -351,6 +372,9 @@ impl Registry {
     }
 
     pub(crate) fn find_group_in_epoch(&mut self, id: GroupId, epoch: Epoch) -> Result<&mut Group, RegistryError> {
+        if self.is_retired(id) {
+            return Err(crate::RetirementError::Retired(id).into());
+        }
         let group = self.groups.get_mut(id.to_index()).filter(|group| group.epoch == epoch);
         group.ok_or(RegistryError::UnknownEpoch(id, epoch))
     }

@@ -121,7 +121,7 @@ impl Registry {
 
     /// Checks that all groups have reached the activated version.
     pub(crate) fn validate_versions(&self) -> Result<(), UpgradeError> {
-        let mut versions = self.iter_groups().map(|(id, _)| (id, self.get_group_version(id)));
+        let mut versions = self.iter_active_groups().map(|(id, _)| (id, self.get_group_version(id)));
         let outdated = versions.find(|(_, version)| *version < self.get_protocol_version());
         outdated.map_or(Ok(()), |(id, version)| Err(UpgradeError::OutdatedGroup(id, version)))
     }

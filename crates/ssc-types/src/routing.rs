@@ -135,7 +135,8 @@ impl RouteTable {
     /// Returns the routes before any move.
     pub fn from_registry(registry: &Registry) -> Self {
         let slots = registry.groups.iter().map(|group| group.first_slot);
-        Self::from_starts(slots.map(|slot| (HashRange::from_slots(slot, slot).first, registry.route_slot(slot))))
+        let route_slot = |slot| registry.resolve_group(registry.route_slot(slot));
+        Self::from_starts(slots.map(|slot| (HashRange::from_slots(slot, slot).first, route_slot(slot))))
     }
 
     /// Returns the table with the first hash and the group of each route. One of them must start at 0.

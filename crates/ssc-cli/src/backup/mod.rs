@@ -152,7 +152,8 @@ async fn run_create(arguments: CreateArguments, printer: Printer) -> Result<Exit
             .await
     };
     let backup = run_locked(&store, LockKind::Create, &progress, work).await?;
-    for (group, _) in backup.list_heights().into_iter().enumerate().filter(|(_, height)| *height == 0) {
+    let heights = (0..).map(ssc_types::GroupId).zip(backup.list_heights());
+    for (group, _) in heights.filter(|(group, height)| *height == 0 && !backup.is_retired(*group)) {
         print_diagnostic(format_args!(
             "warning: group {group} has no quorum and has hosted no service, so it is stored as empty"
         ));

@@ -59,7 +59,8 @@ pub struct SnapshotBuilder {
 
 impl SnapshotBuilder {
     pub fn build_snapshot<'a>(&mut self, report: &'a ClusterReport, streams: &[StreamReport]) -> Snapshot<'a> {
-        let groups = report.groups.iter().map(|group| self.build_group_row(group)).collect();
+        let groups =
+            report.groups.iter().filter(|group| !group.is_retired()).map(|group| self.build_group_row(group)).collect();
         let replicas = report.groups.iter().flat_map(|group| &group.replicas);
         self.previous_counters = replicas
             .filter_map(|replica| replica.details.as_deref())

@@ -83,14 +83,16 @@ async fn rebalance_once(
     wait_for_unfinished_moves(client, key).await?;
     let duration = arguments.get_duration(DEFAULT_MEASUREMENT_DURATION);
     print_diagnostic(format_args!("measuring the load for {duration:?}"));
-    let loads = LoadMeter::start(client).await.measure_interval(client, duration).await?;
-    let layout = fetch_slot_layout(client, key, |_| true).await?;
-    let (measured_usages, planned_moves) = plan_rebalance(&loads, layout, arguments.build_settings());
+    let mut meter = LoadMeter::start(client).await;
+    let loads = meter.measure_interval(client, duration).await?;
+    let layout = fetch_slot_layout(client, key, meter.get_groups(), |_| true).await?;
+    let (measured_usages, mut planned_moves) = plan_rebalance(&loads, layout, arguments.build_settings());
     let mut expected_usages = measured_usages.clone();
     planned_moves.iter().for_each(|planned| planned.update_usages(&mut expected_usages));
+    planned_moves.iter_mut().for_each(|planned| planned.slots = planned.slots.map_groups(meter.get_groups()));
 
     let mut groups = Vec::new();
-    for (group, (measured, expected)) in measured_usages.iter().zip(&expected_usages).enumerate() {
+    for (group, (measured, expected)) in meter.get_groups().iter().zip(measured_usages.iter().zip(&expected_usages)) {
         printer.print_text(format_args!(
             "group {group}: {}; afterwards {}",
             format_usage(measured),

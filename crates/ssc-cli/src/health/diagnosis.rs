@@ -46,7 +46,7 @@ impl Display for Problem {
 
 pub fn list_problems(groups: &[GroupReport], streams: &[StreamReport], limits: &Limits) -> Vec<Problem> {
     let mut problems = Vec::new();
-    for report in groups {
+    for report in groups.iter().filter(|report| !report.is_retired()) {
         let findings = diagnose_group(report, limits).into_iter();
         let findings = findings.chain(report.replicas.iter().flat_map(|replica| diagnose_replica(report, replica)));
         problems.extend(findings.map(|(severity, message)| Problem { severity, group: Some(report.group), message }));

@@ -127,7 +127,7 @@ impl Recovery {
     pub async fn verify_streams(&self, assessment: &mut Assessment) -> Result<()> {
         let (deadline, group) = (Instant::now() + self.timeout, self.group);
         let registry = self.client.get_current_registry();
-        let peers = registry.iter_groups().map(|(peer, _)| peer).filter(|peer| *peer != group);
+        let peers = registry.iter_active_groups().map(|(peer, _)| peer).filter(|peer| *peer != group);
         // The first counts of this group and of the peer.
         let mut pending = BTreeMap::<GroupId, Option<[MessageCounts; 2]>>::from_iter(peers.map(|peer| (peer, None)));
         loop {

@@ -75,6 +75,7 @@ fn parse_new_member(text: &str) -> Result<(ReplicaId, Member), String> {
 }
 
 pub fn find_group(registry: &Registry, id: GroupId) -> Result<&Group> {
+    ensure!(!registry.is_retired(id), ssc_types::RetirementError::Retired(id));
     registry.get_group(id).with_context(|| format!("the cluster has no group {id}"))
 }
 

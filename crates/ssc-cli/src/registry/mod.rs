@@ -228,9 +228,14 @@ async fn show_registry(cluster: &ClusterArguments, printer: Printer) -> Result<E
         keys.iter().for_each(|key| printer.print_text(format_args!("namespace {namespace} {key}")));
     }
     for ((id, group), version) in registry.iter_groups().zip(applied_versions) {
+        if group.is_retired() {
+            printer.print_text(format_args!("group {id}: retired, routed by group {}", registry.resolve_group(id)));
+            continue;
+        }
         let version = version.map_or("unknown".into(), |version| version.to_string());
         let suffix = if group.next_members.is_some() { ", handover pending" } else { "" };
-        let suffix = format!(", protocol version {}{suffix}", registry.get_group_version(id))
+        let closure = if group.is_closed() { ", closed" } else { "" };
+        let suffix = format!("{closure}, protocol version {}{suffix}", registry.get_group_version(id))
             + &group.next_release.as_ref().map_or(String::new(), |release| format!(" to {release}"));
         printer.print_text(format_args!("group {id}: epoch {}, applied version {version}{suffix}", group.epoch));
         for (member, peer) in group.iter_peers() {

@@ -116,6 +116,17 @@ pub fn describe_update(update: &RegistryUpdate) -> Vec<String> {
             format!("cancel the handover that ends epoch {epoch} of group {group}")
         }
         RegistryChange::UpgradeGroup { group, release, .. } => format!("let group {group} continue in {release}"),
+        RegistryChange::CloseGroup { group, successor } => {
+            format!("close group {group} for good, with group {successor} as its successor")
+        }
+        RegistryChange::RetireGroup { group, retirement, .. } => {
+            let destinations = Vec::from_iter(retirement.destinations.iter().map(ToString::to_string)).join(", ");
+            format!(
+                "retire group {group} and discard its state; it has moved names to groups [{destinations}], and has run no \
+                 request that expires after {} ms",
+                retirement.max_request_expiry.0
+            )
+        }
         RegistryChange::ActivateProtocol { version } => {
             format!("record that all groups run protocol version {version}")
         }

@@ -226,9 +226,10 @@ impl Session {
         let (deadline, mut last_wait_reason) = (Instant::now() + timeout, None);
         loop {
             let registry = self.get_registry();
-            let groups = registry.iter_groups().map(|(group, _)| group);
+            let (groups, group_count) =
+                (registry.iter_active_groups().map(|(group, _)| group), registry.iter_active_groups().count());
             let pending = Vec::from_iter(groups.filter(|group| self.find_applied_version(*group) < Some(version)));
-            let is_applied = pending.len() < registry.groups.len();
+            let is_applied = pending.len() < group_count;
             let mut wait_reason = (!is_applied).then(|| format!("no group has applied version {version}"));
             if is_applied {
                 self.store_history();
@@ -252,7 +253,6 @@ impl Session {
                 return Ok(ExitStatus::Unknown);
             }
             if wait_reason.is_none() {
-                let group_count = registry.groups.len();
                 let applied_count = group_count - pending.len();
                 printer
                     .print_text(format_args!("{applied_count} of {group_count} groups have applied version {version}"));

@@ -76,7 +76,7 @@ pub async fn run_upgrade(arguments: UpgradeArguments, printer: Printer) -> Resul
     }
     let registry = session.get_registry();
     let outdated_groups =
-        registry.iter_groups().map(|(id, _)| id).filter(|id| registry.get_group_version(*id) < version);
+        registry.iter_active_groups().map(|(id, _)| id).filter(|id| registry.get_group_version(*id) < version);
     let outdated_groups = Vec::from_iter(outdated_groups);
     if outdated_groups.is_empty() && registry.get_protocol_version() < version {
         let status =
@@ -111,7 +111,7 @@ impl UpgradeArguments {
             bail!("the cluster has no replica {id}");
         }
         let is_selected = |id: &GroupId| self.group.is_empty() || self.group.contains(&id.0);
-        let groups = registry.iter_groups().map(|(id, _)| id).filter(is_selected);
+        let groups = registry.iter_active_groups().map(|(id, _)| id).filter(is_selected);
         let mut groups = Vec::from_iter(groups.filter(|id| registry.get_group_version(*id) < version));
         groups.sort_by_key(|id| registry.groups[id.to_index()].next_release.is_none());
         Ok(groups)

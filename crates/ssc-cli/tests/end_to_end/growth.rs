@@ -78,7 +78,9 @@ async fn local_cluster_grows_under_load_across_an_interruption() {
     assert!(cluster.run_line("cluster grow --groups 2").parse_json(0)["moved"]["slot_count"].as_u64() < Some(32_768));
     assert_eq!(cluster.run_line("cluster grow --groups 3").parse_json(0)["moved"]["slot_count"], 21_845);
     assert_eq!(cluster.run_line("cluster grow --groups 3").parse_json(0)["moved"]["slot_count"], 0);
-    cluster.run_line("cluster grow --groups 2").assert_error(1, "has 3 groups, and cannot shrink to 2");
+    cluster
+        .run_line("cluster grow --groups 2")
+        .assert_error(1, "has 3 groups, including retired ones, and cannot grow to 2");
     stop_sender.send(()).unwrap();
     let (round_count, group_count) = load.await.unwrap();
     assert_eq!(group_count, 3);
@@ -314,4 +316,24 @@ async fn balancer_of_a_local_cluster_separates_hot_services_and_keeps_calls_in_o
     assert_eq!(run_hot_updates().await.len(), 2, "{}", read_log());
     assert_rounds(&client, &key, round_count).await;
     cluster.run_line("cluster rebalance --watch --operator-key .ssc/developer.key").assert_error(1, "is no operator");
+}
+
+#[test]
+fn a_group_that_never_started_is_retired_and_one_that_is_down_is_not() {
+    let (hosts, mut processes, _reservation) = prepare_growth();
+    let cluster = &hosts.cluster;
+    hosts.wait_until_serving(&[0, 1, 2, 3]);
+    cluster.run_line("cluster grow grown.toml --deal added").parse_json(0);
+    cluster.run_line("cluster grow grown.toml --dealt added --timeout-s 5").assert_error(1, "group 2 has no quorum");
+    cluster.run_line("cluster shrink 1").assert_error(1, "group 2 has no quorum, and must confirm the shrink");
+    assert_eq!(cluster.run_line("cluster shrink 2 --dry-run").parse_json(0)["unstarted_groups"], json!([2]));
+    for _ in 0..2 {
+        assert_eq!(cluster.run_line("cluster shrink 2").parse_json(0)["groups"], json!([0, 1]));
+    }
+    cluster.run_line("status").parse_json(0);
+    cluster.run_line("service list").parse_json(0);
+    cluster.run_line("cluster units grown.toml --grown .ssc/cluster.toml").parse_json(0);
+
+    processes.drain(..2).for_each(|process| drop(process.stop(Signal::TERM)));
+    cluster.run_line("cluster shrink 1").assert_error(1, "has no quorum");
 }

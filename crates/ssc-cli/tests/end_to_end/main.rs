@@ -37,6 +37,7 @@ mod restart;
 mod rollback;
 mod scrub;
 mod shell_blocks;
+mod shrink;
 mod small_disk;
 mod storage;
 mod stored_cluster;

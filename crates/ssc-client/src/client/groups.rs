@@ -48,7 +48,7 @@ impl Client {
         self.fetch_member_records(group, self.get_current_registry().groups[group.to_index()].get_quorum_size()).await
     }
 
-    /// Returns whether `member_count` members of the known `group` have answered.
+    /// Returns whether `member_count` members of the known `group` have answered. A retired group has none.
     pub(super) async fn fetch_member_records(&self, group: GroupId, member_count: usize) -> bool {
         let registry = self.get_current_registry();
         let entry = &registry.groups[group.to_index()];
@@ -101,12 +101,16 @@ impl Client {
         let mut failed_search = self.0.failed_search.lock().await;
         if !self.knows_group(group) && failed_search.is_none_or(|search| search.start_time <= call_time) {
             let (start_time, mut asked_count) = (Instant::now(), 0);
-            let mut is_complete = self.fetch_records(informant).await;
+            let mut is_complete =
+                self.fetch_records(informant).await || self.get_current_registry().is_retired(informant);
             // A group that was down lacks the newest records, so only all groups together prove an absence.
             while let registry = self.get_current_registry()
                 && asked_count < registry.groups.len()
             {
-                let others = registry.iter_groups().skip(asked_count).filter(|(other, _)| *other != informant);
+                let others = registry
+                    .iter_groups()
+                    .skip(asked_count)
+                    .filter(|(other, entry)| *other != informant && !entry.is_retired());
                 let mut answers = FuturesUnordered::from_iter(others.map(|(other, _)| self.fetch_records(other)));
                 asked_count = registry.groups.len();
                 while !self.knows_group(group)
@@ -121,16 +125,17 @@ impl Client {
         (exists || failed_search.is_some_and(|search| search.is_complete)).then_some(exists)
     }
 
-    /// Returns the result of `operation` for each group, including those of which the client learns meanwhile.
+    /// Returns the result of `operation` for each group that is not retired, including those of which the client learns meanwhile.
     pub async fn run_in_all_groups<T, E, F: Future<Output = Result<T, E>>>(
         &self,
         operation: impl Fn(GroupId) -> F,
     ) -> Result<Vec<T>, E> {
-        let (mut results, mut group_count) = (Vec::new(), self.fetch_registry().await.groups.len());
-        while results.len() < group_count {
-            let operations = (results.len()..group_count).map(|index| operation(GroupId(index as u16)));
+        let (mut results, mut registry, mut known_count) = (Vec::new(), self.fetch_registry().await, 0);
+        while known_count < registry.groups.len() {
+            let groups = registry.iter_active_groups().map(|(group, _)| group);
+            let operations = Vec::from_iter(groups.filter(|group| group.to_index() >= known_count).map(&operation));
             results.extend(try_join_all(operations).await?);
-            group_count = self.get_current_registry().groups.len();
+            (known_count, registry) = (registry.groups.len(), self.get_current_registry());
         }
         Ok(results)
     }

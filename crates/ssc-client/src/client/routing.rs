@@ -157,7 +157,12 @@ impl Client {
     /// `group` answers itself, and `None` if the client gets neither an answer nor a certificate.
     pub async fn find_route_certificate(&self, service: &ServiceName, group: GroupId) -> Option<Bytes> {
         let deadline = self.compute_deadline();
-        match self.run_until_deadline(deadline, self.find_next_step(service, group, true, deadline)).await? {
+        let step = self.run_until_deadline(deadline, self.find_next_step(service, group, true, deadline)).await?;
+        // The third party cannot verify the update that names the successor, so it gets the last routes of the group.
+        if self.get_current_registry().is_retired(group) {
+            return Some(self.fetch_route_page(group, service.compute_hash()).await?.certificate.clone());
+        }
+        match step {
             RouteStep::Published(_, certified) => Some(certified.certificate.clone()),
             RouteStep::Hosted | RouteStep::Moved(_) => Some(Bytes::new()),
             RouteStep::Unknown => None,
@@ -175,7 +180,16 @@ impl Client {
     ) -> RouteStep {
         let follow_page = async {
             let hash = service.compute_hash();
-            let certified = self.fetch_route_page(group, hash).await?;
+            let certified = self.fetch_route_page(group, hash).await;
+            // The search may have brought the retirement, after which the discarded key shares must not sign a route.
+            if let registry = self.get_current_registry()
+                && registry.is_retired(group)
+            {
+                let successor = registry.resolve_group(group);
+                self.learn_route(group, Route { group: successor, range: HashRange::ALL });
+                return Some(RouteStep::Moved(successor));
+            }
+            let certified = certified?;
             let route = certified.page.find_route(hash)?;
             self.discover_route(group, route, deadline).await;
             (route.group != group && self.knows_group(route.group))

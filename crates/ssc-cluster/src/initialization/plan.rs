@@ -36,7 +36,7 @@ impl ClusterPlan {
         if inventory.developer_keys.is_empty() && !inventory.namespaces.is_empty() {
             return Err(InventoryError::MissingKeys("developer_keys"));
         }
-        let groups = (0..).map(GroupId).zip(build_placeholder_groups(&placements));
+        let groups = (0..).map(GroupId).zip(build_placeholder_groups(&placements, 0..inventory.groups));
         let groups =
             groups.map(|(id, group)| Group { first_slot: Registry::compute_first_slot(id, inventory.groups), ..group });
         let mut plan = Self::from_registry(
@@ -54,7 +54,7 @@ impl ClusterPlan {
         let placements = inventory.place_added_replicas(history.get_registry())?;
         let last_group = GroupId(history.get_registry().groups.len() as u16 - 1);
         let mut registry = Registry::clone(&history.build_genesis(last_group).expect("the history has that group"));
-        registry.groups.extend(build_placeholder_groups(&placements));
+        registry.groups.extend(build_placeholder_groups(&placements, registry.groups.len()..inventory.groups));
         Self::from_registry(inventory, &placements, registry)
     }
 
@@ -100,13 +100,18 @@ impl ClusterPlan {
     }
 }
 
-fn build_placeholder_groups(placements: &BTreeMap<ReplicaId, Placement>) -> impl Iterator<Item = Group> {
+/// A retired group of a backup has no placement.
+fn build_placeholder_groups(
+    placements: &BTreeMap<ReplicaId, Placement>,
+    indices: std::ops::Range<usize>,
+) -> impl Iterator<Item = Group> {
     let mut members_by_group = BTreeMap::<GroupId, Vec<Member>>::new();
     for (id, placement) in placements {
         let key = PublicKey(Digest::hash_value(Domain::KeyGeneration, &("placeholder", id)).0);
         members_by_group.entry(id.group).or_default().push(Member { key, address: placement.address.clone() });
     }
-    members_by_group.into_values().map(|members| Group::new(PublicKey::default(), members))
+    let take_members = move |index| members_by_group.remove(&GroupId(index as u16)).unwrap_or_default();
+    indices.map(take_members).map(|members| Group::new(PublicKey::default(), members))
 }
 
 /// Returns the digest by which an operator compares the cluster files of two machines.

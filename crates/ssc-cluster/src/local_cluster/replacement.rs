@@ -21,9 +21,12 @@ impl LocalCluster {
         Ok(history)
     }
 
-    /// Returns whether a member outside this directory has taken over the index of `replica`.
+    /// Returns whether a member outside this directory has taken over the index of `replica`, or its group is retired.
     pub(super) fn is_replaced(&self, replica: ReplicaId) -> Result<bool, FileError> {
         let (history, key_path) = (self.load_history()?, self.directory.get_key_path(replica));
+        if history.get_registry().is_retired(replica.group) {
+            return Ok(true);
+        }
         let key = if key_path.exists() {
             load_secret_file::<MemberKeys>(&key_path)?.identity.get_public_key()
         } else {

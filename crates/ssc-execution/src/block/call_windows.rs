@@ -202,6 +202,11 @@ pub fn repeat_grant(context: &mut BlockContext, peer: GroupId) {
     send_grant(context, peer, context.state.call_windows.0[peer.to_index()].granted_bytes);
 }
 
+/// Releases the space that is reserved for the calls of the retired `peer`.
+pub fn close_windows(context: &mut BlockContext, peer: GroupId) {
+    change_windows(context, peer, |windows| (windows.granted_bytes, windows.reserved_bytes) = (0, 0));
+}
+
 /// Starts to use the larger grants, and confirms the new ones. It follows the induction.
 pub fn apply_received_grants(context: &mut BlockContext) {
     for (peer, _) in context.registry.iter_groups() {
@@ -260,7 +265,7 @@ pub fn send_grants(context: &mut BlockContext) {
     let destination_windows =
         moves.iter_destinations().map(|destination| windows[destination.to_index()].received_bytes);
     let (window_bytes, may_grow) = (destination_windows.fold(own_bytes, u64::min), !moves.has_open_offer());
-    for (peer, _) in context.registry.iter_groups().filter(|(peer, _)| *peer != own_group) {
+    for (peer, _) in context.registry.iter_active_groups().filter(|(peer, _)| *peer != own_group) {
         let granted_bytes = context.state.call_windows.0[peer.to_index()].granted_bytes;
         if window_bytes < granted_bytes || (may_grow && window_bytes > granted_bytes) {
             send_grant(context, peer, window_bytes);

@@ -426,7 +426,7 @@ impl Executor {
         state.timer_jumps.begin_block(&state.clock, &clock, state.counters.last_sequence);
         state.clock = clock;
         state.outbox.begin_block(&input.block_digest);
-        state.apply_registry_records(tree, input.payloads)?;
+        state.apply_registry_records(tree, self.group, input.payloads)?;
         let registry = &state.history.get_registry().clone();
         #[cfg(feature = "test-release")]
         let registry = &crate::block::test_release::adapt_limits(state.protocol_version, registry);

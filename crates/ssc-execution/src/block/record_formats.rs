@@ -136,6 +136,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         SingleName => Single, ();
         RoutePublication => Single, moves::route_pages::RoutePublication;
         RouteCertificate => Single, MessageCertificate;
+        Closures => Single, moves::Closures;
         Worker => Single, Vec<lifecycle::workers::Worker>;
         WorkerPoll => Single, calls::worker_polls::WorkerPoll;
     }

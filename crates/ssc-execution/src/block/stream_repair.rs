@@ -1,10 +1,12 @@
 //! The repair of the streams between two groups, which an update of the registry orders.
 //!
 //! Each of the two groups applies it by itself. The version of the update is the generation of the new streams, so
-//! neither group inducts a slice or delivers a response from the other side of the repair.
+//! neither group inducts a slice or delivers a response from the other side of the repair. The retirement of a group is
+//! the last repair of its streams.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ssc_messaging::RETIRED_GENERATION;
 use ssc_types::{FailureReason, GroupId, RegistryRecord, StateError, StreamGeneration};
 
 use crate::Payload;
@@ -12,18 +14,20 @@ use crate::block::call_windows::repeat_grant;
 use crate::block::context::BlockContext;
 use crate::calls::invocation_table::InvocationTable;
 use crate::guest::log_buffer::LogBuffer;
-use crate::moves::repair_moves;
+use crate::moves::{repair_moves, retire_peer};
 use crate::resources::cost::SLOT_FUEL;
 use crate::state::outcomes::build_failure;
 
 /// Applies the repairs that the records of this block have added to the registry. It precedes all other steps.
 /// Returns whether there was one.
 pub fn repair_streams(context: &mut BlockContext, payloads: &[&Payload]) -> Result<bool, StateError> {
-    if payloads.iter().all(|payload| payload.records.is_empty()) {
-        return Ok(false);
-    }
+    let has_records = payloads.iter().any(|payload| !payload.records.is_empty());
+    let mut generations = if has_records { collect_generations(context) } else { BTreeMap::new() };
+    let retired_groups = context.registry.iter_groups().filter(|(_, group)| group.is_retired());
+    let is_new = |peer: &GroupId| context.state.streams.get_generation(*peer) < RETIRED_GENERATION;
+    generations.extend(retired_groups.map(|(peer, _)| peer).filter(is_new).map(|peer| (peer, RETIRED_GENERATION)));
     let mut peers = BTreeSet::new();
-    for (peer, generation) in collect_generations(context) {
+    for (peer, generation) in generations {
         if generation > context.state.streams.get_generation(peer) {
             context.state.streams.start_generation(context.tree, peer, generation);
             peers.insert(peer);
@@ -35,6 +39,7 @@ pub fn repair_streams(context: &mut BlockContext, payloads: &[&Payload]) -> Resu
             repair_moves(context, peer)?;
             context.state.scheduler.source_usage.limit_source(peer, 0);
             repeat_grant(context, peer);
+            retire_peer(context, peer)?;
         }
     }
     Ok(!peers.is_empty())

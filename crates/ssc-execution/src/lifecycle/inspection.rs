@@ -21,7 +21,7 @@ use super::{
 };
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
-use crate::moves::{find_move_status, find_route_certificate, list_moves, list_routes};
+use crate::moves::{describe_retirement, find_move_status, find_route_certificate, list_moves, list_routes};
 use crate::resources::cost::{DESCRIPTION_FUEL, OUTCOME_BYTE_FUEL, STATE_ENTRY_FUEL, TASK_FUEL};
 use crate::state::keys::{
     Table, build_controller_prefix, build_record_error, decode_record, join_key, read_required, scan_records,
@@ -83,6 +83,10 @@ fn evaluate_inspection(context: &mut BlockContext, sender: &PublicKey, inspectio
             build_reply(&context.state.history.get_first_key(*group).map(|key| key.to_string()))
         }
         Inspection::GetRouteCertificate(source, hash) => build_reply(&find_route_certificate(context, *source, *hash)?),
+        Inspection::DescribeRetirement(group) => {
+            context.output.statistics.query_fuel_used += (4 + context.registry.groups.len() as u64) * STATE_ENTRY_FUEL;
+            build_reply(&describe_retirement(context, *group)?)
+        }
         Inspection::ListMoves => build_reply(&list_moves(context)),
         Inspection::MeasureSlots(start) => build_reply(&measure_slots(context, sender, start.as_ref())?),
         Inspection::HasReceivedFrom(peer) => build_reply(&has_received_from(context, *peer)),

@@ -274,7 +274,8 @@ fn check_offer(
     context: &mut BlockContext,
     IncomingBatch { offer, source, .. }: &IncomingBatch,
 ) -> Result<Result<(), String>, StateError> {
-    if let Some(cause) = super::conditions::find_version_conflict(context, *source) {
+    let conflict = super::retirement::find_closure_conflict(context, context.group);
+    if let Some(cause) = conflict.or_else(|| super::conditions::find_version_conflict(context, *source)) {
         return Ok(Err(cause));
     }
     let (moves, names) = (&context.state.moves, &offer.names);

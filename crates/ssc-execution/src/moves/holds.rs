@@ -140,6 +140,11 @@ impl Moves {
         self.holds.values().any(|hold| hold.callees.has_overlap(names))
     }
 
+    /// Returns whether a fence of this group has to pass `peer`.
+    pub(super) fn has_hold_at(&self, peer: GroupId) -> bool {
+        self.holds.values().any(|hold| hold.peer == peer)
+    }
+
     /// Returns whether a route that leads to `peer` is being replaced.
     pub fn has_refresh_from(&self, peer: GroupId) -> bool {
         self.holds.values().any(|hold| hold.kind == HoldKind::Refresh && hold.peer == peer)

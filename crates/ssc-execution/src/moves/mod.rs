@@ -21,6 +21,7 @@ mod messages;
 mod orders;
 pub mod relays;
 mod retained_batch;
+mod retirement;
 mod retransmission;
 pub mod route_pages;
 mod routes;
@@ -48,6 +49,7 @@ pub use self::messages::{has_move_message_space, induct_move_message};
 pub use self::orders::{find_move_status, list_moves, list_routes, run_move_action};
 use self::relays::end_relays;
 pub use self::relays::{relay_response, take_foreign_request};
+pub use self::retirement::{Closures, describe_retirement, retire_peer};
 use self::retransmission::retransmit_messages;
 pub use self::route_pages::{InductedPages, find_route_certificate};
 use self::route_pages::{RoutePublication, publish_all_routes, reset_publication};
@@ -80,6 +82,7 @@ pub struct Moves {
     /// By source and batch ID.
     incoming: BTreeMap<(GroupId, u64), IncomingBatch>,
     settlements: Settlements,
+    closures: Closures,
     /// Whether [`Table::StagedKeyCursor`] has an entry.
     has_staged_keys: bool,
     /// The routes along which this block has forwarded the calls of each group.
@@ -146,6 +149,7 @@ impl Moves {
             outgoing,
             incoming: incoming.into_iter().map(|(_, batch)| ((batch.source, batch.id), batch)).collect(),
             settlements: Settlements::load(tree)?,
+            closures: Closures::load(tree)?,
             redirects: BTreeMap::new(),
         })
     }
@@ -156,9 +160,9 @@ impl Moves {
         self.has_changed_routes
     }
 
-    /// Returns whether `own_group` hosts any name.
-    fn hosts_names(&self, own_group: GroupId) -> bool {
-        self.routes.get_starts().iter().any(|(_, group)| *group == own_group)
+    /// Returns whether any route leads to `host`.
+    fn hosts_names(&self, host: GroupId) -> bool {
+        self.routes.get_starts().iter().any(|(_, group)| *group == host)
     }
 
     /// Iterates over the destinations of the moves out of this group that have names to hand off.

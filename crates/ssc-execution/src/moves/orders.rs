@@ -120,7 +120,8 @@ fn start_move(
         }
         None => {
             let mut names = context.state.moves.routes.select_hashes(&range.into(), context.group);
-            if let MoveScope::Slots { .. } = order.scope {
+            // The operator cannot list the single names of a closed group, and must move them too.
+            if matches!(order.scope, MoveScope::Slots { .. }) && !super::retirement::is_closed(context, context.group) {
                 names.take_intersection(&list_single_names(context, range)?);
             }
             if let Err(rejection) = check_new_move(context, &names, range) {

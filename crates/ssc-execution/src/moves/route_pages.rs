@@ -5,6 +5,8 @@
 //!
 //! A page is sent when the group starts or stops hosting one of its names. All pages that differ from the slots are sent to a new
 //! peer, after a repair, and under each new key. A route that has changed otherwise still leads to a later host.
+//!
+//! A closed group sends all pages. After its retirement, they guide the clients that cannot verify an update of the registry.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -52,13 +54,14 @@ pub(super) fn publish_all_routes(context: &mut BlockContext) {
         return;
     }
     let Scope { cluster, epoch, .. } = context.registry.get_scope(context.group);
+    let is_closed = super::retirement::is_closed(context, context.group);
     let moves = &mut context.state.moves;
     moves.publication.cluster_epoch = (cluster, epoch);
     moves.publication.peers.extend(&peers);
     let slot_routes = RouteTable::from_registry(context.registry);
     let indices = Vec::from_iter(RoutePageIndex::iter_overlapping(HashRange::ALL).filter(|index| {
         let names = index.get_range().into();
-        moves.routes.split_by_group(&names) != slot_routes.split_by_group(&names)
+        is_closed || moves.routes.split_by_group(&names) != slot_routes.split_by_group(&names)
     }));
     send_pages(context, indices, &peers);
 }
@@ -75,6 +78,11 @@ pub(super) fn publish_routes(context: &mut BlockContext, names: &HashRanges) {
 /// Makes this block send all pages to `peer`, whose stream a repair has discarded.
 pub(super) fn reset_publication(context: &mut BlockContext, peer: GroupId) {
     context.state.moves.publication.peers.remove(&peer);
+}
+
+/// Makes this block send all pages to all groups.
+pub(super) fn restart_publication(context: &mut BlockContext) {
+    context.state.moves.publication.peers.clear();
 }
 
 fn send_pages(context: &mut BlockContext, indices: impl IntoIterator<Item = RoutePageIndex>, peers: &[GroupId]) {

@@ -158,6 +158,13 @@ pub(super) fn confirm_settlements(context: &mut BlockContext) {
     }
 }
 
+/// Ends the waits for the confirmations of `peer`.
+pub(super) fn handle_retired_group(context: &mut BlockContext, peer: GroupId) {
+    for id in Vec::from_iter(context.state.moves.settlements.batches.keys().copied()) {
+        handle_settlement_confirmation(context, peer, id);
+    }
+}
+
 /// Forgets the requests from `peer`, and repeats those to it in the repaired stream.
 pub(super) fn repair_settlements(context: &mut BlockContext, peer: GroupId) {
     let Settlements { batches, requests } = &mut context.state.moves.settlements;

@@ -18,6 +18,7 @@ use super::handoff::{find_last_handoff_hash, hand_off_batch};
 use super::holds::{find_unfinished_hold, repeat_fences};
 use super::key_expiry::{are_keys_staged, convert_key_expiries, resume_key_retention, start_key_staging};
 use super::retained_batch::release_batch;
+use super::retirement::{advance_closures, find_closure_conflict};
 use super::retransmission::{release_messages, retain_message};
 use super::space::build_reservation_key;
 use super::trust::{add_successor, exchange_successors};
@@ -125,6 +126,7 @@ pub fn parse_service_key(key: &[u8]) -> Result<ServiceName, StateError> {
 /// relies on the state tree and on the writes that earlier blocks have mirrored.
 pub fn advance_moves(context: &mut BlockContext) -> Result<(), StateError> {
     repeat_fences(context);
+    advance_closures(context)?;
 
     let mut scan_budget = MAX_SCANNED_SERVICE_COUNT;
     for id in Vec::from_iter(context.state.moves.outgoing.keys().copied()) {
@@ -133,6 +135,11 @@ pub fn advance_moves(context: &mut BlockContext) -> Result<(), StateError> {
         let result = match outgoing.batch.stage {
             _ if outgoing.batch.members.len() > MAX_MEMBER_COUNT => {
                 Err(format!("new services have grown a batch beyond {MAX_MEMBER_COUNT}; repeat the move"))
+            }
+            Stage::Scanning | Stage::Announcing | Stage::Offered | Stage::Copying
+                if let Some(cause) = find_closure_conflict(context, outgoing.status.destination) =>
+            {
+                Err(cause)
             }
             Stage::Scanning | Stage::Announcing
                 if let Some(cause) = super::conditions::find_version_conflict(context, outgoing.status.destination) =>
@@ -427,7 +434,12 @@ pub(super) fn fail_moves_to(context: &mut BlockContext, peer: GroupId) -> Result
         if outgoing.batch.stage == Stage::Arriving {
             start_batch(context, &mut outgoing);
         }
-        abort_move(context, outgoing, format!("the stream to group {peer} was repaired; repeat the move"))?;
+        let cause = find_closure_conflict(context, peer);
+        abort_move(
+            context,
+            outgoing,
+            cause.unwrap_or(format!("the stream to group {peer} was repaired; repeat the move")),
+        )?;
     }
     Ok(())
 }

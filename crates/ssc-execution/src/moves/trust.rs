@@ -44,6 +44,10 @@ impl Trust {
         self.successors.keys().copied().take_while(move |_| has_successor).filter(move |peer| *peer != own_group)
     }
 
+    pub(super) fn get_successors(&self, group: GroupId) -> BTreeSet<GroupId> {
+        self.successors.get(&group).cloned().unwrap_or_default()
+    }
+
     /// Returns `group` and the groups from which a chain of successors leads to it.
     fn collect_ancestors(&self, group: GroupId) -> BTreeSet<GroupId> {
         let (mut ancestors, mut unvisited) = (BTreeSet::from([group]), vec![group]);
@@ -77,9 +81,26 @@ pub(super) fn may_speak_for(context: &BlockContext, group: GroupId, names: &[Has
     !names.is_empty() && names.iter().all(is_inherited)
 }
 
-/// Returns `false` for an added group that cannot have hosted a name yet.
+/// Returns `false` for a retired group, and for an added group that cannot have hosted a name yet.
 pub fn may_host_names(context: &BlockContext, group: GroupId) -> bool {
-    group <= context.registry.route_slot(Slot::MAX) || context.state.moves.trust.knows_group(group)
+    !context.registry.is_retired(group)
+        && (group <= context.registry.route_slot(Slot::MAX) || context.state.moves.trust.knows_group(group))
+}
+
+/// Stores the last announcement of the `retired` group. Its `successor` in the registry forwards calls for its names, so it
+/// counts as one of `destinations`, and publishes its routes.
+pub(super) fn inherit_successors(
+    context: &mut BlockContext,
+    retired: GroupId,
+    successor: GroupId,
+    destinations: &BTreeSet<GroupId>,
+) {
+    let successors = &mut context.state.moves.trust.successors;
+    successors.entry(retired).or_default().extend(destinations.iter().chain([&successor]));
+    if successor == context.group {
+        successors.entry(successor).or_default();
+    }
+    write_trust(context);
 }
 
 pub(super) fn add_successor(context: &mut BlockContext, successor: GroupId) {
@@ -92,7 +113,7 @@ pub(super) fn add_successor(context: &mut BlockContext, successor: GroupId) {
 pub(super) fn exchange_successors(context: &mut BlockContext) -> Option<GroupId> {
     let count = context.state.moves.trust.successors.get(&context.group).map_or(0, BTreeSet::len);
     let (own_group, mut awaited_peer, mut has_sent) = (context.group, None, false);
-    for (peer, _) in context.registry.iter_groups().filter(|(peer, _)| *peer != own_group) {
+    for (peer, _) in context.registry.iter_active_groups().filter(|(peer, _)| *peer != own_group) {
         let request = context.state.moves.trust.requests.get(&peer).filter(|(sent_count, _)| *sent_count == count);
         let is_answered = request.map(|(_, is_answered)| *is_answered);
         if is_answered.is_none() {
@@ -142,7 +163,7 @@ pub(super) fn reset_trust(context: &mut BlockContext, peer: GroupId) {
 }
 
 fn send_announcement(context: &mut BlockContext, peer: GroupId, acknowledged_count: Option<usize>) {
-    let successors = context.state.moves.trust.successors.get(&context.group).cloned().unwrap_or_default();
+    let successors = context.state.moves.trust.get_successors(context.group);
     send_move_message(context, peer, &MoveMessage::Announcement(Announcement { successors, acknowledged_count }));
 }
 

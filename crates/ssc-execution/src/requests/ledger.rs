@@ -7,10 +7,13 @@
 //! Block time can return to the confirmed time. So retention counts from the confirmation of the expiry, and a request
 //! that is answered as expired before then gets a record too.
 
+use std::ops::ControlFlow;
+
 use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
 use ssc_types::{
-    CallOutcome, Limits, RequestId, RequestOutcome, Route, StateError, StateWrite, Timestamp, UnknownReason, codec,
+    CallOutcome, Direction, Limits, RequestId, RequestOutcome, Route, StateError, StateRead, StateWrite, Timestamp,
+    UnknownReason, codec,
 };
 
 use super::MAX_INLINE_OUTCOME_BYTES;
@@ -20,7 +23,7 @@ use super::usage::OutcomeUsage;
 use crate::requests::authorization::build_request_outcome;
 use crate::scheduler::task::RequestOrigin;
 use crate::state::clock::GroupClock;
-use crate::state::keys::{Table, decode_record, read_required};
+use crate::state::keys::{Table, decode_record, read_key_number, read_required};
 use crate::state::outcomes::measure_outcome;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -175,4 +178,16 @@ impl RequestLedger {
             _ => RequestOutcome::Unknown(UnknownReason::RetentionPassed),
         }
     }
+}
+
+/// Returns a time that no expiry of a recorded request exceeds.
+pub fn find_last_expiry(tree: &StateTree) -> Result<Timestamp, StateError> {
+    let mut last_expiry = Timestamp(0);
+    for table in [Table::Request, Table::RequestChunk] {
+        tree.scan(&table.build_key(&[0]), &table.get_end_key(), Direction::Reverse, &mut |key, _| {
+            last_expiry = last_expiry.max(Timestamp(read_key_number(key, 0)));
+            ControlFlow::Break(())
+        })?;
+    }
+    Ok(last_expiry)
 }

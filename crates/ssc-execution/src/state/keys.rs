@@ -188,6 +188,8 @@ pub enum Table {
     Worker = 0x80,
     /// Sequence → the pending request of a worker that waits for external calls.
     WorkerPoll = 0x81,
+    /// One key: the closed groups that this group has handled.
+    Closures = 0x8e,
 }
 
 impl Table {

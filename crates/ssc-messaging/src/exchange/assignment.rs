@@ -65,7 +65,8 @@ pub(super) struct Assignment {
 
 impl Assignment {
     pub fn new(registry: &Registry, own_group: GroupId, own_member: MemberIndex, peer: GroupId) -> Self {
-        let count_members = |group: GroupId| registry.groups[group.to_index()].members.len();
+        // A retired group has no members, and no link to it is used.
+        let count_members = |group: GroupId| registry.groups[group.to_index()].members.len().max(1);
         let own_order = MemberOrder::new(count_members(own_group), own_group, peer);
         let peer_order = MemberOrder::new(count_members(peer), peer, own_group);
         let link_count = (1..)

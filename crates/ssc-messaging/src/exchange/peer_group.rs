@@ -31,9 +31,9 @@ impl OwnGroup {
         self.streams.as_ref().filter(|streams| streams.snapshot.has_group(peer))
     }
 
-    /// Returns `false` while the own group is known to lack the update that has added `peer`.
+    /// Returns `false` while the own group is known to lack the update that has added `peer`, or if that is retired.
     pub fn can_induct_from(&self, peer: GroupId) -> bool {
-        self.streams.as_ref().is_none_or(|streams| streams.snapshot.has_group(peer))
+        !self.registry.is_retired(peer) && self.streams.as_ref().is_none_or(|streams| streams.snapshot.has_group(peer))
     }
 
     /// Returns the streams to serve. After a handover there are none until the first certificate of the new epoch.

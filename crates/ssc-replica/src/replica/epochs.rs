@@ -134,6 +134,13 @@ impl Replica {
         for member in (next_count..member_count).map(|index| index as MemberIndex) {
             self.remove_group_peer(now, member);
         }
+        // The new members may lack the last blocks too, and a request to one of them would end with its timeout.
+        let members = (0..).zip(&self.get_newest_group().members);
+        let is_new =
+            |(_, member): &(_, &Member)| self.config.get_group().members.iter().all(|old| old.key != member.key);
+        for member in Vec::from_iter(members.filter(is_new).map(|(index, _)| index)) {
+            self.catch_up.penalize_peer(now.monotonic, member);
+        }
         let handovers = self.get_history().iter_handovers(self.config.id.group).cloned().collect();
         let keys = &mut self.config.keys;
         keys.pending_secret.take_if(|pending| pending.epoch < epoch + Epoch::from(derivation.is_some()));

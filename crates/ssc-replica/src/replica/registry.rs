@@ -45,7 +45,8 @@ impl Replica {
 
     /// Adds the records of `other` that verify.
     pub fn merge_history(&mut self, now: Now, other: &RegistryHistory) {
-        if self.registry.history.merge(other) {
+        // The node stops a replica whose group is retired.
+        if !other.get_registry().is_retired(self.config.id.group) && self.registry.history.merge(other) {
             self.handle_history_change(now);
         }
     }

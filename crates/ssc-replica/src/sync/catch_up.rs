@@ -130,7 +130,8 @@ impl CatchUp {
         }
         let holder = self.holder.take().filter(|holder| peers.contains(holder));
         let holder = self.choose_responsive_peer(now, holder.as_slice(), 0);
-        let peer = holder.or_else(|| self.rotation.checked_rem(peers.len()).map(|index| peers[index]));
+        let peer = holder.or_else(|| self.choose_responsive_peer(now, peers, self.rotation));
+        let peer = peer.or_else(|| self.rotation.checked_rem(peers.len()).map(|index| peers[index]));
         self.request = peer.map(|peer| (peer, now));
         self.request_times.extend(self.request);
         self.request.map(|(peer, _)| peer)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ssc_crypto::{Genesis, RegistryHistory};
 use ssc_store::StateTree;
-use ssc_types::{RegistryRecord, StateError, StateWrite, codec};
+use ssc_types::{GroupId, RegistryRecord, StateError, StateWrite, codec};
 
 use crate::block::group_state::GroupState;
 use crate::state::keys::{Table, decode_record, scan_records};
@@ -24,16 +24,20 @@ pub fn load_history(genesis: &Genesis, tree: &StateTree, protocol_version: u32) 
 }
 
 impl GroupState {
-    /// Applies the records of a block, before all else in it. A stale, early or forged record changes nothing.
+    /// Applies the records of a block, before all else in it. A stale, early or forged record changes nothing, and neither
+    /// does the retirement of `own_group`, whose blocks no longer count.
     pub fn apply_registry_records(
         &mut self,
         tree: &mut StateTree,
+        own_group: GroupId,
         payloads: &[&Payload],
     ) -> Result<(), ExecutionError> {
         let group_count = self.history.get_registry().groups.len();
         let previous_limits = (&self.history.get_registry().limits).into();
         for record in payloads.iter().flat_map(|payload| &payload.records) {
-            if self.history.check_record(record) == Ok(true) {
+            let is_final =
+                matches!(&**record, RegistryRecord::Update(signed) if signed.update.retires_group(own_group));
+            if !is_final && self.history.check_record(record) == Ok(true) {
                 self.store_registry_record(tree, record.clone());
             }
         }
