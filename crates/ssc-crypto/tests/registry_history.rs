@@ -422,3 +422,49 @@ fn only_the_certificate_decides_whether_a_cancelled_upgrade_has_happened() {
         assert_eq!((first.get_group_version(GroupId(0)), &first.groups[0].next_release), (expected_version, &None));
     }
 }
+
+fn build_closure(group: u16, successor: u16) -> RegistryChange {
+    RegistryChange::CloseGroup { group: GroupId(group), successor: GroupId(successor) }
+}
+
+fn build_retirement(group: u16) -> RegistryChange {
+    RegistryChange::RetireGroup { group: GroupId(group), epoch: 0, retirement: Retirement::default() }
+}
+
+#[test]
+fn the_successors_of_retired_groups_end_at_an_open_one() {
+    let registry = deal_cluster(&[1, 1, 1], |id| format!("host{id}:1"), [1; 32]).0;
+    let check = |changes: &[RegistryChange]| RegistryUpdate::new(&registry, changes.to_vec()).check_changes(&registry);
+    let [first, second] = [1, 2].map(GroupId);
+    for (changes, expected_error) in [
+        (vec![build_closure(0, 1)], RetirementError::FirstGroup),
+        (vec![build_closure(1, 1)], RetirementError::NotOpen(first)),
+        (vec![build_closure(1, 0), build_closure(2, 1)], RetirementError::NotOpen(first)),
+        (vec![build_closure(1, 2), build_closure(2, 0)], RetirementError::Successor(second, first)),
+        (vec![build_retirement(1)], RetirementError::NotClosed(first)),
+        (vec![build_closure(1, 0), build_retirement(1), build_replacement(1, 0, &[])], RetirementError::Retired(first)),
+    ] {
+        assert_eq!(check(&changes), Err(expected_error.into()));
+    }
+    let changes = vec![build_closure(1, 2), build_retirement(1), build_closure(2, 0), build_retirement(2)];
+    let mut shrunk = registry.clone();
+    shrunk.apply_record(&sign_changes(&registry, changes, &[]));
+    assert_eq!((shrunk.validate(), RouteTable::from_registry(&shrunk).get_starts()), (Ok(()), &[(0, GroupId(0))][..]));
+    shrunk.groups[2].successor = Some(first);
+    assert_eq!(shrunk.validate(), Err(RetirementError::NotOpen(second).into()));
+}
+
+#[test]
+fn histories_agree_whether_or_not_a_handover_has_preceded_a_retirement() {
+    let mut fixture = Fixture::new();
+    fixture.apply_change(build_closure(1, 0));
+    fixture.apply_change(build_replacement(1, 0, &[]));
+    let (mut other, retirement) = (fixture.history.clone(), fixture.sign_change(build_retirement(1)));
+    fixture.hand_over(1);
+    for history in [&mut fixture.history, &mut other] {
+        assert_eq!(history.add_record(retirement.clone()), Ok(true));
+        assert_eq!(history.get_registry().iter_replicas().count(), 4);
+    }
+    assert_eq!(other.get_position(), fixture.history.get_position());
+    assert!(!other.merge(&fixture.history));
+}
