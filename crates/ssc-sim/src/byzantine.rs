@@ -154,7 +154,7 @@ impl Adversary {
                 return None;
             }
             // An altered anonymous update is a valid new one, which anybody may send. The checker would count it as a second run.
-            (Fuzzer | FalseAttester, Batch(batch)) if has_anonymous_update(batch) => {}
+            (Fuzzer | FalseAttester | ChunkForger, Batch(batch)) if has_anonymous_update(batch) => {}
             (Fuzzer, _) if random.draw_bool(0.1) => return Some(fuzz_bytes(random, &codec::encode(&message))),
             (Replayer, _) => return Some(self.replay_message(random, codec::encode(&message))),
             (InvalidProposer, Consensus(message)) => self.alter_proposal(message),
