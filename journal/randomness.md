@@ -50,4 +50,13 @@ test, the simulator and the end-to-end test each showed that. Proofs are now app
 
 ## Measurements
 
-Not measured yet.
+One group of 4 from `ssc dev`, a `quick` build, on a shared 32-core AMD EPYC virtual machine at a load average of 145. Block counts are the differences between the heights in `ssc call --json`, for the method `draw`
+of `external-service`. CPU time was not measured: a member creates one share per coin, and verifies 2f + 1.
+
+| Case | Blocks |
+|---|---|
+| An update with one draw on an idle group, six runs | 2 each |
+| 200 draws in a row, three runs | 201 each, in 5.0 to 5.9 s |
+| 100 draws in a row beside about 1,100 external calls/s, three runs | 118, 115, 111 |
+
+Three planted faults fail in simulator seeds 0, 0 and 1: a share before the certificate, a handover and a handoff with a pending coin.
