@@ -32,7 +32,8 @@ The steal time of a host persists for tens of seconds, and is nearly independent
 ## Choice
 
 A leader resigns at 1.25 times the steal time of the (f + 1)th best peer, plus 4 points, smoothed over 1.5 s. Comparing with the best would let one faulty member end every view.
-The successor applies the same rule before its first proposal, so a handover took 1.4 views in the replay. No consensus rule changes.
+The successor applies the same rule before its first proposal, so a handover took 1.4 views in the replay. If the successor has stopped reporting, it takes 20 points, because that view would
+end only by a timeout. No consensus rule changes.
 
 Followers below 20% served their clients about as fast as the best. Those at 20 to 35% applied blocks 38 ms late on average, and only 29% of them were on standby. So a member is slow from 20 points on.
 

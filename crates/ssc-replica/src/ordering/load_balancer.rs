@@ -278,9 +278,12 @@ impl LoadBalancer {
     /// less steal time, or its disk would pace the group. Each certificate needs the header of the leader, so a quorum cannot leave that disk behind.
     pub fn poll_resignation(&mut self) -> bool {
         let successor_count = self.iter_current_reports().filter(|(_, report)| report.can_lead()).count();
+        // The view of a paused member ends only by a timeout, which a small gain is not worth.
+        let next_leader = (self.own_member + 1) % self.peers.len() as MemberIndex;
         let is_due = self.may_resign
             && (self.is_repeatedly_slow() && successor_count > self.get_fault_tolerance()
-                || self.steal_excess_permille > LEADER_STEAL_MARGIN
+                || self.has_high_steal
+                || self.steal_excess_permille > LEADER_STEAL_MARGIN && !self.is_lagging(next_leader)
                 || self.disk_history.count_ones() >= MIN_DISK_BOUND_COUNT);
         if is_due {
             let (excess_us, response_delay_us) = (self.excess_us, self.response_delay_us);
@@ -447,6 +450,17 @@ mod tests {
             balancer.observe_steal(f64::from(own_permille) / 1000.0, Duration::from_secs(100));
             assert!(balancer.measure_delays(REPORT_INTERVAL, 0, false));
             assert_eq!((balancer.poll_resignation(), balancer.is_slow()), (resigns, is_slow), "{peer_permilles:?}");
+        }
+    }
+
+    #[test]
+    fn leader_hands_over_to_a_silent_member_only_for_a_high_steal_time() {
+        for (own_fraction, resigns) in [(0.1, false), (0.3, true)] {
+            let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
+            balancer.observe_steal(own_fraction, Duration::from_secs(100));
+            run_intervals(&mut balancer, 1, |_, _| 0);
+            balancer.peers[1].missed_report_count = MAX_MISSED_REPORT_COUNT;
+            assert_eq!(balancer.poll_resignation(), resigns, "own_fraction = {own_fraction}");
         }
     }
 
