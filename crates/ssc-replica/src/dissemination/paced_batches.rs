@@ -3,7 +3,7 @@
 //! The origin sends such a batch in *parts*, under a [window](super::send_window) per peer. So no queue in the kernel or the
 //! network grows long, and other messages pass between the parts.
 //!
-//! It withholds the last byte until all peers have acknowledged the others, or shortly after a quorum has. The batch thus appears at all
+//! It withholds the last part, which is empty, until all peers have acknowledged the others, or shortly after a quorum has. The batch thus appears at all
 //! members at once, like a small one, and no timer of a fetch, an offer or a view runs during the transfer. A batch that fits the
 //! windows leaves at once. Receivers rely on none of this, so a faulty origin can do no more than with a whole batch.
 
@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, MemberIndex, MonotonicTime};
 
-use super::batch::{FULL_BATCH_BYTES, MAX_BATCH_BYTES};
+use super::batch::{Batch, BatchReference, FULL_BATCH_BYTES, MAX_BATCH_BYTES};
 use super::send_window::{PartAcknowledgement, PartStamp, SendWindow};
 
 /// Requests from this size on travel in paced batches of their own.
@@ -28,16 +28,14 @@ const PARTS_PER_WINDOW: usize = 4;
 const WINDOWS_PER_BATCH: usize = 16;
 /// A late peer gets the rest of a batch at once if that is at most this multiple of the window of the quorum. Otherwise it fetches the batch.
 const MAX_BURST_WINDOW_COUNT: usize = 4;
-/// The last f peers delay a batch by the time that the quorum took divided by this.
-const GRACE_DIVISOR: u32 = 4;
-/// While they take a part this often, they may delay it by twice the time that the quorum took.
+/// While the last f peers acknowledge a part this often, they may delay a batch by twice the time that the quorum took.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// A batch that does not fit the windows starts with a probe if the last one is older than this.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// If no part could be sent for this long, the rest of the batch leaves at once.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Consecutive bytes of an encoded batch. An empty one measures the delay of the link.
+/// Consecutive bytes of an encoded batch. An empty one at offset 0 measures the delay of the link.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BatchPart {
     /// The number of bytes before them.
@@ -70,6 +68,7 @@ struct Link {
     received: Vec<u8>,
     /// When the last part of a batch in several parts arrived.
     last_part_time: Option<MonotonicTime>,
+    last_acknowledgement_time: Option<MonotonicTime>,
 }
 
 impl Link {
@@ -79,25 +78,25 @@ impl Link {
         BatchPart {
             offset: offset as u32,
             bytes: encoded.slice(offset..self.sent_bytes),
-            is_last: self.sent_bytes == encoded.len(),
+            is_last: false,
             stamp: self.window.record_part(now, size),
         }
     }
 
-    /// Returns whether the window holds the whole batch, or the peer has acknowledged all of it but the last byte.
+    /// Returns whether the window holds the whole batch, or the peer has acknowledged all of it.
     fn is_ready(&self, encoded: &Bytes, max_window_bytes: usize) -> bool {
         let unacknowledged_bytes = self.window.get_unacknowledged_bytes();
         let window_bytes = self.window.get_size().min(max_window_bytes);
         match self.sent_bytes {
             0 => unacknowledged_bytes + encoded.len() <= window_bytes.max(MAX_UNWINDOWED_BATCH_BYTES),
-            sent_bytes => sent_bytes + 1 == encoded.len() && unacknowledged_bytes == 0,
+            sent_bytes => sent_bytes == encoded.len() && unacknowledged_bytes == 0,
         }
     }
 
     /// Returns the next part that fits the window, except the last one.
     fn poll_part(&mut self, now: MonotonicTime, encoded: &Bytes, max_window_bytes: usize) -> Option<BatchPart> {
         let window_bytes = self.window.get_size().min(max_window_bytes);
-        let size = (window_bytes / PARTS_PER_WINDOW).max(MIN_PART_BYTES).min(encoded.len() - 1 - self.sent_bytes);
+        let size = (window_bytes / PARTS_PER_WINDOW).max(MIN_PART_BYTES).min(encoded.len() - self.sent_bytes);
         let fits = self.window.get_unacknowledged_bytes() + size <= window_bytes;
         (size > 0 && fits && !self.is_ready(encoded, max_window_bytes)).then(|| self.take_part(now, encoded, size))
     }
@@ -169,15 +168,12 @@ impl<T> PacedBatches<T> {
 
     /// Returns when the current batch ends whatever the peers have acknowledged.
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        let Some(quorum_time) = self.quorum_time else {
-            return self.is_sending().then(|| self.last_part_time + STALL_TIMEOUT);
-        };
-        let quorum_duration = quorum_time.saturating_sub(self.start_time);
-        Some(if self.last_part_time > quorum_time {
-            (self.last_part_time + PROGRESS_INTERVAL).min(quorum_time + 2 * quorum_duration)
-        } else {
-            quorum_time + quorum_duration / GRACE_DIVISOR
-        })
+        let (encoded, _) = self.queue.front()?;
+        let Some(quorum_time) = self.quorum_time else { return Some(self.last_part_time + STALL_TIMEOUT) };
+        let late_links = self.links.values().filter(|link| !link.is_ready(encoded, self.quorum_window_bytes));
+        let progress_time = late_links.filter_map(|link| link.last_acknowledgement_time).max();
+        let max_time = quorum_time + 2 * quorum_time.saturating_sub(self.start_time);
+        Some(progress_time.map_or(quorum_time, |time| max_time.min(time + PROGRESS_INTERVAL)))
     }
 
     /// Sends the parts that are due. If they end a batch, returns its context and the peers that get all of it.
@@ -217,6 +213,11 @@ impl<T> PacedBatches<T> {
             Phase::Probing if is_drained => Phase::Sending,
             phase => phase,
         };
+        if ready_count >= quorum_peer_count && self.quorum_time.is_none() {
+            // The quorum leaves the own link to the late peers, whose fetch would not be paced.
+            self.links.values_mut().for_each(|link| link.window.update_size(now, self.quorum_window_bytes));
+            self.quorum_time = Some(now);
+        }
         for &peer in peers.iter().filter(|_| self.phase == Phase::Sending) {
             while let Some(part) =
                 self.links.entry(peer).or_default().poll_part(now, &encoded, self.quorum_window_bytes)
@@ -224,9 +225,6 @@ impl<T> PacedBatches<T> {
                 self.last_part_time = now;
                 send_part(peer, part);
             }
-        }
-        if ready_count >= quorum_peer_count {
-            self.quorum_time.get_or_insert(now);
         }
         if ready_count < peers.len() && self.get_deadline() > Some(now) {
             return None;
@@ -250,7 +248,7 @@ impl<T> PacedBatches<T> {
             let link = self.links.entry(peer).or_default();
             let size = encoded.len() - link.sent_bytes;
             if size <= max_burst_bytes || self.quorum_time.is_none() {
-                send_part(peer, link.take_part(now, encoded, size));
+                send_part(peer, BatchPart { is_last: true, ..link.take_part(now, encoded, size) });
                 recipients.push(peer);
             } else {
                 send_part(peer, BatchPart { stamp: link.window.record_part(now, 0), ..BatchPart::default() });
@@ -263,6 +261,7 @@ impl<T> PacedBatches<T> {
     pub fn handle_acknowledgement(&mut self, now: MonotonicTime, peer: MemberIndex, message: PartAcknowledgement) {
         let is_peer_sending = self.is_receiving(now, peer);
         if let Some(link) = self.links.get_mut(&peer) {
+            link.last_acknowledgement_time = Some(now);
             link.window.handle_acknowledgement(now, message, self.round_duration, is_peer_sending);
         }
     }
@@ -270,6 +269,14 @@ impl<T> PacedBatches<T> {
     pub fn build_acknowledgement(&self, now: MonotonicTime, part: &BatchPart) -> PartAcknowledgement {
         let round_duration_us = self.round_duration.as_micros().try_into().unwrap_or(u32::MAX);
         PartAcknowledgement { stamp: part.stamp, arrival_time_us: now.as_micros() as u64, round_duration_us }
+    }
+
+    /// Returns the batch with `reference` and its origin, if only its last part is missing.
+    pub fn take_withheld_batch(&mut self, reference: &BatchReference) -> Option<(MemberIndex, Bytes)> {
+        let (peer, link) = self.links.iter_mut().find(|(_, link)| {
+            link.received.len() == reference.size as usize && Batch::compute_digest(&link.received) == reference.digest
+        })?;
+        Some((*peer, std::mem::take(&mut link.received).into_boxed_slice().into()))
     }
 
     /// Returns the encoded batch of `peer` if `part` completes it. A gap or an excessive size discards the batch.

@@ -26,8 +26,11 @@ impl Replica {
             remaining_bytes: self.catch_up.get_max_requested_bytes(),
             is_catching_up: self.is_catching_up(),
         };
-        for fetch in self.window.collect_fetches(now.monotonic, policy, self.outbox.get_connected_peers()) {
-            if let Some(peer) = self.choose_batch_source(now, &fetch) {
+        for mut fetch in self.window.collect_fetches(now.monotonic, policy, self.outbox.get_connected_peers()) {
+            self.accept_withheld_batches(now, &mut fetch);
+            if !fetch.digests.is_empty()
+                && let Some(peer) = self.choose_batch_source(now, &fetch)
+            {
                 let entry = self.window.blocks.get_mut(&fetch.key).expect("a fetch belongs to a block of the window");
                 entry.last_peer = Some(peer);
                 entry.request_times.entry(peer).or_insert(now.monotonic);

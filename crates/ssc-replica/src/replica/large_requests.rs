@@ -10,6 +10,7 @@ use crate::dissemination::message::PeerMessage;
 use crate::dissemination::paced_batches::{BatchPart, MIN_PACED_REQUEST_BYTES};
 use crate::error::PeerError;
 use crate::log::block_log::BlockKey;
+use crate::pipeline::block_window::Fetch;
 
 /// The reply to the original arrives within this time. An earlier decline would make the client send another copy.
 const COPY_DECLINE_DELAY: Duration = Duration::from_secs(1);
@@ -59,6 +60,21 @@ impl Replica {
         {
             self.clients.copy_waiters.pop_front();
             self.decline_request(waiter, DeclineReason::WaitExpired);
+        }
+    }
+
+    /// Takes the batches of `fetch` out of it whose last parts a proposal has overtaken, because a fetch is not paced.
+    pub(super) fn accept_withheld_batches(&mut self, now: Now, fetch: &mut Fetch) {
+        let references = self.window.blocks.get(&fetch.key).into_iter().flat_map(|entry| &entry.list.batches);
+        let batches = Vec::from_iter(references.filter_map(|reference| {
+            let index = fetch.digests.iter().position(|digest| *digest == reference.digest)?;
+            self.paced_batches.take_withheld_batch(reference).inspect(|_| _ = fetch.digests.remove(index))
+        }));
+        for (origin, encoded) in batches {
+            if let Err(error) = self.handle_batch(now, origin, encoded) {
+                tracing::warn!(origin, "a block names an invalid batch: {error}");
+            }
+            self.wake_at(now.monotonic);
         }
     }
 

@@ -228,3 +228,21 @@ fn large_requests_that_wait_for_the_links_leave_capacity_for_the_small_ones_of_t
     }));
     assert_eq!(declined_tags, Vec::from_iter(10..20));
 }
+
+#[test]
+fn a_batch_whose_last_part_a_proposal_has_overtaken_is_not_fetched() {
+    let mut group = Group::start();
+    let held_messages = group.hold_messages(|_, to, message| match message {
+        PeerMessage::BatchPart(part) => part.is_last && to != 0,
+        message => matches!(message, PeerMessage::GetBatches { .. }),
+    });
+    let (now, request) = (group.get_now(), group.build_query(1 << 20));
+    group.replicas[1].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag: 0, request });
+    assert!(group.run_until(SECOND, |group| (0..4).all(|member| group.get_height(member) == 1)));
+    let (now, held_messages) = (group.get_now(), held_messages.take());
+    assert_eq!(Vec::from_iter(held_messages.iter().map(|(from, to, _)| (*from, *to))), [(1, 2), (1, 3)]);
+    for (from, to, message) in held_messages {
+        group.replicas[to].handle_peer_message(now, build_id(from), message).unwrap();
+        assert!(group.replicas[to].pool.is_empty() && !group.replicas[to].pool.is_suspended(group.time, 1));
+    }
+}
