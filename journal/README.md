@@ -87,8 +87,8 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [steal-time](steal-time.md) | The tail is in groups whose leader loses its CPU time; such a leader resigns |
 | [gray-failures](gray-failures.md) | Link delays find slow members; view changes are a symptom |
 | [paced-batches](paced-batches.md) | Large requests travel in acknowledged parts, under a window that follows the queue delay |
-| [client-overload](client-overload.md) | Bounded route checks in Rust, and cheaper verification in TypeScript |
-| [listeners](listeners.md) | A gateway encodes events once, and joins its writes |
+| [client-overload](client-overload.md) | Bounded route checks in Rust, paced accepts in the gateway, and cheaper requests in TypeScript |
+| [listeners](listeners.md) | A gateway encodes events once, joins its writes, and streams without hyper |
 | [baseline](baseline.md) | The first measured commit |
 | [measurements-version-1](measurements-version-1.md) | The one-host runs of version 1 |
 | [measurements-version-2](measurements-version-2.md) | Version 2 against version 1 and its targets |

@@ -9,7 +9,7 @@ small updates within 1 s. Four members need at least 3.6 s to broadcast 30 updat
 ## Design
 
 Requests of 8 KiB or more get batches of their own. The origin sends such a batch in acknowledged parts, under a window per peer that aims at a queue of 25 ms. It
-withholds the last byte until its peers have the others, so no timer of a fetch, an offer or a view runs during the transfer. A batch that fits the windows leaves whole.
+withholds an empty last part until its peers have the others, so no timer of a fetch, an offer or a view runs during the transfer. A batch that fits the windows leaves whole.
 
 Signed receipts and fragments in the transport were not built: withholding needs no trust, and fragments alone leave the queues of the network full.
 
@@ -30,12 +30,32 @@ The token bucket of the test first forgot its debt whenever its queue was empty,
 the other members, counted the delays of its origin again while they still ignored them, and found its own links the slowest. A member now ignores the timestamps of a
 peer for as long as it holds an incomplete batch of it. Only that peer gains from a lie about this, and it could as well lie about itself.
 
+**Peers that wait for cores** look like a queue. With the windows above, 2 of 4 runs of `large_arguments.toml` on a crowded machine had a median of about 1 s instead of 0.1 s.
+A window now shrinks only after 100 ms in which all parts were late, or 500 ms from 64 KiB on. In the next four runs the median was 61 to 115 ms, and 80 to 401 ms without pacing.
+
+**Fetches are not paced,** and 200 KB from the leader take longer than its failure detector allows. 3 of 13 bursts of 100 KB changed a view, and counters showed such fetches in 2 of 15 others;
+the two were never seen in one run. The guess that a late peer had been left behind was wrong: waiting longer for it left 4 fetches in 24 bursts, and no peer was left behind in those. A proposal had overtaken
+the last part, which was then one byte. With an empty last part, the member already has the batch, and 1 of 15 bursts had a fetch.
+
 **Copies.** A client that times out sends its request to a second member. That one now drops its queued copy when a block contains the request, and declines it 1 s later.
 The links carried 2.3 times the least bytes for 30 updates of 100 KB before, and 1.8 to 2.4 times after, so the gain is within the noise there. Copies that are in transfer at the same time remain.
 
 ## Measurements
 
-`experiments/slow-links` has the commands.
+`experiments/slow-links`, with one group of 4 at 5 Mbit/s, on a machine of 32 cores with a load average of 50 to 120. A small update is a whole `ssc call`, with its handshakes and two round trips through the group.
+The runs without pacing alternated with an earlier variant, which also had no view change and at most 0.75 s. The last column has 9 bursts in its first row, and 3 in the others.
+
+| Burst | Without pacing: view changes; slowest small update; failed large updates | Final |
+|---|---|---|
+| 30 of 100 KB | 12, 8, 7; 30 s each; 28, 30, 26 | 0; 0.66 to 0.97 s; 0 |
+| 3 of 1 MB | 1, 3, 1; 11, 18, 12 s; 0 | 0; 0.56 to 0.61 s; 0 |
+| 9 of 512 KiB | 7, 7, 7; 22, 22, 24 s; 1, 0, 1 | 0; 0.70 to 0.93 s; 0 |
+
+The variants before the last one had small updates of up to 1.06 s, and up to 3 of the 9 updates of 512 KiB failed with exit code 4, in bursts that outlasted their lifetime of 15 s.
+
+**Fast links.** `large_arguments.toml` on a quiet machine, in three alternating pairs whose builds also differ elsewhere: p50 / p99 of `chat` were 8.8 / 22, 9.4 / 24 and 9.1 / 21 ms before, and
+8.6 / 21, 9.9 / 26 and 11.2 / 32 ms after. A small cost is thus not excluded. At four times that rate on the crowded machine, 205 and 107 of 644 `set_profile` completed before and 119 and 136 after,
+and two to four times as many reads.
 
 ## Limits
 
