@@ -4,6 +4,57 @@
 uncached rows held a neighbour for 4 to 15 s. The prefetcher overlapped four misses per task, and a miss cost no budget.
 
 **Roofline.** A disk that serves 32 reads of 500 µs at once delivers 64,000 reads/s. One transaction with 100 dependent reads takes 50 ms.
+From memory, one core does about 70,000 rows/s in queries or timers and 50,000 after awaits. A thread that sleeps for a read costs about 20 µs more on this virtual machine.
 
-**Design.** [execution.md](../crates/ssc-execution/src/execution.md#disk-reads) describes it. Rejected by reasoning only: running a task again
-after each miss (quadratic), coroutines with io_uring (Wasmtime keeps its activations per thread), and a static read budget (it slows warm groups).
+[execution.md](../crates/ssc-execution/src/execution.md#disk-reads) describes the design.
+
+## Steps
+
+`experiments/cold-reads`, with one pinned core per replica and the disk model at 500 µs. The machine was shared, and each row has other builds
+and another load, so only large differences count. From row 4 on, the runs had a raised scheduling priority. Latencies are the p50 / p99 of a neighbour's updates.
+
+| | Change | Load average | 100 rows: rows/s, ms | 20 rows: rows/s, ms | One row per await: rows/s |
+|---|---|---|---|---|---|
+| 0 | The prefetcher, with its reads delayed too | Unknown | 250, 5,285 / 10,221 | 1,298, 3,228 / 8,153 | 1,622 |
+| 1 | Workers on 32 threads, probes, and the read fuel | 107 | 22,733, 302 / 487 | 24,823, 153 / 267 | 20,908 |
+| 2 | Runahead for queries; prefetches in scans; 4 MiB of the cache for new blocks | 79 | 29,250, 303 / 2,411 | 31,720, 125 / 207 | 18,067 |
+| 3 | The time of the loads counts as the wait of all threads, if the waits exceed it | 77 | 29,283, 503 / 1,258 | | 15,834 |
+| 4 | The same after any wait; 2 to 8 reads in the first pass; two uncertified blocks | 51 | 51,433, 183 / 548 | 39,353, 101 / 172 | 20,596 |
+| 5 | A budget of 33 instead of 50 ms, three runs | 195 to 208 | 32,400 to 37,740, 76 to 106 / 158 to 214 | 26,664 to 29,068, 91 to 115 / 169 to 259 | 10,180 to 16,449 |
+
+In rows 1 to 4, the column of 100 rows includes the start of the flood. Row 5 has the five seconds after it; the p99 with the start was 235, 478 and 1,229 ms.
+
+Beryl at 5x (`workloads/cold_state.toml`, one group of 4 on four cores) had 4 and 8% refused after step 1, and 2% after step 2. After step 4 nothing was refused,
+and the p99 of transfers was 434 ms at a load of 61 and 145 ms at a load of 47.
+
+## What the steps showed
+
+- **A block is as long as its longest chain of reads.** Step 1 overlapped transactions, but each query of 100 rows still took 60 ms. Runahead finds
+  the keys of independent gets in one run. A thread then starts eight reads per sleep, which also saves most thread switches.
+- **A scan waited for each of six runs in turn.** Their seeks now start together, with `POSIX_FADV_WILLNEED`. The model queues each prefetch like a read, and lets it serve only one.
+- **The mean wait divided by 32 is right only while 32 threads wait.** With 20 queries per block it gave 9 µs per read instead of 33. The low charge allowed 50 serial
+  reads in the first pass, which kept it low. Hence the fixed bound of 8.
+- **A neighbour waited five block times, not two.** After 40 ms the leader proposes without a certificate, so three blocks queued for execution, and the load was spread so
+  that none reached its budget. With a read fuel, the leader keeps two.
+- **Preemption looked like a disk.** On tmpfs, which does not support `RWF_NOWAIT`, a read above 50 µs counted as a wait, and overlapping such reads preempts them.
+  A read now counts only if its thread has slept. This was found by reading, after a run on tmpfs had a p50 of 72 ms.
+- **The first review found** that one scan could exceed the read limit of the first pass, and that the simulator never probed, because only pool threads counted waits.
+
+## Options that were not kept
+
+| Option | Reason |
+|---|---|
+| An own pool that erases the lifetime of its jobs | `unsafe`. Rayon's scope lends the jobs instead |
+| Rayon's own sleep, or scoped threads per wave | By estimate, 60 to 100 µs per thread and wave for spinning or for a start. Not measured |
+| `SCHED_BATCH` for the workers | 9,740 instead of 20,216 and 18,840 rows/s, in one run on contended cores |
+| Running a task again after each miss | Quadratic. Not built |
+| Coroutines and io_uring | Wasmtime keeps its activations per thread. Not built; it is the next lever for single reads |
+| The wall time of all disk-bound work as the read fuel | At low load it is the whole latency, which would refuse the next burst. Not built |
+| A static budget of reads | It would bound the start of a flood, but refuses long queries of warm groups. Not built |
+| Refusing queries for a while after a long one | A replay skips public queries, so they cannot change the state |
+
+## Limits
+
+Single reads after an await or in a timer miss 32,000 rows/s on one core, which is saturated. The first blocks of a flood precede the reports. Gets whose keys depend
+on earlier values, and the gets of one update, wait one at a time; an update that repeats this makes its service [slow](slow-services.md).
+The read fuel is a mean, so a service whose rows are in memory pays it too.

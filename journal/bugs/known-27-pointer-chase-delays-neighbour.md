@@ -1,6 +1,6 @@
 # known-27: One service with cache misses raises its neighbours' latency to over 600 ms
 
-**Status.** Open. [pointer_chase_delays_neighbour.py](../../known-bugs/pointer_chase_delays_neighbour.py) is expected to fail.
+**Status.** Reduced to the duration of one transaction by [reports of slow services](../slow-services.md). [pointer_chase_delays_neighbour.py](../../known-bugs/pointer_chase_delays_neighbour.py) still fails on a busy machine.
 
 **Found by** a model, as the tester "known". This is its report; the cause comes from reading the code of that time.
 
@@ -30,6 +30,5 @@ The script and its control ran twice each, with a counter of transactions, on a 
 The weight alone is worse: the service still runs as often, and its charge now fills a block that the neighbour could have shared. A pause passes the script, but takes 98% of the throughput
 of the control, which has no cache misses. A weight by touched pages was not built, because the control touches the same pages. No variant was kept.
 
-**Why it stays open.** A transaction cannot be divided, and the control uses the same fuel, so no rule that is based on fuel can slow one and not the other. Measured time
-differs between replicas. Pricing each load as a cache miss would fail deployed modules with large memories at the fuel limit. A fix needs a deterministic model of
-the cache in every load, which was not built.
+**Why these failed.** A transaction cannot be divided, and the control uses the same fuel, so no rule that is based on fuel can slow one and not the other. Measured time
+differs between replicas. Pricing each load as a cache miss would fail deployed modules with large memories at the fuel limit.

@@ -16,6 +16,7 @@ impl BlockContext<'_> {
         let spare_bytes = self.get_disk_capacity_bytes().saturating_sub(2 * self.state.counters.storage_bytes);
         let stored_bytes =
             compute_code_cache_bytes(spare_bytes) * 100 / self.state.costs.get_group_costs().code_size_percent;
-        Ok(self.state.counters.resident_modules.insert_module(id, cost, stored_bytes))
+        let loaded_bytes = self.state.costs.get_group_costs().loaded_module_bytes;
+        Ok(self.state.counters.resident_modules.insert_module(id, cost, stored_bytes, loaded_bytes))
     }
 }

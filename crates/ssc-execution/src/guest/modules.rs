@@ -4,7 +4,7 @@
 //! The newest [`MAX_RESIDENT_BYTES`] are *resident*: every replica keeps their instances, and they run without a charge. Older
 //! ones are *stored*, as far as the [`CodeCache`] holds them at the disk space and the code size that the members have reported, and their use costs a
 //! read of their code. Any other one costs a compilation. So a load exceeds its charge only after a restart, a rollback or a loss
-//! of files. A replica with more memory keeps more modules, and saves those reads.
+//! of files. A replica with more memory keeps more modules, saves those reads, and reports that.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,6 +22,9 @@ use crate::state::keys::{Table, decode_record, read_required};
 const MAX_RESIDENT_BYTES: u64 = 512 << 20;
 /// The same total for the stored modules. It bounds their list, which every block rewrites.
 const MAX_STORED_BYTES: u64 = 16 << 30;
+/// A stored module that the members have in memory costs the fuel of a read divided by this. That pays for an instance, and
+/// bounds the blocks between a restart and its reports.
+const LOADED_FUEL_DIVISOR: u64 = 4;
 /// The highest memory of the cache. It bounds the address space and the memory mappings of the instances.
 const MAX_CACHE_BYTES: u64 = 4 << 30;
 
@@ -72,13 +75,19 @@ impl ResidentModules {
         })
     }
 
-    /// Makes module `id` resident, keeps at most `max_stored_bytes`, and returns the fuel of the load.
-    pub fn insert_module(&mut self, id: u64, cost: LoadCost, max_stored_bytes: u64) -> u64 {
+    /// Makes module `id` resident, keeps at most `max_stored_bytes`, and returns the fuel of the load. The members have
+    /// the newest `loaded_bytes` in memory.
+    pub fn insert_module(&mut self, id: u64, cost: LoadCost, max_stored_bytes: u64, loaded_bytes: u64) -> u64 {
         let stored_count = self.iter_newest_ids(max_stored_bytes.clamp(MAX_RESIDENT_BYTES, MAX_STORED_BYTES)).count();
         self.0.drain(..self.0.len() - stored_count);
+        let is_loaded = self.iter_newest_ids(loaded_bytes).any(|other| other == id);
         let is_stored = self.remove_module(id);
         self.0.push((id, cost.memory_bytes));
-        if is_stored { cost.reload_fuel } else { cost.fuel }
+        match (is_loaded, is_stored) {
+            (true, _) => cost.reload_fuel / LOADED_FUEL_DIVISOR,
+            (false, true) => cost.reload_fuel,
+            (false, false) => cost.fuel,
+        }
     }
 }
 
@@ -179,6 +188,7 @@ pub struct ModuleCache {
     /// Its value at the end of the last block.
     block_use_count: u64,
     code_size_percent: u64,
+    loaded_bytes: u64,
     /// Whether a block has ended since the last search for a job that found none.
     may_have_job: bool,
     /// A compilation cannot be cancelled, so no other one queues behind it.
@@ -197,6 +207,7 @@ impl ModuleCache {
             use_count: 0,
             block_use_count: 0,
             code_size_percent: 100,
+            loaded_bytes: 0,
             may_have_job: false,
             is_compiling: false,
             preloads: Preloads::default(),
@@ -219,6 +230,11 @@ impl ModuleCache {
             cached.sizes = ModuleSizes::measure(&cached.module);
         }
         self.evict_modules();
+    }
+
+    /// Returns the estimated memory of the modules whose code is in memory, or 0 while all are resident.
+    pub(crate) fn get_loaded_bytes(&self) -> u64 {
+        self.loaded_bytes
     }
 
     /// Returns the size of the loaded code relative to the estimate of its modules, or 100 while all are resident.
@@ -373,7 +389,9 @@ impl ModuleCache {
             && let Some((.., sizes)) = self.evicted_modules.pop_back()
         {
             total_bytes -= count_code(&sizes);
+            estimated_bytes -= sizes.estimated_bytes;
         }
+        self.loaded_bytes = if estimated_bytes > MAX_RESIDENT_BYTES { estimated_bytes } else { 0 };
     }
 }
 
@@ -412,9 +430,20 @@ mod tests {
         for (stored_count, expected_fuel) in [(5, 100), (5, 1), (4, 100), (0, 100)] {
             for id in 0..5 {
                 assert!(!modules.mark_used(id));
-                assert_eq!(modules.insert_module(id, cost, stored_count * cost.memory_bytes), expected_fuel);
+                assert_eq!(modules.insert_module(id, cost, stored_count * cost.memory_bytes, 0), expected_fuel);
             }
             assert_eq!([2, 3, 4].map(|id| modules.is_resident(id)), [false, true, true]);
+        }
+    }
+
+    #[test]
+    fn stored_module_costs_less_while_the_members_have_it_in_memory() {
+        let cost = LoadCost { fuel: 100, reload_fuel: 8, memory_bytes: MAX_RESIDENT_BYTES / 2 };
+        let mut modules = ResidentModules::default();
+        for (stored_count, loaded_count, expected_fuel) in [(5, 5, 100), (5, 5, 2), (5, 4, 8), (4, 5, 100)] {
+            let [stored_bytes, loaded_bytes] = [stored_count, loaded_count].map(|count| count * cost.memory_bytes);
+            (0..5)
+                .for_each(|id| assert_eq!(modules.insert_module(id, cost, stored_bytes, loaded_bytes), expected_fuel));
         }
     }
 

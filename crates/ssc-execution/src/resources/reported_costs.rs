@@ -16,6 +16,8 @@ const MIN_READ_FUEL_CHANGE: u64 = 2_000;
 /// A lower code size counts as this, and a member reports a change by more than the second value.
 const MIN_CODE_SIZE_PERCENT: u64 = 20;
 const MIN_CODE_SIZE_CHANGE_PERCENT: u64 = 2;
+/// A member reports a change of its loaded modules by more than their size divided by this.
+const LOADED_BYTES_CHANGE_DIVISOR: u64 = 16;
 /// The further services of a report do not count.
 pub const MAX_SLOW_SERVICE_COUNT: usize = 16;
 /// A higher slowdown counts as this.
@@ -34,11 +36,13 @@ pub struct Costs {
     pub slow_services: Vec<(ServiceName, u64)>,
     /// The size of the machine code of the loaded modules, relative to the estimate of their memory.
     pub code_size_percent: u64,
+    /// That estimate for all modules whose code is in memory. More of them cost less, so the group uses the (f + 1)-th smallest.
+    pub loaded_module_bytes: u64,
 }
 
 impl Default for Costs {
     fn default() -> Self {
-        Self { read_fuel: 0, slow_services: Vec::new(), code_size_percent: 100 }
+        Self { read_fuel: 0, slow_services: Vec::new(), code_size_percent: 100, loaded_module_bytes: 0 }
     }
 }
 
@@ -53,6 +57,7 @@ impl Costs {
         let services = self.slow_services.iter().take(MAX_SLOW_SERVICE_COUNT);
         Self {
             read_fuel: self.read_fuel.min(MAX_READ_FUEL),
+            loaded_module_bytes: self.loaded_module_bytes,
             code_size_percent: self.code_size_percent.clamp(MIN_CODE_SIZE_PERCENT, 100),
             slow_services: services
                 .map(|(name, slowdown)| (name.clone(), (*slowdown).clamp(1, MAX_SLOWDOWN)))
@@ -68,6 +73,8 @@ impl Costs {
         self.read_fuel.abs_diff(measured.read_fuel) > min_change
             || (self.read_fuel > 0 && measured.read_fuel == 0)
             || self.slow_services != measured.slow_services
+            || self.loaded_module_bytes.abs_diff(measured.loaded_module_bytes)
+                > self.loaded_module_bytes / LOADED_BYTES_CHANGE_DIVISOR
             || self.code_size_percent.abs_diff(measured.code_size_percent) > MIN_CODE_SIZE_CHANGE_PERCENT
     }
 }
@@ -142,6 +149,7 @@ impl ReportedCosts {
             read_fuel: select_cost(&|report| report.read_fuel),
             slow_services,
             code_size_percent: select_cost(&|report| report.code_size_percent),
+            loaded_module_bytes: !select_cost(&|report| !report.loaded_module_bytes),
         };
     }
 
@@ -182,6 +190,7 @@ mod tests {
                     read_fuel: value,
                     slow_services: vec![(name.clone(), value); 100],
                     code_size_percent: value.saturating_mul(10),
+                    loaded_module_bytes: 100u64.saturating_sub(value),
                 };
                 costs.set_report(state, group, member.key, &report);
                 assert_eq!(costs.find_report(&member.key).unwrap().slow_services.len(), MAX_SLOW_SERVICE_COUNT);
@@ -190,6 +199,7 @@ mod tests {
             costs.update_group_costs(group);
             assert_eq!((costs.group_costs.read_fuel, costs.group_costs.get_slowdown(&name)), (read_fuel, slowdown));
             assert_eq!(costs.group_costs.code_size_percent, (10 * read_fuel).clamp(MIN_CODE_SIZE_PERCENT, 100));
+            assert_eq!(costs.group_costs.loaded_module_bytes, 100u64.saturating_sub(read_fuel));
             assert_eq!(ReportedCosts::load(state, group).unwrap().group_costs, costs.group_costs);
         }
         // The reports of former members do not count.

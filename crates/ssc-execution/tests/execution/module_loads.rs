@@ -1,5 +1,6 @@
 //! Services that use more modules in turn than a replica keeps loaded.
 
+use ssc_execution::{Costs, ModuleSettings};
 use ssc_types::*;
 
 use crate::harness::*;
@@ -72,10 +73,13 @@ fn cycle_of_stored_modules_beyond_the_resident_ones_runs_in_one_block() {
 #[test]
 fn small_disks_store_as_many_modules_as_their_measured_code_size_allows() {
     let mut cluster = Cluster::new(1, build_limits());
+    cluster.groups[0].replica.executor.configure_modules(&ModuleSettings { memory_bytes: 4 << 30, code_cache: None });
     let names = deploy_small_modules(&mut cluster);
     let measured_costs = cluster.groups[0].replica.executor.build_status().measured_costs;
     // The cache gets 768 MiB, the estimate of the modules is 1.8 GiB, and a compilation costs 3,300,000 units.
-    for (costs, is_stored) in [(Default::default(), false), (measured_costs, true)] {
+    for (costs, is_stored) in
+        [(Default::default(), false), (Costs { loaded_module_bytes: 0, ..measured_costs.clone() }, true)]
+    {
         cluster.set_capacity_and_costs(4 << 30, costs);
         let first_block_counts = [(); 2].map(|()| {
             let ids = Vec::from_iter(names.iter().map(|name| cluster.submit_update(name, "run", ())));
@@ -86,6 +90,12 @@ fn small_disks_store_as_many_modules_as_their_measured_code_size_allows() {
         });
         assert_eq!(first_block_counts[1] == 100, is_stored, "{first_block_counts:?}");
     }
+    let stored_fuel = cluster.groups[0].statistics.fuel_used;
+    cluster.set_capacity_and_costs(4 << 30, measured_costs);
+    names.iter().for_each(|name| _ = cluster.submit_update(name, "run", ()));
+    cluster.run_rounds(1);
+    let statistics = cluster.groups[0].statistics;
+    assert!(statistics.transaction_count == 100 && statistics.fuel_used < stored_fuel / 3, "{statistics:?}");
     cluster.finish_test();
 }
 

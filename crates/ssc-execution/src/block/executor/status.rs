@@ -94,6 +94,7 @@ impl Executor {
                 read_fuel: self.speculator.disk_meter.compute_read_fuel(),
                 slow_services: self.service_meter.list_slow_services(),
                 code_size_percent: self.modules.get_code_size_percent(),
+                loaded_module_bytes: self.modules.get_loaded_bytes(),
             },
             reported_costs: state.map(|state| state.costs.clone()).unwrap_or_default(),
             member_capacities: state.map(|state| state.disk.capacities.clone()).unwrap_or_default(),
