@@ -126,7 +126,7 @@ fn queries_with_many_reads_are_refused_and_displace_none_with_few() {
 }
 
 /// `store` writes 1,000 rows of 2,000 bytes. `read` gets 100 keys, of which the last 10 are absent, and replies with the sum of
-/// the lengths and first words. `follow` does the same along a chain in which each value names the next key.
+/// the lengths and first words. `follow` does the same along a chain in which each value names the next key. `search` gets until it has found 10 values.
 const ROWS_MODULE: &str = r#"(module
   (import "ssc" "reply" (func $reply (param i32 i32 i32)))
   (import "ssc" "storage_get" (func $get (param i32 i32 i32 i32) (result i32)))
@@ -147,6 +147,11 @@ const ROWS_MODULE: &str = r#"(module
       (local.set $key (select (i32.load (i32.const 16)) (i32.add (local.get $key) (i32.const 11)) (local.get $is_chain)))
       (br_if 0 (i32.lt_u (local.tee $count (i32.add (local.get $count) (i32.const 1))) (i32.const 100))))
     (call $reply (i32.const 8) (i32.const 5) (i32.const 0)))
+  (func (export "ssc_query_search") (local $count i32)
+    (loop
+      (local.set $count (i32.add (local.get $count) (i32.ge_s (call $get (i32.const 0) (i32.const 4) (i32.const 16) (i32.const 0)) (i32.const 0))))
+      (br_if 0 (i32.lt_u (local.get $count) (i32.const 10))))
+    (call $reply (i32.const 8) (i32.const 5) (i32.const 0)))
   (func (export "ssc_query_read") (call $read (i32.const 0) (i32.const 10)))
   (func (export "ssc_query_follow") (call $read (i32.const 1) (i32.const 3))))"#;
 
@@ -166,5 +171,10 @@ fn long_queries_run_ahead_and_have_the_results_of_a_fast_disk() {
     });
     assert_eq!(sums[0], sums[1]);
     assert_eq!(compare_disk_bound_variants(&cluster).runahead_count, 6);
+
+    // Without its values, the first of these queries uses up the budget for running ahead.
+    let ids = names.each_ref().map(|name| cluster.submit_query(name, "search", ()));
+    assert_eq!(ids.map(|id| cluster.wait_for_reply::<u32>(id)), [0; 3]);
+    assert!(compare_disk_bound_variants(&cluster).runahead_count <= 7);
     cluster.finish_test();
 }

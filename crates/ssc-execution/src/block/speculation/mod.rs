@@ -71,6 +71,8 @@ pub struct Speculator {
     transaction_fuel: u64,
     /// What the workers have used for the tasks of this block.
     task_fuel: u64,
+    /// The estimates of the queries of this block that have run ahead.
+    runahead_fuel: u64,
     /// In timer time. `None` while no thread or instance exists.
     last_use_time: Option<Timestamp>,
 }
@@ -154,7 +156,7 @@ impl Speculator {
         {
             self.transaction_fuel = self.transaction_fuel.midpoint(fuel);
         }
-        self.task_fuel = 0;
+        (self.task_fuel, self.runahead_fuel) = (0, 0);
         if self.last_use_time.take_if(|time| timer_time.get_ms_since(*time) > IDLE_TIMEOUT_MS).is_some() {
             self.pool.stop_threads();
             self.jobs = Vec::new();

@@ -27,6 +27,10 @@ pub struct SpeculativeQuery {
     pub is_cacheable: bool,
 }
 
+/// Without its values, a query may ask for far more keys than it reads and pays for. So the queries of a block run ahead for at
+/// most the fuel of this many blocks, plus the last one for as much.
+const RUNAHEAD_BLOCK_COUNT: u64 = 2;
+
 impl Speculator {
     /// Runs the distinct queries of `plan` with `limits`, until they have used `max_fuel`. Returns `false` if that
     /// would save no time.
@@ -89,16 +93,20 @@ impl Speculator {
         let get_target =
             |read: &Read| read.service_index.and_then(|index| services[index].as_ref()).expect("the service exists");
         let mut runaheads = Vec::new();
-        if let Some(read_count) = loaded_read_count {
+        let remaining_fuel = (RUNAHEAD_BLOCK_COUNT * context.limits.max_block_fuel).saturating_sub(self.runahead_fuel);
+        if let Some(read_count) = loaded_read_count.filter(|_| remaining_fuel > 0) {
+            let max_key_count = remaining_fuel / context.compute_read_fuel(1).max(1);
             let mut uncounted_wait_ns = 0;
             self.use_workers(context, CONCURRENT_READ_COUNT, max_fuel, |context, pool, workers| {
                 let targets = Vec::from_iter(reads.iter().map(|read| get_target(read)));
                 let reads = reads.iter_mut().map(|read| &mut **read).zip(targets).collect();
                 let (workers, limits) = (share_tree(workers, context.tree), QueryLimits { read_count, ..limits });
-                runaheads = run_queries_ahead(pool, workers, reads, limits, max_fuel);
+                runaheads = run_queries_ahead(pool, workers, reads, limits, max_fuel.min(remaining_fuel));
+                runaheads.iter_mut().for_each(|runahead| runahead.rows.truncate(max_key_count as usize));
                 uncounted_wait_ns = load_values(pool, context.tree, &mut runaheads);
             });
             self.disk_meter.add_wait(uncounted_wait_ns);
+            self.runahead_fuel += runaheads.iter().map(|runahead| runahead.fuel).sum::<u64>();
             self.counts.runahead_count += runaheads.len() as u64;
             // In a shuffled order, the first query may not have run.
             reads.truncate(runaheads.len().max(1));

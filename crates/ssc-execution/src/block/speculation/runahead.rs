@@ -38,9 +38,9 @@ pub(super) type QueryTarget = (Service, Mutex<RowCache>);
 pub(super) struct Runahead {
     service_id: u64,
     /// Each key, and its value if that exists and has been loaded.
-    rows: Vec<(Key, Option<Bytes>)>,
+    pub rows: Vec<(Key, Option<Bytes>)>,
     /// An estimate of what the block will be charged for the query.
-    fuel: u64,
+    pub fuel: u64,
 }
 
 impl Runahead {
