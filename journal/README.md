@@ -80,6 +80,9 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [packets](packets.md) | Fan-out slices linger; nine other variants of the network |
 | [dials](dials.md) | Bounded dials at the start of many groups |
 | [call-path](call-path.md) | The cost of the host side of a call |
+| [flat-profile](flat-profile.md) | Changes that did not speed up execution, and why the query cache stays |
+| [huge-pages](huge-pages.md) | Huge pages for the dense parts of a loaded heap |
+| [proposal-attestations](proposal-attestations.md) | A proposal as the attestation of its batches |
 | [guest-counters](guest-counters.md) | Counters in Wasm globals, and a codec with fewer copies |
 | [code-cache](code-cache.md) | Compiled code on disk, and many modules |
 | [timer-backlog](timer-backlog.md) | Timers overtake the backlog of other services |
