@@ -129,13 +129,14 @@ pub fn run_shrink_seed(seed: u64) -> SeedReport {
     run_simulation(seed, Simulation::run_shrink_scenario)
 }
 
-/// Upgrades all groups under the faults of `seed`. Some seeds also excuse members or add groups meanwhile.
+/// Upgrades all groups under the faults of `seed`. Some seeds also excuse members, or add or resize groups meanwhile.
 pub fn run_upgrade_seed(seed: u64) -> SeedReport {
     run_simulation(seed, |simulation| {
         let scenario = &mut simulation.scenario;
         (scenario.has_upgrade, scenario.outage_group) = (true, None);
         scenario.excusal_probability = if seed.is_multiple_of(2) { 0.7 } else { 0.0 };
         scenario.growth_count = usize::from(seed.is_multiple_of(5));
+        scenario.resize_probability = if seed % 4 == 3 { 0.8 } else { 0.0 };
         simulation.run_scenario()
     })
 }

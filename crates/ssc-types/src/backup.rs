@@ -100,8 +100,8 @@ impl Registry {
         });
         let namespaces = self.namespaces.clone().into_iter().chain(namespaces).collect();
         let (groups, update_digest) = (groups.collect(), Digest::default());
-        // All groups of a backup have one version, which may not be activated yet.
-        let activated_version = self.groups[0].protocol_version;
+        // All groups of a backup that are not retired have one version, which may not be activated yet.
+        let activated_version = self.groups.iter().filter_map(|group| group.protocol_version).max();
         Self {
             cluster,
             update_digest,

@@ -45,7 +45,7 @@ pub struct UpgradeArguments {
 pub async fn run_upgrade(arguments: UpgradeArguments, printer: Printer) -> Result<ExitStatus> {
     let (version, options) = (arguments.version, &arguments.options);
     let session = options.connect_session().await?;
-    let (history, registry) = (session.client.get_history(), session.get_registry());
+    let (history, mut registry) = (session.client.get_history(), session.get_registry());
     let groups = arguments.list_remaining_groups(&registry)?;
     if !groups.is_empty() {
         let release = arguments.try_release(&session.client, &history, &groups).await?;
@@ -65,8 +65,8 @@ pub async fn run_upgrade(arguments: UpgradeArguments, printer: Printer) -> Resul
             if status != ExitStatus::Success || options.is_proposal() {
                 return Ok(status);
             }
-            session.client.fetch_registry().await;
-            let registry = session.get_registry();
+            // Every replica that has answered in the new epoch sends the handover before its status.
+            registry = options.connect_session().await?.get_registry();
             if let Some(id) = wave.iter().find(|id| registry.get_group_version(**id) < version) {
                 bail!("another update has overridden the upgrade of group {id}; see `ssc registry show`");
             }
@@ -74,7 +74,6 @@ pub async fn run_upgrade(arguments: UpgradeArguments, printer: Printer) -> Resul
             printer.print_text(format_args!("{upgraded_count} of {} groups are upgraded", groups.len()));
         }
     }
-    let registry = session.get_registry();
     let outdated_groups =
         registry.iter_active_groups().map(|(id, _)| id).filter(|id| registry.get_group_version(*id) < version);
     let outdated_groups = Vec::from_iter(outdated_groups);

@@ -50,7 +50,7 @@ pub fn send_greetings(context: &mut BlockContext) -> Result<(), StateError> {
     if context.state.protocol_version != TEST_VERSION {
         return Ok(());
     }
-    for (peer @ GroupId(index), _) in context.registry.iter_groups() {
+    for (peer @ GroupId(index), _) in context.registry.iter_active_groups() {
         let key = [&[GREETED_TABLE][..], &index.to_be_bytes()].concat();
         let is_upgraded = context.registry.get_group_version(peer) == TEST_VERSION;
         if peer != context.group && is_upgraded && context.tree.get(&key)?.is_none() {
