@@ -7,6 +7,10 @@ use crate::{Epoch, GroupId, Registry, RegistryError};
 /// The first protocol version that can hand over to the next one. Earlier ones need an offline migration.
 pub const FIRST_UPGRADABLE_VERSION: u32 = 4;
 
+/// How long clients, other groups and its own members wait for a group that pauses for its upgrade, beyond their usual
+/// timeouts. Only then do requests and calls fail as unavailable.
+pub const MAX_UPGRADE_PAUSE_MS: u64 = 10_000;
+
 /// The execution rules of a binary.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -3,7 +3,7 @@
 //! The command keeps no state. It reads from the registry what is left to do, so it can be interrupted and repeated.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -20,6 +20,8 @@ use super::submission::UpdateOptions;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
 
 const TRIAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// In a large cluster, some member is often catching up for a moment.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A replica ends a trial after 60 s, and may have to finish another one first.
 const TRIAL_TIMEOUT: Duration = Duration::from_secs(150);
 /// The number of replicas that an error lists.
@@ -197,8 +199,13 @@ fn list_taken_releases(history: &RegistryHistory, version: u32) -> Vec<(GroupId,
 async fn run_trial(client: &Client, replica: ReplicaId) -> Result<Release> {
     let command = AdminCommand::TryNextRelease { trial_id: rand::random() };
     let poll_trial = async {
-        let phase = client.get_status(replica).await?.phase;
-        ensure!(phase.counts_for_quorum(), "it is in the phase {phase}");
+        let deadline = Instant::now() + PHASE_TIMEOUT;
+        while let phase = client.get_status(replica).await?.phase
+            && !phase.counts_for_quorum()
+        {
+            ensure!(Instant::now() < deadline, "it is in the phase {phase}");
+            tokio::time::sleep(TRIAL_POLL_INTERVAL).await;
+        }
         loop {
             match client.run_admin_command(replica, command.clone()).await? {
                 AdminReply::Trial(TrialStatus::Running) => tokio::time::sleep(TRIAL_POLL_INTERVAL).await,

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use super::Session;
 
 /// How long the members may take to restart.
-const RESTART_TIMEOUT: Duration = Duration::from_secs(5);
+const RESTART_TIMEOUT: Duration = Duration::from_millis(ssc_types::MAX_UPGRADE_PAUSE_MS);
 /// How long the other members may take after the first one has replied.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
 /// During a restart, each backoff doubles at most this often.
 pub(super) const MAX_RESTART_BACKOFF_COUNT: u32 = 1;
 

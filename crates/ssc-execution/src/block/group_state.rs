@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use ssc_messaging::{CreditWaiters, Credits, Streams};
 use ssc_store::StateTree;
-use ssc_types::{GroupId, Limits, Registry, RouteTable, StateError, StateRead, StateWrite, Timestamp};
+use ssc_types::{
+    GroupId, Limits, MAX_UPGRADE_PAUSE_MS, Registry, RouteTable, StateError, StateRead, StateWrite, Timestamp,
+};
 
 pub use self::open_calls::OpenCalls;
 use crate::block::call_windows::CallWindows;
@@ -202,7 +204,15 @@ impl GroupState {
         };
         counters.unavailable_groups.retain(|group| is_late(group) || streams.get_fault(*group).is_some());
         if time.get_ms_since(counters.gap_end_time) >= timeout_ms {
-            counters.unavailable_groups.extend(registry.iter_groups().map(|(group, _)| group).filter(is_late));
+            let is_overdue = |group: &GroupId| {
+                let age_ms =
+                    streams.get_oldest_unacknowledged_time(*group).map_or(0, |oldest| time.get_ms_since(oldest));
+                age_ms >= timeout_ms + MAX_UPGRADE_PAUSE_MS
+                    || !may_be_upgrading(&self.history, *group, self.clock.block_time)
+            };
+            counters
+                .unavailable_groups
+                .extend(registry.iter_groups().map(|(group, _)| group).filter(is_late).filter(is_overdue));
         }
     }
 
@@ -267,6 +277,12 @@ impl GroupState {
         .flatten()
         .min()
     }
+}
+
+/// Returns whether `group` may be in the pause of its upgrade at `block_time`.
+fn may_be_upgrading(history: &ssc_crypto::RegistryHistory, group: GroupId, block_time: Timestamp) -> bool {
+    history.get_registry().groups[group.to_index()].next_release.is_some()
+        || history.find_upgrade(group).is_some_and(|header| block_time.get_ms_since(header.time) < MAX_UPGRADE_PAUSE_MS)
 }
 
 /// Returns whether so many responses to the source of the lane `id` are unacknowledged that none of its calls may start.

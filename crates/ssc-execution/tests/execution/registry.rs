@@ -74,3 +74,25 @@ fn a_handover_ends_the_validity_of_the_old_key_for_slices() {
     assert_eq!(cluster.groups[1].statistics.inducted_message_count, 1);
     cluster.verify_replay(0);
 }
+
+#[test]
+fn calls_to_a_group_with_a_pending_upgrade_are_refused_only_after_its_longest_pause() {
+    for is_upgrading in [false, true] {
+        let (mut cluster, [caller, callee]) = Cluster::with_services(build_limits(), [0, 1]);
+        let (group, release) =
+            (GroupId(1), Release { protocol_version: PROTOCOL_VERSION + 1, fingerprint: "0".into() });
+        let mut changes = vec![RegistryChange::ChangeMembers(MemberChange::new(group, 0))];
+        changes.extend(is_upgrading.then_some(RegistryChange::UpgradeGroup { group, epoch: 0, release }));
+        let record = sign_changes(&cluster.registry, changes, &[SigningKey::from_seed(OPERATOR_SEED)]);
+        cluster.run_block(0, Some(build_payload(&[&record])));
+        cluster.groups[1].is_down = true;
+        let mut is_refused_after = |delay_ms: u64| {
+            cluster.run_rounds((delay_ms / BLOCK_INTERVAL_MS) as _);
+            cluster.submit_update(&caller, "append_to_all", ([&callee], 1));
+            cluster.run_rounds(1);
+            cluster.groups[0].statistics.refused_call_count > 0
+        };
+        let delays_ms = [0, 2 * build_limits().acknowledgement_timeout_ms, MAX_UPGRADE_PAUSE_MS];
+        assert_eq!(delays_ms.map(&mut is_refused_after), [false, !is_upgrading, true]);
+    }
+}

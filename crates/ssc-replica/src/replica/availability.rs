@@ -74,7 +74,11 @@ impl Replica {
         let has_quorum = self.is_quorum_connected();
         let stall_timeout =
             self.config.settings.stall_timeout.max(STALL_TIMEOUT_WRITE_COUNT * self.log_writer.get_write_latency());
-        let is_stalled = now.monotonic > self.availability.last_progress_time + stall_timeout;
+        // The blocks around an upgrade wait for a checkpoint, and then for empty caches.
+        let is_upgrading = self.get_applied_header().is_some_and(ssc_types::Header::is_frozen);
+        let upgrade_pause =
+            std::time::Duration::from_millis(if is_upgrading { ssc_types::MAX_UPGRADE_PAUSE_MS } else { 0 });
+        let is_stalled = now.monotonic > self.availability.last_progress_time + stall_timeout + upgrade_pause;
         let phase = self.consensus.get_status().phase;
         match if self.is_serving_through_handover(phase) { Phase::Active } else { phase } {
             Phase::Starting => ReplicaPhase::Starting,

@@ -97,8 +97,11 @@ fn run_load(old: &OldCluster, inject_faults: impl FnOnce(&dyn Fn(u64))) -> Vec<T
             Vec::from_iter((0..CLIENT_COUNT as usize).map(|index| scope.spawn(move || run_client(index % 2))));
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
             inject_faults(&|count| {
-                let target_count = total_count.load(Ordering::Relaxed) + count;
-                wait_until("transfers complete", || total_count.load(Ordering::Relaxed) >= target_count);
+                // The timeout applies to the progress of the old release, whose speed is not under test.
+                let start_count = total_count.load(Ordering::Relaxed);
+                for target_count in (start_count..start_count + count).step_by(100).chain([start_count + count]) {
+                    wait_until("transfers complete", || total_count.load(Ordering::Relaxed) >= target_count);
+                }
             })
         }));
         old.send_kill_signal();

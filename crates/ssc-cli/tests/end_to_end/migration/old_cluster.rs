@@ -76,8 +76,10 @@ impl Release {
     pub fn run_line(self, cluster: &Cluster, line: &str) -> Value {
         let mut last_output = None;
         wait_until("the replicas have loaded the module", || {
-            let output = last_output.insert(self.run_command(cluster, line));
             let is_deployment = line.starts_with("deploy ") || line.starts_with("service create ");
+            // An old release compiles a module in its block, and answers nothing meanwhile.
+            let options = if line.starts_with("deploy ") { " --timeout-s=300" } else { "" };
+            let output = last_output.insert(self.run_command(cluster, &format!("{line}{options}")));
             !(is_deployment && output.stdout.contains(r#""outcome":"expired""#))
         });
         last_output.unwrap().parse_json(0)
@@ -183,9 +185,14 @@ impl OldCluster {
     /// Runs `action`, which must get a reply.
     #[track_caller]
     pub fn run_action(&self, group: u16, action: Action) -> Receipt {
-        let (request, mut receipt) = (self.sign_request(group, action), None);
+        let (mut request, mut receipt) = (self.sign_request(group, action.clone()), None);
         wait_until("the outcome is certified", || {
             receipt = self.try_request(&request);
+            // A signed read is answered once, and the gateway may have lost that answer.
+            let replayed = RequestOutcome::Unknown(ssc_types::UnknownReason::Replayed);
+            if receipt.take_if(|receipt| receipt.replies.replies[0].outcome == replayed).is_some() {
+                request = self.sign_request(group, action.clone());
+            }
             receipt.is_some()
         });
         let receipt = receipt.unwrap();
