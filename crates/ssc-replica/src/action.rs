@@ -39,7 +39,7 @@ pub enum Action {
     Connect(ReplicaId),
     /// Revokes [`Self::Connect`].
     Disconnect(ReplicaId),
-    /// Sends an encoded [`ServerMessage`], or drops it if `client` is gone.
+    /// Sends an encoded [`ssc_types::ServerMessage`], or drops it if `client` is gone.
     SendClient {
         /// The recipient.
         client: ClientId,
