@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use crate::harness::{Cluster, Process, Service, wait_until};
+use crate::harness::{Cluster, Process, Service, build_command, wait_until};
 
 pub const MODULE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/modules/external-service.wasm");
 
@@ -157,4 +157,35 @@ fn restored_call_keeps_its_key_and_is_never_rejected() {
     let keys = server.keys.lock().unwrap();
     assert!(keys.len() == 3 && keys[0] != keys[1] && keys[..2].contains(&keys[2]), "{keys:?}");
     assert_eq!(service.call("wait", json!(["a", 0])), json!({ "Ok": null }));
+}
+
+/// A gateway of the cluster is the HTTPS server.
+#[test]
+fn worker_verifies_the_certificate_of_an_https_server() {
+    let cluster = Cluster::start(1, 1);
+    let service = cluster.deploy("external", 0, MODULE);
+    for name in ["server", "other"] {
+        let script = format!(
+            "umask 077; openssl req -x509 -newkey ed25519 -nodes -subj /CN={name} -addext subjectAltName=IP:127.0.0.1 \
+             -addext basicConstraints=critical,CA:FALSE -keyout {name}.key -out {name}.crt"
+        );
+        let output = build_command("sh", &cluster.get_path("")).args(["-c", &script]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    let options = ["gateway", "--listen=127.0.0.1:0", "--tls-certificate=server.crt", "--tls-key=server.key"];
+    let mut gateway = Process::spawn(cluster.build_command().args(options));
+    let line = gateway.take_stdout().lines().next().unwrap().unwrap();
+    let url = format!("https://{}", line.split_once("://").unwrap().1);
+    let start_worker_with_root = |name: &str| {
+        let config = format!("url = '{url}'\nservices = ['{}']\nca_certificate = '{name}.crt'", service.name);
+        std::fs::write(cluster.get_path("worker.toml"), format!("[endpoints.echo]\n{config}")).unwrap();
+        start_worker(&cluster, &[])
+    };
+    let (worker, fetch) = (start_worker_with_root("other"), start_fetch(&cluster, &service, "/missing", 100_000));
+    wait_until("the call shows the cause", || {
+        cluster.run(&["invocation", "list", &service.name]).stdout.contains("invalid peer certificate")
+    });
+    drop(worker);
+    let _worker = start_worker_with_root("server");
+    assert_eq!(fetch.wait_for_exit().parse_json(0)["reply"]["Ok"][0], 404);
 }
