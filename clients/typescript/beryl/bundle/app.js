@@ -600,9 +600,10 @@ async function routeService(keys, service) {
   return routeHash(keys, await computeNameHash(service));
 }
 function routeHash(keys, hash) {
-  return keys.groups.findLastIndex(
+  const slotGroup = keys.groups.findLastIndex(
     (group, index) => index === 0 || group?.first_slot > 0 && group.first_slot <= hash >> 48n
   );
+  return keys.groups[slotGroup]?.successor ?? slotGroup;
 }
 function encodeCall(kind, service, method, argument) {
   if (!isServicePrefix(service) || !service.includes("/")) {
@@ -1140,6 +1141,7 @@ var INITIAL_BACKOFF_MS = 50;
 var MAX_BACKOFF_MS = 2e3;
 var MAX_RETRY_AFTER_MS = 5e3;
 var MAX_HEDGE_DELAY_MS = 3e3;
+var MAX_HOSTING_AGE_MS = 24e4;
 var Gateways = class {
   constructor(options) {
     this.options = options;
@@ -1151,6 +1153,12 @@ var Gateways = class {
   failedGroups = /* @__PURE__ */ new Set();
   /** The groups that have certified an outcome since a signal last ended one of their requests. */
   answeredGroups = /* @__PURE__ */ new Set();
+  /** When each group has last certified an outcome other than a route. */
+  hostingTimesMs = /* @__PURE__ */ new Map();
+  /** Returns whether `group` has answered, and cannot have been retired since it last hosted a service. */
+  isInService(group) {
+    return this.answeredGroups.has(group) && Date.now() - (this.hostingTimesMs.get(group) ?? -Infinity) < MAX_HOSTING_AGE_MS;
+  }
   async sendRequest(request, options) {
     const { gateways, attemptTimeoutMs = DEFAULT_ATTEMPT_TIMEOUT_MS } = this.options;
     const { signal, deadlineMs, prepareRead, isStreamed = false } = options;
@@ -1169,6 +1177,7 @@ var Gateways = class {
         const outcome = await this.runAttempt(exchange, attempt, request, isStreamed);
         this.failedGroups.delete(request.group);
         this.answeredGroups.add(request.group);
+        if (outcome.kind !== "moved") this.hostingTimesMs.set(request.group, Date.now());
         if (!isStreamed || outcome.kind !== "replied") exchange.close();
         const isTransient = outcome.kind === "unknown" && (outcome.reason === "Overloaded" || prepareRead !== void 0 && outcome.reason === "Replayed");
         if (!isTransient) return { request, outcome, exchange, reportFault: (error2) => this.reportFault(index, error2) };
@@ -1809,9 +1818,8 @@ var Client = class {
     ];
     const hopDeadlineMs = limits.deadlineMs - this.timeoutMs / LAST_HOP_DIVISOR;
     for (let hopCount = 0; ; hopCount++) {
-      const { answeredGroups, failedGroups } = this.gateways;
-      const isChecked = hopCount === 0 && failedGroups.has(operation.group);
-      if (operation.service !== void 0 && !answeredGroups.has(operation.group) && !isChecked) {
+      const isChecked = hopCount === 0 && this.gateways.failedGroups.has(operation.group);
+      if (operation.service !== void 0 && !this.gateways.isInService(operation.group) && !isChecked) {
         operation.group = await this.checkRoute(operation.service, operation.group, limits);
       }
       const request = await signRequest();
