@@ -30,9 +30,13 @@ def print_summary(directory: Path) -> None:
     for index, group in enumerate(json.loads((directory / "status.json").read_text())["groups"]):
         members = [read_step_times(path) for path in sorted(directory.glob(f"*/logs/{index}.*.log"))]
         start_time = min(times["frozen"] for times in members if "frozen" in times)
-        print(f"group {index}: {group['replicas'][0]['status']['state_bytes'] / 1e6:.0f} MB; ms since the freeze, by member")
+        print(
+            f"group {index}: {group['replicas'][0]['status']['state_bytes'] / 1e6:.0f} MB; ms since the freeze, by member"
+        )
         for step in STEPS:
-            print(f"  {step:10}", *sorted(round(1000 * (times[step] - start_time)) for times in members if step in times))
+            print(
+                f"  {step:10}", *sorted(round(1000 * (times[step] - start_time)) for times in members if step in times)
+            )
     report = json.loads((directory / "report.json").read_text())
     operations = report["phases"][0]["operations"]
     print("p99 by second, ms:", *(round(entry["p99_ms"] or 0) for entry in report["timeline"]))
