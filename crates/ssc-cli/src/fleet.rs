@@ -115,8 +115,8 @@ fn load_plan(path: &Path, origin: Option<Registry>) -> Result<ClusterPlan> {
 }
 
 /// Prints the replicas of each host of the inventory at `path`, and returns the same as JSON.
-fn print_placement(path: &Path, printer: Printer) -> Result<Vec<Value>> {
-    let inventory = Inventory::load_file(path)?;
+fn print_placement(path: &Path, origin: Option<Registry>, printer: Printer) -> Result<Vec<Value>> {
+    let inventory = Inventory { origin, ..Inventory::load_file(path)? };
     Ok(print_hosts(&inventory, inventory.place_replicas().with_context(|| path.display().to_string())?, printer))
 }
 
@@ -142,18 +142,15 @@ pub fn print_hosts(
 
 pub async fn run_cluster_init(arguments: ClusterInitArguments, printer: Printer) -> Result<ExitStatus> {
     let ClusterDealArguments { inventory, output_dir, origin } = arguments.files;
-    let hosts = print_placement(&inventory, printer)?;
+    let origin = origin.load_origin().await?;
+    let hosts = print_placement(&inventory, origin.clone(), printer)?;
     let Some(address) = arguments.listen.filter(|_| !arguments.dry_run) else {
         printer.print_json(&json!({ "hosts": hosts }));
         return Ok(ExitStatus::Success);
     };
-    let registry = coordinate_initialization(
-        load_plan(&inventory, origin.load_origin().await?)?.into(),
-        &output_dir,
-        &address,
-        print_diagnostic,
-    )
-    .await?;
+    let registry =
+        coordinate_initialization(load_plan(&inventory, origin)?.into(), &output_dir, &address, print_diagnostic)
+            .await?;
     let (cluster, fingerprint) = (registry.cluster, compute_fingerprint(&registry));
     printer.print_result(
         &json!({ "cluster": cluster, "fingerprint": fingerprint, "hosts": hosts }),
@@ -163,9 +160,9 @@ pub async fn run_cluster_init(arguments: ClusterInitArguments, printer: Printer)
 }
 
 pub async fn run_cluster_deal(arguments: ClusterDealArguments, printer: Printer) -> Result<ExitStatus> {
-    let hosts = print_placement(&arguments.inventory, printer)?;
-    let inventory =
-        Inventory { origin: arguments.origin.load_origin().await?, ..Inventory::load_file(&arguments.inventory)? };
+    let origin = arguments.origin.load_origin().await?;
+    let hosts = print_placement(&arguments.inventory, origin.clone(), printer)?;
+    let inventory = Inventory { origin, ..Inventory::load_file(&arguments.inventory)? };
     let cluster = deal_host_directories(&arguments.output_dir, &inventory)?.cluster;
     printer.print_result(
         &json!({ "cluster": cluster, "hosts": hosts }),

@@ -273,7 +273,8 @@ impl Client {
     /// Sends `request` for a third party, and returns its verified outcome as the only reply, with tag 0, of a message
     /// that [`crate::verify_replies`] accepts. Any certified outcome is a result, `Expired` and `Unknown` included.
     pub async fn relay(&self, request: PreparedRequest) -> Result<CertifiedReplies, ClientError> {
-        let (proof_responder, proof) = oneshot::channel();
+        let ((proof_responder, proof), group, reference) =
+            (oneshot::channel(), request.get_group(), request.get_reference());
         self.run_operation(
             request,
             None,
@@ -281,7 +282,10 @@ impl Client {
             self.compute_deadline(),
         )
         .await?;
-        proof.await.map_err(build_worker_error)
+        proof.await.map_err(|error| match self.get_current_registry().is_retired(group) {
+            true => ClientError::Unavailable { group, reference, cause: "it is retired".into() },
+            false => build_worker_error(error),
+        })
     }
 
     pub(crate) async fn run_read(

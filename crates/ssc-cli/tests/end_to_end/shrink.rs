@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::process::Stdio;
 
 use rustix::process::Signal;
 use serde_json::json;
 use ssc_client::{ClientError, build_call};
+use ssc_node::PortReservation;
 use ssc_types::{GroupId, Limits};
 
 use crate::harness::{COUNTER_MODULE, Cluster, Process, wait_until};
@@ -129,6 +131,8 @@ async fn a_shrunk_cluster_grows_rebalances_and_is_restored() {
 
     // The client has answers from both groups, and knows neither a move nor the retirement.
     assert_eq!(client.update(&key, build_addition(2)).await.unwrap().decode_reply::<u64>().unwrap(), 2);
+    let relayed_request = client.prepare_request(Some(&key), GroupId(2), ssc_types::Action::Update(build_addition(2)));
+    assert!(matches!(client.relay(relayed_request).await, Err(ClientError::Unavailable { group: GroupId(2), .. })));
     assert!(matches!(client.submit(old_request).await, Err(ClientError::Unknown { group: GroupId(1), .. })));
 
     assert_eq!(cluster.run_line("cluster grow --groups 5").parse_json(0)["moved"]["slot_count"], 21_845);
@@ -157,4 +161,28 @@ async fn a_shrunk_cluster_grows_rebalances_and_is_restored() {
     restored.run_line("cluster grow --groups 6").parse_json(0);
     restored.run_line(&format!("service move {} --group 5", names[3])).parse_json(0);
     run_transfers(&restored);
+
+    // The one host of this inventory has no room for the retired groups.
+    let (hosted, (_reservation, ports)) = (Cluster::prepare(), PortReservation::allocate_ports(0, 3).unwrap());
+    let host_key =
+        hosted.run_line("node keygen --host h0 --cluster .ssc/cluster.toml").parse_json(0)["public_key"].take();
+    let (user_key, port, address) = (key.get_public_key(), ports[0], format!("127.0.0.1:{}", ports[2]));
+    let inventory = format!(
+        "groups = 5\nreplicas_per_group = 1\noperator_keys = ['{user_key}']\ndeveloper_keys = ['{user_key}']\n[[host]]\n\
+         name = 'h0'\naddress = 'localhost'\nmax_replicas = 2\nbase_port = {port}\n[host_keys]\nh0 = {host_key}\n"
+    );
+    fs::write(hosted.get_path("inventory.toml"), inventory).unwrap();
+    let origin = format!("{id} --store {store} --source {source}");
+    hosted.run_line(&format!("cluster deal inventory.toml --output-dir dealt --restore {origin}")).parse_json(0);
+    let line = format!("cluster init inventory.toml --listen {address} --restore {origin}");
+    let coordinator = Process::spawn(hosted.build_command().args(line.split(' ')));
+    let options = format!("--cluster .ssc/cluster.toml --inventory inventory.toml --coordinator {address}");
+    hosted.run_line(&format!("backup restore {origin} {options}")).parse_json(0);
+    coordinator.wait_for_exit().parse_json(0);
+    fs::copy(cluster.get_path(".ssc/developer.key"), hosted.get_path(".ssc/developer.key")).unwrap();
+    let _host = Process::spawn(
+        hosted.build_command().args(["node", "run", "--cluster", ".ssc/cluster.toml"]).stderr(Stdio::null()),
+    );
+    wait_until("the restored groups serve", || hosted.run_line("status").exit_code == Some(0));
+    run_transfers(&hosted);
 }

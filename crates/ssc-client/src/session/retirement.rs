@@ -20,9 +20,7 @@ pub(super) fn build_retired_result(registry: &ssc_types::Registry, submission: &
     let (group, reference) = (submission.request.get_group(), submission.request.get_reference());
     let retirement = registry.groups[group.to_index()].retirement.as_ref().expect("the group is retired");
     let (action, time) = (&submission.request.get_request().action, retirement.max_request_expiry);
-    if submission.responders.proof.is_some() {
-        Err(ClientError::Unavailable { group, reference, cause: "it is retired".into() })
-    } else if action.get_service().is_some() && (action.is_read() || reference.expiry > time) {
+    if action.get_service().is_some() && (action.is_read() || reference.expiry > time) {
         let route = Route { group: registry.resolve_group(group), range: HashRange::ALL };
         Ok(CertifiedOutcome { outcome: RequestOutcome::Moved(route), group, height: 0, time })
     } else if action.is_read() && !matches!(action, Action::Lookup(_)) {
