@@ -178,7 +178,7 @@ async fn a_shrunk_cluster_grows_rebalances_and_is_restored() {
     let coordinator = Process::spawn(hosted.build_command().args(line.split(' ')));
     let options = format!("--cluster .ssc/cluster.toml --inventory inventory.toml --coordinator {address}");
     hosted.run_line(&format!("backup restore {origin} {options}")).parse_json(0);
-    coordinator.wait_for_exit().parse_json(0);
+    assert_eq!(coordinator.wait_for_exit().exit_code, Some(0));
     fs::copy(cluster.get_path(".ssc/developer.key"), hosted.get_path(".ssc/developer.key")).unwrap();
     let _host = Process::spawn(
         hosted.build_command().args(["node", "run", "--cluster", ".ssc/cluster.toml"]).stderr(Stdio::null()),
