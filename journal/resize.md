@@ -37,3 +37,11 @@ that needs the genesis has to say so.
 
 The transport follows a handover before the replica's next step, so a connection of member 5 can reach a replica that still has 4 members. That event
 now completes the epoch change first. The transport also panicked on a dial of a replica that the registry lacks, which a shrink makes a normal race.
+
+## The pause
+
+Four members of 7 are no quorum, so the new epoch starts only when a new member has executed the last block. In the simulator, a healthy group paused for 2.2 s.
+The first guess was a request for blocks to another new member. A trace showed a request for a batch instead: it was lost with the old connection, the new one was
+up before the next fetch, and the retries went to the two other new members. A request now ends with its connection, and a new member asks the staying ones first.
+
+No simulator check notices streams that keep the links of the old sizes, because those still deliver.

@@ -208,6 +208,12 @@ impl BlockWindow {
         .collect()
     }
 
+    /// Makes the open requests to `peer` due, because its connection has ended. A new one may follow before the next fetch.
+    pub fn expire_requests(&mut self, peer: MemberIndex) {
+        let entries = self.blocks.values_mut().filter(|entry| entry.last_peer == Some(peer));
+        entries.for_each(|entry| entry.fetch_time = MonotonicTime::default());
+    }
+
     pub fn get_next_deadline(&self, mut policy: FetchPolicy) -> Option<MonotonicTime> {
         self.blocks.values().filter_map(|entry| entry.compute_fetch_deadline(&mut policy)).min()
     }

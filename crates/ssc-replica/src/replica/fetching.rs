@@ -88,7 +88,12 @@ impl Replica {
         } else if fetch.attempt == 0 && leader != self.config.id.member {
             return Some(leader);
         }
-        first_peer.or_else(|| self.outbox.choose_peer(rotation))
+        // A handover has penalized the new members, and the group may wait for the share of this one.
+        let peers = self.outbox.get_connected_peers();
+        let is_urgent = self.config.keys.pending_secret.is_some() && (fetch.attempt as usize) < peers.len();
+        first_peer
+            .or_else(|| self.catch_up.choose_responsive_peer(now.monotonic, peers, rotation).filter(|_| is_urgent))
+            .or_else(|| self.outbox.choose_peer(rotation))
     }
 
     pub(super) fn handle_blocks(

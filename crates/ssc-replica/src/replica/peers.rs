@@ -79,6 +79,7 @@ impl Replica {
         self.load_balancer.reset_link(peer.member);
         self.unverified_batches.attestations.reset_member(peer.member);
         self.catch_up.finish_request(now.monotonic, peer.member, true);
+        self.window.expire_requests(peer.member);
         if let Some(sync) = self.state.get_sync_mut() {
             sync.handle_peer_disconnected(peer.member);
         }
