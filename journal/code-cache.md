@@ -25,12 +25,28 @@ script with smaller modules; the earlier build refuses this module.
 | 8 GiB | 22,516, 25,349, 28,918 | 11,764, 11,220 | 1,099, 1,181, 1,072 | 54 to 68 |
 | 8 GiB, and idle instances count by their growth so far, as now | 22,274, 21,345, 27,299 | | 724, 430, 335 | 97 to 193 |
 
-**The target, half the rate of 20 modules, is missed.** The machine code of 600 modules is 1.2 GB, so the first two rows read and validate a
-module for many calls. The guess for the third row was that it recreated instances. The last row refutes that, or was disturbed by other load.
-The gain after a restart and from sharing was not timed; tests show only that nothing is compiled again.
+The machine code of 600 modules is 1.2 GB, so the first two rows read and validate a module for many calls. The guess for the third row was that it
+recreated instances, which was wrong. The gain after a restart and from sharing was not timed; tests show only that nothing is compiled again.
+
+## Charges that follow the reports
+
+A profile of the steady state with 8 GiB had no load at all, and about one call per block. The list of stored modules counted each with the estimate of its memory,
+about four times its file, against a quarter of the replica's share of the disk. On a shared disk the cycle exceeded that list, so calls were charged compilations that never ran.
+The same binary did 10,289 to 15,937 calls/s as the only replica of its disk. Members now [report](../crates/ssc-execution/src/execution.md#reported-costs) the size of their code, and which modules they have in memory.
+
+| Change, with 4 replicas of 8 GiB | Load average | 20 modules, calls/s | 600 modules |
+|---|---|---|---|
+| Before | 62 | 12,780 | 341 to 415 |
+| The reported code size; only used modules are measured after a block | 150 | 8,370 to 10,688 | 3,372 to 3,452 |
+| Modules in memory cost a quarter of a read | 55 to 71 | 11,545, 13,520, 18,405, 31,530, 21,424 | 8,775, 10,834, 10,690, 13,125 |
+
+The medians of the last row are at 58%, against a target of half. A single replica, which no round trip limits, reaches 29%: 20,240 to 24,096 against 70,632 to 79,769.
+Its 600 modules stay on Winch, and presumably miss the CPU caches. Less memory was not measured again.
+
+Mapping the files would let the kernel keep only the code that runs. It stays rejected, because the replicas of a host share them, and a change in place would reach all of them unverified.
 
 ## Next levers
 
 - Store the parsed module too, so that a reload does not validate it. Its charge is low for that time.
-- Report memory through blocks. Until then the charge allows about 65 such modules per block beyond the resident ones, whatever the memory.
 - Compile only the functions that run.
+- The estimate of garbage reads whole modules at each checkpoint, which took 14% of the CPU time with 600.

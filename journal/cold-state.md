@@ -11,7 +11,7 @@ From memory, one core does about 70,000 rows/s in queries or timers and 50,000 a
 ## Steps
 
 `experiments/cold-reads`, with one pinned core per replica and the disk model at 500 µs. The machine was shared, and each row has other builds
-and another load, so only large differences count. From row 4 on, the runs had a raised scheduling priority. Latencies are the p50 / p99 of a neighbour's updates.
+and another load, so only large differences count. Rows 4 and 5 had a raised scheduling priority. Latencies are the p50 / p99 of a neighbour's updates.
 
 | | Change | Load average | 100 rows: rows/s, ms | 20 rows: rows/s, ms | One row per await: rows/s |
 |---|---|---|---|---|---|
@@ -21,11 +21,14 @@ and another load, so only large differences count. From row 4 on, the runs had a
 | 3 | The time of the loads counts as the wait of all threads, if the waits exceed it | 77 | 29,283, 503 / 1,258 | | 15,834 |
 | 4 | The same after any wait; 2 to 8 reads in the first pass; two uncertified blocks | 51 | 51,433, 183 / 548 | 39,353, 101 / 172 | 20,596 |
 | 5 | A budget of 33 instead of 50 ms, three runs | 195 to 208 | 32,400 to 37,740, 76 to 106 / 158 to 214 | 26,664 to 29,068, 91 to 115 / 169 to 259 | 10,180 to 16,449 |
+| 6 | The same at the normal priority, three runs | 62 to 71 | 44,000 to 49,100, 89 to 105 / 168 to 184 | 32,020 to 35,464, 86 to 93 / 153 to 330 | 19,846 to 20,294 |
 
-In rows 1 to 4, the column of 100 rows includes the start of the flood. Row 5 has the five seconds after it; the p99 with the start was 235, 478 and 1,229 ms.
+In rows 1 to 4, the column of 100 rows includes the start of the flood. Rows 5 and 6 have the five seconds after it; the p99 with the start was 235, 478 and 1,229 ms, and 205, 211 and 424 ms.
+The budgets of 33 and 50 ms were not compared on a quiet machine.
 
 Beryl at 5x (`workloads/cold_state.toml`, one group of 4 on four cores) had 4 and 8% refused after step 1, and 2% after step 2. After step 4 nothing was refused,
-and the p99 of transfers was 434 ms at a load of 61 and 145 ms at a load of 47.
+and the p99 of transfers was 434 ms at a load of 61 and 145 ms at a load of 47. At the normal priority and a load of 55 to 63, step 6 met the objective in one run
+of three (234 ms), and refused 4 and 8% in the others. A replica needs about 0.6 cores for this load, and got 0.5 in those two.
 
 ## What the steps showed
 
@@ -38,6 +41,7 @@ and the p99 of transfers was 434 ms at a load of 61 and 145 ms at a load of 47.
   that none reached its budget. With a read fuel, the leader keeps two.
 - **Preemption looked like a disk.** On tmpfs, which does not support `RWF_NOWAIT`, a read above 50 µs counted as a wait, and overlapping such reads preempts them.
   A read now counts only if its thread has slept. This was found by reading, after a run on tmpfs had a p50 of 72 ms.
+- **Running ahead needs a budget of its own.** A query that searches until it finds a value asks for thousands of keys when it finds none, and its exact run pays for few.
 - **The first review found** that one scan could exceed the read limit of the first pass, and that the simulator never probed, because only pool threads counted waits.
 
 ## Options that were not kept
