@@ -15,3 +15,5 @@ have had the same defect without a failing test.
 The script reports the three-line reproduction, and none of the 226,173 functions of `ssc` and its dependencies in the profile `quick`.
 That build takes 18 CPU minutes, so it is a step before a release and no part of CI. It does not cover the precompiled standard library, or a variable
 that has a second assignment.
+
+A second scan, of commit `64178099` in the profile `quick` without LTO, reported none of 265,982 functions.

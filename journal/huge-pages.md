@@ -20,3 +20,6 @@ Collapsing has nearly the whole gain, costs an idle replica nothing, and keeps c
 **A wrong guess.** A collapse was expected to take 0.3 ms. In a replica it took 4 to 6 ms of CPU time, probably because the hypervisor first has to back
 the new page. With a budget of 0.5% of a core, a quarter of the heap was converted after 15 s. The budget is now 2%, and a range that is
 collapsed again waits twice as long each time. A thread that accesses the range meanwhile waits for the collapse.
+
+In one run of a group of 4 on a busy host, 63 to 79% of the heap had huge pages after 10 s, and 80 to 85% after 28 s. The thread took 0.2 s
+in the first 10 s, and 0.06 to 0.09 s in the next 18. The gain of a whole replica was not measured.
