@@ -15,7 +15,8 @@ Members [report](../crates/ssc-execution/src/execution.md#reported-costs) each s
 | Timing turns only after a block that has exceeded its fuel | Always | The clock is a system call, and a turn takes a few microseconds |
 | 100 ms of evidence in at least two blocks | One block | A compilation after a restart happens on all members at once |
 | The slowdown multiplies the share of the service | The fuel of the block | An earlier attempt showed that such a charge displaces the neighbour from the block |
-| One cooldown for all slow services | One each | Several would otherwise take turns, and every block would be long |
+| One cooldown for all slow services with long tasks | One each | Several would otherwise take turns, and every block would be long |
+| A service waits only from its first long task on | All slow services wait | That was the first version. A hot service on a cold disk is slow too, and got one turn per cooldown: 590 of its 600 short tasks still waited at the end of the test |
 | A cooldown of three durations from the start of the task | Two | The next block is proposed before the task runs, and the slowdown is rounded down |
 
 ## Measurements

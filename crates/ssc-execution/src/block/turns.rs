@@ -109,7 +109,7 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
         // The share of a service is one of time.
         let fuel = fuel * slowdown;
         if slowdown > 1 && fuel > context.limits.max_block_fuel / COOLDOWN_TASK_DIVISOR {
-            context.state.costs.start_cooldown(context.tree, timer_time, fuel);
+            context.state.costs.start_cooldown(context.tree, &service, timer_time, fuel);
         }
         context.state.scheduler.charge_fuel(index, fuel, context.limits.max_block_fuel);
         turn_fuel += fuel;

@@ -22,8 +22,8 @@ const LOADED_BYTES_CHANGE_DIVISOR: u64 = 16;
 pub const MAX_SLOW_SERVICE_COUNT: usize = 16;
 /// A higher slowdown counts as this.
 pub const MAX_SLOWDOWN: u64 = 32;
-/// After the start of a long task, all slow services wait for this multiple of its duration, up to [`MAX_COOLDOWN_MS`]. The
-/// next block has been proposed before the task ran, so a multiple of 2 would leave the others at most one more.
+/// After the start of a long task, all slow services with such tasks wait for this multiple of its duration, up to
+/// [`MAX_COOLDOWN_MS`]. The next block has been proposed before the task ran, so a multiple of 2 would leave the others at most one more.
 const COOLDOWN_MULTIPLE: u64 = 3;
 const MAX_COOLDOWN_MS: u64 = 3_000;
 
@@ -85,6 +85,8 @@ struct Record {
     reports: Vec<(PublicKey, Costs)>,
     /// In timer time.
     cooldown_end_time: Timestamp,
+    /// The services that have run a long task since they became slow. Any other one would get only one turn per cooldown.
+    long_task_services: Vec<ServiceName>,
 }
 
 /// The reports of the members of a group.
@@ -115,13 +117,15 @@ impl ReportedCosts {
         self.record.reports.iter().find(|report| report.0 == *key).map(|report| &report.1)
     }
 
-    /// Stores a verified report of the member `key`. [`Self::update_group_costs`] must follow.
+    /// Stores a verified report of the member `key`.
     pub fn set_report(&mut self, state: &mut impl StateWrite, group: &Group, key: PublicKey, costs: &Costs) {
         let costs = Some(costs.apply_bounds()).filter(|costs| *costs != Costs::default());
         if costs.as_ref() != self.find_report(&key) {
             let reports = &mut self.record.reports;
             reports.retain(|(other, _)| *other != key && group.members.iter().any(|member| member.key == *other));
             reports.extend(costs.map(|costs| (key, costs)));
+            self.update_group_costs(group);
+            self.record.long_task_services.retain(|service| self.group_costs.get_slowdown(service) > 1);
             state.put_record(&build_record_key(), &self.record, false);
         }
     }
@@ -153,17 +157,29 @@ impl ReportedCosts {
         };
     }
 
-    /// Returns the end of the *cooldown* in which `service` runs no task, if it is slow and that is after `timer_time`.
+    /// Returns the end of the *cooldown* in which `service` runs no task, if it is slow, has run a long task, and that
+    /// end is after `timer_time`.
     #[inline]
     pub fn find_cooldown_end(&self, service: &ServiceName, timer_time: Timestamp) -> Option<Timestamp> {
-        Some(self.record.cooldown_end_time)
-            .filter(|time| *time > timer_time && self.group_costs.get_slowdown(service) > 1)
+        let Record { cooldown_end_time, long_task_services, .. } = &self.record;
+        Some(*cooldown_end_time).filter(|time| {
+            *time > timer_time && long_task_services.contains(service) && self.group_costs.get_slowdown(service) > 1
+        })
     }
 
-    /// Records that a slow service has started a task of `duration_ns` at `timer_time`.
-    pub fn start_cooldown(&mut self, state: &mut impl StateWrite, timer_time: Timestamp, duration_ns: u64) {
+    /// Records that the slow `service` has started a task of `duration_ns` at `timer_time`.
+    pub fn start_cooldown(
+        &mut self,
+        state: &mut impl StateWrite,
+        service: &ServiceName,
+        timer_time: Timestamp,
+        duration_ns: u64,
+    ) {
+        if !self.record.long_task_services.contains(service) {
+            self.record.long_task_services.push(service.clone());
+        }
         let cooldown_ms = (COOLDOWN_MULTIPLE * duration_ns / 1_000_000).min(MAX_COOLDOWN_MS);
-        self.record.cooldown_end_time = timer_time.add_ms(cooldown_ms);
+        self.record.cooldown_end_time = self.record.cooldown_end_time.max(timer_time.add_ms(cooldown_ms));
         state.put_record(&build_record_key(), &self.record, false);
     }
 }

@@ -18,6 +18,11 @@ fn long_task_of_a_slow_service_starts_a_cooldown_in_which_only_others_run() {
     let limits = Limits { max_block_fuel: 20_000_000, max_transaction_fuel: 10_000_000, ..build_limits() };
     let (mut cluster, [first, second, neighbour]) = Cluster::with_services(limits, [0; 3]);
     report_slow_services(&mut cluster, &[&first, &second]);
+    // No cooldown holds a service before its first long task.
+    for name in [&first, &second] {
+        cluster.run_update(name, "loop_forever", ());
+    }
+    cluster.run_rounds(10);
     let ids = Vec::from_iter(
         [&first, &second].repeat(2).into_iter().map(|name| cluster.submit_update(name, "loop_forever", ())),
     );
@@ -63,6 +68,27 @@ fn backlog_of_a_slow_service_gets_its_share_divided_by_its_slowdown() {
         "{slow_count} and {fast_count} tasks"
     );
     cluster.drain_work();
+    compare_variants(&cluster);
+    cluster.finish_test();
+}
+
+#[test]
+fn slow_service_with_short_tasks_does_not_wait_for_the_cooldowns_of_others() {
+    let limits = Limits { max_block_fuel: 20_000_000, max_transaction_fuel: 10_000_000, ..build_limits() };
+    let (mut cluster, [long, short]) = Cluster::with_services(limits, [0; 2]);
+    // The long task of an earlier slow period does not count.
+    report_slow_services(&mut cluster, &[&short]);
+    cluster.run_update(&short, "loop_forever", ());
+    report_slow_services(&mut cluster, &[]);
+    report_slow_services(&mut cluster, &[&long, &short]);
+    (0..10).for_each(|_| _ = cluster.submit_update(&long, "loop_forever", ()));
+    let mut ids = Vec::new();
+    for _ in 0..60 {
+        ids.extend((0..10).map(|_| cluster.submit_update(&short, "append", ("x",))));
+        cluster.run_rounds(1);
+    }
+    let waiting_count = ids.iter().filter(|id| !cluster.outcomes.contains_key(id)).count();
+    assert!(waiting_count <= 20, "{waiting_count} of {} short tasks still wait", ids.len());
     compare_variants(&cluster);
     cluster.finish_test();
 }
