@@ -50,7 +50,10 @@ so the p99 decides nothing. The last column has the cycle, and a slice's time fr
 
 - **The view starts without it.** The followers then take the streams of a paused leader at the view change, with a sixth of the handshakes each. A new leader that took them
   at once would need up to two handshakes per peer group, look slow, and resign.
-- **Its load is no reason to resign.** A leader that carries has twice the threshold for slowness. At the third excess it returns the streams, and it resigns at the next.
+- **Its load is no reason to resign.** The threshold for slowness of a leader that carries rises by the excess of its rounds, up to twice. At the third excess it returns the streams, and it resigns at the next.
+  The runs on separate hosts always doubled it. In the simulator (`GrayCase::SlowCpu(0, 0.2)`, seeds 1 to 4), a leader that stalled for 20% of the time then resigned after a mean of 3.6 s, and all four seeds missed the objective from 3 s on.
+  Now it takes 2.7 s and one seed misses. Without streams at the leader, or with them but with neither allowance, it takes 1.9 s and one seed misses.
+  Resigning at the third excess was rejected: where the streams cause the delay, each successor would resign too.
 - **The limit on yielding now starts with a takeover.** It had applied to every change of the carrier, so a follower would have pulled a second copy for 10 s.
 - A follower that was still subscribed to an idle stream had followed the redirect to the other leader. When both leaders paused, no live member knew another, and the
   stream stalled for 960 ms. A follower now leaves an idle stream after 1 s, and a new carrier announces its first unacknowledged head whenever that appears.

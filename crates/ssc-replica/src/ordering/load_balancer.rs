@@ -67,6 +67,7 @@ pub(crate) struct LoadBalancer {
     /// One bit per measurement, the newest lowest: whether the delay was excessive and has not fallen.
     excess_history: u64,
     is_slow: bool,
+    has_extra_load: bool,
     steal_permille: f64,
     /// By how much that exceeded the steal time of the peers at the last measurement.
     steal_excess_permille: f64,
@@ -113,6 +114,12 @@ impl LoadBalancer {
             peer.has_led_since_report = true;
         }
         previous != self.leadership
+    }
+
+    /// Sets whether this replica carries the streams as the leader. The threshold then rises by the excess of its rounds, and at
+    /// most doubles. So it does not rise for packet loss or for a stall between two rounds.
+    pub fn set_extra_load(&mut self, has_extra_load: bool) {
+        self.has_extra_load = has_extra_load;
     }
 
     pub fn observe_round(&mut self, duration: Duration) {
@@ -167,8 +174,13 @@ impl LoadBalancer {
         self.link_delays_us = self.peers.iter_mut().map(|peer| peer.link.wait.update_mean_us(elapsed)).collect();
 
         let (excess_us, typical_us) = self.compare_delays_us(leader).unwrap_or_default();
-        let threshold_us =
-            (EXCESS_MULTIPLE * f64::from(typical_us) + EXCESS_MARGIN_US) * if is_host_saturated { 2.0 } else { 1.0 };
+        let base_threshold_us = EXCESS_MULTIPLE * f64::from(typical_us) + EXCESS_MARGIN_US;
+        let allowance_us = match (is_host_saturated, self.has_extra_load) {
+            (true, _) => base_threshold_us,
+            (false, true) => base_threshold_us.min(self.compute_round_excess_us().into()),
+            (false, false) => 0.0,
+        };
+        let threshold_us = base_threshold_us + allowance_us;
         let has_fallen = excess_us < std::mem::replace(&mut self.excess_us, excess_us);
         self.excess_history = self.excess_history << 1 | u64::from(f64::from(excess_us) > threshold_us && !has_fallen);
         self.is_slow = f64::from(excess_us) > threshold_us / if self.is_slow { RECOVERY_DIVISOR } else { 1.0 };
@@ -229,6 +241,12 @@ impl LoadBalancer {
         values.iter().rev().nth((values.len() / 2).max(self.get_fault_tolerance())).copied()
     }
 
+    /// Returns by how much the wait for the own rounds exceeds that of the peers.
+    fn compute_round_excess_us(&self) -> u32 {
+        let response_delay_us = self.compute_upper_median(|_, report| Some(report.response_delay_us));
+        response_delay_us.map_or(0, |delay_us| self.response_delay_us.saturating_sub(delay_us))
+    }
+
     /// Returns by how much the own delay exceeds that of the peers, and their typical delay.
     fn compare_delays_us(&self, leader: MemberIndex) -> Option<(u32, u32)> {
         let compute_delay_from = |sender: usize| {
@@ -245,7 +263,7 @@ impl LoadBalancer {
         // The links of the leader carry more packets, so they lose more.
         let link_excess_us = inbound_us.max(outbound_us).unwrap_or(0) / if leader == self.own_member { 2 } else { 1 };
         let response_delay_us = self.compute_upper_median(|_, report| Some(report.response_delay_us))?;
-        let excess_us = link_excess_us.max(self.response_delay_us.saturating_sub(response_delay_us));
+        let excess_us = link_excess_us.max(self.compute_round_excess_us());
         Some((excess_us, response_delay_us.max(self.compute_upper_median(compute_delay_to).unwrap_or(0))))
     }
 
@@ -477,6 +495,22 @@ mod tests {
         balancer.observe_round(Duration::from_millis(200));
         run_intervals(&mut balancer, 1, |_, _| 0);
         assert!(balancer.poll_resignation());
+    }
+
+    #[test]
+    fn extra_load_raises_the_threshold_only_for_long_rounds() {
+        // Each delay gives a mean wait between the threshold of 0.3 ms and twice that.
+        for (has_extra_load, round_ms, link_ms, is_slow) in
+            [(false, 10, 0, true), (true, 10, 0, false), (true, 12, 0, true), (true, 0, 10, true)]
+        {
+            let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
+            balancer.set_extra_load(has_extra_load);
+            for _ in 0..200 {
+                balancer.observe_round(Duration::from_millis(round_ms));
+                run_intervals(&mut balancer, 1, |sender, _| link_ms * u32::from(sender == 0));
+            }
+            assert_eq!(balancer.is_slow(), is_slow, "{has_extra_load}, {round_ms} ms, {link_ms} ms");
+        }
     }
 
     #[test]

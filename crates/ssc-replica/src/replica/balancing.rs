@@ -114,7 +114,8 @@ impl Replica {
         let leader = self.consensus.get_status().leader;
         let is_host_saturated = self.pacer.is_contended() || self.write_throttle.is_group_slow();
         let has_extra_load = self.is_leader() && self.leader_streams.is_carrying();
-        if !self.load_balancer.measure_delays(now.monotonic, leader, is_host_saturated || has_extra_load) {
+        self.load_balancer.set_extra_load(has_extra_load);
+        if !self.load_balancer.measure_delays(now.monotonic, leader, is_host_saturated) {
             return;
         }
         if self.is_leader() && self.config.get_group().members.len() > 1 {
