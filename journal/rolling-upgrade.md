@@ -28,7 +28,9 @@ These were decided by reading, and only the chosen one was built.
 
 - We expected that clients would ride out the restart, as they do a crash. With `fail_fast`, as in the gateway and the load generator, the declines of f + 1
   members end a request: 1 to 11 of 1,273 requests of one kind failed in each of three runs. A member sends the handover before it declines or closes, so a
-  client now waits for up to 5 s after it has seen one.
+  client now waits for up to 10 s after it has seen one.
+- We expected the pause to stay below `acknowledgement_timeout_ms`. At load average 120 it did not, and other groups refused 29 and 64 of 1,274 chats. They now
+  give a group whose upgrade is pending or recent 10 s more. In the same runs, the command refused because one member was catching up for a moment, so it now waits 20 s for that.
 - The first measurements were too good. The code cache is keyed by the content of the binary, which the release for tests shares and a
   real one does not. The script now appends bytes to its copy, and the trial compiles the modules in use. Optimized code still comes only after the switch.
 - A member that refuses a peer of another version at its hello never sends it the handover. The newer side now keeps that connection until the
@@ -37,11 +39,36 @@ These were decided by reading, and only the chosen one was built.
 
 ## The pause
 
-PAUSE
+The floor is the flush of one memtable with one merge step, 18 empty blocks, and the start of a process. None depends on the size of the state.
+
+One group of 4 with 1.14 to 1.19 GB ran `beryl_peak.toml` at 1,500 operations/s (`experiments/rolling-upgrade/measure-pause`, profile `quick`).
+The runs alternated on 32 cores that other jobs oversubscribed, so they give the order of the two builds and no usable absolute figure.
+Times count from the freeze to the median member.
+
+| Build | Load average | Handover, s | Serving, s | Slowest request, s | Refused of 45,222 |
+|---|---|---|---|---|---|
+| Paced frozen blocks, and modules compiled after the switch | 66, 95, 103 | 0.81, 1.46, 3.90 | 1.23, 2.03, 4.93 | 2.57, 4.91, 9.83 | 0, 0, 1,226 |
+| Frozen blocks at once, and modules compiled in the trial | 97, 85, 121 | 0.29, 0.28, 0.57 | 0.79, 0.82, 1.24 | 1.88, 4.35, 3.50 | 0, 0, 0 |
+
+Only the first change can affect the time of the handover. The gain of the second was not measured by itself. Two earlier runs at load average 47, with the
+code cache of the old binary, served after 0.62 and 1.04 s, and their slowest requests took 1.19 and 1.99 s. The faster one spent 0.26 s
+frozen, 0.17 s in `exec`, 0.15 s opening the log and the state, and 0.5 s in two blocks with the backlog on empty caches. No run had a violation.
+
+So the members serve again within 2 s, and the slowest request met that bound in only one of the three final runs. Next, the old binary could trim its log
+before it switches, and the new one could load the table metadata before its first block.
 
 ## Checks
 
 [The model](../experiments/rolling-upgrade/README.md) has no violation in its 269 states, and one for each of its four rules that is disabled.
 It covers neither consensus nor the registry, which the simulator does.
 
-CHECKS
+In the simulator, seeds 0 to 159 of `groups_upgrade_to_a_release_with_other_rules` have no violation. Seeds 32 to 159 had 311 upgrades, 78 cancellations, 70 failed
+trials, and 264 starts of the next binary without the last checkpoint. Of 32 seeds, these found each planted fault:
+
+| Fault | Seeds |
+|---|---|
+| `release-without-trial` | 2 |
+| `release-before-durable-checkpoint` | 1 |
+| `release-during-move` | 5 |
+| `release-from-earlier-state` | 11 |
+| `release-executes-frozen-blocks` | 32 |
