@@ -33,3 +33,7 @@ only serves them loses. No group changed its view, and the objective was still m
 
 On one machine a message delay is a few microseconds, and no host loses time to its neighbours, so it cannot show which stages and which hosts make the tail. A build that traces
 each stage runs 1x, 5x and 10x, and rotates through the candidate designs: streams at the leader, relayed batches, and overlapping blocks.
+
+## Does the tail go with leaders that avoid steal time, and does the scheduling of a replica matter?
+
+Steal time and the waits behind a host's network threads exist only on separate virtual machines. A second traced build has streams at the leader and that choice of leaders, and rotates through seven ways of scheduling.
