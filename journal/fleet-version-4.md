@@ -37,3 +37,11 @@ each stage runs 1x, 5x and 10x, and rotates through the candidate designs: strea
 ## Does the tail go with leaders that avoid steal time, and does the scheduling of a replica matter?
 
 Steal time and the waits behind a host's network threads exist only on separate virtual machines. A second traced build has streams at the leader and that choice of leaders, and rotates through seven ways of scheduling.
+
+## Do real disks and a state beyond the memory behave like the disk model?
+
+The model delays reads by a constant and has no page cache, and one machine has too much memory for a state that exceeds it. Two groups of 4 on one-core hosts run Beryl's mix and the cold queries.
+
+## How does version 4 compare with version 3 on the same hosts?
+
+The traced runs used different hosts, whose speed differs by more than the changes. Both versions are installed on one fleet, and run in turns. The histories of version 4 are merged and checked.

@@ -36,7 +36,7 @@ pub struct GatewayArguments {
     /// Let web pages of this origin use the gateway, or those of all origins with '*'; repeatable
     #[arg(long, value_name = "ORIGIN")]
     allow_origin: Vec<String>,
-    /// Serve the #[http] methods of the service a/b at the host a--b.DOMAIN, which is its own origin
+    /// Serve the `#[http]` methods of the service a/b at the host a--b.DOMAIN, which is its own origin
     #[arg(long, value_name = "DOMAIN")]
     service_domain: Option<ServiceDomain>,
     /// The requests per second of one client address; 0 for no limit
