@@ -36,7 +36,7 @@ service may set the header itself, and the top-up example derives it from the cl
 | Check | Result |
 |---|---|
 | 1,000 top-ups without faults, two workers | 1,000 requests at the provider |
-| The same with 25 kills each of a replica, a gateway and a worker, two moves, 5% of 503 after the charge and 10% of duplicate webhooks | The balances equal the ledger; 1,074 requests in the one run that printed them |
+| The same with 25 kills each of a replica, a gateway and a worker, two moves, 5% of 503 after the charge and 10% of duplicate webhooks | The balances equal the ledger; 1,074 to 1,093 requests in four runs |
 | Planted faults: no wake-up, an overwritten signal, a leased call that is rejected, a key that changes in a move | Simulator seeds 0, 2, 0 and 21 fail |
 
 ## Measurements
