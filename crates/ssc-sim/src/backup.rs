@@ -47,6 +47,13 @@ impl TimedBackup {
     }
 }
 
+/// The fault that is injected into a backup until its first retry.
+#[derive(Clone, Copy)]
+enum FirstAttempt {
+    Unaltered,
+    FailsLogReads,
+}
+
 impl Simulation {
     pub fn run_backup_scenario(&mut self) -> Result<(), Violation> {
         self.workload.emits_events = true;
@@ -58,7 +65,8 @@ impl Simulation {
             let pause = self.random.draw_up_to(self.scenario.fault_phase_duration / 4);
             self.run_for(pause)?;
             let lifetime = self.random.draw_duration_ms(200, 60_000);
-            match self.try_backup(&store, (end_time + Duration::from_secs(5)).min(self.queue.get_time() + lifetime))? {
+            let kill_time = (end_time + Duration::from_secs(5)).min(self.queue.get_time() + lifetime);
+            match self.try_backup(&store, kill_time, FirstAttempt::Unaltered)? {
                 Ok(backup) => backups.push(backup),
                 Err(_) => self.count_occurrence("unfinished_backup"),
             }
@@ -67,7 +75,8 @@ impl Simulation {
         self.repair_all()?;
         self.finish_growth()?;
         self.finish_replacements()?;
-        backups.push(self.try_backup(&store, self.queue.get_time() + BACKUP_TIMEOUT)?.map_err(build_violation)?);
+        let kill_time = self.queue.get_time() + BACKUP_TIMEOUT;
+        backups.push(self.try_backup(&store, kill_time, FirstAttempt::FailsLogReads)?.map_err(build_violation)?);
 
         backups.drain(..self.random.draw_index(backups.len().div_ceil(2)));
         let kept_count = NonZeroUsize::new(backups.len()).expect("the last backup stays");
@@ -84,7 +93,8 @@ impl Simulation {
     /// Takes a backup of the healthy cluster, and verifies it.
     pub fn check_new_backup(&mut self) -> Result<(), Violation> {
         let store = BackupStore::create_in_memory(self.scenario.registry.clone());
-        let backup = self.try_backup(&store, self.queue.get_time() + BACKUP_TIMEOUT)?.map_err(build_violation)?;
+        let kill_time = self.queue.get_time() + BACKUP_TIMEOUT;
+        let backup = self.try_backup(&store, kill_time, FirstAttempt::Unaltered)?.map_err(build_violation)?;
         self.verify_backup(&backup)
     }
 
@@ -164,6 +174,7 @@ impl Simulation {
         &mut self,
         store: &BackupStore,
         kill_time: Duration,
+        first_attempt: FirstAttempt,
     ) -> Result<anyhow::Result<TimedBackup>, Violation> {
         let groups = self.operator.history.get_registry().iter_groups();
         let min_heights = Vec::from_iter(
@@ -176,12 +187,18 @@ impl Simulation {
         let (start_time, progress, has_retried) =
             (self.queue.get_time(), Progress::default(), std::cell::Cell::new(false));
         let result = self.run_backup_client(kill_time, async |access| {
-            create_backup(access, store, &settings, &progress, |_| has_retried.set(true)).await
+            access.fails_log_reads.set(matches!(first_attempt, FirstAttempt::FailsLogReads));
+            let report_retry = |_: &_| {
+                has_retried.set(true);
+                access.fails_log_reads.set(false);
+            };
+            create_backup(access, store, &settings, &progress, report_retry).await
         })?;
         if has_retried.get() {
             self.count_occurrence("backup_retry");
         }
         if let Some(Ok(backup)) = &result {
+            assert!(has_retried.get() || matches!(first_attempt, FirstAttempt::Unaltered), "no log read has failed");
             let heights = backup.list_heights();
             let is_fresh = heights.iter().zip(&min_heights).all(|(height, min_height)| height >= min_height);
             require!(

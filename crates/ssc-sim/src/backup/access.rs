@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use ssc_backup::ClusterAccess;
 use ssc_crypto::RegistryHistory;
 use ssc_replica::{ClientId, LoggedBlock};
@@ -64,6 +64,8 @@ pub struct SimulatedAccess {
     history: RefCell<RegistryHistory>,
     call_count: Cell<u64>,
     calls: RefCell<BTreeMap<u64, Call>>,
+    /// While it is set, each [`BackupCommand::ReadLog`] fails.
+    pub fails_log_reads: Cell<bool>,
 }
 
 async fn wait_for_value<T>(mut find_value: impl FnMut() -> Option<T>) -> T {
@@ -118,6 +120,8 @@ impl ClusterAccess for SimulatedAccess {
     }
 
     async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes> {
+        let is_log_read = matches!(command, BackupCommand::ReadLog { .. });
+        ensure!(!(is_log_read && self.fails_log_reads.get()), "injected failure of a log read");
         self.run_call(Call::Command(replica, command), COMMAND_TIMEOUT).await
     }
 }
@@ -130,8 +134,13 @@ impl Simulation {
         command: impl AsyncFnOnce(&SimulatedAccess) -> T,
     ) -> Result<Option<T>, Violation> {
         let history = RefCell::new(self.scenario.registry.clone().into());
-        let access =
-            SimulatedAccess { time: Cell::default(), history, call_count: Cell::default(), calls: RefCell::default() };
+        let access = SimulatedAccess {
+            time: Cell::default(),
+            history,
+            call_count: Cell::default(),
+            calls: RefCell::default(),
+            fails_log_reads: Cell::default(),
+        };
         let mut future = pin!(command(&access));
         while self.queue.get_time() < kill_time {
             access.time.set(self.queue.get_time());
