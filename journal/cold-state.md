@@ -29,6 +29,8 @@ The budgets of 33 and 50 ms were not compared on a quiet machine.
 Beryl at 5x (`workloads/cold_state.toml`, one group of 4 on four cores) had 4 and 8% refused after step 1, and 2% after step 2. After step 4 nothing was refused,
 and the p99 of transfers was 434 ms at a load of 61 and 145 ms at a load of 47. At the normal priority and a load of 55 to 63, step 6 met the objective in one run
 of three (234 ms), and refused 4 and 8% in the others. A replica needs about 0.6 cores for this load, and got 0.5 in those two.
+At a load of 25 to 31, three further runs met it, with 73, 90 and 101 ms. One run of `experiments/cold-reads` at a load of 34 had 32,144 rows/s for 20 rows and 22,695 after awaits;
+beside 100 rows, the neighbour had a p99 of 652 ms with the start of the flood and 148 ms after it.
 
 ## What the steps showed
 

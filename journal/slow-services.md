@@ -29,6 +29,7 @@ Members [report](../crates/ssc-execution/src/execution.md#reported-costs) each s
 | With reports | 31, 158 | 193, 211 |
 
 The p90 is one transaction, which is within the objective of 250 ms but above the script's limit of 150 ms. At a load of 47, the script and its control passed, in one run each.
+At a load of 34, one run had a median of 58 ms and a p90 of 102 ms.
 
 **Cost.** A service whose single tasks take over 50 ms, at 2 ns per fuel or more, gets a third of the time, also in an idle group. Its short tasks wait for the cooldown too.
 
