@@ -24,13 +24,29 @@ and another load, so only large differences count. Rows 4 and 5 had a raised sch
 | 6 | The same at the normal priority, three runs | 62 to 71 | 44,000 to 49,100, 89 to 105 / 168 to 184 | 32,020 to 35,464, 86 to 93 / 153 to 330 | 19,846 to 20,294 |
 
 In rows 1 to 4, the column of 100 rows includes the start of the flood. Rows 5 and 6 have the five seconds after it; the p99 with the start was 235, 478 and 1,229 ms, and 205, 211 and 424 ms.
-The budgets of 33 and 50 ms were not compared on a quiet machine.
 
 Beryl at 5x (`workloads/cold_state.toml`, one group of 4 on four cores) had 4 and 8% refused after step 1, and 2% after step 2. After step 4 nothing was refused,
 and the p99 of transfers was 434 ms at a load of 61 and 145 ms at a load of 47. At the normal priority and a load of 55 to 63, step 6 met the objective in one run
 of three (234 ms), and refused 4 and 8% in the others. A replica needs about 0.6 cores for this load, and got 0.5 in those two.
 At a load of 25 to 31, three further runs met it, with 73, 90 and 101 ms. One run of `experiments/cold-reads` at a load of 34 had 32,144 rows/s for 20 rows and 22,695 after awaits;
 beside 100 rows, the neighbour had a p99 of 652 ms with the start of the flood and 148 ms after it.
+
+## On a quiet machine
+
+Three alternating runs of each budget, with the rows as above. Beryl ran beside them at 5x on two groups of 4, which shared 8 cores.
+
+| | Budget of 50 ms | Budget of 33 ms, which is kept |
+|---|---|---|
+| Beryl: p99 of transfers, ms | 323, 395, 706 | 485, 413, 438 |
+| Beryl: p99 of feed reads, ms | 158, 180, 476 | 205, 168, 196 |
+| Neighbour's p99 beside 100 rows, with the start of the flood, ms | 367, 267, 360 | 231, 258, 179 |
+| The same after it | 221, 245, 227 | 128, 128, 168 |
+| 20 rows, thousand rows/s | 38.5, 35.9, 35.1 | 34.7, 34.5, 35.0 |
+| One row per await, thousand rows/s | 19.1, 18.1, 20.3 | 18.4, 17.0, 17.2 |
+| One row per timer, thousand rows/s | 23.1, 24.2, 26.9 | 21.2, 21.0, 20.5 |
+| Neighbour's p99 beside the awaits, ms | 446, 396, 406 | 623, 373, 887 |
+
+**With two groups, Beryl at 5x misses the objective,** although nothing is refused. The replicas used 6.7 to 7.0 of their 8 cores, and a call between groups waits for several blocks. That run was not profiled.
 
 ## What the steps showed
 
