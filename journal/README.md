@@ -29,6 +29,11 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [upgrade-plan](upgrade-plan.md) | Upgrades decided from schemas, by a scan or after a drain |
 | [guest-allocator](guest-allocator.md) | Exact block sizes and deferred coalescing |
 | [service-dependencies](service-dependencies.md) | The size of a module, foreign imports and JSON numbers |
+| [scheduled-timers](scheduled-timers.md) | A recurring timer stays stored during its runs |
+| [external-calls](external-calls.md) | Signals, and leases for workers |
+| [plain-http](plain-http.md) | Anonymous updates, origins and chunks |
+| [native-signatures](native-signatures.md) | The libraries and the fuel of `verify_signature` |
+| [randomness](randomness.md) | A threshold coin on the shares of the group key |
 | [lifecycle](lifecycle.md) | Pauses, exports, rollouts and the deletion of modules |
 | [lost-work](lost-work.md) | Refusing commands that would discard work |
 | [stream-certification](stream-certification.md) | Pulled streams with verifiable prefixes |
@@ -46,6 +51,9 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [migration-to-version-3](migration-to-version-3.md) | Converting versions 1 and 2 |
 | [migration-to-version-4](migration-to-version-4.md) | A refusal by the whole cluster, and a test of every record layout |
 | [moving-services](moving-services.md) | Lazy routes, fences and a handoff that the source alone decides |
+| [erasure](erasure.md) | Range tombstones as rows of their service, and a scrub of all files |
+| [inspection](inspection.md) | Scans without snapshots, and one service from a backup |
+| [shrink](shrink.md) | Closing and retiring a group |
 | [growth](growth.md) | Adding groups to a running cluster, and rebalancing |
 | [backup](backup.md) | A causally closed cut of certified logs, restored under a new identity |
 
@@ -66,6 +74,9 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [registry](registry.md) | Registry records that prove themselves |
 | [key-generation](key-generation.md) | Keys without a dealer |
 | [membership](membership.md) | A new key and a handover for each change of members |
+| [excused-members](excused-members.md) | Replacing a member while another is down |
+| [resize](resize.md) | Which changes of size are safe |
+| [rolling-upgrade](rolling-upgrade.md) | An upgrade as a key rotation that freezes the state |
 | [drain](drain.md) | Handing over leadership and requests before a stop |
 | [host-setup](host-setup.md) | Key files, host names, root and signals |
 | [client-limit](client-limit.md) | Reserved connections for operators |

@@ -2,6 +2,8 @@
 
 use ssc_sdk::{Cell, Log, Map, Refusal, Schedule, Value, get_time_ms};
 
+type Rows = Vec<(u32, u32)>;
+
 /// How a run ends while the service is failing.
 #[derive(Clone, Copy, Value)]
 #[value(closed)]
@@ -84,7 +86,7 @@ impl Jobs {
 
     /// Returns the rows that the steps have read, as an error unless `should_commit`.
     #[update]
-    fn change_rows(&mut self, steps: Vec<Step>, should_commit: bool) -> Result<Vec<(u32, u32)>, Vec<(u32, u32)>> {
+    fn change_rows(&mut self, steps: Vec<Step>, should_commit: bool) -> Result<Rows, Rows> {
         let mut rows = Vec::new();
         for step in steps {
             match step {
@@ -101,7 +103,7 @@ impl Jobs {
     }
 
     #[query]
-    fn scan_rows(&self, start: u32, end: u32, limit: u32, is_reverse: bool) -> Vec<(u32, u32)> {
+    fn scan_rows(&self, start: u32, end: u32, limit: u32, is_reverse: bool) -> Rows {
         let range = self.rows.iter_range(start..end).with_limit(limit);
         if is_reverse { range.rev().collect() } else { range.collect() }
     }
