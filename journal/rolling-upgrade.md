@@ -41,21 +41,22 @@ These were decided by reading, and only the chosen one was built.
 
 The floor is the flush of one memtable with one merge step, 18 empty blocks, and the start of a process. None depends on the size of the state.
 
-One group of 4 with 1.14 to 1.19 GB ran `beryl_peak.toml` at 1,500 operations/s (`experiments/rolling-upgrade/measure-pause`, profile `quick`).
-The runs alternated on 32 cores that other jobs oversubscribed, so they give the order of the two builds and no usable absolute figure.
+One group of 4 with 1.14 to 1.22 GB ran `beryl_peak.toml` at 1,500 operations/s (`experiments/rolling-upgrade/measure-pause`, profile `quick`).
+Other jobs shared the 32 cores in all runs. The runs of the first two rows alternated, and those of the third ran later.
 Times count from the freeze to the median member.
 
 | Build | Load average | Handover, s | Serving, s | Slowest request, s | Refused of 45,222 |
 |---|---|---|---|---|---|
 | Paced frozen blocks, and modules compiled after the switch | 66, 95, 103 | 0.81, 1.46, 3.90 | 1.23, 2.03, 4.93 | 2.57, 4.91, 9.83 | 0, 0, 1,226 |
 | Frozen blocks at once, and modules compiled in the trial | 97, 85, 121 | 0.29, 0.28, 0.57 | 0.79, 0.82, 1.24 | 1.88, 4.35, 3.50 | 0, 0, 0 |
+| The same, under less load | 31, 48, 55 | 0.19, 0.09, 0.17 | 0.43, 0.38, 0.49 | 0.63, 0.75, 0.76 | 0, 0, 0 |
 
 Only the first change can affect the time of the handover. The gain of the second was not measured by itself. Two earlier runs at load average 47, with the
 code cache of the old binary, served after 0.62 and 1.04 s, and their slowest requests took 1.19 and 1.99 s. The faster one spent 0.26 s
 frozen, 0.17 s in `exec`, 0.15 s opening the log and the state, and 0.5 s in two blocks with the backlog on empty caches. No run had a violation.
 
-So the members serve again within 2 s, and the slowest request met that bound in only one of the three final runs. Next, the old binary could trim its log
-before it switches, and the new one could load the table metadata before its first block.
+So the slowest request meets the target of 2 s at a load average of up to 55, and missed it in two of three runs at 85 and more. Next, the old binary
+could trim its log before it switches, and the new one could load the table metadata before its first block.
 
 ## Checks
 
