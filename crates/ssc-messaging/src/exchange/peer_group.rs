@@ -10,8 +10,11 @@ use super::inbox::Progress;
 use super::puller::Puller;
 use super::server::{Server, Subscription};
 use super::{ExchangeAction, ExchangeError, StreamMessage, SubscriptionId};
-use crate::{CertifiedStreams, Continuity, MessageList, Slice, SliceError};
+use crate::{CertifiedStreams, Continuity, MessageList, Slice, SliceError, StreamIndex};
 
+/// A server ignores a head that the previous carrier has delivered. That can be the newest head that the next carrier knows,
+/// and those of three further blocks.
+const MAX_ANNOUNCED_HEAD_COUNT: u32 = 5;
 /// How long an unused connection stays open.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The minimum interval between two conflicting heads of one group in own batches.
@@ -82,8 +85,17 @@ pub(super) struct PeerGroup {
     next_conflict_time: MonotonicTime,
     /// Whether the messages of the last slice did not continue the stream, because of a forgery or a fork.
     has_mismatched_messages: bool,
-    /// The last subscription whose server has subscribed in return or has been sent a head.
-    announced_subscription: SubscriptionId,
+    announced_heads: AnnouncedHeads,
+}
+
+/// The heads that the server of one subscription has been sent.
+#[derive(Debug, Default)]
+struct AnnouncedHeads {
+    subscription: SubscriptionId,
+    /// It is 0 once that server has subscribed in return.
+    remaining_count: u32,
+    /// That of the last one.
+    end_index: StreamIndex,
 }
 
 impl PeerGroup {
@@ -225,18 +237,22 @@ impl PeerGroup {
         result
     }
 
-    /// Sends the first unacknowledged head to a server that has not subscribed in return. It may be pulling from a paused member.
+    /// Sends the first unacknowledged heads to a server that has not subscribed in return. It may be pulling from a paused member.
     fn announce_carrier(&mut self, context: &mut Context, streams: &CertifiedStreams) {
         let (subscription, peer) = (self.puller.get_subscription(), context.peer);
-        let Some(server) = self.puller.get_server().filter(|_| subscription != self.announced_subscription) else {
-            return;
-        };
+        if self.announced_heads.subscription != subscription {
+            self.announced_heads =
+                AnnouncedHeads { subscription, remaining_count: MAX_ANNOUNCED_HEAD_COUNT, end_index: 0 };
+        }
+        let AnnouncedHeads { remaining_count, end_index, .. } = &mut self.announced_heads;
+        let Some(server) = self.puller.get_server().filter(|_| *remaining_count > 0) else { return };
+        let head_index = streams.snapshot.get_head(peer).end_index;
         if self.server.get_subscribers().contains(server) {
-            self.announced_subscription = subscription;
-        } else if streams.snapshot.get_acknowledged_index(peer) < streams.snapshot.get_head(peer).end_index
+            *remaining_count = 0;
+        } else if streams.snapshot.get_acknowledged_index(peer).max(*end_index) < head_index
             && context.find_carrier(None) == context.assignment.get_own_member()
         {
-            self.announced_subscription = subscription;
+            (*remaining_count, *end_index) = (*remaining_count - 1, head_index);
             context.send_message(server, StreamMessage::ProbeReply(streams.build_head_slice(peer)));
         }
     }

@@ -343,3 +343,21 @@ fn large_cluster_connects_a_pair_at_its_first_message() {
         assert!(network.is_drained() && (fault.is_some() || network.connections.len() == 1));
     }
 }
+
+/// The first head that the next carrier announces may be one that the silent carrier has already delivered.
+#[test]
+fn streams_leave_a_carrier_that_falls_silent_before_an_acknowledgement() {
+    for silence_delay_ms in (0..100).step_by(10) {
+        let mut network = Network::new(&[7, 7], ExchangeSettings::default());
+        prefer_last_members(&mut network, [true; 2]);
+        network.run_for(7000);
+        network.push_message(0, 1, b"call");
+        network.run_for(silence_delay_ms);
+        network.set_fault(get_ranked_member(0, 7, 6), Fault::Silent);
+        network.run_for(250);
+        prefer_last_members(&mut network, [false, true]);
+        network.run_for(150);
+        let delivery_ms = measure_delivery_ms(&mut network);
+        assert!(delivery_ms <= 250, "silent after {silence_delay_ms} ms: {delivery_ms} ms");
+    }
+}
