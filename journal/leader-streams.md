@@ -73,3 +73,16 @@ Forwarding before the certificate was not built. Its safe form saves the same tw
 With an interval of 35 ms instead of 100 ms, the p50 of `post` fell from 257 to 194 ms at 1x, and `transfer` went from 154 to 159 ms. At 5x, `post` stayed at 398 ms
 and `transfer` rose from 269 to 298 ms. So lingering pays only under load. Its bound is now two induction latencies instead of six, which on that fleet is about 40 ms at 1x
 and 70 ms at 5x.
+
+## A paused leader
+
+The first version announced one head per subscription. If the paused leader had delivered that head and only its acknowledgement was missing, the destination ignored it.
+The stream then waited for the next leader to take it, or for a probe. A carrier now announces up to five heads, until its server subscribes in return.
+
+These are `faults.toml` at a third of its rate on 2 groups of 7, with four pauses of a leader in 26 s instead of its faults. Commits resumed after 0.2 to 0.3 s in the first three pairs of runs.
+Each row alternated with runs of the code before streams at the leader. The host was much busier for the first row, and the second used a debug build.
+
+| Announced heads | Slowest `transfer`, ms | The same before streams at the leader |
+|---|---|---|
+| One | 834, 862, 824 | 532, 707, 515 |
+| Up to five | 238, 235 | 483, 482 |
