@@ -44,4 +44,4 @@ The model delays reads by a constant and has no page cache, and one machine has 
 
 ## How does version 4 compare with version 3 on the same hosts?
 
-The traced runs used different hosts, whose speed differs by more than the changes. Both versions are installed on one fleet, and run in turns. The histories of version 4 are merged and checked.
+The traced runs used different hosts, whose speed differs by more than the changes. Both versions are installed on one fleet, and run in turns.
