@@ -42,6 +42,34 @@ Steal time and the waits behind a host's network threads exist only on separate 
 
 The model delays reads by a constant and has no page cache, and one machine has too much memory for a state that exceeds it. Two groups of 4 on one-core hosts run Beryl's mix and the cold queries.
 
+This is one run of `fdce9d9f`. A process held all but about 1 GiB of each host's memory, and the states had 4.8 and 4.5 GB. The disks gave 14,000 to 35,000 reads/s at a depth of 32, and those of
+the second group 17,000 to 30,000, measured with 32 processes on that one core. Steal time was up to 8% since the boot.
+
+| Case | Result | p99 in ms |
+|---|---|---|
+| One group's share of Beryl at 5x, for 30 s | Nothing refused, no violation; the objective is missed | 299 to 315 in all classes |
+| Queries of 20 rows | 10,900 and 12,100 rows/s | A neighbour: 408 and 279 |
+| Queries of 100 rows | 10,200 and 11,100 rows/s | A neighbour: 289 and 317 |
+| 1,000 invocations with one read per await | 8,200 rows/s | **A neighbour's updates: 14,401**; its queries: 3,650 |
+
+So the model is too kind: it charges no CPU time for a read, and here that is the limit. The last row is far worse than its 373 to 887 ms under the model. Its cause was not found.
+
 ## How does version 4 compare with version 3 on the same hosts?
 
 The traced runs used different hosts, whose speed differs by more than the changes. Both versions are installed on one fleet, and run in turns.
+
+These are `c0f0bd8` and `f1c3f08a`, both `quick` builds, whose idle replicas kept running beside the other's. The balancer had settled and was stopped. Runs lasted 12 s, or 9 s at 10x. The least round trip
+was 2 ms. Steal time had a median of 9%, and reached 43% on single hosts. A cell has the medians of the 16 generators' p50 / p99 in ms, for each run.
+
+| Load | Class | Version 3 | Version 4 |
+|---|---|---|---|
+| 1x | `transfer` | 202 / 621, 183 / 365, 216 / 438 | 134 / 581, 132 / 238, 138 / 295 |
+| 1x | `chat` | 126 / 502, 118 / 285, 121 / 347 | 109 / 542, 100 / 197, 103 / 270 |
+| 5x | `transfer` | 439 / 864, 501 / 911, 434 / 784 | 217 / 447, 241 / 638, 219 / 406 |
+| 5x | `chat` | 231 / 632, 243 / 554, 244 / 538 | 177 / 402, 189 / 590, 178 / 359 |
+| 5x before the balancer | `transfer` | | 273 / 614 |
+| 5x without the tail call | `transfer` | | 275 / 540 |
+| 10x | `transfer` | Medians of 1,426 and 1,086, with 5,923 and 2,114 refused | 454 / 1,643 with 124 refused, and 440 / 1,309 with none |
+
+At 5x the median is half of the released one, and the p99 is 0.52, 0.70 and 0.52 of it. No run meets the objective on all generators; the second at 1x does on 12 of 16. The p99 of the send lag had a median of 0 to 16 ms, but
+reached 5 to 203 ms on the worst generator, so the runs at 5x and 10x are not valid by the benchmark's rule. The third pair at 10x did not finish in the time allowed. No generator's own check found a violation; the histories were not merged.
