@@ -25,3 +25,15 @@ mostly the validation and compilation of modules. Another test runner was consid
 |---|---|
 | `882dd6c2`, with the old releases in the cache, beside other builds | 7.6 minutes |
 | `fec54491`, without that cache, at a load average of 90. Tests failed, so the 2 minutes of the expected failures did not run | 12.3 minutes |
+
+## The main job on one machine
+
+`c0f0bd8` and `84b87212` ran in turns on an idle machine with 32 cores, as `quick` builds and without the balancer, for 7 to 12 s each. No history had a violation.
+
+| Case | Measure | Version 3 | Version 4 |
+|---|---|---|---|
+| 4 groups at 10x | p50 / p99 of `transfer` in ms | 214 / 443, 176 / 307, 198 / 385 | 89 / 180, 87 / 151, 91 / 156 |
+| 3 groups at 40x, saturated | CPU time of the replicas per operation in µs | 282, 274, 270 | 194, 205, 203 |
+| `peer_mix.toml`, 7 replicas on 7 cores, 40,000 offered/s | Updates/s | 36,551, 37,716, 25,878 | 38,223, 37,229, 36,405 |
+
+So the first meets its target of 0.6. The goodput per core is 1.3 to 1.5 times the released one instead of 1.6, and the capacity for `peer_mix.toml` has not changed measurably.

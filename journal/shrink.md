@@ -38,3 +38,9 @@ A retirement is in fact the last repair of its streams, so one that is signed to
   Its position in a history counts as the last possible epoch, or a handover that raced with the retirement would be missing from some histories forever.
 
 The credits of a group are still divided by the number of IDs, because open calls were admitted under that divisor.
+
+## A removal that was not stored
+
+Seed 1 of the shrink scenario stopped a group of 4 while one member recovered. A retirement removed the retired group's request from the trust record in memory. The record was written only when the
+exchange sent a new request, which it does for every peer but a retired one. A member that restarted afterwards loaded the old request, and computed another header at the next write of that
+record. No wrong header was certified. The removal is now written.

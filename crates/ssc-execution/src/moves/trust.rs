@@ -159,6 +159,10 @@ pub(super) fn handle_announcement(
 pub(super) fn reset_trust(context: &mut BlockContext, peer: GroupId) {
     if context.state.moves.trust.requests.remove(&peer).is_some() {
         exchange_successors(context);
+        // A retired peer gets no new request, so the exchange may not have stored the removal.
+        if context.registry.is_retired(peer) {
+            write_trust(context);
+        }
     }
 }
 
