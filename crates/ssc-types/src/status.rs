@@ -182,6 +182,10 @@ pub struct QueueStatus {
 }
 
 impl QueueStatus {
+    /// The name of the queue of locked blocks that are not executed. `ssc recover` requires it to be present and empty
+    /// before it trusts the stream counts of a survivor.
+    pub const UNEXECUTED_BLOCKS: &str = "unexecuted_blocks";
+
     /// Returns the status of a queue that tracks the number and the size of its entries.
     pub fn new(name: &str, (count, bytes): (u64, u64)) -> Self {
         Self { name: name.into(), count: Some(count), bytes: Some(bytes) }

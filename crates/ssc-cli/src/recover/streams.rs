@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use anyhow::Result;
-use ssc_types::{GroupId, ReplicaDetails, StreamGeneration};
+use ssc_types::{GroupId, QueueStatus, ReplicaDetails, StreamGeneration};
 
 use super::{Assessment, POLL_INTERVAL, Recovery};
 use crate::health::{ClusterReport, GroupReport, Inspector};
@@ -62,7 +62,7 @@ fn describe_losses(group: GroupId, kept: MessageCounts, witness: GroupId, seen: 
 
 /// Returns whether the counts of a survivor cover all blocks that a restart can certify.
 fn has_executed_lock(details: &ReplicaDetails) -> bool {
-    details.queues.iter().any(|queue| queue.name == "unexecuted_blocks" && queue.count == Some(0))
+    details.queues.iter().any(|queue| queue.name == QueueStatus::UNEXECUTED_BLOCKS && queue.count == Some(0))
 }
 
 /// Returns the cause for each group whose streams with `group` are stopped.

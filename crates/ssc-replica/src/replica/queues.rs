@@ -27,7 +27,7 @@ impl Replica {
             queues.push(QueueStatus::from_count("executed_blocks", pipeline.get_executed_count() as u64));
             let locked_height = self.consensus.get_safety_record().lock.get_rank().height;
             let unexecuted_count = locked_height.saturating_sub(pipeline.executor.get_status().header.height);
-            queues.push(QueueStatus::from_count("unexecuted_blocks", unexecuted_count));
+            queues.push(QueueStatus::from_count(QueueStatus::UNEXECUTED_BLOCKS, unexecuted_count));
         }
         queues
     }
