@@ -73,3 +73,8 @@ was 2 ms. Steal time had a median of 9%, and reached 43% on single hosts. A cell
 
 At 5x the median is half of the released one, and the p99 is 0.52, 0.70 and 0.52 of it. No run meets the objective on all generators; the second at 1x does on 12 of 16. The p99 of the send lag had a median of 0 to 16 ms, but
 reached 5 to 203 ms on the worst generator, so the runs at 5x and 10x are not valid by the benchmark's rule. The third pair at 10x did not finish in the time allowed. No generator's own check found a violation; the histories were not merged.
+
+## What does the finished version 4 carry, and does it survive a power loss?
+
+One machine cannot carry 60 groups at 5x, has no hosts of different speeds for the balancer to weigh, and cannot drop the unsynced writes of 420 replicas at once. The last run alternates
+both versions with merged histories, saturates them, pauses f members of every group, and cuts the power of all hosts under load.
