@@ -7,11 +7,11 @@ import only earlier layers, mostly because their code that needs all state moved
 ## The remaining cycle
 
 `requests`, `lifecycle`, `moves` and `block` still import each other, which the check allows. The first three take a `BlockContext`, through which they reach
-8, 12 and 17 of its state's fields, and call about 15, 25 and 20 of its methods, such as `send_outcome`, `check_disk_space` and `run_guest`.
+at least 6, 12 and 17 of its state's fields, and call about 15, 25 and 20 of its methods, such as `send_outcome`, `check_disk_space` and `run_guest`.
 
 | Option | Result |
 |---|---|
-| Move the 50 files that name `BlockContext` into `block` | The check would pass, and most of the crate would be one module that sees all state. Rejected |
+| Move the 49 files that name `BlockContext` into `block` | The check would pass, and most of the crate would be one module that sees all state. Rejected |
 | A trait with those fields and methods | The same access under another name. Rejected |
 | Return outcomes, which `block` applies | The intended design. It changes the order of writes and fuel charges in deletions, upgrades and moves, where most past bugs were. Not built |
 
