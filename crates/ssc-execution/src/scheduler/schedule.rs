@@ -110,16 +110,18 @@ impl Schedule {
 
     /// Returns the first occurrence after `time`, other than the current one.
     fn find_next_time(&self, time: Timestamp) -> Option<Timestamp> {
-        match &self.recurrence {
+        let find_occurrence = |time: Timestamp| match &self.recurrence {
             Recurrence::Once => None,
-            Recurrence::Interval { interval_ms } => {
-                Some(time.add_ms(interval_ms - time.get_ms_since(self.occurrence_time) % interval_ms))
+            &Recurrence::Interval { interval_ms } => {
+                let phase_ms = (i128::from(time.0) - i128::from(self.occurrence_time.0)).rem_euclid(interval_ms.into());
+                Some(time.add_ms(interval_ms - phase_ms as u64))
             }
-            // A run precedes its occurrence if block time has stepped back.
-            Recurrence::Cron(expression) => match find_cron_time(expression, time).ok()? {
-                next_time if next_time == self.occurrence_time => find_cron_time(expression, next_time).ok(),
-                next_time => Some(next_time),
-            },
+            Recurrence::Cron(expression) => find_cron_time(expression, time).ok(),
+        };
+        // A run precedes its occurrence if block time has stepped back, or if a move has advanced the timer time.
+        match find_occurrence(time)? {
+            next_time if next_time == self.occurrence_time => find_occurrence(next_time),
+            next_time => Some(next_time),
         }
     }
 
@@ -201,6 +203,14 @@ mod tests {
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn interval_keeps_its_phase_after_an_early_or_late_run(interval_ms in 1..100u64, end_ms in 700..1300u64) {
+            let mut schedule = parse_schedule([1, interval_ms, 0, 0, 0], "", Timestamp(1000)).unwrap();
+            let is_occurrence = |time_ms: &u64| *time_ms != 1000 && time_ms.abs_diff(1000).is_multiple_of(interval_ms);
+            let delay_ms = schedule.finish_run(false, Timestamp(end_ms)).unwrap();
+            prop_assert_eq!(Some(end_ms + delay_ms), (end_ms + 1..).find(is_occurrence));
+        }
 
         /// A panic of the library would stop a group.
         #[test]
