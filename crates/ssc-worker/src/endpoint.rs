@@ -49,6 +49,10 @@ fn build_url(base: &Url, path: &str, query: &str) -> Result<Url, String> {
     if !path.starts_with('/') || has_parent_segment || decoded_path.iter().any(u8::is_ascii_control) {
         return Err(format!("the path {path:?} must start with a slash, and have no `..` and no control character"));
     }
+    // The URL library would drop tabs and line breaks.
+    if query.contains(|character: char| character.is_ascii_control()) {
+        return Err(format!("the query {query:?} has a control character"));
+    }
     let mut url = base.clone();
     url.set_path(&[base.path().trim_end_matches('/'), path].concat());
     url.set_query(Some(query).filter(|query| !query.is_empty()));
@@ -154,6 +158,12 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn query_with_a_control_character_is_refused() {
+        let error = build_url(&"http://127.0.0.1:1".parse().unwrap(), "/", "name=a\nb").unwrap_err();
+        assert!(error.contains("control character"), "{error}");
+    }
 
     proptest! {
         /// It builds URLs and sends nothing.

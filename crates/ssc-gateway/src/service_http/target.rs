@@ -7,6 +7,7 @@ use ssc_types::ServiceName;
 
 use crate::GatewayError;
 use crate::error::HttpError;
+use crate::routes::build_invalid_error;
 
 const PATH_PREFIX: &str = "/v1/http/";
 
@@ -54,6 +55,10 @@ pub(super) fn find_target(
     headers: &HeaderMap,
     domain: Option<&ServiceDomain>,
 ) -> Option<Result<Target, HttpError>> {
+    // A proxy could take another one for the origin, and cache the response there.
+    if domain.is_some() && headers.get_all(header::HOST).iter().nth(1).is_some() {
+        return Some(Err(build_invalid_error("the request has several Host headers")));
+    }
     let find_authority = || uri.host().or_else(|| headers.get(header::HOST)?.to_str().ok());
     let (name, path, has_own_origin) = match domain.and_then(|domain| domain.find_subdomain(find_authority()?)) {
         // A service with a dot would get a subdomain of another one, and its cookies.
@@ -81,7 +86,7 @@ mod tests {
     fn host_or_path_names_the_service() {
         let domain = "Apps.Example".parse().unwrap();
         let describe_target = |host: &str, path: &str| {
-            let headers = HeaderMap::from_iter([(header::HOST, host.parse().unwrap())]);
+            let headers = HeaderMap::from_iter(host.split(' ').map(|host| (header::HOST, host.parse().unwrap())));
             match find_target(&path.parse().unwrap(), &headers, Some(&domain)) {
                 None => "gateway".into(),
                 Some(Err(_)) => "error".into(),
@@ -93,6 +98,7 @@ mod tests {
             ("A--B.APPS.example.", "/v1/http/c:d/", "a/b /v1/http/c:d/ true"),
             ("gateway.example", "http://a--b.apps.example/x", "a/b /x true"),
             ("c.a--b.apps.example", "/", "error"),
+            ("apps.example a--b.apps.example", "/", "error"),
             ("www.apps.example", "/v1/health", "error"),
             ("apps.example", "/v1/health", "gateway"),
             ("a--bapps.example", "/", "gateway"),
