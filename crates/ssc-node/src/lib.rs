@@ -45,7 +45,9 @@ pub use error::NodeError;
 pub use file_owner::become_replica_user;
 pub use host_layout::{PERMIT_FILE, build_data_path, build_key_path, create_directory, ensure_initialized};
 pub use listen_address::choose_listen_address;
-pub use monitoring::{BearerToken, flush_log, initialize_logging, is_log_format_json, queue_log_line};
+pub use monitoring::{
+    BearerToken, MonitoredProcess, flush_log, initialize_logging, is_log_format_json, queue_log_line, serve_monitoring,
+};
 pub use node::{listen_at, load_replica_keys, retry_while_held, run_replica_process};
 pub use partition::PartitionControl;
 pub use ports::PortReservation;

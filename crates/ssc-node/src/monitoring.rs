@@ -12,4 +12,5 @@ pub use log_queue::{flush_log, queue_log_line};
 pub use logging::initialize_logging;
 pub use logging::is_log_format_json;
 pub(crate) use server::{DetailsRequests, start_monitoring_server};
+pub use server::{MonitoredProcess, serve_monitoring};
 pub use token::BearerToken;

@@ -5,6 +5,7 @@
 
 mod config;
 mod endpoint;
+mod metrics;
 mod queue;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tokio::sync::watch;
 
 pub use crate::config::load_endpoints;
 pub use crate::endpoint::Endpoint;
+pub use crate::metrics::WorkerMetrics;
 use crate::queue::{CallQueue, Connection, WAIT_DURATION};
 
 /// Serves the calls of all services of its endpoints.
@@ -39,9 +41,15 @@ impl Worker {
             client: create_client(ClientSettings::default())?,
             waiting_client: create_client(ClientSettings { min_attempt_timeout, ..ClientSettings::default() })?,
             key,
+            metrics: WorkerMetrics::new(),
             print_warning: Box::new(print_warning),
         };
         Ok(Self { connection: connection.into(), endpoints: endpoints.into_iter().map(Arc::new).collect() })
+    }
+
+    /// Returns the metrics that [`Self::serve_calls`] updates.
+    pub fn get_metrics(&self) -> WorkerMetrics {
+        self.connection.metrics.clone()
     }
 
     /// Serves calls until `stop` completes. Then it finishes and reports its attempts, for at most one lease.

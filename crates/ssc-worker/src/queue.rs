@@ -15,6 +15,7 @@ use ssc_types::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use crate::Endpoint;
+use crate::metrics::{EndpointMetrics, WorkerMetrics};
 
 /// How long one request waits for calls. A replica that hangs delays the next call by about this time.
 pub const WAIT_DURATION: Duration = Duration::from_secs(5);
@@ -26,6 +27,7 @@ pub struct Connection {
     pub client: Client,
     pub waiting_client: Client,
     pub key: SigningKey,
+    pub metrics: WorkerMetrics,
     pub print_warning: Box<dyn Fn(&str) + Send + Sync>,
 }
 
@@ -39,6 +41,7 @@ pub struct CallQueue {
     connection: Arc<Connection>,
     endpoint: Arc<Endpoint>,
     service: ServiceName,
+    metrics: EndpointMetrics,
     /// By [`WarningKind`].
     warning_times: Mutex<[Option<Instant>; 2]>,
 }
@@ -47,7 +50,8 @@ type FinishedAttempt = (Attempt, OwnedSemaphorePermit);
 
 impl CallQueue {
     pub fn new(connection: Arc<Connection>, endpoint: Arc<Endpoint>, service: ServiceName) -> Self {
-        Self { connection, endpoint, service, warning_times: Mutex::default() }
+        let metrics = connection.metrics.add_endpoint(&endpoint.name);
+        Self { connection, endpoint, service, metrics, warning_times: Mutex::default() }
     }
 
     /// Returns once `is_stopping` is set and all its attempts are reported.
@@ -83,6 +87,7 @@ impl CallQueue {
             let calls: Vec<LeasedCall> = lease.await.unwrap_or_default();
             expects_calls = calls.len() >= max_count.min(2) as usize;
             for (call, permit) in calls.into_iter().zip(std::iter::from_fn(|| permits.split(1))) {
+                self.metrics.leased_call_count.inc();
                 let (queue, attempts) = (self.clone(), attempts.clone());
                 tokio::spawn(async move { _ = attempts.send((queue.run_attempt(call).await, permit)) });
             }
@@ -96,7 +101,9 @@ impl CallQueue {
     }
 
     async fn run_attempt(&self, call: LeasedCall) -> Attempt {
+        let start_time = Instant::now();
         let mut result = self.endpoint.send_call(&call).await;
+        self.metrics.record_attempt(&result, start_time.elapsed());
         if let AttemptResult::Retry { cause, .. }
         | AttemptResult::InvalidRequest(cause)
         | AttemptResult::InvalidResponse(cause) = &mut result
@@ -123,6 +130,7 @@ impl CallQueue {
             let result = self.run_command::<()>(&self.connection.client, WorkerCommand::Report(attempts)).await;
             if !matches!(result, Err(ManagementError::Client(_))) {
                 pending.drain(..attempt_count);
+                self.metrics.leased_call_count.dec_by(attempt_count as i64);
             }
         }
     }
@@ -137,6 +145,7 @@ impl CallQueue {
         let result =
             async { Ok(client.run_worker_request(&self.connection.key, request).await?.decode_reply()?) }.await;
         if let Err(error) = &result {
+            self.metrics.cluster_error_count.inc();
             self.print_warning(WarningKind::Cluster, format_args!("{error}"));
             tokio::time::sleep(ERROR_DELAY).await;
         }

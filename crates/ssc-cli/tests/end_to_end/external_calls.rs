@@ -127,6 +127,42 @@ fn worker_needs_a_registered_key_and_reports_its_attempts_before_it_stops() {
 }
 
 #[test]
+fn metrics_of_a_worker_count_its_attempts_and_need_the_token() {
+    let (cluster, server) = (Cluster::start(1, 1), EchoServer::start(false));
+    let service = cluster.open_service("external", 0);
+    server.write_config(&cluster, &service.name);
+    let mut command = cluster.build_command();
+    command.args(["worker", "worker.toml", "--metrics-port=0", "--json"]).stderr(std::process::Stdio::null());
+    let mut worker = Process::spawn(&mut command);
+    let event: Value = serde_json::from_str(&worker.take_stdout().lines().next().unwrap().unwrap()).unwrap();
+    let fetch_metrics = |token: &str| {
+        let mut command = build_command("curl", &cluster.get_path(""));
+        command.args(["--silent", "--noproxy", "*", "--oauth2-bearer", token, event["metrics_url"].as_str().unwrap()]);
+        String::from_utf8(command.output().unwrap().stdout).unwrap()
+    };
+    assert!(fetch_metrics("none").starts_with("expected the header"));
+    let token = std::fs::read_to_string(cluster.get_path(".ssc/metrics.token")).unwrap();
+    let has_series = |name: &str, rest: &str| {
+        fetch_metrics(token.trim()).contains(&format!("\nssc_worker_{name}{{endpoint=\"echo\"{rest}\n"))
+    };
+    wait_until("the missing service counts as an error", || {
+        has_series("leased_calls", "} 0") && !has_series("cluster_errors_total", "} 0")
+    });
+    cluster.deploy("external", 0, MODULE);
+    let fetch = start_fetch(&cluster, &service, "/a", 100_000);
+    server.wait_for_requests(1);
+    assert!(has_series("leased_calls", "} 1") && has_series("attempts_total", r#",result="response"} 0"#));
+    server.is_open.send_replace(true);
+    fetch.wait_for_exit().parse_json(0);
+    service.call_expecting_error("fetch", json!(["echo", "/../a", 100_000]));
+    wait_until("both calls are reported", || has_series("leased_calls", "} 0"));
+    for (result, count) in [("response", 1), ("retry", 0), ("invalid_request", 1), ("invalid_response", 0)] {
+        assert!(has_series("attempts_total", &format!(",result=\"{result}\"}} {count}")), "{result}");
+    }
+    assert!(has_series("attempt_duration_seconds_count", "} 2"));
+}
+
+#[test]
 fn restored_call_keeps_its_key_and_is_never_rejected() {
     let (mut old, server) = (Cluster::start(1, 1), EchoServer::start(true));
     let service = old.deploy("external", 0, MODULE);

@@ -1,4 +1,4 @@
-//! Serves `/metrics`, `/healthz` and `/readyz`, on a thread of its own. Each request asks the event loop.
+//! Serves `/metrics`, `/healthz` and `/readyz`, for a replica on a thread of its own, where each request asks the event loop.
 
 use std::convert::Infallible;
 use std::io;
@@ -32,9 +32,17 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The HTTP requests that wait for the event loop.
 pub(crate) type DetailsRequests = mpsc::Receiver<oneshot::Sender<ReplicaDetails>>;
 
-struct Server {
+/// The process that a monitoring listener reports on.
+pub trait MonitoredProcess: Send + Sync + 'static {
+    /// Returns its metrics in the OpenMetrics text format, or why it has none.
+    fn fetch_metrics(&self) -> impl Future<Output = Result<String, &'static str>> + Send;
+
+    /// Returns its phase, or why it is not healthy.
+    fn fetch_phase(&self) -> impl Future<Output = Result<ReplicaPhase, &'static str>> + Send;
+}
+
+struct MonitoredReplica {
     registry: Arc<Registry>,
-    token: BearerToken,
     requests: mpsc::Sender<oneshot::Sender<ReplicaDetails>>,
     waker: Arc<Waker>,
 }
@@ -55,13 +63,14 @@ pub(crate) fn start_monitoring_server(
         TcpListener::from_std(listener)?
     };
     let (requests, receiver) = mpsc::channel(MAX_CONNECTION_COUNT);
-    let server = accept_connections(listener, Arc::new(Server { registry, token, requests, waker }));
+    let server = serve_monitoring(listener, token, MonitoredReplica { registry, requests, waker });
     std::thread::Builder::new().name("ssc-metrics".into()).spawn(move || runtime.block_on(server))?;
     Ok(receiver)
 }
 
-async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+/// Answers the connections of `listener` for good. `/metrics` needs `token`.
+pub async fn serve_monitoring(listener: TcpListener, token: BearerToken, process: impl MonitoredProcess) {
+    let (server, permits) = (Arc::new(Server { token, process }), Arc::new(Semaphore::new(MAX_CONNECTION_COUNT)));
     while let Ok(permit) = permits.clone().acquire_owned().await {
         let Ok((socket, _)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -94,7 +103,12 @@ fn build_text_response(status: StatusCode, line: impl std::fmt::Display) -> Resp
     build_response(status, "text/plain", format!("{line}\n"))
 }
 
-impl Server {
+struct Server<Process> {
+    token: BearerToken,
+    process: Process,
+}
+
+impl<Process: MonitoredProcess> Server<Process> {
     async fn answer_request(&self, request: Request<Incoming>) -> Response<String> {
         let (&Method::GET | &Method::HEAD, path @ ("/metrics" | "/healthz" | "/readyz")) =
             (request.method(), request.uri().path())
@@ -107,23 +121,38 @@ impl Server {
             response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
             return response;
         }
-        let Ok(Some(details)) = tokio::time::timeout(EVENT_LOOP_TIMEOUT, self.fetch_details()).await else {
-            return build_text_response(StatusCode::SERVICE_UNAVAILABLE, "the event loop does not answer");
-        };
-        match (path, details.status.phase) {
-            ("/metrics", _) => {
-                build_response(StatusCode::OK, OPEN_METRICS_TYPE, encode_metrics(&self.registry, details))
+        let result = match path {
+            "/metrics" => {
+                self.process.fetch_metrics().await.map(|body| build_response(StatusCode::OK, OPEN_METRICS_TYPE, body))
             }
-            ("/healthz", phase) | (_, phase @ ReplicaPhase::Serving) => build_text_response(StatusCode::OK, phase),
-            (_, phase) => build_text_response(StatusCode::SERVICE_UNAVAILABLE, phase),
-        }
+            _ => self.process.fetch_phase().await.map(|phase| {
+                let is_ok = path == "/healthz" || phase == ReplicaPhase::Serving;
+                build_text_response(if is_ok { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, phase)
+            }),
+        };
+        result.unwrap_or_else(|cause| build_text_response(StatusCode::SERVICE_UNAVAILABLE, cause))
+    }
+}
+
+impl MonitoredReplica {
+    async fn fetch_details(&self) -> Result<ReplicaDetails, &'static str> {
+        let details = tokio::time::timeout(EVENT_LOOP_TIMEOUT, async {
+            let (sender, receiver) = oneshot::channel();
+            self.requests.send(sender).await.ok()?;
+            // If this fails, the event loop finds the request at its next keep-alive tick.
+            let _ = self.waker.wake();
+            receiver.await.ok()
+        });
+        details.await.ok().flatten().ok_or("the event loop does not answer")
+    }
+}
+
+impl MonitoredProcess for MonitoredReplica {
+    async fn fetch_metrics(&self) -> Result<String, &'static str> {
+        Ok(encode_metrics(&self.registry, self.fetch_details().await?))
     }
 
-    async fn fetch_details(&self) -> Option<ReplicaDetails> {
-        let (sender, receiver) = oneshot::channel();
-        self.requests.send(sender).await.ok()?;
-        // If this fails, the event loop finds the request at its next keep-alive tick.
-        let _ = self.waker.wake();
-        receiver.await.ok()
+    async fn fetch_phase(&self) -> Result<ReplicaPhase, &'static str> {
+        Ok(self.fetch_details().await?.status.phase)
     }
 }
