@@ -162,6 +162,8 @@ impl Simulation {
         }
         self.schedule_external_calls();
         self.schedule_draws();
+        self.schedule_row_changes();
+        self.schedule_recurring_timer();
         self.is_fault_phase = true;
         self.schedule_growth();
         self.schedule_membership_changes();

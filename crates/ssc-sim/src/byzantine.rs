@@ -153,8 +153,6 @@ impl Adversary {
             | (ChunkWithholder, SyncResponse(_) | Blocks { .. } | Batch(_) | Consensus(Message::Blocks(_))) => {
                 return None;
             }
-            // An altered anonymous update is a valid new one, which anybody may send. The checker would count it as a second run.
-            (Fuzzer | FalseAttester | ChunkForger, Batch(batch)) if has_anonymous_update(batch) => {}
             (Fuzzer, _) if random.draw_bool(0.1) => return Some(fuzz_bytes(random, &codec::encode(&message))),
             (Replayer, _) => return Some(self.replay_message(random, codec::encode(&message))),
             (InvalidProposer, Consensus(message)) => self.alter_proposal(message),
@@ -318,26 +316,26 @@ impl Adversary {
     }
 }
 
+type ControlMessages = (
+    Vec<ssc_types::RegistryRecord>,
+    Option<KeyGenerationMessage>,
+    Option<ssc_replica::DiskReport>,
+    Vec<ssc_crypto::CoinProof>,
+);
+type BatchContent = (u64, Vec<Request>, Vec<Slice>, ControlMessages);
+
 /// Returns `batch` after `alter_entries` has got its serial number, requests and slices.
 fn rewrite_batch(batch: &[u8], alter_entries: impl FnOnce(u64, &mut [Request], &mut [Slice])) -> Bytes {
-    type ControlMessages = (
-        Vec<ssc_types::RegistryRecord>,
-        Option<KeyGenerationMessage>,
-        Option<ssc_replica::DiskReport>,
-        Vec<ssc_crypto::CoinProof>,
-    );
-    let (serial_number, mut requests, mut slices, rest): (u64, Vec<Request>, Vec<Slice>, ControlMessages) =
+    let (serial_number, mut requests, mut slices, rest): BatchContent =
         codec::decode(batch).expect("a batch is a serial number, requests, slices and control messages");
     alter_entries(serial_number, &mut requests, &mut slices);
     codec::encode(&(serial_number, requests, slices, rest))
 }
 
-fn has_anonymous_update(batch: &[u8]) -> bool {
-    let mut has_update = false;
-    rewrite_batch(batch, |_, requests, _| {
-        has_update = requests.iter().any(|request| request.get_sender().is_none() && !request.action.is_read());
-    });
-    has_update
+/// Returns the requests in the encoded `message`, if that is a well-formed batch.
+pub fn list_requests(message: &[u8]) -> Vec<Request> {
+    let Ok(PeerMessage::Batch(batch)) = codec::decode(message) else { return Vec::new() };
+    codec::decode::<BatchContent>(&batch).map(|(_, requests, ..)| requests).unwrap_or_default()
 }
 
 fn corrupt_bytes(random: &mut Random, bytes: &[u8]) -> Bytes {

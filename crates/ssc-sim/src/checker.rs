@@ -8,6 +8,7 @@ mod files;
 mod history;
 mod idempotency;
 mod keys;
+mod local_steps;
 mod pauses;
 mod replicas;
 mod timed_waits;
@@ -19,6 +20,7 @@ pub(crate) use self::events::decode_grant;
 pub(crate) use self::files::check_state_files;
 pub(crate) use self::history::{History, check_history};
 pub(crate) use self::keys::check_key_file;
+pub(crate) use self::local_steps::check_timer_runs;
 pub(crate) use self::replicas::ReplicaChecker;
 pub(crate) use self::timed_waits::{check_external_call, check_signal_counts};
 
@@ -53,6 +55,10 @@ pub enum Property {
     Pauses,
     /// A subscriber gets exactly the retained events of committed transactions, each with its index.
     Events,
+    /// No read returns a row of a removed range, and a removal keeps all other rows.
+    Erasure,
+    /// A recurring timer survives failed runs, runs at most once per occurrence, and never overlaps itself.
+    Timers,
     /// Each signal is pending or was taken once.
     Signals,
     /// An external call has one key and one result, which the server has given. No server has received a rejected one.

@@ -27,6 +27,7 @@ fn build_module(marker_type: Node, marker: u8) -> Bytes {
     let escape_bytes = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("\\{byte:02x}")));
     let text = include_str!("ledger.wat")
         .replace("TYPE_MARKER", &escape_bytes(&[marker]))
+        .replace("PROVIDER_KEY", &escape_bytes(crate::anonymous_updates::get_provider_key()))
         .replace("SCHEMA_BYTES", &escape_bytes(&schema))
         .replace("SCHEMA_LENGTH", &schema.len().to_string());
     wat::parse_str(text).expect("the guest is valid").into()
@@ -85,8 +86,8 @@ pub struct Invocation {
     pub calls: Vec<Invocation>,
 }
 
-fn append_words(buffer: &mut Vec<u8>, words: &[u32]) {
-    buffer.extend(words.iter().flat_map(|word| word.to_le_bytes()));
+pub fn encode_words(words: &[u32]) -> Vec<u8> {
+    words.iter().flat_map(|word| word.to_le_bytes()).collect()
 }
 
 /// Returns the integers of `bytes`.
@@ -111,13 +112,12 @@ impl Invocation {
     /// Returns the argument: id, amount, the options, the number of calls, the call records and the padding.
     pub fn encode_argument(&self, services: &[ServiceName]) -> Vec<u8> {
         let options = u32::from(self.should_trap) | u32::from(self.emits_events) << 8 | u32::from(self.wait_ms) << 16;
-        let mut buffer = Vec::new();
-        append_words(&mut buffer, &[self.id, self.amount as u32, options, self.calls.len() as u32]);
+        let mut buffer = encode_words(&[self.id, self.amount as u32, options, self.calls.len() as u32]);
         for call in &self.calls {
             let (argument, name) = (call.encode_argument(services), services[call.service].as_str());
             let method_length = if call.has_unknown_method { "runx".len() } else { "run".len() };
-            append_words(&mut buffer, &[argument.len() as u32, name.len() as u32, method_length as u32]);
-            append_words(&mut buffer, &[call.delivery as u32, call.delay_ms]);
+            buffer.extend(encode_words(&[argument.len() as u32, name.len() as u32, method_length as u32]));
+            buffer.extend(encode_words(&[call.delivery as u32, call.delay_ms]));
             buffer.extend(format!("{name:16}").bytes().chain(argument));
         }
         buffer.extend((0..self.padding_bytes).map(|index| (index as u32).wrapping_mul(self.id) as u8));
@@ -138,6 +138,8 @@ pub enum EntryKind {
     Failed,
     /// The caller resumed without a valid response.
     Invalid,
+    /// An anonymous update ran again, and its service ignored it.
+    Repeated,
 }
 
 /// One entry of a journal.
@@ -155,8 +157,8 @@ pub struct Entry {
 pub fn decode_entries(bytes: &[u8]) -> Vec<Entry> {
     use EntryKind::*;
     let decode_entry = |&[kind, id, replier, balance]: &[u32; 4]| {
-        let kind =
-            [Started, Accepted, Refused, Replied, Rejected, Failed].get(kind as usize).copied().unwrap_or(Invalid);
+        let other_kind = if kind == 16 { Repeated } else { Invalid };
+        let kind = *[Started, Accepted, Refused, Replied, Rejected, Failed].get(kind as usize).unwrap_or(&other_kind);
         Entry { kind, id, replier, balance: balance as i32 }
     };
     decode_words(bytes).as_chunks().0.iter().map(decode_entry).collect()

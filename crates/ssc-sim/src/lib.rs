@@ -5,6 +5,7 @@
 //!
 #![doc = include_str!("simulator.md")]
 
+mod anonymous_updates;
 mod backup;
 mod byzantine;
 mod checker;
@@ -22,6 +23,7 @@ mod gray_failures;
 mod group_rollback;
 mod growth;
 mod guest;
+mod local_steps;
 mod membership;
 mod moves;
 mod network;

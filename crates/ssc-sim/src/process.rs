@@ -627,7 +627,14 @@ impl Simulation {
         self.processes[index].check_rejoin(&message)?;
         self.check_armed_fault(index, &message);
         let message = match &mut self.processes[index].adversary {
-            Some(adversary) => adversary.rewrite_message(&mut self.random, peer, message),
+            Some(adversary) => {
+                let sent = adversary.rewrite_message(&mut self.random, peer, message);
+                if let Some(sent) = sent.as_ref().filter(|sent| **sent != encoded) {
+                    let [original, sent] = [&encoded, sent].map(|message| crate::byzantine::list_requests(message));
+                    self.workload.forgeries.record_requests(peer.group, &original, &sent);
+                }
+                sent
+            }
             None => Some(encoded),
         };
         if let Some((connection, message)) = connection.zip(message) {

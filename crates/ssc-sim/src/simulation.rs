@@ -111,6 +111,7 @@ impl Simulation {
         self.wait_for_convergence()?;
         self.recovery_duration = self.queue.get_time() - repair_time;
         self.check_timed_waits()?;
+        self.check_recurring_timers()?;
         self.check_stream_delay()?;
         self.check_handover_pause()?;
         self.check_excusal()?;
@@ -208,6 +209,9 @@ impl Simulation {
         self.schedule_signals();
         self.schedule_external_calls();
         self.schedule_draws();
+        self.schedule_row_changes();
+        self.schedule_purges();
+        self.schedule_recurring_timer();
     }
 
     pub fn run_fault_phase(&mut self) -> Result<(), Violation> {
@@ -301,7 +305,13 @@ impl Simulation {
         records.append(&mut self.clients.inherited_records);
         let live_batches = std::mem::take(&mut self.clients.live_batches);
         let max_retained_event_count = self.scenario.registry.limits.max_retained_event_count;
-        Ok(History { records, journals, live_batches, max_retained_event_count })
+        Ok(History {
+            records,
+            journals,
+            live_batches,
+            max_retained_event_count,
+            forgeries: self.workload.forgeries.clone(),
+        })
     }
 
     pub fn wait_until(

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use ssc_types::{Action, Command, EventIndex, GroupId, IdempotencyKey, RejectionReason};
 
+use crate::anonymous_updates::{Forgeries, sign_argument};
 use crate::checker::decode_grant;
 use crate::devices::{DeviceStep, Intent, Signer};
 use crate::export::{Export, ExportStep, Purpose};
 use crate::guest::{
     Delivery, Invocation, InvocationId, MODULES, ServiceIndex, build_call, build_subscription, compute_module_digest,
 };
+use crate::local_steps::{LocalStep, RecurringTimer};
 use crate::random::Random;
 use crate::scenario::Scenario;
 use crate::simulation::Simulation;
@@ -70,6 +72,7 @@ pub enum Operation {
     MoveStep(Box<crate::moves::MoveStep>),
     DeviceStep(DeviceStep),
     WaitStep(WaitStep),
+    LocalStep(LocalStep),
 }
 
 impl Operation {
@@ -87,6 +90,7 @@ impl Operation {
             | Self::StartExport { service, .. }
             | Self::DeviceStep(DeviceStep { service, .. })
             | Self::WaitStep(WaitStep { service, .. })
+            | Self::LocalStep(LocalStep { service, .. })
             | Self::Delete(service)
             | Self::Read(service)
             | Self::ListJournal(service) => scenario.get_known_host(service),
@@ -105,6 +109,7 @@ impl Operation {
             Self::ExportStep(step) => step.get_idempotency_key(),
             Self::DeviceStep(step) => step.get_idempotency_key(),
             Self::WaitStep(step) => step.get_idempotency_key(),
+            Self::LocalStep(step) => step.get_idempotency_key(),
             _ => None,
         }
     }
@@ -126,7 +131,10 @@ impl Operation {
                 || scenario.moves.destinations.contains(&(scenario.services[invocation.service].clone(), group))
                 || invocation.calls.iter().any(|call| involves_group(call, scenario, group))
         }
-        if let Self::DeviceStep(DeviceStep { service, .. }) | Self::WaitStep(WaitStep { service, .. }) = *self {
+        if let Self::DeviceStep(DeviceStep { service, .. })
+        | Self::WaitStep(WaitStep { service, .. })
+        | Self::LocalStep(LocalStep { service, .. }) = *self
+        {
             return involves_group(&Invocation { service, ..Invocation::default() }, scenario, group);
         }
         self.get_invocation().is_some_and(|invocation| involves_group(invocation, scenario, group))
@@ -145,8 +153,11 @@ impl Operation {
                 argument: Default::default(),
             },
             Self::Update { ref invocation, .. } | Self::KeyedUpdate { ref invocation, .. } => {
-                let method = if invocation.is_anonymous { ssc_types::HTTP_UPDATE_METHOD } else { "run" };
-                Action::Update(build_call(&names[invocation.service], method, invocation.encode_argument(names)))
+                let (service, argument) = (&names[invocation.service], invocation.encode_argument(names));
+                Action::Update(match invocation.is_anonymous {
+                    true => build_call(service, ssc_types::HTTP_UPDATE_METHOD, sign_argument(service, &argument)),
+                    false => build_call(service, "run", argument),
+                })
             }
             Self::Read(service) => Action::Query(build_call(&names[service], "read", Vec::new())),
             Self::ListJournal(service) => Action::Query(build_call(&names[service], "list", Vec::new())),
@@ -160,6 +171,7 @@ impl Operation {
             Self::MoveStep(ref step) => step.action.clone(),
             Self::DeviceStep(step) => step.build_action(scenario),
             Self::WaitStep(ref step) => step.build_action(scenario),
+            Self::LocalStep(ref step) => step.build_action(scenario),
         }
     }
 }
@@ -174,6 +186,8 @@ pub struct Workload {
     /// By the index of their first operation.
     pub exports: BTreeMap<usize, Export>,
     pub external_world: ExternalWorld,
+    pub recurring_timers: Vec<(LocalStep, RecurringTimer)>,
+    pub forgeries: Forgeries,
 }
 
 impl Workload {

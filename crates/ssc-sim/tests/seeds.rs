@@ -22,6 +22,8 @@ fn fixed_seeds_keep_all_promises_and_reach_the_rare_states() {
         "withheld_outcome",
         "signal_taken",
         "draw",
+        "recurring_timer",
+        "call_repeated",
         "external_response",
         "external_rejection",
         "external_unknown",

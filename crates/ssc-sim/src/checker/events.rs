@@ -1,7 +1,10 @@
 //! Checks events against the journals. The guest emits each entry, so an event has the index of its entry.
 
+use std::ops::RangeInclusive;
+
 use ssc_types::{EventBatch, EventIndex, Grant, codec};
 
+use super::local_steps::compute_purge_bounds;
 use super::{History, Property, Violation, require};
 use crate::client::Record;
 use crate::guest::{Entry, decode_entries};
@@ -10,7 +13,8 @@ use crate::workload::Operation;
 pub fn check_events(history: &History) -> Result<(), Violation> {
     for record in &history.records {
         if let Operation::Subscribe { service, start_index } = record.operation {
-            check_grant(history, record, start_index, &history.journals[service])?;
+            let purge_bounds = compute_purge_bounds(&history.records, service, record);
+            check_grant(history, record, start_index, &history.journals[service], purge_bounds)?;
         }
     }
     history.live_batches.iter().try_for_each(|(service, batch)| check_batch(batch, &history.journals[*service]))
@@ -24,12 +28,13 @@ pub fn decode_grant(record: &Record) -> Result<Grant, Violation> {
     })
 }
 
-/// Checks that a grant has all retained events from `start_index` on, and returns it.
+/// Checks that a grant has all retained events from `start_index` on and no purged one, and returns it.
 pub fn check_grant(
     history: &History,
     record: &Record,
     start_index: Option<EventIndex>,
     journal: &[Entry],
+    purge_bounds: RangeInclusive<EventIndex>,
 ) -> Result<Grant, Violation> {
     let grant = decode_grant(record)?;
     check_batch(&grant.backlog, journal)?;
@@ -37,10 +42,11 @@ pub fn check_grant(
     let (first_index, end_index) = (grant.backlog.first_index, grant.backlog.get_end_index());
     let retained_index = end_index.saturating_sub(history.max_retained_event_count);
     let expected = start_index.unwrap_or(end_index).clamp(retained_index, end_index);
+    let expected = expected.max(*purge_bounds.start())..=expected.max(*purge_bounds.end());
     require!(
-        grant.lease_end.is_none() || first_index == expected,
+        grant.lease_end.is_none() || expected.contains(&first_index),
         Property::Events,
-        "the backlog from {start_index:?} to {end_index} starts at {first_index}; expected {expected}"
+        "the backlog from {start_index:?} to {end_index} starts at {first_index}; expected {expected:?}"
     );
     Ok(grant)
 }

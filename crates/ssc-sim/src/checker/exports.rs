@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ssc_types::{RejectionReason, SnapshotPage, StateEntry, codec};
 
 use super::events::check_grant;
+use super::local_steps::compute_purge_bounds;
 use super::{History, Property, Violation, require};
 use crate::client::Record;
 use crate::export::{Purpose, decode_cbor};
@@ -47,7 +48,8 @@ pub fn check_exports(history: &History) -> Result<Vec<(&Record, ServiceIndex, us
                 snapshots.push((start, service, state.journal.len()));
             }
             (Purpose::ListEvents, _) => {
-                let grant = check_grant(history, record, Some(0), &state.journal)
+                let purge_bounds = compute_purge_bounds(&history.records, service, start);
+                let grant = check_grant(history, record, Some(0), &state.journal, purge_bounds)
                     .map_err(|violation| Violation { property: Property::Exports, ..violation })?;
                 let (event_count, entry_count) = (grant.backlog.get_end_index() as usize, state.journal.len());
                 require!(

@@ -10,6 +10,7 @@ use super::exports::check_exports;
 use super::idempotency::check_idempotency;
 use super::pauses::check_pauses;
 use super::{Property, Violation, require};
+use crate::anonymous_updates::{DUPLICATE_REPLY, Forgeries};
 use crate::client::Record;
 use crate::guest::{
     Delivery, Entry, EntryKind, Invocation, InvocationId, ServiceIndex, decode_entries, decode_tail_results,
@@ -25,6 +26,7 @@ pub struct History {
     pub journals: Vec<Vec<Entry>>,
     pub live_batches: Vec<(ServiceIndex, EventBatch)>,
     pub max_retained_event_count: u64,
+    pub forgeries: Forgeries,
 }
 
 /// The service and the index of a journal entry.
@@ -32,6 +34,7 @@ type EntryLocation = (ServiceIndex, usize);
 
 struct HistoryChecker<'a> {
     journals: &'a [Vec<Entry>],
+    forgeries: &'a Forgeries,
     /// The entries that no planned invocation has explained yet.
     unexplained: BTreeMap<(InvocationId, EntryKind), EntryLocation>,
     /// By service: times at which a client knew that the journal had at least a certain length.
@@ -43,15 +46,19 @@ struct HistoryChecker<'a> {
 }
 
 /// Checks all properties that clients can observe.
-pub fn check_history(history @ History { records, journals, .. }: &History) -> Result<(), Violation> {
+pub fn check_history(history @ History { records, journals, forgeries, .. }: &History) -> Result<(), Violation> {
     let keyed_updates = check_idempotency(history)?;
     let known_lengths = vec![Vec::new(); journals.len()];
     let (unexplained, call_indices, tail_calls) = Default::default();
-    let mut checker = HistoryChecker { journals, unexplained, known_lengths, call_indices, tail_calls };
+    let mut checker = HistoryChecker { journals, forgeries, unexplained, known_lengths, call_indices, tail_calls };
     for (service, journal) in journals.iter().enumerate() {
         for (index, entry) in journal.iter().enumerate() {
             let previous = checker.unexplained.insert((entry.id, entry.kind), (service, index));
-            require!(previous.is_none(), Property::ExactlyOnce, "{entry:?} occurs twice");
+            require!(
+                previous.is_none() || entry.kind == EntryKind::Repeated,
+                Property::ExactlyOnce,
+                "{entry:?} occurs twice"
+            );
         }
     }
     let updates = records.iter().filter(|record| matches!(record.operation, Operation::Update { .. }));
@@ -72,6 +79,7 @@ pub fn check_history(history @ History { records, journals, .. }: &History) -> R
     check_events(history)?;
     checker.check_reads(records, check_exports(history)?)?;
     check_pauses(history)?;
+    super::local_steps::check_rows(records)?;
     super::devices::check_devices(records)?;
     crate::moves::check_moves(records)?;
     let total: i32 = journals.iter().filter_map(|journal| journal.last()).map(|entry| entry.balance).sum();
@@ -96,9 +104,22 @@ impl HistoryChecker<'_> {
 
     fn check_update(&mut self, record: &Record, invocation: &Invocation) -> Result<(), Violation> {
         let (id, (outcome, time)) = (invocation.id, record.completion.as_ref().expect("all operations are answered"));
-        let known_time = record.get_reply().map(|_| *time);
+        let is_duplicate = invocation.is_anonymous && record.get_reply().is_some_and(|reply| reply == DUPLICATE_REPLY);
+        let known_time = record.get_reply().filter(|_| !is_duplicate).map(|_| *time);
         let start_index = self.check_invocation(invocation, known_time)?;
+        let has_not_run = *outcome == RequestOutcome::Expired || record.is_rejected_for(RejectionReason::ServicePaused);
+        self.take_entry(invocation.service, id, EntryKind::Repeated, None);
+        let entries = self.journals[invocation.service].iter();
+        let repeat_count = entries.filter(|entry| (entry.id, entry.kind) == (id, EntryKind::Repeated)).count();
+        let (run_count, forgery_count) =
+            (usize::from(start_index.is_some()) + repeat_count, self.forgeries.count_forgeries(id));
+        require!(
+            run_count <= usize::from(!has_not_run) + forgery_count && (repeat_count > 0 || !is_duplicate),
+            Property::ExactlyOnce,
+            "update {id} has the outcome {outcome:?}, {run_count} runs and {forgery_count} forgeries"
+        );
         match outcome {
+            _ if is_duplicate || has_not_run => {}
             RequestOutcome::Completed(CallOutcome::Replied(value)) => {
                 let is_kept = start_index.is_some_and(|index| is_reply_of(value, invocation, index));
                 require!(
@@ -113,13 +134,8 @@ impl HistoryChecker<'_> {
             RequestOutcome::Completed(CallOutcome::Failed(failure))
                 if invocation.should_trap && !failure.has_committed => {}
             _ => {
-                let is_paused = record.is_rejected_for(RejectionReason::ServicePaused);
-                let is_consistent = (*outcome == RequestOutcome::Expired || is_paused) && start_index.is_none();
-                require!(
-                    is_consistent,
-                    Property::ExactlyOnce,
-                    "update {id} has the outcome {outcome:?} and index {start_index:?}"
-                );
+                let message = format!("update {id} has the outcome {outcome:?} and index {start_index:?}");
+                return Err(Violation { property: Property::ExactlyOnce, message });
             }
         }
         Ok(())
@@ -335,6 +351,11 @@ mod tests {
         assert_eq!(check_corrupted(|history| history.journals[1].truncate(1)), Property::Backpressure);
         assert_eq!(check_corrupted(|history| history.journals[1].swap(0, 1)), Property::Order);
         assert_eq!(check_corrupted(|history| history.journals[0][4].balance = -5), Property::Conservation);
+        let repeat_update = |history: &mut History| {
+            let entry = Entry { kind: EntryKind::Repeated, id: 1, replier: 0, balance: -10 };
+            history.journals[0].push(entry);
+        };
+        assert_eq!(check_corrupted(repeat_update), Property::ExactlyOnce);
         let expire_update =
             |history: &mut History| history.records[0].completion = Some((RequestOutcome::Expired, Duration::ZERO));
         assert_eq!(check_corrupted(expire_update), Property::ExactlyOnce);

@@ -1,0 +1,69 @@
+//! Checks range removals against the guest's copy of its rows, and the runs of recurring timers against their schedule.
+
+use std::ops::RangeInclusive;
+
+use ssc_types::{EventIndex, RejectionReason};
+
+use super::{Property, Violation, require};
+use crate::client::Record;
+use crate::guest::{ServiceIndex, decode_words};
+use crate::local_steps::{LocalIntent, LocalStep, RecurringTimer};
+use crate::workload::Operation;
+
+pub fn check_rows(records: &[Record]) -> Result<(), Violation> {
+    for record in records.iter().filter(|record| !record.is_rejected_for(RejectionReason::ServicePaused)) {
+        let Operation::LocalStep(LocalStep { intent, .. }) = &record.operation else { continue };
+        let words = record.get_reply().map(|reply| decode_words(reply));
+        let is_valid = match intent {
+            LocalIntent::ChangeRows { should_trap: true, .. } => record.get_failure().is_some(),
+            LocalIntent::ChangeRows { .. } | LocalIntent::CompareRows => {
+                matches!(words.as_deref(), Some([scanned_count, expected_count, 0]) if scanned_count == expected_count)
+            }
+            _ => true,
+        };
+        require!(is_valid, Property::Erasure, "{intent:?} has the counts {words:?}: {:?}", record.get_outcome());
+    }
+    Ok(())
+}
+
+/// Returns the bounds of the first event of `service` that no purge has removed when `read` takes effect.
+pub fn compute_purge_bounds(records: &[Record], service: ServiceIndex, read: &Record) -> RangeInclusive<EventIndex> {
+    let (mut min_index, mut max_index) = (0, 0);
+    for record in records {
+        if let Operation::LocalStep(step @ LocalStep { intent: LocalIntent::PurgeEvents { .. }, .. }) =
+            &record.operation
+            && let Some(reply) = record.get_reply().filter(|_| step.service == service)
+        {
+            let index = EventIndex::from(decode_words(reply)[0]);
+            if record.get_end_time() < read.first_start_time {
+                min_index = min_index.max(index);
+            }
+            if record.first_start_time <= read.get_end_time() {
+                max_index = max_index.max(index);
+            }
+        }
+    }
+    min_index..=max_index
+}
+
+/// `entry` has the number of active runs, its maximum, and the low 32 bits of the block times at which `timer` was set and
+/// at which each run committed. While timer time is ahead, a run may precede its occurrence and has the time 0. Returns whether
+/// the last run has ended.
+pub fn check_timer_runs(timer: RecurringTimer, entry: &[u8]) -> Result<bool, Violation> {
+    let words = decode_words(entry);
+    let [active_count, max_active_count, start_ms, ref run_times_ms @ ..] = words[..] else {
+        return Err(Violation { property: Property::Timers, message: format!("{timer:?} has stored {entry:?}") });
+    };
+    require!(max_active_count <= 1, Property::Timers, "{timer:?} had {max_active_count} runs at a time");
+    let delays_ms = Vec::from_iter(
+        run_times_ms.iter().filter(|time_ms| **time_ms != 0).map(|time_ms| time_ms.wrapping_sub(start_ms)),
+    );
+    // The first occurrence is one interval after the start.
+    let occurrences = [0].into_iter().chain(delays_ms.iter().map(|delay_ms| delay_ms / timer.interval_ms));
+    require!(
+        occurrences.is_sorted_by(|earlier, later| earlier < later) && run_times_ms.len() <= timer.run_count as usize,
+        Property::Timers,
+        "{timer:?} has run after {delays_ms:?} ms"
+    );
+    Ok(active_count == 0 && run_times_ms.len() == timer.run_count as usize)
+}
