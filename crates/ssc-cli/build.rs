@@ -27,8 +27,12 @@ fn list_files(path: &Path, files: &mut Vec<PathBuf>) {
     }
 }
 
+/// The repository, from the directory in which cargo runs this script. All paths are relative, because cargo reuses
+/// the output for another checkout that shares the target directory.
+const ROOT: &str = "../..";
+
 fn main() {
-    let root = Path::new(&env::var_os("CARGO_MANIFEST_DIR").unwrap()).ancestors().nth(2).unwrap().to_owned();
+    let root = Path::new(ROOT);
     let mut files = Vec::from(["Cargo.toml", "LICENSE-APACHE", "LICENSE-MIT"].map(|name| root.join(name)));
     for name in CRATES {
         let directory = root.join("crates").join(name);
@@ -39,7 +43,9 @@ fn main() {
     files.sort();
     let mut entries = String::new();
     for file in files {
-        writeln!(entries, "({:?}, include_bytes!({file:?})),", file.strip_prefix(&root).unwrap()).unwrap();
+        let name = file.strip_prefix(root).unwrap();
+        writeln!(entries, r#"({name:?}, include_bytes!(concat!(env!("CARGO_MANIFEST_DIR"), "/", {file:?}))),"#)
+            .unwrap();
     }
     fs::write(Path::new(&env::var_os("OUT_DIR").unwrap()).join("vendored_files.rs"), format!("&[{entries}]")).unwrap();
 }
