@@ -138,6 +138,11 @@ impl HostDirectory {
         added
     }
 
+    /// Returns the path of the key file of `replica`.
+    pub(crate) fn get_key_path(&self, replica: ReplicaId) -> PathBuf {
+        build_key_path(&self.path, replica)
+    }
+
     /// Returns the data directory of `replica`.
     pub fn get_data_path(&self, replica: ReplicaId) -> PathBuf {
         self.data_path.join(replica.to_string())

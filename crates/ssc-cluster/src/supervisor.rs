@@ -1,8 +1,8 @@
-//! Runs all replicas of one host, each in its own process, and restarts those that exit.
+//! Runs all replicas of one host, each in its own process, and restarts those that exit and still have a key file.
 
 use std::io::{self, BufRead, BufReader};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStderr, Command, Stdio};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -29,6 +29,7 @@ struct Process {
 struct SupervisedReplica {
     id: ReplicaId,
     command: Command,
+    key_path: PathBuf,
     process: Option<Process>,
     /// When the process started, or when the next one starts.
     start_time: Instant,
@@ -45,7 +46,8 @@ pub(crate) fn supervise_replicas(arguments: &NodeArguments) -> Result<(), NodeEr
         std::env::current_exe().map_err(|cause| NodeError::from_system("find the own executable", cause))?;
     let create_replica = |directory: &HostDirectory, id| {
         let command = build_command(&executable, arguments, directory, id);
-        SupervisedReplica { id, command, process: None, start_time: Instant::now(), failure_count: 0 }
+        let key_path = directory.get_key_path(id);
+        SupervisedReplica { id, command, key_path, process: None, start_time: Instant::now(), failure_count: 0 }
     };
     let mut replicas = Vec::from_iter(directory.get_replicas().iter().map(|id| create_replica(&directory, *id)));
     let mut is_interrupted = loop {
@@ -82,6 +84,8 @@ impl SupervisedReplica {
             Some(Ok(Some(status))) => format!("exited ({status})"),
             Some(Err(error)) => format!("cannot be observed: {error}"),
             None if Instant::now() < self.start_time => return,
+            // The operator deletes the key file of a replica that was replaced, dropped or retired.
+            None if matches!(self.key_path.try_exists(), Ok(false)) => return,
             None => match self.start_process() {
                 Ok(()) => return,
                 Err(error) => format!("cannot start: {error}"),

@@ -132,6 +132,15 @@ fn a_replica_that_exits_is_restarted_and_all_end_with_their_supervisor() {
     let log = fs::read_to_string(hosts.cluster.get_path("h2.log")).unwrap();
     assert!(log.lines().any(|line| line.starts_with("[0.2] ") && line.contains("listens at")), "{log}");
 
+    // Two restarts of 1.2 take longer than one of 0.2 would.
+    fs::remove_file(hosts.cluster.get_path(".ssc/hosts/h2/keys/0.2.key")).unwrap();
+    kill_process(hosts.list_pids(2, "0.2")[0], Signal::KILL).unwrap();
+    for start_count in 2..4 {
+        kill_process(hosts.list_pids(2, "1.2")[start_count - 1], Signal::KILL).unwrap();
+        wait_until("the replica restarts", || hosts.list_pids(2, "1.2").len() > start_count);
+    }
+    assert_eq!(hosts.list_pids(2, "0.2").len(), 1, "a replica without a key file was restarted");
+
     processes.pop().unwrap().stop(Signal::KILL);
     wait_until("the replicas end", || (0..2).all(|group| hosts.cluster.fetch_statuses(group)[2].is_null()));
 }
