@@ -100,7 +100,11 @@ async fn deploy_service(arguments: DeployArguments, printer: Printer) -> Result<
     let result = if arguments.undo {
         let (undone, description) =
             (arguments.load_undone_digest()?, client.describe_service(&key, service.clone()).await?);
-        ensure!(description.module == undone, "{service} runs module {}, not {undone}", description.module);
+        ensure!(
+            description.module == undone,
+            "{service} runs module {}, not {undone}; with --undo, MODULE is the module to withdraw",
+            description.module
+        );
         let Some(previous_module) = description.previous_module else {
             bail!("{service} has no previous module; deploy the intended one")
         };
