@@ -1,4 +1,6 @@
 //! What work costs, and the bounds on fuel, storage and disk space.
+//!
+#![doc = include_str!("resources/shares.md")]
 
 pub(crate) mod cost;
 pub(crate) mod disk_meter;

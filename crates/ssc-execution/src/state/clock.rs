@@ -4,6 +4,12 @@
 //! but forgets nothing because of a gap until that gap has lasted for [`CLOCK_CONFIRMATION_MS`] of served time. Until
 //! then, block time follows the clocks back. `docs/time.md` has the resulting behaviour.
 //!
+//! - Until a gap is confirmed, new outcomes are kept longer by its length, which takes at most the space of two hours
+//!   of outcomes. The time of a group's first block is confirmed at once.
+//! - After clocks that were ahead are corrected, timer time runs 1/16 slower until block time reaches it. An outage
+//!   meanwhile delays timers by its length, up to that lead. The correction postpones earlier timers and sleeps, but
+//!   neither timeouts nor the timers of a service that has moved while the clocks were wrong.
+//!
 //! # Invariants
 //!
 //! - `served_time <= confirmed_time <= block_time <= timer_time`. All are equal until the first gap or incoming move.
