@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use ssc_crypto::SigningKey;
-use ssc_types::{Action, GroupId, HashRanges, Inspection, MoveOrder, MovePhase, MoveScope, MoveStatus, Route};
+use ssc_types::{
+    Action, GroupId, HashRanges, Inspection, MoveOrder, MovePhase, MoveScope, MoveStatus, RetirementError, Route,
+};
 
 use crate::{Client, ClientError, ManagementError};
 
@@ -19,7 +21,12 @@ impl Client {
         source: GroupId,
         order: &MoveOrder,
     ) -> Result<MoveStatus, ManagementError> {
-        self.run_action(key, order.destination, Action::PermitMove(order.scope.clone())).await?.get_reply()?;
+        let permission = self.run_action(key, order.destination, Action::PermitMove(order.scope.clone())).await;
+        // The outcome of that request is unknown then, but no move has started.
+        if self.get_current_registry().is_retired(order.destination) {
+            return Err(ClientError::Invalid(RetirementError::Retired(order.destination).to_string()).into());
+        }
+        permission?.get_reply()?;
         Ok(self.run_action(key, source, Action::StartMove(order.clone())).await?.decode_reply()?)
     }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use serde_bytes::ByteBuf;
 use ssc_client::Client;
-use ssc_types::{Bytes, Digest, GroupId, ServiceName};
+use ssc_types::{Bytes, Digest, ServiceName};
 
 use super::payload::{build_id, generate_payload};
 use super::wire::{encode_cbor, require_reply};
@@ -51,9 +51,9 @@ impl Deployment {
         self.mint_balances(&ProgressBar::hidden()).await
     }
 
-    /// Uploads the four modules to every group.
+    /// Uploads the four modules to every open group.
     pub async fn upload_modules(self: &Arc<Self>) -> Result<()> {
-        let groups = (0..self.group_count).map(|group| GroupId(group as u16));
+        let groups = self.client.get_registry().list_open_groups().into_iter();
         let uploads = groups.flat_map(|group| ServiceType::ALL.map(|service_type| (group, service_type)));
         let upload_module = |(group, service_type)| {
             let this = self.clone();

@@ -63,7 +63,7 @@ pub async fn deploy_call_services(
             let (client, key) = (&deployment.client, &deployment.administrator);
             require_reply(retry_request(|| client.upload_module(key, group, Bytes::from_static(LOAD_MODULE))).await?)
         };
-        let groups = deployment.client.get_registry().iter_groups().map(|(group, _)| group);
+        let groups = deployment.client.get_registry().list_open_groups().into_iter();
         try_join_all(groups.map(upload_module)).await.context("cannot upload the load service")?;
     }
     try_join_all(classes.iter().map(CallServices::deploy_services)).await?;
@@ -88,8 +88,9 @@ fn choose_names(deployment: &Deployment, seed: impl Serialize) -> (ServiceName, 
         let mut names = (0..1 << 20).map(|rank| build_name(ServiceType::Profile, &prefix, rank));
         names.find(|name| client.route_service(name) == group)
     };
-    let groups = registry.iter_groups().map(|(group, _)| group);
-    let sources = groups.filter(|group| *group != hot_group || registry.groups.len() == 1).filter_map(find_source);
+    let groups = registry.list_open_groups();
+    let sources =
+        groups.iter().copied().filter(|group| *group != hot_group || groups.len() == 1).filter_map(find_source);
     (build_name(ServiceType::Room, &prefix, 0), sources.collect())
 }
 

@@ -174,7 +174,8 @@ fn load_cluster(path: &Path, arguments: &BenchArguments) -> Result<(Arc<Registry
         "the key in {} does not own the namespace {NAMESPACE:?} of the cluster",
         key_path.display()
     );
-    let (group_count, sizes) = (registry.groups.len(), registry.groups.iter().map(|group| group.members.len()));
+    let (group_count, sizes) =
+        (registry.list_open_groups().len(), registry.groups.iter().map(|group| group.members.len()));
     let group_size = sizes.max().unwrap_or(0);
     ensure!(
         arguments.groups.is_none_or(|count| count == group_count)

@@ -62,7 +62,7 @@ impl<'a> Session<'a> {
     /// Derives the keys, and does its part of the setup that an earlier run has not done.
     pub async fn open(arguments: &'a BenchArguments, workload: Workload, cluster: &'a Cluster) -> Result<Self> {
         let registry = &cluster.registry;
-        let workload = scale_workload(workload, arguments, registry.groups.len());
+        let workload = scale_workload(workload, arguments, registry.list_open_groups().len());
         let name_prefix = choose_name_prefix(registry, &workload.population, arguments.cluster.is_some());
         let client = Client::new(
             registry.clone(),

@@ -133,10 +133,18 @@ impl Shrink {
         Ok(())
     }
 
-    fn plan_moves(&self, hosts: &[GroupId], groups: &[GroupId], other_groups: &[GroupId]) -> Vec<SlotMove> {
-        let mut destinations = self.client.get_current_registry().list_open_groups();
+    fn plan_moves(&self, hosts: &[GroupId], groups: &[GroupId], other_groups: &[GroupId]) -> Result<Vec<SlotMove>> {
+        let registry = self.client.get_current_registry();
+        let mut destinations = registry.list_open_groups();
         destinations.retain(|group| !groups.contains(group) && !other_groups.contains(group));
-        plan_evacuation(hosts, groups, &destinations)
+        let moves = plan_evacuation(hosts, groups, &destinations);
+        for &SlotMove { source, destination, .. } in &moves {
+            ensure!(
+                registry.get_group_version(source) == registry.get_group_version(destination),
+                "groups {source} and {destination} run different protocol versions; finish `ssc cluster upgrade` first"
+            );
+        }
+        Ok(moves)
     }
 
     async fn print_plan(&self, groups: &[GroupId], unstarted_groups: &[GroupId]) -> Result<ExitStatus> {
@@ -149,7 +157,7 @@ impl Shrink {
                 ranges.flat_map(|range| range.get_slots()).for_each(|slot| hosts[usize::from(slot)] = group);
             }
         }
-        let moves = self.plan_moves(&hosts, groups, unstarted_groups);
+        let moves = self.plan_moves(&hosts, groups, unstarted_groups)?;
         moves.iter().for_each(|slots| self.printer.print_text(format_args!("move {slots}")));
         for group in unstarted_groups {
             self.printer.print_text(format_args!("retire group {group}, which has never started"));
@@ -215,7 +223,7 @@ impl Shrink {
     async fn move_slots(&self, groups: &[GroupId]) -> Result<Vec<GroupId>> {
         wait_for_unfinished_moves(&self.client, &self.key).await?;
         let mut hosts = fetch_slot_hosts(&self.client, &self.key).await?;
-        let moves = self.plan_moves(&hosts, groups, &[]);
+        let moves = self.plan_moves(&hosts, groups, &[])?;
         complete_slot_moves(&self.client, &self.key, &moves, &self.arguments.rate).await?;
         moves.iter().for_each(|slots| hosts[slots.get_indices()].fill(slots.destination));
         Ok(hosts)

@@ -13,6 +13,17 @@ use ssc_types::{GroupId, Limits};
 use crate::harness::{COUNTER_MODULE, Cluster, Process, wait_until};
 use crate::replacement::Load;
 
+const WORKLOAD: &str = r#"
+seed = 7
+population = { users = 600, profiles = 180, feeds = 180, rooms = 120, payments = 1, preload_bytes_per_service = 1024 }
+
+[[phase]]
+duration_s = 1
+rate = 600
+operation = [{ kind = "transfer", weight = 1 }]
+calls = [{ kind = "room", rate = 600 }]
+"#;
+
 /// A retirement waits for both.
 fn build_limits(max_request_lifetime_ms: u64) -> Limits {
     Limits { max_request_lifetime_ms, outcome_retention_ms: max_request_lifetime_ms / 8, ..Limits::default() }
@@ -128,6 +139,7 @@ async fn a_shrunk_cluster_grows_rebalances_and_is_restored() {
     cluster.run_line("cluster shrink 3").assert_error(1, "group 3 is the successor of group 2");
     assert_eq!(cluster.run_line("cluster shrink 1 2").parse_json(0)["groups"], json!([0, 3]));
     cluster.run_line("registry rotate-key 1").assert_error(1, "group 1 is retired");
+    cluster.run_line(&format!("service move {} --group 1", names[0])).assert_error(1, "group 1 is retired");
 
     // The client has answers from both groups, and knows neither a move nor the retirement.
     assert_eq!(client.update(&key, build_addition(2)).await.unwrap().decode_reply::<u64>().unwrap(), 2);
@@ -145,6 +157,10 @@ async fn a_shrunk_cluster_grows_rebalances_and_is_restored() {
 
     let backup = cluster.run_line("backup create --store store").parse_json(0);
     cluster.run_line("backup verify --store store").parse_json(0);
+    cluster.run_line(&format!("backup extract {} counter.export --store store", names[2])).parse_json(0);
+    fs::write(cluster.get_path("workload.toml"), WORKLOAD).unwrap();
+    let report = cluster.run_line("bench workload.toml --cluster .ssc/cluster.toml").parse_json(0);
+    assert_eq!([&report["violation_count"], &report["unanswered_count"]], [0, 0], "{report}");
     cluster.reserve_added_ports(4);
     cluster.stop_dev(Signal::TERM);
     cluster.start_dev(&[]);

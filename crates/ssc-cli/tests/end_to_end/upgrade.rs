@@ -179,6 +179,7 @@ fn versions_coexist_and_members_that_missed_the_upgrade_follow() {
     cluster
         .run_line(&format!("service move {} --group 0", names[1]))
         .assert_error(1, "repeat the move after both are upgraded");
+    cluster.run_line("cluster shrink 1 --dry-run").assert_error(1, "finish `ssc cluster upgrade` first");
     let key = cluster.run_line("key generate .ssc/backup.key").parse_json(0)["public_key"].take();
     cluster.run_line(&format!("registry set-backup-keys {}", key.as_str().unwrap())).parse_json(0);
     cluster.run_line("backup create --store store").assert_error(1, "finish the upgrade");
@@ -203,7 +204,6 @@ fn versions_coexist_and_members_that_missed_the_upgrade_follow() {
     assert_eq!(cluster.show_registry()["registry"]["activated_version"], NEXT_VERSION);
     assert_eq!(fleet.run_upgrade("").parse_json(0)["outdated_groups"], json!([]));
 
-    // The next release backs the cluster up, and restores it in its own version.
     let run_next_release = |cluster: &Cluster, line: &str| -> Output {
         cluster
             .build_command()
@@ -214,6 +214,16 @@ fn versions_coexist_and_members_that_missed_the_upgrade_follow() {
             .unwrap()
             .into()
     };
+    // The log of the killed host has blocks of both versions.
+    let replay = "replay --cluster .ssc/hosts/h0/cluster.toml --replica 0.0";
+    wait_until("the killed replica has released its directory", || {
+        !run_next_release(cluster, replay).stderr.contains("has locked it")
+    });
+    let report = run_next_release(cluster, replay).parse_json(0);
+    assert!(report["verified_height"].as_u64() > report["checkpoint_height"].as_u64(), "{report}");
+    cluster.run_line(replay).assert_error(1, &format!("run ssc-v{NEXT_VERSION}"));
+
+    // The next release backs the cluster up, and restores it in its own version.
     let mut backup = run_next_release(cluster, "backup create --store store");
     wait_until("the groups have checkpoints of the next version", || {
         backup = run_next_release(cluster, "backup create --store store");
