@@ -11,7 +11,7 @@ import type { ClientClock } from "./clock.js";
 import { VerificationError } from "./errors.js";
 import type { Gateways, OperationLimits } from "./gateways.js";
 import { type ClusterKeys, SigningKey } from "./keys.js";
-import { ActionKind, type PreparedRequest, prepareRequest, readService, routeService } from "./request.js";
+import { ActionKind, prepareRequest } from "./request.js";
 
 /** The variant index of `Inspection::GetFirstGroupKey`. */
 const GET_FIRST_GROUP_KEY = 7;
@@ -60,16 +60,14 @@ export class AddedGroups {
   }
 
   /**
-   * As `learnGroup`, for a request that another client has prepared. The group to which its service hashes has sent that
-   * client there. Without a service, any exported group may have.
+   * As `learnGroup`, for the group of a request that another client has prepared. The routes of its service lead to `host`.
+   * Without a service, any exported group that is not retired may have sent that client there.
    */
-  async learnStoredGroup(request: PreparedRequest, limits: OperationLimits): Promise<boolean> {
-    if (request.group < this.exportedCount) return true;
-    const service = readService(request);
+  async learnStoredGroup(group: number, host: number | undefined, limits: OperationLimits): Promise<boolean> {
+    const exportedGroups = [...Array(this.exportedCount).keys()];
     const certifiers =
-      service === undefined ? [...Array(this.exportedCount).keys()] : [await routeService(this.keys, service)];
-    const results = certifiers.map((certifier) => this.learnGroup(request.group, certifier, limits));
-    return (await Promise.all(results)).every(Boolean);
+      host === undefined ? exportedGroups.filter((id) => this.keys.groups[id]!.successor === undefined) : [host];
+    return (await Promise.all(certifiers.map((certifier) => this.learnGroup(group, certifier, limits)))).every(Boolean);
   }
 
   private async fetchFirstKey(group: number, certifier: number, limits: OperationLimits): Promise<unknown> {

@@ -316,14 +316,15 @@ export class Client {
     limits: OperationLimits,
   ): Promise<Operation> {
     const action = encodeAction(ActionKind.Update, call);
-    return { group: await this.findGroup(call.service, limits), action, isSigned: true, idempotencyKey };
+    const group = await this.checkUpdateRoute(call.service, await this.routes.routeService(call.service), limits);
+    return { group, action, isSigned: true, idempotencyKey };
   }
 
   private async runRead(service: string, action: Uint8Array, options: QueryOptions) {
     const [limits, isSigned] = [this.createLimits(options), !options.isAnonymous && !!this.options.signer];
     const group = await this.routes.routeService(service);
     if (this.gateways.failedGroups.has(group)) {
-      return this.runOperation({ group: await this.findGroup(service, limits), action, isSigned }, limits);
+      return this.runOperation({ group: await this.checkRoute(service, group, limits), action, isSigned }, limits);
     }
     // A slow read continues while its route is checked. Only another group replaces it.
     const [operation, readController, checkController] = [
@@ -363,10 +364,13 @@ export class Client {
     return this.runOperation({ group: nextGroup, action, isSigned }, limits);
   }
 
-  /** Returns the group for `service`, after a check of its route if that group has failed. */
-  private async findGroup(service: string, limits: OperationLimits): Promise<number> {
-    const group = await this.routes.routeService(service);
-    return this.gateways.failedGroups.has(group) ? this.checkRoute(service, group, limits) : group;
+  /**
+   * Returns the group for an update of `service`, whose route leads to `group`. Only its group can prove that an update which
+   * was sent never runs, so the route is checked unless that group is known to answer.
+   */
+  private async checkUpdateRoute(service: string, group: number, limits: OperationLimits): Promise<number> {
+    const isAnswering = this.gateways.isInService(group) && !this.gateways.failedGroups.has(group);
+    return isAnswering ? group : this.checkRoute(service, group, limits);
   }
 
   /**
@@ -465,10 +469,8 @@ export class Client {
     ];
     const hopDeadlineMs = limits.deadlineMs - this.timeoutMs / LAST_HOP_DIVISOR;
     for (let hopCount = 0; ; hopCount++) {
-      // Only its group can prove that an update which was sent never runs, so the route is checked before the first one.
-      const isChecked = hopCount === 0 && this.gateways.failedGroups.has(operation.group);
-      if (operation.service !== undefined && !this.gateways.isInService(operation.group) && !isChecked) {
-        operation.group = await this.checkRoute(operation.service, operation.group, limits);
+      if (operation.service !== undefined && hopCount > 0) {
+        operation.group = await this.checkUpdateRoute(operation.service, operation.group, limits);
       }
       const request = await signRequest();
       await onPrepared?.(request);
@@ -495,12 +497,12 @@ export class Client {
     if (this.ownRequests.has(request)) return;
     try {
       const service = this.addedGroups.isAdded(request.group) ? readService(request) : undefined;
-      if (service !== undefined) {
-        // If the group of the slot does not answer, its certified routes have the key.
-        const slotGroup = await routeService(this.options.clusterKeys, service);
-        if ((await this.checkRoute(service, slotGroup, limits)) === request.group) return;
-      }
-      if (await this.addedGroups.learnStoredGroup(request, limits)) return;
+      // If the group of the slot does not answer, its certified routes have the key, or lead to a group that knows it.
+      const host =
+        service === undefined
+          ? undefined
+          : await this.checkRoute(service, await routeService(this.options.clusterKeys, service), limits);
+      if (host === request.group || (await this.addedGroups.learnStoredGroup(request.group, host, limits))) return;
     } catch (error) {
       throw new UnknownOutcomeError(request, error as Error);
     }

@@ -64,4 +64,19 @@ test("clients with old and new keys find the services of retired groups", async 
   const clock = context.mock.method(Date, "now", () => readTimeMs() + 240_000);
   const operation = addToAll(idleClient, 4n);
   await operation.finally(() => clock.mock.restore());
+
+  // A new client signs no update for a retired group, which could not prove that it never ran.
+  const name = names[groups.indexOf(2)]!;
+  const counter = new CounterCalls(name);
+  const request = await createClient().prepareUpdate(counter.add(1n));
+  assert.equal(request.group, 0);
+  assert.equal((await createClient().submit(request)).kind, "replied");
+
+  // The service has left the added group of a stored request, and the retired group of its slot cannot certify that key.
+  await cluster.runCommand("cluster", "grow", "--groups=4");
+  await cluster.runCommand("service", "move", name, "--group=3");
+  assert.equal(await idleClient.query(counter.getCount()), 5n);
+  const storedRequest = structuredClone(await idleClient.prepareUpdate(counter.add(1n)));
+  await cluster.runCommand("service", "move", name, "--group=0");
+  assert.equal((await createClient().submit(storedRequest)).group, 3);
 });

@@ -15,6 +15,7 @@ test("an unknown, misplaced or mistyped option is a TypeError with its name", as
   const client = new ssc.Client(options);
   const [query, update] = [ssc.buildCall("query", "dev/a", "b"), ssc.buildCall("update", "dev/a", "b")];
   const request = await client.prepareUpdate(update);
+  sendRequest.mock.resetCalls();
   const terms = { device: options.signer.publicKey, scope: "dev", expiryMs: 1 };
   const cases: [(invalid: object) => unknown, object][] = [
     [
