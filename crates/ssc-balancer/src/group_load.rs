@@ -1,6 +1,7 @@
 //! The load of a group, from the uncertified reports of its members.
 //!
-//! **Invariant:** each figure is the median of at least 2f + 1 reports, so it lies between those of two honest members.
+//! **Invariant:** each figure is the median or the (f + 1)th highest of at least 2f + 1 reports, so it lies between those of two
+//! honest members.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +13,9 @@ pub struct MemberReport {
     pub time: Timestamp,
     /// The load since the start of the process.
     pub total_load: u64,
+    /// The blocks that it has executed since then, and the time that they took, waits for a core or a disk included.
+    pub block_count: u64,
+    pub execution_time_us: u64,
     pub hot_services: Vec<ServiceLoad>,
     pub storage_bytes: u64,
     pub free_bytes: u64,
@@ -24,10 +28,39 @@ impl From<ReplicaDetails> for MemberReport {
         Self {
             time: details.status.time,
             total_load: details.counters.compute_load(),
+            block_count: details.durations.execution.bucket_counts.into_iter().fold(0, u64::saturating_add),
+            execution_time_us: details.durations.execution.sum_us,
             hot_services: details.hot_services,
             storage_bytes: details.storage_bytes,
             free_bytes: details.storage_limit_bytes.saturating_sub(details.storage_bytes).min(free_disk_bytes),
         }
+    }
+}
+
+/// The execution time that a quorum of a group needs, which is that of its slowest member. Both figures are positive and finite.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockCost {
+    /// The time per block.
+    pub us_per_block: f64,
+    /// The time per unit of load.
+    pub us_per_load: f64,
+}
+
+impl BlockCost {
+    /// Returns `None` if `fault_tolerance + 1` members have executed no load.
+    fn from_reports(reports: &[&[&MemberReport; 2]], fault_tolerance: usize) -> Option<Self> {
+        let compute_time_us = |get_total: fn(&MemberReport) -> u64| {
+            let mut times_us = Vec::from_iter(reports.iter().map(|[first, last]| {
+                let time_us = last.execution_time_us.saturating_sub(first.execution_time_us).max(1);
+                time_us as f64 / get_total(last).saturating_sub(get_total(first)) as f64
+            }));
+            let time_us = *times_us.select_nth_unstable_by(fault_tolerance, |left, right| right.total_cmp(left)).1;
+            time_us.is_finite().then_some(time_us)
+        };
+        Some(Self {
+            us_per_block: compute_time_us(|report| report.block_count)?,
+            us_per_load: compute_time_us(|report| report.total_load)?,
+        })
     }
 }
 
@@ -36,6 +69,8 @@ impl From<ReplicaDetails> for MemberReport {
 pub struct GroupLoad {
     /// The load of the group.
     pub load: f64,
+    /// How long its blocks took, unless it was idle.
+    pub block_cost: Option<BlockCost>,
     /// The slot and the load of each of its busiest services.
     pub hot_services: Vec<(Slot, f64)>,
     /// The size of its services and modules.
@@ -65,6 +100,7 @@ impl GroupLoad {
             load: compute_median(reports.iter().map(|[first, last]| {
                 compute_rate(last.total_load - first.total_load, last.time.get_ms_since(first.time))
             })),
+            block_cost: BlockCost::from_reports(&reports, quorum_size / 2),
             hot_services: services.filter(|(_, load)| *load > 0.0).collect(),
             storage_bytes: compute_median(reports.iter().map(|[_, last]| last.storage_bytes as f64)),
             free_bytes: compute_median(reports.iter().map(|[_, last]| last.free_bytes as f64)),
@@ -76,7 +112,7 @@ fn compute_rate(load: u64, duration_ms: u64) -> f64 {
     1e3 * load as f64 / duration_ms.max(1) as f64
 }
 
-fn compute_median(values: impl IntoIterator<Item = f64>) -> f64 {
+pub(crate) fn compute_median(values: impl IntoIterator<Item = f64>) -> f64 {
     let mut values = Vec::from_iter(values);
     let index = values.len() / 2;
     *values.select_nth_unstable_by(index, f64::total_cmp).1
