@@ -88,6 +88,7 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [fleet-version-4](fleet-version-4.md) | The questions that needed separate machines |
 | [tail-calls](tail-calls.md) | A copy of the response saves the first caller a block |
 | [balancer](balancer.md) | The policy of continuous balancing |
+| [slow-hosts](slow-hosts.md) | Less load for groups on slow hosts |
 | [packets](packets.md) | Fan-out slices linger; nine other variants of the network |
 | [dials](dials.md) | Bounded dials at the start of many groups |
 | [call-path](call-path.md) | The cost of the host side of a call |

@@ -16,6 +16,7 @@ pub struct MemberReport {
     /// The blocks that it has executed since then, and the time that they took, waits for a core or a disk included.
     pub block_count: u64,
     pub execution_time_us: u64,
+    pub steal_percent: u8,
     pub hot_services: Vec<ServiceLoad>,
     pub storage_bytes: u64,
     pub free_bytes: u64,
@@ -30,6 +31,7 @@ impl From<ReplicaDetails> for MemberReport {
             total_load: details.counters.compute_load(),
             block_count: details.durations.execution.bucket_counts.into_iter().fold(0, u64::saturating_add),
             execution_time_us: details.durations.execution.sum_us,
+            steal_percent: details.steal_percent,
             hot_services: details.hot_services,
             storage_bytes: details.storage_bytes,
             free_bytes: details.storage_limit_bytes.saturating_sub(details.storage_bytes).min(free_disk_bytes),
@@ -37,29 +39,35 @@ impl From<ReplicaDetails> for MemberReport {
     }
 }
 
-/// The execution time that a quorum of a group needs, which is that of its slowest member. Both figures are positive and finite.
+/// What a block costs the slowest member of the fastest quorum. All figures are positive and finite.
 #[derive(Clone, Copy, Debug)]
 pub struct BlockCost {
-    /// The time per block.
+    /// The execution time per block.
     pub us_per_block: f64,
-    /// The time per unit of load.
+    /// The execution time per unit of load.
     pub us_per_load: f64,
+    /// The CPU time of the host, divided by the part that its hypervisor does not withhold.
+    pub steal_factor: f64,
 }
 
 impl BlockCost {
     /// Returns `None` if `fault_tolerance + 1` members have executed no load.
     fn from_reports(reports: &[&[&MemberReport; 2]], fault_tolerance: usize) -> Option<Self> {
-        let compute_time_us = |get_total: fn(&MemberReport) -> u64| {
-            let mut times_us = Vec::from_iter(reports.iter().map(|[first, last]| {
+        let select_value = |compute_value: &dyn Fn(&MemberReport, &MemberReport) -> f64| {
+            let mut values = Vec::from_iter(reports.iter().map(|[first, last]| compute_value(first, last)));
+            let value = *values.select_nth_unstable_by(fault_tolerance, |left, right| right.total_cmp(left)).1;
+            value.is_finite().then_some(value)
+        };
+        let select_time_us = |get_total: fn(&MemberReport) -> u64| {
+            select_value(&|first, last| {
                 let time_us = last.execution_time_us.saturating_sub(first.execution_time_us).max(1);
                 time_us as f64 / get_total(last).saturating_sub(get_total(first)) as f64
-            }));
-            let time_us = *times_us.select_nth_unstable_by(fault_tolerance, |left, right| right.total_cmp(left)).1;
-            time_us.is_finite().then_some(time_us)
+            })
         };
         Some(Self {
-            us_per_block: compute_time_us(|report| report.block_count)?,
-            us_per_load: compute_time_us(|report| report.total_load)?,
+            us_per_block: select_time_us(|report| report.block_count)?,
+            us_per_load: select_time_us(|report| report.total_load)?,
+            steal_factor: select_value(&|_, last| 100.0 / f64::from(100 - last.steal_percent.min(99)))?,
         })
     }
 }

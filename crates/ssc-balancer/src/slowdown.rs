@@ -2,6 +2,7 @@
 //!
 //! Groups execute different blocks, and the fixed part of the time of a block is unknown. If it were all, the slowdown would be the
 //! ratio of the times per block. If it were nothing, it would be the ratio of the times per load. So these two ratios bound it.
+//! Steal time also delays the wake-ups between two executions, so both bounds are at least the ratio of the steal factors, if that exceeds 1.
 //!
 //! **Invariant:** an estimate starts at 1, and changes only while it is outside those bounds. On equal hosts they include 1 at any
 //! load, so a difference in load, such as the one that the balancer itself causes, never counts as one in speed.
@@ -60,5 +61,6 @@ impl SlowdownEstimator {
 /// Returns the least and the greatest factor by which the group with `cost` can be slower than that with `other`.
 fn compute_slowdown_bounds(cost: BlockCost, other: BlockCost) -> (f64, f64) {
     let (block_ratio, load_ratio) = (cost.us_per_block / other.us_per_block, cost.us_per_load / other.us_per_load);
-    (block_ratio.min(load_ratio), block_ratio.max(load_ratio))
+    let min_ratio = Some(cost.steal_factor / other.steal_factor).filter(|ratio| *ratio > 1.0).unwrap_or(0.0);
+    (block_ratio.min(load_ratio).max(min_ratio), block_ratio.max(load_ratio).max(min_ratio))
 }

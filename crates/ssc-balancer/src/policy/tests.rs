@@ -48,6 +48,8 @@ struct Model {
     noise: f64,
     /// The slowdown of the members of each group.
     slowdowns: Vec<f64>,
+    /// Their steal time, which here adds nothing to their execution time.
+    steal_percents: Vec<u8>,
     /// The standard deviation of the logarithm of the execution time of a group in one interval.
     time_noise: f64,
     /// Whether the policy gets the execution times.
@@ -73,6 +75,7 @@ impl Model {
             services: Vec::new(),
             noise: 0.03,
             slowdowns: vec![1.0; group_count],
+            steal_percents: vec![0; group_count],
             time_noise: 0.08,
             reports_times: true,
             has_liars: false,
@@ -153,7 +156,7 @@ impl Model {
     fn measure_group(
         &self,
         services: &[&Service],
-        slowdown: f64,
+        index: usize,
         [random, time_random]: &mut [ChaCha8Rng; 2],
     ) -> GroupLoad {
         let mut add_noise = |load: f64, deviation: f64| {
@@ -171,11 +174,12 @@ impl Model {
         hot_services.truncate(REPORTED_SERVICE_COUNT);
         let storage_bytes = services.iter().map(|service| service.bytes).sum();
         // A group clocks itself, so its blocks grow with its utilization.
-        let slowdown = slowdown * (self.time_noise * sample_normal_value(time_random)).exp();
+        let slowdown = self.slowdowns[index] * (self.time_noise * sample_normal_value(time_random)).exp();
         let (utilization, fixed_time_s) = (compute_utilization(services, slowdown), slowdown * FIXED_BLOCK_TIME_S);
         let block_rate = (1.0 - utilization).max(0.1) / (NETWORK_TIME_S + fixed_time_s);
         let last = MemberReport {
             block_count: (block_rate * INTERVAL.as_secs_f64()) as u64,
+            steal_percent: self.steal_percents[index],
             execution_time_us: INTERVAL.mul_f64(utilization + block_rate * fixed_time_s).as_micros() as u64,
             time: Timestamp(INTERVAL.as_millis() as u64),
             total_load: add_noise(services.iter().map(|service| service.load).sum(), self.noise),
@@ -208,9 +212,8 @@ impl Model {
             let random = ChaCha8Rng::from_rng(&mut self.random);
             let mut randoms = [random.clone(), random];
             randoms[1].set_stream(1);
-            let groups = self.list_group_services().into_iter().zip(&self.slowdowns);
-            let loads =
-                groups.map(|(services, slowdown)| self.measure_group(&services, *slowdown, &mut randoms)).collect();
+            let groups = self.list_group_services().into_iter().enumerate();
+            let loads = groups.map(|(index, services)| self.measure_group(&services, index, &mut randoms)).collect();
             if let Verdict::Hot(hot_groups) = self.policy.observe_loads(self.now, loads) {
                 self.run_round(&hot_groups);
             }
@@ -280,6 +283,7 @@ fn falsify_report(report: &MemberReport, random: &mut ChaCha8Rng, time_random: &
     let choose_false_value = |value: u64, random: &mut _| *[0, value / 3, 3 * value, u64::MAX].choose(random).unwrap();
     let [block_count, execution_time_us] =
         [report.block_count, report.execution_time_us].map(|value| choose_false_value(value, time_random));
+    let steal_percent = time_random.random();
     let mut falsify_value = |value: u64| choose_false_value(value, random);
     let mut hot_services = [&report.hot_services[..]; 2].concat();
     for (index, entry) in hot_services.iter_mut().enumerate() {
@@ -292,7 +296,16 @@ fn falsify_report(report: &MemberReport, random: &mut ChaCha8Rng, time_random: &
     let [total_load, storage_bytes, free_bytes] =
         [report.total_load, report.storage_bytes, report.free_bytes].map(&mut falsify_value);
     let time = Timestamp(falsify_value(report.time.0).max(1));
-    MemberReport { time, total_load, block_count, execution_time_us, hot_services, storage_bytes, free_bytes }
+    MemberReport {
+        time,
+        total_load,
+        block_count,
+        execution_time_us,
+        steal_percent,
+        hot_services,
+        storage_bytes,
+        free_bytes,
+    }
 }
 
 #[test]

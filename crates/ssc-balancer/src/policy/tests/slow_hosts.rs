@@ -28,12 +28,24 @@ fn slow_groups_lose_load_within_a_minute_and_none_returns() {
 }
 
 #[test]
+fn group_loses_load_only_for_more_steal_time_than_the_others() {
+    for (steal_percents, expected_ratio) in [([40; 4], 1.0), ([20, 10, 5, 10], 1.0), ([55, 10, 5, 10], 0.5)] {
+        let mut model = Model { steal_percents: steal_percents.into(), ..Model::with_even_load(1, 4) };
+        model.run_for(Duration::from_secs(300));
+        let loads = model.list_group_loads();
+        let ratio = 3.0 * loads[0] / loads[1..].iter().sum::<f64>();
+        assert!((ratio - expected_ratio).abs() < 0.1, "steal_percents = {steal_percents:?}: ratio = {ratio}");
+    }
+}
+
+#[test]
 fn group_is_as_slow_as_its_quorum() {
     let build_report = |count: u64, execution_time_us| MemberReport {
         time: Timestamp(count),
         total_load: count,
         block_count: count,
         execution_time_us,
+        steal_percent: 0,
         hot_services: Vec::new(),
         storage_bytes: 0,
         free_bytes: 0,
