@@ -41,7 +41,7 @@ async fn poll_group(client: &Client, key: &SigningKey, group: GroupId, is_new: &
     let phase = client.poll_scrub(key, group, *is_new).await?;
     *is_new = false;
     let height = match phase {
-        ScrubPhase::Erasing => return Ok(Some("it is deleting removed rows and services".into())),
+        ScrubPhase::Erasing => return Ok(Some("it is deleting removed rows and services, or waits for a move".into())),
         ScrubPhase::Merging { remaining_bytes: None, .. } => return Ok(Some("it is starting its merge".into())),
         ScrubPhase::Merging { remaining_bytes: Some(bytes), .. } => {
             return Ok(Some(format!("{} remain to merge", HumanBytes(bytes))));

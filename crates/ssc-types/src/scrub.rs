@@ -7,7 +7,7 @@ use crate::Height;
 /// The reply to [`crate::Action::Scrub`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScrubPhase {
-    /// The group deletes the entries of range deletions, purges and deleted services.
+    /// The group deletes the entries of range deletions, purges and deleted services, or waits for the end of a move.
     Erasing,
     /// The group merges all its tables.
     Merging {

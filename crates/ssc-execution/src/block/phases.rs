@@ -45,7 +45,10 @@ pub fn execute_payloads(
     reclaim_deleted_services(context)?;
     reclaim_unused(context)?;
     context.erase_dead_entries()?;
-    let is_erasing = context.state.services.has_erasing_services || context.state.counters.deleted_service_count > 0;
+    // Until a move ends, its stream and both of its groups may have rows that the host has deleted.
+    let is_erasing = context.state.services.has_erasing_services
+        || context.state.counters.deleted_service_count > 0
+        || context.state.moves.has_unfinished_batch();
     context.state.scrub.advance_scrub(context.tree, is_erasing, context.state.clock.timer_time);
     context.grant_all_credits()?;
     context.expire_credit_waits()?;

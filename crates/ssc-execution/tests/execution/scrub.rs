@@ -6,11 +6,17 @@ use ssc_store::FileSystem;
 use ssc_types::*;
 
 use crate::harness::*;
+use crate::moves::{build_order, build_scope};
 
 fn poll_scrub(cluster: &mut Cluster, is_new: bool) -> ScrubPhase {
     let operator = ssc_crypto::SigningKey::from_seed(OPERATOR_SEED).get_public_key();
     let id = cluster.submit_action(GroupId(0), Some(operator), Action::Scrub { is_new });
     decode_reply(&cluster.wait_for_outcome(id))
+}
+
+fn is_scrub_finished(cluster: &mut Cluster) -> bool {
+    let ScrubPhase::Merged(height) = poll_scrub(cluster, false) else { return false };
+    cluster.groups[0].replica.executor.get_tree().has_deleted_files_before(height)
 }
 
 fn count_files_with_text(cluster: &Cluster, text: &str) -> usize {
@@ -45,13 +51,7 @@ fn scrub_removes_deleted_bytes_from_the_tables_of_an_idle_or_busy_group() {
         assert_eq!(poll_scrub(&mut cluster, true), ScrubPhase::Erasing);
         assert!(count_files_with_text(&cluster, "erased line") > 0);
         let start_time = cluster.time;
-        let is_finished = |cluster: &mut Cluster| match poll_scrub(cluster, false) {
-            ScrubPhase::Merged(height) => {
-                cluster.groups[0].replica.executor.get_tree().has_deleted_files_before(height)
-            }
-            _ => false,
-        };
-        while !is_finished(&mut cluster) {
+        while !is_scrub_finished(&mut cluster) {
             (0..seed % 2 * 10).for_each(|_| append_line(&mut cluster, &mut random));
             cluster.run_rounds(20);
             assert!(cluster.time.get_ms_since(start_time) < 60_000, "seed {seed}");
@@ -60,6 +60,27 @@ fn scrub_removes_deleted_bytes_from_the_tables_of_an_idle_or_busy_group() {
         assert_eq!(cluster.call_update::<u64>(&kept, "append", ("",)), line_count + 1);
         cluster.finish_test();
     }
+}
+
+#[test]
+fn scrub_waits_for_the_rows_that_the_source_of_a_move_retains() {
+    let (mut cluster, [service, _]) = Cluster::with_services(build_limits(), [0, 1]);
+    cluster.call_update::<Option<Bytes>>(&service, "replace_blob", (Bytes::from("erased line"),));
+    cluster.start_move(GroupId(0), build_order(build_scope(&service), 1));
+    cluster.wait_for_handoff(&service);
+    // The source does not learn of the installation.
+    cluster.stalled_stream = Some((GroupId(1), GroupId(0)));
+    cluster.run_rounds(20);
+    cluster.call_update::<Option<Bytes>>(&service, "replace_blob", (Bytes::new(),));
+    poll_scrub(&mut cluster, true);
+    let start_time = cluster.time;
+    while !is_scrub_finished(&mut cluster) {
+        cluster.run_rounds(20);
+        let duration_ms = cluster.time.get_ms_since(start_time);
+        cluster.stalled_stream.take_if(|_| duration_ms > 15_000);
+        assert!(duration_ms < 60_000);
+    }
+    assert_eq!(count_files_with_text(&cluster, "erased line"), 0);
 }
 
 #[test]
