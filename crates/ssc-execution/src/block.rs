@@ -132,6 +132,8 @@ pub struct BlockStatistics {
     pub query_fuel_used: u64,
     /// Services that still have queued work.
     pub backlogged_service_count: u64,
+    /// Those among them with a queued request or call.
+    pub called_service_count: u64,
     /// The size of the accepted requests that have not started.
     pub queued_request_bytes: u64,
     /// Credits in use.

@@ -10,4 +10,5 @@ pub(crate) mod scrub;
 pub(crate) mod service_load;
 pub(crate) mod service_meter;
 pub(crate) mod suspension_limit;
+pub(crate) mod warm_meter;
 pub(crate) mod work_limits;

@@ -248,6 +248,16 @@ impl Scheduler {
         self.active_count
     }
 
+    /// Returns how many of those have a request or a call, after a block.
+    pub fn count_called_services(&self) -> u64 {
+        let records = self.heap.iter().map(|Reverse((.., index))| &self.queues[*index].record);
+        records.filter(|record| record.request_bytes > 0 || record.call_count > 0).count() as u64
+    }
+
+    pub fn has_runnable_work(&self, service: &ServiceName) -> bool {
+        self.find_record(service).is_some_and(QueueRecord::has_work)
+    }
+
     /// Returns the size of all queued requests.
     pub fn get_request_bytes(&self) -> u64 {
         self.request_bytes

@@ -1,7 +1,9 @@
 //! What the transactions of one block read and write. [`crate::block::phases`] drives them.
 
 use ssc_store::StateTree;
-use ssc_types::{CallOutcome, GroupId, Limits, PublicKey, Registry, RequestOutcome, Route, Timestamp, UnknownReason};
+use ssc_types::{
+    CallOutcome, GroupId, Limits, PublicKey, Registry, RequestOutcome, Route, ServiceName, Timestamp, UnknownReason,
+};
 
 use crate::block::group_state::GroupState;
 use crate::guest::modules::ModuleCache;
@@ -33,6 +35,10 @@ pub struct BlockOutput {
     pub errors: crate::block::error_reports::ErrorReports,
     pub load_sample: LoadSample,
     pub turn_times: crate::resources::service_meter::TurnTimes,
+    /// The executor lends it to the block.
+    pub warm_meter: crate::resources::warm_meter::WarmMeter,
+    /// The read fuel of the running task, if its service is warm.
+    pub warm_read_fuel: u64,
     /// The storage that the timer of the running task has freed by its start, or 0.
     pub started_timer_bytes: u64,
     /// The sequence of the timer that has started last.
@@ -56,6 +62,17 @@ impl BlockContext<'_> {
     #[inline]
     pub fn compute_read_fuel(&self, read_count: u64) -> u64 {
         read_count * self.state.costs.get_group_costs().read_fuel
+    }
+
+    /// Charges the `read_count` storage reads of a task of `service`, which have waited `wait_count` times on this thread.
+    #[inline]
+    pub fn charge_reads(&mut self, service: (&ServiceName, u64), read_count: u64, wait_count: usize) {
+        let fuel = self.compute_read_fuel(read_count);
+        if fuel > 0 {
+            self.charge_fuel(fuel);
+            self.output.warm_read_fuel += if self.state.costs.get_group_costs().is_warm(service.1) { fuel } else { 0 };
+            self.output.warm_meter.observe_reads(service, read_count, wait_count);
+        }
     }
 
     pub fn owns_any_namespace(&self, key: &PublicKey) -> bool {

@@ -23,6 +23,7 @@ use crate::block::speculation::{SpeculationCounts, Speculator};
 use crate::guest::modules::ModuleCache;
 use crate::resources::service_load::LoadTable;
 use crate::resources::service_meter::{CpuClock, ServiceMeter};
+use crate::resources::warm_meter::WarmMeter;
 use crate::state::clock::GroupClock;
 use crate::state::keys::{decode_record, parse_storage_owner};
 use crate::{BlockInput, CompileJob, CompileResult, ExecutedBlock, ExecutionError};
@@ -58,6 +59,7 @@ pub struct Executor {
     modules: ModuleCache,
     speculator: Speculator,
     service_meter: ServiceMeter,
+    warm_meter: WarmMeter,
     header: Header,
     /// `None` after a rollback that could not read the state. The next block tries again.
     state: Option<GroupState>,
@@ -103,6 +105,7 @@ impl Executor {
             modules: ModuleCache::new()?,
             speculator,
             service_meter: ServiceMeter::default(),
+            warm_meter: WarmMeter::default(),
             header,
             state: Some(state),
             streams,
@@ -229,8 +232,11 @@ impl Executor {
         if input.payloads.iter().any(|payload| !payload.records.is_empty()) {
             self.last_record_height = height;
         }
-        let mut output =
-            BlockOutput { turn_times: self.service_meter.begin_block(clock.timer_time), ..BlockOutput::default() };
+        let mut output = BlockOutput {
+            turn_times: self.service_meter.begin_block(clock.timer_time),
+            warm_meter: std::mem::take(&mut self.warm_meter),
+            ..BlockOutput::default()
+        };
         let start_time = Instant::now();
         if !executes_nothing && let Err(error) = self.apply_block(input, clock, reply_root.is_none(), &mut output) {
             // The first error is the cause. If the reload fails too, the next block repeats it.
@@ -255,7 +261,11 @@ impl Executor {
             read_count,
         );
         self.speculator.finish_block(self.clock.timer_time, &output, &mut self.modules);
-        let BlockOutput { replies, mut events, statistics, logs, load_sample, turn_times, .. } = output;
+        let BlockOutput { replies, mut events, statistics, logs, load_sample, turn_times, warm_meter, .. } = output;
+        self.warm_meter = warm_meter;
+        self.warm_meter.finish_block(self.clock.timer_time, |service| {
+            self.state.as_ref().is_some_and(|state| state.scheduler.has_runnable_work(service))
+        });
         // A simulation must not depend on the real time.
         let duration =
             self.speculator.pool.shuffle_seed.map_or_else(|| start_time.elapsed(), |_| Duration::from_secs(1));

@@ -80,6 +80,7 @@ pub fn execute_payloads(
 
     let (statistics, state) = (&mut context.output.statistics, &context.state);
     statistics.backlogged_service_count = state.scheduler.get_active_count();
+    statistics.called_service_count = state.scheduler.count_called_services();
     statistics.queued_request_bytes = state.scheduler.get_request_bytes();
     statistics.open_call_count = state.credits.count_open_calls();
     statistics.suspended_bytes = state.invocations.get_total_suspended_bytes();

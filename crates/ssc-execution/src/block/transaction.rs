@@ -5,6 +5,7 @@ mod space;
 use std::collections::BTreeMap;
 
 use ssc_runtime::{End, Entry, Transaction};
+use ssc_store::count_disk_waits;
 use ssc_types::{CallOutcome, FailureReason, ServiceName, StateWrite};
 
 use crate::ExecutionError;
@@ -111,8 +112,9 @@ impl BlockContext<'_> {
             max_read_count: u64::MAX,
             skipped_keys: None,
         };
-        let Transaction { fuel_used, end } = self.run_task_guest(frame.module_id, entry, &mut transaction)?;
-        self.charge_fuel(self.compute_read_fuel(transaction.effects.storage.read_count));
+        let (result, wait_count) = count_disk_waits(|| self.run_task_guest(frame.module_id, entry, &mut transaction));
+        let Transaction { fuel_used, end } = result?;
+        self.charge_reads((name, service.id), transaction.effects.storage.read_count, wait_count);
         let slot_count = transaction.slots.entries.len() as u64;
         self.charge_fuel(fuel_used + slot_count * SLOT_FUEL + argument.len() as u64 * DATA_BYTE_FUEL);
         self.charge_fuel(transaction.effects.compute_unmetered_fuel());

@@ -96,6 +96,7 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
         }
         prefetch_invocations(context, index, &task);
         let start_fuel = context.output.statistics.fuel_used;
+        context.output.warm_read_fuel = 0;
         context.charge_fuel(TASK_FUEL);
         match task {
             Task::Resume(key) if context.defer_resumption(&service, key)? => {}
@@ -107,7 +108,7 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
         let fuel = context.output.statistics.fuel_used - start_fuel;
         context.output.load_sample.observe_entry(context.time, &service, fuel);
         // The share of a service is one of time.
-        let fuel = fuel * slowdown;
+        let fuel = (fuel - context.output.warm_read_fuel) * slowdown;
         if slowdown > 1 && fuel > context.limits.max_block_fuel / COOLDOWN_TASK_DIVISOR {
             context.state.costs.start_cooldown(context.tree, &service, timer_time, fuel);
         }

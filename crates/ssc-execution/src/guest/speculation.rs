@@ -62,8 +62,8 @@ pub struct Speculation {
     pub lane_id: LaneId,
     pub module_id: u64,
     pub entry_point: EntryPoint,
-    /// For a request, the fuel with which the hook has admitted it.
-    pub admission_fuel: Option<u64>,
+    /// For a request, the fuel and the number of reads with which the hook has admitted it.
+    pub admission_cost: Option<(u64, u64)>,
     /// `None` if the guest has read none of them.
     pub counters: Option<VisibleCounters>,
     pub result: Transaction,
@@ -77,9 +77,9 @@ impl Speculation {
         self.storage.write_range.start
     }
 
-    /// Returns the fuel of the hook of the module `module_id`, if that has admitted the request of the task.
-    pub fn get_admission_fuel(&self, module_id: u64) -> Option<u64> {
-        self.admission_fuel.filter(|_| self.module_id == module_id)
+    /// Returns the fuel and the number of reads of the hook of the module `module_id`, if that has admitted the request of the task.
+    pub fn get_admission_cost(&self, module_id: u64) -> Option<(u64, u64)> {
+        self.admission_cost.filter(|_| self.module_id == module_id)
     }
 
     /// Loads what this record points to into the CPU cache.

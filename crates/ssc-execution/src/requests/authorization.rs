@@ -4,6 +4,7 @@
 //! services, timers, resumptions, resent requests and lookups do not run it.
 
 use ssc_runtime::{DevicePolicy, End};
+use ssc_store::count_disk_waits;
 use ssc_types::{
     CallOutcome, Caller, Failure, FailureReason, MethodCall, RejectionReason, RequestOutcome, ServiceName,
     UnknownReason,
@@ -91,15 +92,20 @@ fn run_update_hook(
 ) -> Result<Option<CallOutcome>, ExecutionError> {
     context.state.service_states.activate_service(context.tree, service.id)?;
     let speculation = context.state.service_states.get_speculation();
-    if let Some(fuel) = speculation.and_then(|speculation| speculation.get_admission_fuel(service.module_id)) {
+    if let Some((fuel, read_count)) =
+        speculation.and_then(|speculation| speculation.get_admission_cost(service.module_id))
+    {
         context.charge_fuel(fuel);
+        context.charge_reads((&call.service, service.id), read_count, 0);
         return Ok(None);
     }
     let mut slots = Slots::default();
     let mut transaction = TransactionState::new(&call.service, service, caller, &call.argument, &mut slots);
-    let result = context.run_hook(&call.method, context.limits.max_query_fuel, &mut transaction)?;
+    let (result, wait_count) =
+        count_disk_waits(|| context.run_hook(&call.method, context.limits.max_query_fuel, &mut transaction));
+    let result = result?;
     let log_fuel = context.append_read_log(service.id, transaction.effects.log, &result.end)?;
-    context
-        .charge_fuel(result.fuel_used + log_fuel + context.compute_read_fuel(transaction.effects.storage.read_count));
+    context.charge_fuel(result.fuel_used + log_fuel);
+    context.charge_reads((&call.service, service.id), transaction.effects.storage.read_count, wait_count);
     Ok(find_refusal(&call.service, &result.end))
 }

@@ -1,7 +1,7 @@
 //! Measures how long storage reads wait for the disk.
 //!
 //! The fuel of a transaction assumes that its rows are in memory. So each member [reports](crate::resources::reported_costs) its
-//! wait per read as *read fuel*, which is charged to the block and to the share of the service.
+//! wait per read as *read fuel*, which is charged to the block, and to the share of a service that is not [warm](super::warm_meter).
 
 /// The number of reads that a replica keeps in flight.
 pub const CONCURRENT_READ_COUNT: usize = 32;

@@ -20,6 +20,7 @@ const MIN_CODE_SIZE_CHANGE_PERCENT: u64 = 2;
 const LOADED_BYTES_CHANGE_DIVISOR: u64 = 16;
 /// The further services of a report do not count.
 pub const MAX_SLOW_SERVICE_COUNT: usize = 16;
+pub const MAX_WARM_SERVICE_COUNT: usize = 256;
 /// A higher slowdown counts as this.
 pub const MAX_SLOWDOWN: u64 = 32;
 /// After the start of a long task, all slow services with such tasks wait for this multiple of its duration, up to
@@ -32,6 +33,8 @@ const MAX_COOLDOWN_MS: u64 = 3_000;
 pub struct Costs {
     /// What a storage read costs beyond the fuel of its transaction.
     pub read_fuel: u64,
+    /// The sorted IDs of the *warm* services, whose read fuel counts only against the block and not against their shares.
+    pub warm_service_ids: Vec<u64>,
     /// The *slow* services in the order of their names, each with its *slowdown*: the nanoseconds per unit of its fuel.
     pub slow_services: Vec<(ServiceName, u64)>,
     /// The size of the machine code of the loaded modules, relative to the estimate of their memory.
@@ -42,7 +45,13 @@ pub struct Costs {
 
 impl Default for Costs {
     fn default() -> Self {
-        Self { read_fuel: 0, slow_services: Vec::new(), code_size_percent: 100, loaded_module_bytes: 0 }
+        Self {
+            read_fuel: 0,
+            warm_service_ids: Vec::new(),
+            slow_services: Vec::new(),
+            code_size_percent: 100,
+            loaded_module_bytes: 0,
+        }
     }
 }
 
@@ -53,10 +62,18 @@ impl Costs {
         self.slow_services.iter().find(|(name, _)| name == service).map_or(1, |(_, slowdown)| *slowdown)
     }
 
+    #[inline]
+    pub(crate) fn is_warm(&self, service_id: u64) -> bool {
+        self.warm_service_ids.binary_search(&service_id).is_ok()
+    }
+
     fn apply_bounds(&self) -> Self {
+        let mut warm_service_ids = Vec::from_iter(self.warm_service_ids.iter().copied().take(MAX_WARM_SERVICE_COUNT));
+        warm_service_ids.sort_unstable();
         let services = self.slow_services.iter().take(MAX_SLOW_SERVICE_COUNT);
         Self {
             read_fuel: self.read_fuel.min(MAX_READ_FUEL),
+            warm_service_ids,
             loaded_module_bytes: self.loaded_module_bytes,
             code_size_percent: self.code_size_percent.clamp(MIN_CODE_SIZE_PERCENT, 100),
             slow_services: services
@@ -72,6 +89,7 @@ impl Costs {
         // A read fuel limits the first pass of the queries, so even a small one is withdrawn.
         self.read_fuel.abs_diff(measured.read_fuel) > min_change
             || (self.read_fuel > 0 && measured.read_fuel == 0)
+            || self.warm_service_ids != measured.warm_service_ids
             || self.slow_services != measured.slow_services
             || self.loaded_module_bytes.abs_diff(measured.loaded_module_bytes)
                 > self.loaded_module_bytes / LOADED_BYTES_CHANGE_DIVISOR
@@ -149,8 +167,13 @@ impl ReportedCosts {
         names.dedup();
         let services = names.into_iter().map(|name| (name.clone(), select_cost(&|report| report.get_slowdown(name))));
         let slow_services = services.filter(|(_, slowdown)| *slowdown > 1).collect();
+        let mut warm_service_ids = Vec::from_iter(reports.iter().flat_map(|report| &report.warm_service_ids).copied());
+        warm_service_ids.sort_unstable();
+        warm_service_ids.dedup();
+        warm_service_ids.retain(|id| select_cost(&|report| u64::from(!report.is_warm(*id))) == 0);
         self.group_costs = Costs {
             read_fuel: select_cost(&|report| report.read_fuel),
+            warm_service_ids,
             slow_services,
             code_size_percent: select_cost(&|report| report.code_size_percent),
             loaded_module_bytes: !select_cost(&|report| !report.loaded_module_bytes),
@@ -204,6 +227,7 @@ mod tests {
             for (member, value) in group.members.iter().zip(values) {
                 let report = Costs {
                     read_fuel: value,
+                    warm_service_ids: Vec::from_iter((value.min(20)..20).rev()),
                     slow_services: vec![(name.clone(), value); 100],
                     code_size_percent: value.saturating_mul(10),
                     loaded_module_bytes: 100u64.saturating_sub(value),
@@ -214,6 +238,7 @@ mod tests {
             }
             costs.update_group_costs(group);
             assert_eq!((costs.group_costs.read_fuel, costs.group_costs.get_slowdown(&name)), (read_fuel, slowdown));
+            assert_eq!(costs.group_costs.warm_service_ids, Vec::from_iter(read_fuel..20));
             assert_eq!(costs.group_costs.code_size_percent, (10 * read_fuel).clamp(MIN_CODE_SIZE_PERCENT, 100));
             assert_eq!(costs.group_costs.loaded_module_bytes, 100u64.saturating_sub(read_fuel));
             assert_eq!(ReportedCosts::load(state, group).unwrap().group_costs, costs.group_costs);

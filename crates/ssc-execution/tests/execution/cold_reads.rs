@@ -1,5 +1,6 @@
 //! Reads that wait for the disk overlap, change no header, and cost a block the reported read fuel.
 
+use ssc_execution::Costs;
 use ssc_store::{MemoryFileSystem, count_disk_waits};
 use ssc_types::*;
 
@@ -100,6 +101,54 @@ fn reported_read_fuel_is_charged_to_the_block_and_not_to_the_transaction() {
     });
     assert_eq!(cold_fuel - later_fuel, read_count * READ_FUEL, "{fuel}");
     compare_disk_bound_variants(&cluster);
+    cluster.finish_test();
+}
+
+#[test]
+fn share_of_a_warm_service_does_not_depend_on_the_read_fuel() {
+    const ROUND_COUNT: u64 = 30;
+    let (mut cluster, names) = create_services(151);
+    let (neighbour, names) = names.split_first().unwrap();
+    let submit_write = |cluster: &mut Cluster, name: &str| cluster.submit_update(name, "set_numbers", ([0], 1));
+    // A backlog without waits puts the neighbour into the measurement.
+    cluster.set_read_fuel(0, 2_000_000);
+    (0..200).for_each(|_| _ = submit_write(&mut cluster, neighbour));
+    cluster.drain_work();
+    let warm_service_ids = cluster.groups[0].replica.executor.build_status().measured_costs.warm_service_ids;
+    assert_eq!(warm_service_ids.len(), 1);
+
+    for (read_fuel, is_warm) in [(700_000, false), (700_000, true), (2_000_000, true)] {
+        let warm_service_ids = if is_warm { warm_service_ids.clone() } else { Vec::new() };
+        cluster.set_costs(0, Costs { read_fuel, warm_service_ids, ..Costs::default() });
+        let mut ids = Vec::new();
+        for _ in 0..ROUND_COUNT {
+            names.iter().for_each(|name| _ = submit_write(&mut cluster, name));
+            ids.extend((0..4).map(|_| submit_write(&mut cluster, neighbour)));
+            cluster.run_rounds(1);
+            assert!(cluster.groups[0].statistics.fuel_used < build_limits().max_block_fuel + 2 * read_fuel);
+        }
+        // The neighbour waits at most for one task of each other service.
+        let wave_block_count = (names.len() as u64 * read_fuel).div_ceil(build_limits().max_block_fuel);
+        let waiting_count = ids.iter().filter(|id| !cluster.outcomes.contains_key(id)).count() as u64;
+        assert_eq!(waiting_count <= 4 * wave_block_count, is_warm, "{waiting_count} tasks wait at {read_fuel}");
+        cluster.drain_work();
+    }
+    compare_disk_bound_variants(&cluster);
+    cluster.finish_test();
+}
+
+#[test]
+fn backlog_of_resumptions_does_not_count_for_admission() {
+    let (mut cluster, names) = create_services(100);
+    names.iter().for_each(|name| _ = cluster.submit_update(name, "append_after_sleep", ("x", 2 * BLOCK_INTERVAL_MS)));
+    cluster.run_rounds(1);
+    cluster.set_read_fuel(0, 2_000_000);
+    cluster.run_rounds(1);
+    names[90..].iter().for_each(|name| _ = cluster.submit_update(name, "append", ("x",)));
+    cluster.run_rounds(1);
+    let statistics = cluster.groups[0].statistics;
+    assert!(statistics.backlogged_service_count > 40, "{statistics:?}");
+    assert!((1..=10).contains(&statistics.called_service_count), "{statistics:?}");
     cluster.finish_test();
 }
 

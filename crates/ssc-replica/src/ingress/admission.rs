@@ -50,7 +50,7 @@ const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
 const SLOW_DISK_QUEUE_DELAY: Duration = Duration::from_secs(5);
 /// The cost of requests per member that is too small to explain a delay.
 const NEGLIGIBLE_MEMBER_COST_US: u64 = 1000;
-/// The number of services with queued work at which execution counts as overloaded. Fewer ones are declined singly.
+/// The number of services with queued requests or calls at which execution counts as overloaded. Fewer ones are declined singly.
 const MAX_BACKLOGGED_SERVICE_COUNT: u64 = 64;
 /// How many own batches with requests may be uncertified, and how many full ones make a window.
 const MAX_UNCERTIFIED_BATCH_COUNT: usize = 6;
@@ -242,7 +242,8 @@ impl Admission {
         self.totals.busy_time += duration;
     }
 
-    /// Records how many services an applied block has left with queued work.
+    /// Records how many services an applied block has left with queued requests or calls. Admitting less would not
+    /// shorten a backlog of resumptions and timers alone.
     pub fn observe_backlog(&mut self, service_count: u64) {
         self.has_execution_backlog = service_count >= MAX_BACKLOGGED_SERVICE_COUNT;
     }

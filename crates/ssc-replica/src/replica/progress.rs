@@ -200,7 +200,7 @@ impl Replica {
             self.counters.transaction_count += block.statistics.transaction_count;
             self.counters.sent_call_count += block.statistics.sent_call_count;
         }
-        self.clients.admission.observe_backlog(block.statistics.backlogged_service_count);
+        self.clients.admission.observe_backlog(block.statistics.called_service_count);
         let signature = certificate.as_ref().map(|certificate| certificate.signature);
         self.clients.subscribers.send_events(&mut self.outbox, &mut block, signature);
         let leases = self.clients.waiters.assign_leases(std::mem::take(&mut block.leases));

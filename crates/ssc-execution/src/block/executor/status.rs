@@ -92,6 +92,7 @@ impl Executor {
             pending_coins: self.list_pending_coins(),
             measured_costs: Costs {
                 read_fuel: self.speculator.disk_meter.compute_read_fuel(),
+                warm_service_ids: self.warm_meter.get_warm_service_ids().to_vec(),
                 slow_services: self.service_meter.list_slow_services(),
                 code_size_percent: self.modules.get_code_size_percent(),
                 loaded_module_bytes: self.modules.get_loaded_bytes(),

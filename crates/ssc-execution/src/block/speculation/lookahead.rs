@@ -151,12 +151,13 @@ impl Speculator {
                 },
             );
         });
-        for ProbedService { queue, record, mut tasks, rows, probe_count, wait_count, .. } in services {
+        for ProbedService { queue, name, record, mut tasks, rows, probe_count, wait_count } in services {
             context.state.scheduler.return_tasks(queue, &mut tasks);
             context.state.service_states.rows.return_rows(record.id, rows.into_inner());
-            let probe_count = probe_count.into_inner();
+            let (probe_count, wait_count) = (probe_count.into_inner(), wait_count.into_inner());
+            context.output.warm_meter.observe_reads((&name, record.id), 0, wait_count);
             self.counts.probe_count += probe_count as u64;
-            if wait_count.into_inner() * MAX_TASKS_PER_WAIT >= probe_count {
+            if wait_count * MAX_TASKS_PER_WAIT >= probe_count {
                 *self.lookahead.0.entry(record.id).or_default() += probe_count;
             } else {
                 self.lookahead.0.remove(&record.id);

@@ -36,14 +36,9 @@ impl Worker<'_> {
         let mut host = TransactionHost { block: self.block, storage, ledgers: None, transaction };
         let own_limit = fuel_limit.min(self.max_transaction_fuel);
         let result = host.run_entry(self.modules.find_module(module_id)?, entry, own_limit).ok()?;
-        self.fuel.charge_fuel(result.fuel_used + self.compute_read_fuel(transaction));
+        self.fuel.charge_fuel(result.fuel_used + transaction.effects.storage.read_count * self.read_fuel);
         let is_exact = own_limit == fuel_limit || !matches!(result.end, End::Failed { .. });
         (is_exact && !transaction.effects.is_abandoned).then_some(result)
-    }
-
-    /// Returns what the block is charged for the reads of the last guest of `transaction`.
-    fn compute_read_fuel(&self, transaction: &TransactionState) -> u64 {
-        transaction.effects.storage.read_count * self.read_fuel
     }
 
     /// Runs the hook, if the module has one, for a request to `method`. Returns its fuel if it has admitted the request,
@@ -65,7 +60,7 @@ impl Worker<'_> {
     }
 
     /// Runs one transaction, and changes `service` and `log` as its commit is expected to. Returns it with an estimate
-    /// of the fuel that the block will charge for its task.
+    /// of the fuel that the block will charge for its task, without the read fuel.
     pub(super) fn run_transaction(
         &mut self,
         (name, service): (&ServiceName, &mut Service),
@@ -107,10 +102,10 @@ impl Worker<'_> {
         let mut transaction = TransactionState::new(name, *service, &caller, argument, &mut slots);
         transaction.depth = depth;
         transaction.key = resumption.map_or(transaction.key, |resumption| resumption.key);
-        let admission_fuel = match task {
+        let admission_cost = match task {
             Some(Task::Request(request)) => {
                 let hook = (request.operation.get_method()?, self.block.registry.limits.max_query_fuel);
-                Some(self.admit_request(hook, (rows, log), &mut transaction)? + self.compute_read_fuel(&transaction))
+                Some((self.admit_request(hook, (rows, log), &mut transaction)?, transaction.effects.storage.read_count))
             }
             _ => None,
         };
@@ -124,7 +119,6 @@ impl Worker<'_> {
             End::Failed { .. } => 0,
         };
         self.fuel.charge_fuel(fuel - result.fuel_used);
-        fuel += self.compute_read_fuel(&transaction);
         let effects = &mut transaction.effects;
         let counters = effects.has_read_record.get().then(|| VisibleCounters::new(service));
         let is_committed = match result.end {
@@ -150,7 +144,7 @@ impl Worker<'_> {
             EntryPoint::Resume(resumption)
         };
         let speculation =
-            Speculation { lane_id, module_id, entry_point, admission_fuel, counters, result, storage, other_effects };
-        Some((speculation, fuel + admission_fuel.unwrap_or(0)))
+            Speculation { lane_id, module_id, entry_point, admission_cost, counters, result, storage, other_effects };
+        Some((speculation, fuel + admission_cost.map_or(0, |(fuel, _)| fuel)))
     }
 }

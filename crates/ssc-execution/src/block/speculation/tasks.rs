@@ -54,6 +54,7 @@ struct Turn {
     inputs: Vec<(LaneId, Input)>,
     tasks: LentTasks,
     max_fuel: u64,
+    is_warm: bool,
     state: ServiceState,
     /// Whether a read has missed the row cache, if a worker has run the turn.
     has_missed: Option<bool>,
@@ -97,8 +98,9 @@ impl Worker<'_> {
                 state.log.truncate_writes(write_count);
                 break;
             };
+            let read_count = speculation.storage.read_count + speculation.admission_cost.map_or(0, |(_, count)| count);
+            turn_fuel += fuel + if turn.is_warm { 0 } else { read_count * self.read_fuel };
             state.speculations.push_back(speculation);
-            turn_fuel += fuel;
         }
         state.prepare_flush(service.id, self.budget);
         turn.duration_ns = timer.map_or(0, TurnTimer::measure_ns);
@@ -131,6 +133,7 @@ fn prepare_turns(context: &mut BlockContext, queues: &[QueueIndex], jobs: &[Turn
         turn.service = predict_turn(context, *queue, max_count as usize, &mut budget_bytes, &mut turn.inputs);
         turn.state.service_id = turn.service.as_ref().map(|(_, service)| service.id);
         if let Some(id) = turn.state.service_id {
+            turn.is_warm = context.state.costs.get_group_costs().is_warm(id);
             turn.state.rows = context.state.service_states.rows.take_rows(id);
             context.state.scheduler.lend_tasks(*queue, &mut turn.tasks);
         }
@@ -276,6 +279,8 @@ impl Speculator {
                 for (service_id, index) in keyed_jobs {
                     let turn = jobs[index].lock_turn();
                     lookahead.observe_turn(service_id, turn.state.speculations.len(), turn.disk_wait_count);
+                    let service = context.state.scheduler.get_service(queues[index]);
+                    context.output.warm_meter.observe_reads((service, service_id), 0, turn.disk_wait_count);
                 }
                 result = merge_turns(context, queues, jobs, budget, pool);
             } else if needs_tree {
