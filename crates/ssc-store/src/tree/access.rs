@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use parking_lot::{RwLock, RwLockReadGuard};
+use smallvec::SmallVec;
 use ssc_types::{Direction, KeySelector, ScanVisitor, StateError, StateRead, StateWrite, Timestamp, select_all};
 
 use super::StateTree;
@@ -157,8 +158,9 @@ impl StateTree {
             let run = &run[..run.partition_point(|table| compare_keys(&table.first_key, end).is_lt())];
             (run, lower_bound, if direction == Direction::Forward { lower_bound } else { end })
         });
+        let runs = SmallVec::<[_; 16]>::from_iter(runs.filter(|(run, ..)| !run.is_empty()));
         if expects_disk_waits() {
-            runs.clone().for_each(|(run, _, key)| RunCursor::prefetch_seek(&self.reader, run, key, direction));
+            runs.iter().for_each(|(run, _, key)| RunCursor::prefetch_seek(&self.reader, run, key, direction));
         }
         for (run, lower_bound, key) in runs {
             sources.extend(

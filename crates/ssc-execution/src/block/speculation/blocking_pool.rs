@@ -4,7 +4,8 @@
 //! whose rows are in memory share a thread, and a job that misses keeps its stack and its instance instead of running again.
 //!
 //! Rayon lends the jobs to the threads. Its idle threads spin, which on a shared core costs as much as their reads. So each
-//! thread stays in [`Dispatcher::run_thread`], and takes a job from rayon only when the dispatcher has one.
+//! thread stays in [`Dispatcher::run_thread`], and takes a closure from rayon only when the dispatcher has one. To find it, rayon
+//! searches the queues of all threads, so one closure runs jobs until none is left.
 
 use std::sync::Arc;
 
@@ -26,8 +27,8 @@ struct Dispatcher {
 #[derive(Default)]
 struct DispatcherState {
     core_count: usize,
-    /// At least the number of jobs in rayon's queue.
-    queued_job_count: usize,
+    /// At least the number of closures in rayon's queue.
+    queued_closure_count: usize,
     idle_threads: u64,
     /// The threads that are neither idle nor wait for the disk.
     runnable_count: usize,
@@ -35,9 +36,9 @@ struct DispatcherState {
 }
 
 impl Dispatcher {
-    /// Wakes the first idle thread, if a job is queued and a core is unused.
+    /// Wakes the first idle thread, if a closure is queued and a core is unused.
     fn wake_thread(&self, mut state: MutexGuard<DispatcherState>) {
-        if state.queued_job_count > 0 && state.runnable_count < state.core_count && state.idle_threads != 0 {
+        if state.queued_closure_count > 0 && state.runnable_count < state.core_count && state.idle_threads != 0 {
             let index = state.idle_threads.trailing_zeros() as usize;
             state.idle_threads &= !(1 << index);
             state.runnable_count += 1;
@@ -50,7 +51,7 @@ impl Dispatcher {
     fn run_thread(&self, index: usize) {
         loop {
             let mut state = self.state.lock();
-            while state.queued_job_count == 0 {
+            while state.queued_closure_count == 0 {
                 state.idle_threads |= 1 << index;
                 state.runnable_count -= 1;
                 self.wakeups[index]
@@ -59,7 +60,7 @@ impl Dispatcher {
                     return;
                 }
             }
-            state.queued_job_count -= 1;
+            state.queued_closure_count -= 1;
             self.wake_thread(state);
             rayon_core::yield_now();
         }
@@ -109,15 +110,17 @@ impl BlockingPool {
         jobs: impl Iterator<Item = Job>,
         run_job: impl Fn(usize, Job) + Sync,
     ) {
-        let run_job = &|job| run_job(rayon_core::current_thread_index().expect("the pool runs the job"), job);
-        // The scope waits for its jobs, so no panic of `jobs` may come between a spawn and the wakeup.
-        let jobs = Vec::from_iter(jobs);
+        let jobs = Vec::from_iter(jobs).into_iter();
+        let (closure_count, jobs) = (jobs.len().min(CONCURRENT_READ_COUNT), Mutex::new(jobs));
+        let drain_jobs = &|| {
+            let thread_index = rayon_core::current_thread_index().expect("the pool runs the closure");
+            std::iter::from_fn(|| jobs.lock().next()).for_each(|job| run_job(thread_index, job));
+        };
         self.threads.in_place_scope(|scope| {
-            let job_count = jobs.len();
-            jobs.into_iter().for_each(|job| scope.spawn(move |_| run_job(job)));
+            (0..closure_count).for_each(|_| scope.spawn(move |_| drain_jobs()));
             let mut state = self.dispatcher.state.lock();
             state.core_count = core_count;
-            state.queued_job_count += job_count;
+            state.queued_closure_count += closure_count;
             self.dispatcher.wake_thread(state);
         });
     }
