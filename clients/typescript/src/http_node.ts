@@ -1,10 +1,12 @@
-/** HTTP in Node, whose `fetch` costs more CPU time than the rest of a request. */
+/** HTTP through the modules of Node, if they exist. Its `fetch` costs more CPU time than the rest of a request. */
 
-import http from "node:http";
-import https from "node:https";
+import type { IncomingMessage } from "node:http";
 
 import { ACCEPT_HEADERS, type HttpRequest, type HttpResponse, startRequest as startFetch } from "./http_web.js";
+import { findNodeModule } from "./platform.js";
 
+const http = findNodeModule<typeof import("node:http")>("node:http");
+const https = findNodeModule<typeof import("node:https")>("node:https");
 const DISPATCHER_KEY = Symbol.for("undici.globalDispatcher.1");
 const originalFetch = globalThis.fetch;
 
@@ -15,7 +17,7 @@ function isFetchCustomized(): boolean {
 }
 
 /** The body stays in its socket until it is read. */
-function wrapResponse(message: http.IncomingMessage): HttpResponse {
+function wrapResponse(message: IncomingMessage): HttpResponse {
   let resumeRead: (() => void) | undefined;
   for (const event of ["readable", "error", "close"]) message.on(event, () => resumeRead?.());
   return {
@@ -35,9 +37,9 @@ function wrapResponse(message: http.IncomingMessage): HttpResponse {
 }
 
 export function startRequest(url: string, body: Uint8Array<ArrayBuffer>): HttpRequest {
-  if (isFetchCustomized()) return startFetch(url, body);
+  if (!http || !https || isFetchCustomized()) return startFetch(url, body);
   const request = (/^https:/i.test(url) ? https : http).request(url, { method: "POST", headers: ACCEPT_HEADERS });
-  let message: http.IncomingMessage | undefined;
+  let message: IncomingMessage | undefined;
   return {
     response: new Promise((resolve, reject) => {
       request.on("error", reject).on("response", (response) => resolve(wrapResponse((message = response))));

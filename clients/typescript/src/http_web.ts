@@ -1,4 +1,4 @@
-/** HTTP through `fetch`. The `imports` of package.json select the implementation. */
+/** HTTP through `fetch`. */
 
 export const ACCEPT_HEADERS = { Accept: "application/octet-stream" };
 

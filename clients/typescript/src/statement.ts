@@ -1,9 +1,8 @@
 /** Names, hashes and signed statements (docs/protocol.md). */
 
-import { computeSha256 } from "#sha256";
-
 import { decodeHex, encodeText, joinBytes } from "./bytes.js";
 import type { ClusterKeys } from "./keys.js";
+import { computeSha256 } from "./sha256.js";
 
 /** The first byte of each kind of hash input. */
 export const Domain = {

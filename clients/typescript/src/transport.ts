@@ -1,9 +1,8 @@
 /** One HTTP exchange with a gateway, bounded in time and size. */
 
-import { startRequest } from "#http";
-
 import { joinBytes } from "./bytes.js";
 import { GatewayError, VerificationError } from "./errors.js";
+import { startRequest } from "./http_node.js";
 import type { HttpRequest, HttpResponse } from "./http_web.js";
 
 /** The largest reply or batch of events, and its proof. */
