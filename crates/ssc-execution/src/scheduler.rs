@@ -22,6 +22,7 @@
 //!
 //! A queue that is created and emptied within one block is never stored.
 
+mod description;
 mod holding;
 pub(crate) mod lane;
 mod lending;

@@ -2,6 +2,7 @@
 
 pub(crate) mod clock;
 pub(crate) mod delegation_error;
+pub(crate) mod description;
 pub(crate) mod erasure;
 pub(crate) mod error;
 pub(crate) mod event_head;

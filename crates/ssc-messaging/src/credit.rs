@@ -153,15 +153,34 @@ pub struct Credits {
 
 impl PartialEq for Credits {
     fn eq(&self, other: &Self) -> bool {
-        let [left, right] = [self.clone(), other.clone()].map(|mut credits| {
-            credits.apply_pending_changes();
-            (credits.callee_window, credits.group_window, credits.groups, credits.callees, credits.callers)
-        });
-        left == right && self.large_call_counts == other.large_call_counts
+        self.describe_usage() == other.describe_usage()
     }
 }
 
 impl Credits {
+    /// Returns all that follows from the registry and the open calls. Each block sets the grants and the disk limits.
+    pub fn describe_usage(&self) -> impl std::fmt::Debug + PartialEq + use<> {
+        let mut credits = self.clone();
+        credits.apply_pending_changes();
+        let Self {
+            callee_window,
+            group_window,
+            groups,
+            large_call_counts,
+            total,
+            buckets,
+            callees,
+            callers,
+            grants: _,
+            pending_changes: _,
+            disk_limits: _,
+        } = credits;
+        let buckets =
+            Vec::from_iter(buckets.iter().copied().enumerate().filter(|(_, usage)| *usage != Usage::default()));
+        let (callees, callers) = (BTreeMap::from_iter(callees), BTreeMap::from_iter(callers));
+        (callee_window, group_window, groups, large_call_counts, total, buckets, callees, callers)
+    }
+
     /// Returns a ledger without open calls.
     pub fn new(registry: &Registry) -> Self {
         let (limits, group_count) = (&registry.limits, registry.groups.len() as u64);

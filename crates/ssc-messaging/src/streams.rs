@@ -246,6 +246,19 @@ impl Streams {
         streams.add_groups(registry, state).map(|()| streams)
     }
 
+    /// Returns all that must equal the result of [`Self::load`] between two blocks. Urgency and cached segments are local.
+    pub fn describe_stored_state(&self) -> impl std::fmt::Debug + use<> {
+        let Self { own_group, pairs, changed_peers, ack_deadlines, snapshot } = self.clone();
+        let pairs = Vec::from_iter(pairs.into_iter().map(|pair| Pair { urgency: Urgency::default(), ..pair }));
+        let describe_snapshot = |pair: &Arc<PairSnapshot>| PairSnapshot {
+            urgency: Urgency::default(),
+            recent_segments: Vec::new(),
+            ..PairSnapshot::clone(pair)
+        };
+        let snapshots = Vec::from_iter(snapshot.pairs.iter().map(describe_snapshot));
+        (own_group, pairs, changed_peers, ack_deadlines, snapshots, snapshot.get_root())
+    }
+
     /// Reads the streams with the groups that `registry` has gained. Each adds a leaf under the stream root.
     pub fn add_groups(&mut self, registry: &Registry, state: &impl StateRead) -> Result<(), StateError> {
         let StreamSnapshot { pairs: snapshots, tree } = Arc::make_mut(&mut self.snapshot);

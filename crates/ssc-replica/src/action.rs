@@ -193,6 +193,13 @@ impl Job {
         }
     }
 
+    /// With `is_enabled`, an execution panics unless the state in memory then equals the one that a restart would load.
+    pub fn set_state_check(&mut self, is_enabled: bool) {
+        if let Work::Execute(job) = &mut *self.0 {
+            job.set_state_check(is_enabled);
+        }
+    }
+
     /// Does the work.
     pub fn run(self) -> JobResult {
         JobResult(match *self.0 {

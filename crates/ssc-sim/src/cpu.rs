@@ -13,6 +13,9 @@ use crate::process::Running;
 use crate::random::Random;
 use crate::simulation::Simulation;
 
+/// One of this many executions compares its state with the stored one. That warms the caches, so most must not.
+const STATE_CHECK_DIVISOR: u64 = 8;
+
 /// The cores of a process.
 #[derive(Clone, Copy, Debug)]
 pub struct Cpu {
@@ -63,7 +66,9 @@ pub struct CpuUsage {
 impl Simulation {
     /// Schedules `job` of a CPU-bound lane, and reports its duration to the replica as the node would.
     pub fn start_cpu_job(&mut self, index: ProcessIndex, running: &mut Running, mut job: Job) {
-        job.set_shuffle_seed(self.random.draw_u64());
+        let job_seed = self.random.draw_u64();
+        job.set_shuffle_seed(job_seed);
+        job.set_state_check(job_seed.is_multiple_of(STATE_CHECK_DIVISOR));
         let (time, lane, process) = (self.queue.get_time(), job.get_lane() as usize, &self.processes[index]);
         let duration = process.cpu.slowdown
             * (Duration::from_micros(job.estimate_cost_us() / 4)

@@ -10,6 +10,7 @@ use ssc_types::{
     ServiceDescription, ServiceName,
 };
 
+use crate::checker::History;
 use crate::checker::{Property, Violation, require};
 use crate::client::Record;
 use crate::event::Event;
@@ -76,19 +77,21 @@ impl MoveStep {
 }
 
 /// Checks that only another order, an upgrade, a closure or a clock step has kept a move from finishing, and the requests that overlap moves.
-pub fn check_moves(records: &[Record]) -> Result<(), Violation> {
+pub fn check_moves(History { records, closed_groups, has_upgrade, .. }: &History) -> Result<(), Violation> {
     let mut time_reads = Vec::new();
     for record in records {
         let Operation::MoveStep(step) = &record.operation else { continue };
         let outcome = record.get_outcome();
         match &step.action {
             _ if step.has_status() => {
-                let phase = record.get_reply().map(|reply| decode_cbor::<MoveStatus>(reply).phase);
+                let status = record.get_reply().map(|reply| decode_cbor::<MoveStatus>(reply));
+                let is_closed = status.as_ref().is_some_and(|status| closed_groups.contains(&status.destination));
+                let phase = status.map(|status| status.phase);
                 let is_expected = match &phase {
                     Some(MovePhase::Failed(cause)) => {
                         cause.contains("cancelled")
-                            || cause.contains("upgraded")
-                            || cause.contains("is closed")
+                            || (*has_upgrade && cause.contains("upgraded"))
+                            || (is_closed && cause.contains("is closed"))
                             || (step.has_clock_step && cause.contains("must not decrease"))
                     }
                     Some(_) => true,

@@ -118,12 +118,17 @@ impl Scenario {
         for process in processes.iter_mut().filter(|_| scenario.operation_count % 4 == 1) {
             process.config.settings.cpu_clock = Some(crate::cpu::read_stepping_clock);
         }
-        for (index, process) in processes.iter().enumerate().filter(|_| scenario.operation_count.is_multiple_of(3)) {
+        for (index, process) in processes.iter().enumerate().filter(|_| scenario.has_slow_reads()) {
             // The replicas report these durations, and no read waits.
             let duration_ms = [100, 10, 1000, 0][(index + scenario.operation_count as usize) % 4];
             process.disk.set_read_duration(Some(Duration::from_millis(duration_ms)));
         }
         (scenario, processes)
+    }
+
+    /// Returns whether the replicas measure up to a second per read. One task then fills a block, or starts a cooldown.
+    pub fn has_slow_reads(&self) -> bool {
+        self.operation_count.is_multiple_of(3)
     }
 
     pub fn get_service_group(&self, service: ServiceIndex) -> GroupId {

@@ -21,6 +21,7 @@ use crate::workload::{Operation, Workload};
 
 /// How long each step that must finish may take once the environment is healthy.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(1200);
 /// How long f faulty replicas on each side may stall a stream.
 const MAX_STREAM_STALL: Duration = Duration::from_secs(2);
 /// How long a stream is idle before its delay is checked.
@@ -305,23 +306,29 @@ impl Simulation {
         records.append(&mut self.clients.inherited_records);
         let live_batches = std::mem::take(&mut self.clients.live_batches);
         let max_retained_event_count = self.scenario.registry.limits.max_retained_event_count;
-        Ok(History {
-            records,
-            journals,
-            live_batches,
-            max_retained_event_count,
-            forgeries: self.workload.forgeries.clone(),
-        })
+        let forgeries = self.workload.forgeries.clone();
+        let registry = self.operator.history.get_registry();
+        let closed_groups = registry.iter_groups().filter(|(_, group)| group.is_closed()).map(|(id, _)| id).collect();
+        let has_upgrade = self.scenario.has_upgrade;
+        Ok(History { records, journals, live_batches, max_retained_event_count, forgeries, closed_groups, has_upgrade })
     }
 
+    /// Runs until `is_done`. While [`Scenario::has_slow_reads`], the timeout is extended if operations still finish.
     pub fn wait_until(
         &mut self,
         property: Property,
         description: &str,
         is_done: impl Fn(&Self) -> bool,
     ) -> Result<(), Violation> {
-        let end_time = self.queue.get_time() + LIVENESS_TIMEOUT;
+        let mut end_time = self.queue.get_time() + LIVENESS_TIMEOUT;
+        let max_end_time =
+            end_time + if self.scenario.has_slow_reads() { MAX_TIMEOUT_EXTENSION } else { Duration::ZERO };
         while !is_done(self) {
+            if self.queue.get_time() >= end_time {
+                let completions = self.clients.records.iter().filter_map(|record| record.completion.as_ref());
+                let last_time = completions.map(|(_, time)| *time).max().unwrap_or_default();
+                end_time = max_end_time.min(last_time + LIVENESS_TIMEOUT);
+            }
             require!(self.queue.get_time() < end_time, property, "timeout in {description}: {}", self.describe_state());
             self.run_for(POLL_INTERVAL)?;
         }

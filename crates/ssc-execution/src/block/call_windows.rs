@@ -81,6 +81,7 @@ impl PeerWindows {
 }
 
 /// The windows of a group, by peer. Every change is written to the state tree at once.
+#[derive(Debug)]
 pub struct CallWindows(Vec<PeerWindows>);
 
 impl CallWindows {

@@ -37,6 +37,7 @@ use crate::Payload;
 use crate::block::context::BlockContext;
 use crate::block::group_state::GroupState;
 use crate::resources::disk_report::{MemberCapacities, UNLIMITED_CAPACITY_BYTES};
+use crate::state::description::{DescribeState, StateDescription, describe_fields};
 use crate::state::keys::{Table, read_record};
 
 /// The size of the log, in units of the scaled `flush_log_bytes`. Its unused segments take an unscaled one.
@@ -394,5 +395,20 @@ impl BlockContext<'_> {
             "the disks of the group are full: with {added_bytes} more bytes, its state, log and merges need \
              {required_bytes} of {capacity_bytes} bytes; delete data or add disk space"
         ))
+    }
+}
+
+impl DescribeState for DiskState {
+    fn describe_state(&self, description: &mut StateDescription) -> Result<(), StateError> {
+        describe_fields!(
+            description,
+            DiskState = self,
+            loaded: [capacities, exhaustion, pressure, deferred_groups],
+            local: [
+                capacity_bytes, size_scale, file_bytes, handoff_bytes, max_storage_bytes, pending_allowance_bytes,
+                reply_allowance_bytes, call_reservation
+            ],
+        );
+        Ok(())
     }
 }

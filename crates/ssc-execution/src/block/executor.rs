@@ -2,6 +2,7 @@
 
 pub mod extraction;
 mod monitoring;
+mod state_check;
 mod status;
 mod upgrade;
 
@@ -70,6 +71,7 @@ pub struct Executor {
     load_table: LoadTable,
     /// The height of the last executed block with a registry record.
     last_record_height: ssc_types::Height,
+    is_state_checked: bool,
 }
 
 impl Executor {
@@ -112,6 +114,7 @@ impl Executor {
             next_work_time,
             load_table: LoadTable::default(),
             last_record_height: 0,
+            is_state_checked: false,
         })
     }
 
@@ -296,6 +299,9 @@ impl Executor {
             stream_root: self.streams.get_root(),
             handover,
         };
+        if self.is_state_checked {
+            self.assert_state_is_stored();
+        }
         Ok(ExecutedBlock {
             header: self.header.clone(),
             replies,

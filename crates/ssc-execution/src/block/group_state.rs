@@ -35,6 +35,7 @@ use crate::scheduler::postponement::TimerJumps;
 use crate::scheduler::task::LaneId;
 use crate::scheduler::waits::TimerKey;
 use crate::state::clock::GroupClock;
+use crate::state::description::{DescribeState, StateDescription, describe_fields};
 use crate::state::keys::{Table, decode_record};
 use crate::state::protocol_version::{FrozenState, strip_version};
 use crate::state::services::ServiceTable;
@@ -297,4 +298,26 @@ pub fn is_lane_blocked(streams: &Streams, disk: &DiskState, limits: &Limits, own
     group != own_group
         && (streams.get_unacknowledged_response_bytes(group) >= max_bytes
             || !disk.has_response_space(streams, limits, group))
+}
+
+impl DescribeState for GroupState {
+    fn describe_state(&self, description: &mut StateDescription) -> Result<(), StateError> {
+        describe_fields!(
+            description,
+            GroupState = self,
+            loaded: [
+                protocol_version, frozen, key_generations, counters, earlier_limits, clock, timer_jumps, scrub, waiters,
+                draws, worker_polls, call_windows, call_deadlines
+            ],
+            nested: [
+                disk, costs, requests, services, scheduler, upgrades, invocations, timed_waits, shortcut_targets, moves
+            ],
+            custom: [history, credits, streams],
+            local: [outbox, service_states, #[cfg(feature = "injection")] injections],
+        );
+        description.add_value("GroupState.history", (history.get_registry(), history.get_records().len()));
+        description.add_value("GroupState.credits", credits.describe_usage());
+        description.add_value("GroupState.streams", streams.describe_stored_state());
+        Ok(())
+    }
 }

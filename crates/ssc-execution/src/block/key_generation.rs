@@ -54,6 +54,7 @@ impl KeyGenerationAttempt {
     }
 }
 
+#[derive(Debug)]
 pub struct KeyGenerations {
     pub attempt: Option<Arc<KeyGenerationAttempt>>,
     /// The newest generated key and its transcript, from which a member that missed the handover derives its share.

@@ -11,6 +11,7 @@ use crate::scheduler::task::QueuedCall;
 use crate::state::keys::{Key, Table, join_key, read_key_number, scan_records};
 
 /// The keys of [`Table::CallDeadline`].
+#[derive(Debug)]
 pub struct CallDeadlines(BTreeSet<Key>);
 
 fn build_entry_key(deadline: Timestamp, call_key: &[u8]) -> Key {

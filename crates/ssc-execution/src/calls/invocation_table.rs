@@ -13,6 +13,7 @@ use ssc_types::{Height, ServiceName, StateError, StateRead, StateWrite, codec, p
 use crate::calls::invocation::{CONTINUATION_HANDLE, Invocation, SlotState};
 use crate::calls::suspended_totals::SuspendedTotals;
 use crate::scheduler::task::InvocationKey;
+use crate::state::description::{DescribeState, StateDescription, describe_fields};
 use crate::state::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};
 
 const MAX_INLINE_CONTINUATION_BYTES: usize = 4 << 10;
@@ -376,5 +377,36 @@ impl InvocationTable {
             self.cache.clear();
             self.cache_bytes = 0;
         }
+    }
+}
+
+impl DescribeState for InvocationTable {
+    fn describe_state(&self, description: &mut StateDescription) -> Result<(), StateError> {
+        describe_fields!(
+            description,
+            InvocationTable = self,
+            loaded: [changed_keys],
+            nested: [suspended],
+            custom: [cache],
+            local: [cache_bytes, uncommitted_keys],
+        );
+        let format_entry = |entry: &InvocationEntry| {
+            let InvocationEntry { invocation, deltas, is_stored, is_base_changed, changed_handles, cache_bytes: _ } =
+                entry;
+            format!("{:?}", (invocation, deltas, is_stored, is_base_changed, changed_handles))
+        };
+        // The order of the reads changes the caches of the state tree, and so the course of a simulation.
+        let mut entries = Vec::from_iter(cache);
+        entries.sort_unstable_by_key(|(key, _)| (key.service_id, key.invocation_id));
+        for (&key, entry) in entries {
+            let base = description.tree.get(&build_base_key(key))?;
+            let stored = base.map(|base| InvocationEntry::read(description.tree, key, &base)).transpose()?;
+            description.check_cached(
+                "InvocationTable.cache",
+                Some(format_entry(entry)),
+                stored.as_deref().map(format_entry),
+            );
+        }
+        Ok(())
     }
 }

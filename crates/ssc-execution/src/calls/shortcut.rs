@@ -13,6 +13,7 @@ use ssc_runtime::Handle;
 use ssc_types::{Bytes, Digest, Domain, GroupId, StateError, StateRead, StateWrite};
 
 use crate::scheduler::task::{CallOrigin, InvocationKey};
+use crate::state::description::{DescribeState, StateDescription, describe_fields};
 use crate::state::keys::{Key, Table, decode_record, scan_records};
 
 /// The maximum size of the prefix in a notice, and of the result in a copy.
@@ -134,5 +135,18 @@ impl ShortcutTargets {
             let is_new = self.stored_targets.insert(origin, target).is_none();
             state.put_record(&key, &(origin, target), is_new);
         }
+    }
+}
+
+impl DescribeState for ShortcutTargets {
+    fn describe_state(&self, description: &mut StateDescription) -> Result<(), StateError> {
+        describe_fields!(
+            description,
+            ShortcutTargets = self,
+            loaded: [new_targets],
+            custom: [stored_targets],
+        );
+        description.add_unordered("ShortcutTargets.stored_targets", stored_targets);
+        Ok(())
     }
 }

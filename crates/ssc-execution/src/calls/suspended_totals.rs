@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use crate::calls::invocation::Invocation;
+use crate::state::description::{DescribeState, StateDescription, describe_fields};
 
 #[derive(Debug, Default)]
 struct ServiceTotals {
@@ -86,5 +87,21 @@ impl SuspendedTotals {
                 service.module_counts.swap_remove(index);
             }
         }
+    }
+}
+
+impl DescribeState for SuspendedTotals {
+    fn describe_state(&self, description: &mut StateDescription) -> Result<(), ssc_types::StateError> {
+        describe_fields!(
+            description,
+            SuspendedTotals = self,
+            loaded: [invocation_count, total_bytes],
+            custom: [services],
+        );
+        let services = services.iter().map(|(id, ServiceTotals { bytes, module_counts })| {
+            (id, bytes, std::collections::BTreeSet::from_iter(module_counts))
+        });
+        description.add_unordered("SuspendedTotals.services", services);
+        Ok(())
     }
 }

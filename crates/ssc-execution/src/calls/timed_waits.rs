@@ -14,6 +14,7 @@ use ssc_types::{
 };
 
 use crate::scheduler::task::InvocationKey;
+use crate::state::description::{DescribeState, StateDescription, describe_fields};
 use crate::state::outcomes::{build_failure, build_rejection};
 
 /// A signal wakes all waiters for its name, so this bounds the work of one signal.
@@ -218,5 +219,18 @@ impl TimedWaits {
 
     pub fn get_external_call_count(&self) -> u64 {
         self.external_call_count
+    }
+}
+
+impl DescribeState for TimedWaits {
+    fn describe_state(&self, description: &mut StateDescription) -> Result<(), ssc_types::StateError> {
+        describe_fields!(
+            description,
+            TimedWaits = self,
+            loaded: [signal_wait_count, external_call_count],
+            custom: [services],
+        );
+        description.add_unordered("TimedWaits.services", services);
+        Ok(())
     }
 }

@@ -64,6 +64,7 @@ use self::trust::{Trust, reset_trust};
 pub use self::trust::{may_host_names, may_send_call};
 use crate::block::context::BlockContext;
 use crate::scheduler::task::CallOrigin;
+use crate::state::description::{DescribeState, StateDescription, describe_fields};
 use crate::state::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};
 
 /// The routes of a group and its unfinished moves. Every change is written to the state tree at once.
@@ -217,4 +218,18 @@ pub fn repair_moves(context: &mut BlockContext, peer: GroupId) -> Result<(), Sta
     repair_settlements(context, peer);
     discard_batches(context, |batch| batch.source == peer && !batch.is_accepted())?;
     end_relays(context, &[peer.0.into()])
+}
+
+impl DescribeState for Moves {
+    fn describe_state(&self, description: &mut StateDescription) -> Result<(), StateError> {
+        describe_fields!(
+            description,
+            Moves = self,
+            loaded: [
+                routes, has_changed_routes, holds, held_bytes, foreign_requests, trust, publication, outgoing, incoming,
+                settlements, closures, has_staged_keys, redirects
+            ],
+        );
+        Ok(())
+    }
 }

@@ -34,6 +34,7 @@ struct UnsettledBatch {
     awaited_groups: BTreeSet<GroupId>,
 }
 
+#[derive(Debug)]
 pub(super) struct Settlements {
     /// By settlement ID.
     batches: BTreeMap<u64, UnsettledBatch>,

@@ -19,7 +19,7 @@ fn build_pending_key(id: &RequestId) -> Key {
 }
 
 /// The devices of an account that may look up one of its requests.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub enum Readers {
     /// The request is neither a delegated update nor migrated, although it expires like a migrated one.
     NoDevice,
@@ -29,6 +29,7 @@ pub enum Readers {
     Signer(ServiceName, PublicKey),
 }
 
+#[derive(Debug)]
 pub struct DelegatedUpdates {
     pending_readers: BTreeMap<RequestId, Readers>,
     /// The requests that the current block has inserted or removed.

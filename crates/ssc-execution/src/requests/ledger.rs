@@ -23,6 +23,7 @@ use super::usage::OutcomeUsage;
 use crate::requests::authorization::build_request_outcome;
 use crate::scheduler::task::RequestOrigin;
 use crate::state::clock::GroupClock;
+use crate::state::description::{DescribeState, StateDescription, describe_fields};
 use crate::state::keys::{Table, decode_record, read_key_number, read_required};
 use crate::state::outcomes::measure_outcome;
 
@@ -190,4 +191,17 @@ pub fn find_last_expiry(tree: &StateTree) -> Result<Timestamp, StateError> {
         })?;
     }
     Ok(last_expiry)
+}
+
+impl DescribeState for RequestLedger {
+    fn describe_state(&self, description: &mut StateDescription) -> Result<(), StateError> {
+        describe_fields!(
+            description,
+            RequestLedger = self,
+            loaded: [delegated_updates],
+            nested: [records, answered_reads, usage],
+            local: [clock, retention_ms],
+        );
+        Ok(())
+    }
 }

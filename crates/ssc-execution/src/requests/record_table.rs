@@ -22,6 +22,7 @@ use std::ops::{ControlFlow, Range};
 use serde::Serialize;
 use ssc_types::{Bytes, Direction, RequestId, StateError, StateRead, StateWrite, Timestamp, codec};
 
+use crate::state::description::{DescribeState, StateDescription, describe_fields};
 use crate::state::keys::{Table, read_key_number, read_record, read_required, scan_records};
 
 const BUCKET_MS: u64 = 8;
@@ -64,7 +65,7 @@ pub fn iter_entries(mut chunk: &[u8]) -> impl Iterator<Item = (&[u8; 32], Option
     })
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Bucket {
     /// The fingerprint and the chunk index of each entry, oldest first.
     entries: Vec<u32>,
@@ -80,6 +81,7 @@ impl Bucket {
     }
 }
 
+#[derive(Debug)]
 enum Change {
     /// A record for a request that has none. It does not expire.
     Insert(Range<usize>),
@@ -293,6 +295,24 @@ impl RecordTable {
         state.put_expiring_slice(&self.chunk_table.build_key(&[name.0, index.into()]), chunk, retention_end);
         chunk.clear();
         Ok(has_capacity)
+    }
+}
+
+impl DescribeState for RecordTable {
+    fn describe_state(&self, description: &mut StateDescription) -> Result<(), StateError> {
+        describe_fields!(
+            description,
+            RecordTable = self,
+            loaded: [max_migrated_expiry, staged_changes, staged_bytes],
+            custom: [record_table, chunk_table, last_bucket, confirmed_time, buckets],
+            local: [cached_entry_count],
+        );
+        let mut loaded = Self::load(description.tree, *record_table, *chunk_table)?;
+        description.check_cached("RecordTable.last_bucket", last_bucket, loaded.last_bucket.max(*last_bucket));
+        for (name, bucket) in buckets.range(confirmed_time..) {
+            description.check_cached("RecordTable.buckets", bucket, loaded.load_bucket(description.tree, *name)?);
+        }
+        Ok(())
     }
 }
 

@@ -8,6 +8,7 @@ use ssc_store::StateTree;
 use ssc_types::{Limits, MAX_PAYLOAD_BYTES, ServiceName, StateError, StateWrite, Timestamp, codec};
 
 use super::MAX_INLINE_OUTCOME_BYTES;
+use crate::state::description::{DescribeState, StateDescription, describe_fields};
 use crate::state::expiring_usage::ExpiringUsage;
 use crate::state::keys::{Table, read_record};
 
@@ -117,5 +118,23 @@ impl OutcomeUsage {
         usage.add_amount(reply_bytes, retention_end, self.bounds.max_lifetime_ms);
         tree.put_expiring(&key, codec::encode(&usage), usage.get_end_time().unwrap_or(retention_end));
         Ok(Ok(()))
+    }
+}
+
+impl DescribeState for OutcomeUsage {
+    fn describe_state(&self, description: &mut StateDescription) -> Result<(), StateError> {
+        describe_fields!(
+            description,
+            OutcomeUsage = self,
+            loaded: [has_changed],
+            custom: [all, large],
+            local: [bounds],
+        );
+        // Each block first removes the expired amounts, and does not store that.
+        for mut usage in [all.clone(), large.clone()] {
+            usage.remove_expired(description.tree.get_time());
+            description.add_value("OutcomeUsage.buckets", usage);
+        }
+        Ok(())
     }
 }

@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 use ssc_types::{Group, PublicKey, ServiceName, StateError, StateRead, StateWrite, Timestamp};
 
+use crate::state::description::{DescribeState, StateDescription, describe_fields};
 use crate::state::keys::{Key, Table, read_record};
 
 /// A higher read fuel counts as this, which is that of a disk with about 1,000 reads per second.
@@ -204,6 +205,17 @@ impl ReportedCosts {
         let cooldown_ms = (COOLDOWN_MULTIPLE * duration_ns / 1_000_000).min(MAX_COOLDOWN_MS);
         self.record.cooldown_end_time = self.record.cooldown_end_time.max(timer_time.add_ms(cooldown_ms));
         state.put_record(&build_record_key(), &self.record, false);
+    }
+}
+
+impl DescribeState for ReportedCosts {
+    fn describe_state(&self, description: &mut StateDescription) -> Result<(), StateError> {
+        describe_fields!(
+            description,
+            ReportedCosts = self,
+            loaded: [record, group_costs],
+        );
+        Ok(())
     }
 }
 

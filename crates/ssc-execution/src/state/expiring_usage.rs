@@ -7,7 +7,7 @@ use ssc_types::Timestamp;
 const BUCKET_COUNT: u64 = 24;
 
 /// The amounts that expire up to each time, in increasing order of time.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ExpiringUsage {
     buckets: Vec<(Timestamp, u64)>,
 }

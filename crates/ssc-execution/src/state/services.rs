@@ -7,6 +7,7 @@ use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use ssc_types::{ServiceName, StateError, StateRead, StateWrite, prefetch_value};
 
+use crate::state::description::{DescribeState, StateDescription, describe_fields};
 use crate::state::keys::{Table, read_record, scan_records};
 
 const MAX_CACHED_SERVICE_COUNT: usize = 50_000;
@@ -178,5 +179,22 @@ impl ServiceTable {
             self.entries.clear();
             self.indices.clear();
         }
+    }
+}
+
+impl DescribeState for ServiceTable {
+    fn describe_state(&self, description: &mut StateDescription) -> Result<(), StateError> {
+        describe_fields!(
+            description,
+            ServiceTable = self,
+            loaded: [changed_indices, has_erasing_services],
+            custom: [entries],
+            local: [indices, hasher, recent_index],
+        );
+        for CacheEntry { name, service, is_changed } in entries {
+            let stored: Option<Service> = read_record(description.tree, &Table::Service.build_name_key(name))?;
+            description.check_cached("ServiceTable.entries", (name, service, is_changed), (name, stored, false));
+        }
+        Ok(())
     }
 }

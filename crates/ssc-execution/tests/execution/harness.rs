@@ -75,6 +75,11 @@ pub struct Replica {
     pub time_quality: TimeQuality,
 }
 
+/// The number of blocks between two comparisons of the state in memory with the stored one.
+static STATE_CHECK_INTERVAL: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+    std::env::var("SSC_STATE_CHECK_INTERVAL").map_or(7, |text| text.parse().expect("it is a number of blocks"))
+});
+
 impl Replica {
     pub fn open(registry: &Arc<Registry>, group: GroupId, file_system: MemoryFileSystem) -> Self {
         Self::open_with(registry, group, file_system, TreeSettings::default())
@@ -125,6 +130,7 @@ impl Replica {
             executes_nothing: payload.is_none(),
             payloads: payload.as_slice(),
         };
+        self.executor.set_state_check(input.height.is_multiple_of(*STATE_CHECK_INTERVAL));
         match reply_root {
             Some(reply_root) => self.executor.replay_block(&input, reply_root),
             None => self.executor.execute_block(&input),

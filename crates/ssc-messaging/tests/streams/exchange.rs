@@ -253,6 +253,29 @@ fn stream_drains_while_faulty_and_lagging_members_cover_all_links() {
     }
 }
 
+/// With the links of the old sizes, a new member and an old one would both carry a pair, or neither would.
+#[test]
+fn resized_group_has_the_links_of_a_group_that_started_with_its_size() {
+    for (old_size, new_size) in [(4, 7), (7, 4), (7, 13), (13, 7)] {
+        let [resized, expected] = [old_size, new_size].map(|size| {
+            let mut network = Network::new(&[4, 4, 4, 4, size], ExchangeSettings::default());
+            network.resize_group(4, new_size);
+            let mut slice_count = 0;
+            for _ in 0..30 {
+                slice_count = network.batched_slice_count;
+                for peer in 0..4 {
+                    network.push_message(peer, 4, b"call");
+                    network.push_message(4, peer, b"response");
+                }
+                network.run_for(1000);
+                assert!(network.is_drained(), "a stream is stalled after a resize from {size} to {new_size}");
+            }
+            (network.batched_slice_count - slice_count, network.connections)
+        });
+        assert_eq!(resized, expected, "after a resize from {old_size} to {new_size}");
+    }
+}
+
 /// Makes the member of rank 6 on each side carry the pair if its entry of `is_preferred` is set. It is on standby, like a leader.
 fn prefer_last_members(network: &mut Network, is_preferred: [bool; 2]) {
     for (id, exchange) in &mut network.exchanges {

@@ -116,6 +116,26 @@ impl Network {
         self.changed_groups.insert(GroupId(group));
     }
 
+    /// Gives `group` `member_count` members, of which only the new ones start.
+    pub fn resize_group(&mut self, group: u16, member_count: usize) {
+        let (mut registry, now) = (Registry::clone(&self.groups[0].registry), self.get_now());
+        let members = &mut registry.groups[usize::from(group)].members;
+        members.resize(member_count, members[0].clone());
+        let registry = Arc::new(registry);
+        let is_member = |id: &ReplicaId| id.group.0 != group || usize::from(id.member) < member_count;
+        self.exchanges.retain(|id, _| is_member(id));
+        self.update_connections();
+        self.groups.iter_mut().for_each(|group| group.registry = registry.clone());
+        self.exchanges.values_mut().for_each(|exchange| exchange.set_registry(now, registry.clone()));
+        let new_ids = registry.iter_replicas().map(|(id, _)| id).filter(|id| !self.exchanges.contains_key(id));
+        for id in Vec::from_iter(new_ids) {
+            let peers = self.exchanges.iter_mut().filter(|(peer, _)| peer.group == id.group);
+            peers.for_each(|(_, peer)| peer.handle_peer_connected(now, id));
+            self.exchanges.insert(id, create_exchange(&registry, id, ExchangeSettings::default(), now));
+        }
+        self.changed_groups.insert(GroupId(group));
+    }
+
     /// Restarts the replicas of `group` from the older `state`.
     pub fn restore_group(&mut self, group: u16, state: MemoryState) {
         self.has_restored_group = true;

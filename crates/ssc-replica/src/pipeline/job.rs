@@ -77,6 +77,10 @@ impl ExecutionJob {
         self.executor.set_shuffle_seed(Some(seed));
     }
 
+    pub fn set_state_check(&mut self, is_enabled: bool) {
+        self.executor.set_state_check(is_enabled);
+    }
+
     /// Returns whether the block may wait for the load of a module or for the disk.
     pub fn may_wait(&self) -> bool {
         self.executor.is_preloading() || self.executor.is_disk_bound()

@@ -27,6 +27,8 @@ pub struct History {
     pub live_batches: Vec<(ServiceIndex, EventBatch)>,
     pub max_retained_event_count: u64,
     pub forgeries: Forgeries,
+    pub closed_groups: Vec<ssc_types::GroupId>,
+    pub has_upgrade: bool,
 }
 
 /// The service and the index of a journal entry.
@@ -81,7 +83,7 @@ pub fn check_history(history @ History { records, journals, forgeries, .. }: &Hi
     check_pauses(history)?;
     super::local_steps::check_rows(records)?;
     super::devices::check_devices(records)?;
-    crate::moves::check_moves(records)?;
+    crate::moves::check_moves(history)?;
     let total: i32 = journals.iter().filter_map(|journal| journal.last()).map(|entry| entry.balance).sum();
     require!(total == 0, Property::Conservation, "the balances add up to {total}");
     Ok(())

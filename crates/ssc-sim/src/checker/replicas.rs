@@ -120,6 +120,11 @@ impl ReplicaChecker {
                 let is_linked =
                     parent.is_frozen() && (parent.checkpoint, parent.epoch) == (child.checkpoint, child.epoch);
                 require!(is_linked, Property::Agreement, "{child:?} does not hand over the state of {parent:?}");
+                let origin = headers.get(&child.checkpoint.height);
+                let is_linked = origin.is_none_or(|origin| {
+                    (child.parent_header_digest, child.time) == (origin.compute_digest(), origin.time)
+                });
+                require!(is_linked, Property::Agreement, "{child:?} does not extend its checkpoint {origin:?}");
                 continue;
             }
             let is_linked = child.parent_header_digest == parent.compute_digest()

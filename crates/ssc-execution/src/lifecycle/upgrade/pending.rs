@@ -22,6 +22,7 @@ use crate::moves::parse_service_key;
 use crate::resources::cost::{DATA_BYTE_FUEL, TASK_FUEL};
 use crate::scheduler::task::{LaneId, Task};
 use crate::scheduler::timers::MethodTimer;
+use crate::state::description::{DescribeState, StateDescription, describe_fields};
 use crate::state::keys::{Table, decode_record, scan_records};
 use crate::state::services::Service;
 
@@ -237,4 +238,16 @@ fn check_effects<'a>(
     changed_names.insert(name.clone());
     context.charge_fuel(fuel);
     Ok(())
+}
+
+impl DescribeState for PendingUpgrades {
+    fn describe_state(&self, description: &mut StateDescription) -> Result<(), StateError> {
+        describe_fields!(
+            description,
+            PendingUpgrades = self,
+            loaded: [upgrades, changed_names],
+            local: [schemas],
+        );
+        Ok(())
+    }
 }

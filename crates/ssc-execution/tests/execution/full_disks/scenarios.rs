@@ -456,7 +456,7 @@ fn calls_that_a_moved_caller_holds_during_an_outage_leave_space_for_their_releas
     let outcomes = [(); 25].map(|()| cluster.run_guest_update(&caller, "send_calls", parameters));
     // Beside the windows of this group and of the unsettled move, the held calls leave space for 53 values.
     let value_count = cluster.fill_storage(&store);
-    assert!(value_count > 44, "{value_count} values fit");
+    assert!(value_count > 50, "{value_count} values fit");
     expected_count += outcomes.iter().map(|outcome| CallCounts::from_outcome(outcome).accepted).sum::<u32>();
     cluster.groups[2].is_down = false;
     cluster.run_checked_rounds(400);
