@@ -13,7 +13,10 @@ use crate::workload::Operation;
 const ROW_UPDATE_COUNT: usize = 8;
 const PURGE_COUNT: usize = 2;
 /// A removal deletes 128 rows at once, and a block about 2,000. So only the larger count leaves dead rows for later blocks.
-const ROW_COUNTS: [u32; 6] = [400, 400, 400, 400, 400, 4096];
+const ROW_COUNTS: [u32; 2] = [400, 4096];
+/// The fuel of a block that the rows need, for each of them. With less, or with slow reads, they would delay
+/// their service for minutes.
+const MIN_BLOCK_FUEL_PER_ROW: u64 = 200;
 const MAX_AUDIT_COUNT: usize = 240;
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -93,7 +96,11 @@ impl Simulation {
     /// Each burst writes all rows, and then removes and writes ranges while the group erases the dead rows.
     pub fn schedule_row_changes(&mut self) {
         let service = self.random.draw_index(self.scenario.permanent_service_count);
-        let (row_count, mut delay) = (self.random.draw_item(&ROW_COUNTS), Duration::ZERO);
+        let (row_count, mut delay) = (ROW_COUNTS[usize::from(self.random.draw_bool(0.4))], Duration::ZERO);
+        let min_block_fuel = u64::from(row_count) * MIN_BLOCK_FUEL_PER_ROW;
+        if self.scenario.has_slow_reads() || self.scenario.registry.limits.max_block_fuel < min_block_fuel {
+            return;
+        }
         for index in 0..ROW_UPDATE_COUNT {
             let mut changes = Vec::new();
             if index % 4 == 0 {
