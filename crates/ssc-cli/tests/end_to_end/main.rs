@@ -27,6 +27,7 @@ mod member_changes;
 mod migration;
 mod monitoring;
 mod moves;
+mod outside_world;
 mod projects;
 mod recover;
 mod registry;

@@ -18,7 +18,13 @@ impl Cluster {
     /// Starts `ssc node ARGUMENTS`, with its log among those of the replicas.
     pub fn spawn_node(&self, log_name: &str, arguments: &str) -> Process {
         let log = std::fs::File::create(self.get_path(&format!(".ssc/logs/{log_name}.log"))).unwrap();
-        Process::spawn(self.build_command().args(["node", "--json"]).args(arguments.split(' ')).stderr(log))
+        Process::spawn(
+            self.build_command()
+                .args(["node", "--json"])
+                .args(arguments.split(' '))
+                .env("SSC_RELEASE_DIR", self.get_path(""))
+                .stderr(log),
+        )
     }
 
     pub fn restart_replica(&self, replica: &str) -> Process {

@@ -6,12 +6,14 @@ use serde_json::json;
 
 use crate::harness::*;
 
-/// Returns the files below `directory` that contain `text`.
-fn find_files(directory: &Path, text: &str) -> Vec<PathBuf> {
+/// Returns the files below `directory` that contain any of `texts`.
+pub fn find_files(directory: &Path, texts: &[String]) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     let search = |path: PathBuf| match std::fs::read(&path) {
-        Ok(bytes) => Vec::from_iter(memchr::memmem::find(&bytes, text.as_bytes()).map(|_| path)),
-        Err(_) if path.is_dir() => find_files(&path, text),
+        Ok(bytes) => {
+            Vec::from_iter(texts.iter().find_map(|text| memchr::memmem::find(&bytes, text.as_bytes())).map(|_| path))
+        }
+        Err(_) if path.is_dir() => find_files(&path, texts),
         Err(_) => Vec::new(),
     };
     paths.flat_map(search).collect()
@@ -24,8 +26,8 @@ fn deleted_bytes_leave_every_file_and_live_ones_stay() {
     let [kept, deleted] = ["dev/kept", "dev/deleted"].map(|prefix| cluster.deploy(prefix, 1, TEST_MODULE));
     kept.call("append", json!(["a line that stays"]));
     for round in 0..2 {
-        let secret = format!("secret number {round}");
-        deleted.call("append", json!([secret]));
+        let secret = [format!("secret number {round}")];
+        deleted.call("append", json!(secret));
         // The first scrub puts the secret into tables.
         assert_eq!(scrub().parse_json(0), json!({ "groups": [0, 1] }));
         assert!(find_files(&data_directory, &secret).len() >= 4);

@@ -30,6 +30,17 @@ operation = [
 ]
 "#;
 
+/// Writes an executable shell script to `path`.
+pub fn install_script(path: &std::path::Path, script: &str) {
+    // A file that this process has open for writing is inherited by the children of other tests, and cannot be executed.
+    fs::write(path.with_extension("source"), format!("#!/bin/sh\n{script}\n")).unwrap();
+    fs::set_permissions(path.with_extension("source"), fs::Permissions::from_mode(0o755)).unwrap();
+    let mut command = std::process::Command::new("cp");
+    assert!(
+        command.arg("--remove-destination").arg(path.with_extension("source")).arg(path).status().unwrap().success()
+    );
+}
+
 /// Four hosts, each with its own release directory.
 struct Fleet {
     hosts: Hosts,
@@ -65,20 +76,7 @@ impl Fleet {
 
     /// Installs a shell script as the next binary of `host`.
     fn install_script(&self, host: usize, script: &str) {
-        let path = self.get_cluster().get_path(&format!(".ssc/hosts/h{host}/ssc-v{NEXT_VERSION}"));
-        // A file that this process has open for writing is inherited by the children of other tests, and cannot be executed.
-        fs::write(path.with_extension("source"), format!("#!/bin/sh\n{script}\n")).unwrap();
-        fs::set_permissions(path.with_extension("source"), fs::Permissions::from_mode(0o755)).unwrap();
-        let mut command = std::process::Command::new("cp");
-        assert!(
-            command
-                .arg("--remove-destination")
-                .arg(path.with_extension("source"))
-                .arg(path)
-                .status()
-                .unwrap()
-                .success()
-        );
+        install_script(&self.get_cluster().get_path(&format!(".ssc/hosts/h{host}/ssc-v{NEXT_VERSION}")), script);
     }
 
     fn install_release(&self, host: usize) {
