@@ -14,7 +14,7 @@ import type { RoundRecord, Service } from "./record.js";
 const MAX_PAUSE_MS = 4000;
 
 export class Backups {
-  private readonly backups: { id: string; startMs: number }[] = [];
+  private readonly backups: { id: string; startMs: number; binary: string }[] = [];
   private readonly random: Random;
   private readonly storeArguments: string[];
   private readonly task: Promise<void>;
@@ -41,12 +41,16 @@ export class Backups {
   async checkRestore(record: RoundRecord, check: (readLogs: () => Promise<boolean[]>) => Promise<void>): Promise<void> {
     const { context, storeArguments, clusterPath } = this;
     const index = this.random.drawInteger(this.backups.length);
-    const [{ id, startMs }, path] = [this.backups[index]!, join(context.directory, "restored")];
+    const [{ id, startMs, binary }, path] = [this.backups[index]!, join(context.directory, "restored")];
     const keptCount = `${this.backups.length - index}`;
     await context.runCommand(["backup", "prune", "--keep", keptCount, ...storeArguments, "--cluster", clusterPath]);
     const target = ["--local", path, "--replicas", "1"];
+    // A backup is restored by the release that has created it.
+    const currentBinary = context.binary;
+    context.binary = binary;
     await context.runCommand(["backup", "restore", id, ...storeArguments, "--source", clusterPath, ...target]);
     const server = context.startServer("restored", ["dev", "--data-dir", path]);
+    context.binary = currentBinary;
     const readUrl = async () => (await readFile(join(path, "gateway.url"), "utf8").catch(() => "")).trim() || undefined;
     const gateways = [await context.waitUntil("the restored cluster serves", readUrl)];
     const { output } = await context.runCommand<ClusterKeys>([
@@ -69,11 +73,12 @@ export class Backups {
       const [command, startMs] = [["backup", "create", "--cluster", this.clusterPath], performance.now()];
       // A fault may fail a backup. The last one starts after the faults, and must succeed.
       isLast = this.isStopping;
+      const { binary } = this.context;
       const { code, output } = await this.context.runCommand<{ backup: string }>(
         [...command, ...this.storeArguments],
         isLast ? [0] : [0, 1],
       );
-      if (code === 0) this.backups.push({ id: output.backup, startMs });
+      if (code === 0) this.backups.push({ id: output.backup, startMs, binary });
     }
   }
 }

@@ -1,5 +1,7 @@
 /** Checks the record of a round against the promises. It is a pure function of the record. */
 
+import { isDeepStrictEqual } from "node:util";
+
 import type { Behavior, Entry, EntryKind, Outcome, Position } from "./bindings/audit-service.js";
 import { type Answer, ID_STRIDE, type Operation, type RoundRecord, type Service } from "./record.js";
 
@@ -25,6 +27,7 @@ export const RULES = [
   "Events",
   "Revocation",
   "Handover",
+  "Reconfiguration",
   "Drain",
   "Backup",
 ] as const;
@@ -354,13 +357,17 @@ class Checker {
   }
 
   private checkMembers(): void {
-    const { recoveries, handovers, drains } = this.record;
+    const { recoveries, handovers, reconfigurations, drains } = this.record;
     for (const recovery of recoveries) {
       this.requireRule("CatchUp", recovery.servingHeight >= recovery.acknowledgedHeight, recovery);
     }
     for (const handover of handovers) {
       const { oldEpoch, newEpoch, oldMemberExitCode = 1 } = handover;
       this.requireRule("Handover", newEpoch === oldEpoch + 1 && oldMemberExitCode === 1, handover);
+    }
+    for (const reconfiguration of reconfigurations) {
+      const { expected, actual } = reconfiguration;
+      this.requireRule("Reconfiguration", isDeepStrictEqual(actual, expected), reconfiguration);
     }
     for (const drain of drains) {
       const { hasOtherQuorum, isAccepted, phase } = drain;

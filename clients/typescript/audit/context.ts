@@ -2,7 +2,8 @@
 
 import { type ChildProcess, type SpawnOptions, spawn } from "node:child_process";
 import { once } from "node:events";
-import { closeSync, openSync } from "node:fs";
+import { closeSync, createReadStream, openSync } from "node:fs";
+import { stat } from "node:fs/promises";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { setTimeout as delay } from "node:timers/promises";
@@ -13,12 +14,15 @@ export class Context {
   /** Rejects with the first error of any background task or process. */
   readonly failure: Promise<never>;
   reportFailure!: (error: unknown) => void;
+  /** The `ssc` of new processes. An upgrade of the cluster replaces it. */
+  binary: string;
   private readonly children = new Set<ChildProcess>();
 
   constructor(
     readonly options: Options,
     readonly directory: string,
   ) {
+    this.binary = options.ssc;
     this.failure = new Promise((_, reject) => (this.reportFailure = reject));
     process.on("exit", () => void this.killChildren());
   }
@@ -48,12 +52,26 @@ export class Context {
     return result;
   }
 
-  /** Starts `ssc`, and appends its standard error to the log `logName`. */
-  startServer(logName: string, commandArguments: string[]): ChildProcess {
+  /** Starts `ssc`, and appends its standard error, and with `logsOutput` its standard output, to the log `logName`. */
+  startServer(logName: string, commandArguments: string[], logsOutput = false): ChildProcess {
     const log = openSync(join(this.directory, `${logName}.log`), "a");
-    const child = this.spawnChild(commandArguments, ["pipe", "pipe", log]);
+    const child = this.spawnChild(commandArguments, ["pipe", logsOutput ? log : "pipe", log]);
     closeSync(log);
     return child;
+  }
+
+  /** Returns a function that returns all that has been appended to the logs `logNames` since this call. */
+  async followLogs(logNames: string[]): Promise<() => Promise<string>> {
+    const readSize = async (path: string) => (await stat(path).catch(() => undefined))?.size ?? 0;
+    const openLog = async (path: string) => ({ path, offset: await readSize(path), content: "" });
+    const logs = await Promise.all(logNames.map((name) => openLog(join(this.directory, `${name}.log`))));
+    const readLog = async (log: (typeof logs)[number]) => {
+      const [start, size] = [log.offset, await readSize(log.path)];
+      if (size > start) log.content += await text(createReadStream(log.path, { start, end: size - 1 }));
+      log.offset = size;
+      return log.content;
+    };
+    return async () => (await Promise.all(logs.map(readLog))).join("");
   }
 
   /** Runs `ssc` with `--json`, and returns its last line. */
@@ -73,7 +91,7 @@ export class Context {
 
   private spawnChild(commandArguments: string[], stdio: SpawnOptions["stdio"]): ChildProcess {
     // In the audit's process group, a paused replica would get SIGHUP when the shell that started the audit exits.
-    const child = spawn(this.options.ssc, commandArguments, { stdio, detached: true });
+    const child = spawn(this.binary, commandArguments, { stdio, detached: true });
     child.on("error", this.reportFailure).on("spawn", () => this.children.add(child));
     return child.on("exit", () => this.children.delete(child));
   }

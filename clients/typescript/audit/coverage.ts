@@ -1,6 +1,7 @@
 /** Counts the cases that a run reached, and fails a run that missed one. */
 
 import { FAULTS } from "./faults.js";
+import type { Options } from "./options.js";
 import { DELEGATION_MISUSES, ID_STRIDE, type RoundRecord } from "./record.js";
 
 const OUTCOMES = ["Replied", "ReturnedError", "Failed", "FailedAfterCommit"];
@@ -16,14 +17,21 @@ const OPERATION_CASES = [
   ...["Call resumed after an upgrade", "Update from a device", "Timer", "Event"],
 ];
 /** Only a local cluster is known to have few credits. */
-const LOCAL_CASES = ["Call Refused", ...FAULTS.map((fault) => `Fault ${fault}`)];
+const LOCAL_CASES = [
+  "Call Refused",
+  "Recovery after a state sync",
+  ...FAULTS.map((fault) => `Fault ${fault}`),
+  "Kill of node replace",
+  "Kill of cluster resize",
+];
+const CLUSTER_OPERATION_CASES = ["Kill of cluster shrink", "Kill of cluster upgrade"];
 
 export class Coverage {
   private readonly counts = new Map<string, number>();
   /** The longest time within a round for which one group certified nothing. */
   private maxStallMs = 0;
 
-  addRecord({ services, operations, subscriptions, faults }: RoundRecord): void {
+  addRecord({ services, operations, subscriptions, faults, interruptions, recoveries }: RoundRecord): void {
     const answerTimesMs = services.map((): number[] => []);
     for (const operation of operations) {
       const certified = operation.answers.filter(({ outcome }) => outcome !== "Denied");
@@ -54,6 +62,8 @@ export class Coverage {
     }
     subscriptions.forEach(({ events }) => this.addCase("Event", events.length));
     faults.forEach((fault) => this.addCase(`Fault ${fault}`));
+    this.addCase("Recovery after a state sync", recoveries.filter(({ hasSynced }) => hasSynced).length);
+    interruptions.forEach((interruption) => this.addCase(`Kill of ${interruption}`));
     for (const timesMs of answerTimesMs) {
       timesMs.sort((left, right) => left - right);
       timesMs.forEach(
@@ -67,8 +77,14 @@ export class Coverage {
     return `${counts.join(", ")}; the longest stall of a group: ${Math.round(this.maxStallMs)} ms`;
   }
 
-  checkCases(isLocal: boolean, minStallMs: number): void {
-    const missing = [...OPERATION_CASES, ...(isLocal ? LOCAL_CASES : [])].filter((name) => !this.counts.get(name));
+  checkCases({ existingCluster, hasClusterOperations, minStallMs }: Options): void {
+    const cases = [
+      ...OPERATION_CASES,
+      ...(existingCluster ? [] : LOCAL_CASES),
+      ...(hasClusterOperations ? CLUSTER_OPERATION_CASES : []),
+    ];
+    const reached = new Set([...this.counts].filter(([, count]) => count > 0).map(([name]) => name.split(' at "')[0]));
+    const missing = cases.filter((name) => !reached.has(name));
     if (this.maxStallMs < minStallMs) missing.push(`a stall of ${minStallMs} ms`);
     if (missing.length > 0) throw new Error(`the run never exercised: ${missing.join(", ")}`);
   }

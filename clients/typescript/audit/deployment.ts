@@ -21,7 +21,7 @@ export interface Deployment {
   requestArguments: string[];
   /** The name of the controller, which is also the prefix of the accounts. */
   controller: string;
-  /** The services of group g have the indices 2g and 2g + 1. */
+  /** The services of group g have the indices 2g and 2g + 1, until a shrink moves those of the last group. */
   services: Service[];
   /** The modules by version. */
   modules: { path: string; digest: Uint8Array }[];

@@ -8,6 +8,7 @@ import type { Cluster } from "./cluster.js";
 import { type Context, hasExited, printProgress } from "./context.js";
 import { SERVICES_PER_GROUP } from "./deployment.js";
 import { Random } from "./random.js";
+import { Reconfigurer } from "./reconfigurations.js";
 import type { RoundRecord } from "./record.js";
 import type { Gateway, Interruption, Replica } from "./server.js";
 import type { Workload } from "./workload.js";
@@ -19,8 +20,12 @@ export const FAULTS = [
   ...INTERRUPTIONS.map((interruption) => `Minority${interruption}` as const),
   ...INTERRUPTIONS.map((interruption) => `Outage${interruption}` as const),
   ...(["Wipe", "Rollback", "KillAll", "Flapping", "Replacement", "KeyRotation", "Drain", "GatewayKill"] as const),
-  ...(["Move", "Growth"] as const),
+  ...(["Move", "Excusal", "Resize"] as const),
 ];
+
+type Fault = (typeof FAULTS)[number] | "Growth" | "Balancer" | "Closure" | "Retirement" | "ClusterUpgrade";
+
+export const CLUSTER_OPERATION_ROUND_COUNT = 3;
 
 /** In a soak, no fault ends the process of member 0, so that a leak in it can grow. */
 export function isLongLived(context: Context, replica: Replica): boolean {
@@ -37,7 +42,7 @@ export class FaultInjector {
     private readonly cluster: Cluster,
     private readonly gateway: Gateway,
     private readonly workload: Workload,
-    round: number,
+    private readonly round: number,
   ) {
     this.random = new Random(`faults ${context.options.seed} ${round}`);
     this.record = workload.operations.record;
@@ -46,7 +51,8 @@ export class FaultInjector {
 
   /** Injects each kind of fault once, in random order. */
   async injectFaults(): Promise<void> {
-    const injectors: Record<(typeof FAULTS)[number], () => Promise<void>> = {
+    const reconfigurer = new Reconfigurer(this.context, this.cluster, this.workload, this, this.random);
+    const injectors: Record<Fault, () => Promise<void>> = {
       MinorityKill: () => this.injectMinority("Kill"),
       MinorityPause: () => this.injectMinority("Pause"),
       MinorityPartition: () => this.injectMinority("Partition"),
@@ -62,9 +68,15 @@ export class FaultInjector {
       Drain: () => this.injectDrain(),
       Move: () => this.injectMoves(),
       Growth: () => this.injectGrowth(),
+      Excusal: () => reconfigurer.replaceWithExcusal(),
+      Resize: () => reconfigurer.resizeGroup(),
+      Balancer: () => reconfigurer.runBalancer(),
+      Closure: () => reconfigurer.closeGroup(),
+      Retirement: () => reconfigurer.retireGroup(),
+      ClusterUpgrade: () => reconfigurer.upgradeCluster(),
       GatewayKill: () => this.injectGatewayKill(),
     };
-    for (const fault of this.random.shuffleElements(FAULTS)) {
+    for (const fault of this.planFaults()) {
       printProgress(fault);
       await injectors[fault]();
       await this.workload.probeGroups();
@@ -73,26 +85,42 @@ export class FaultInjector {
     }
   }
 
+  /** Returns `FAULTS` in random order, with those that occur once per run. */
+  private planFaults(): Fault[] {
+    const { hasClusterOperations, seed } = this.context.options;
+    const shuffleWith = (...faults: Fault[]) => this.random.shuffleElements([...FAULTS, ...faults]);
+    if (!hasClusterOperations) return this.round === 1 ? shuffleWith("Growth") : shuffleWith();
+    // The upgrade meets a closed group with an even seed, and a retired one with an odd seed.
+    const upgrades: Fault[] = this.round === 2 + (seed % 2) ? ["ClusterUpgrade"] : [];
+    // The balancer leaves singly moved services alone, and the checker assumes one group per service for the outages of a round.
+    if (this.round === 1) return ["Balancer", ...shuffleWith(), "Closure"];
+    if (this.round === 2) {
+      const faults = [...shuffleWith().slice(0, FAULTS.length / 3), ...upgrades];
+      return [...this.random.shuffleElements(faults), "Retirement"];
+    }
+    return this.round === 3 ? shuffleWith(...upgrades, "Growth") : shuffleWith();
+  }
+
   /** Sends SIGKILL to all `replicas` before it waits for any, and starts them again. */
   async restartReplicas(replicas = this.listKillable()): Promise<void> {
     await Promise.all(replicas.map((replica) => replica.stopServer()));
     replicas.forEach((replica) => replica.startServer());
   }
 
-  private async injectMinority(interruption: Interruption, excluded: Replica[] = []): Promise<void> {
+  async injectMinority(interruption: Interruption, excluded: Replica[] = []): Promise<void> {
     await this.interruptReplicas(await this.chooseMinorities(interruption, excluded), interruption);
   }
 
   private async injectOutage(interruption: Interruption): Promise<void> {
-    const { groupCount, replicaCount } = this.context.options;
-    const group = this.random.drawInteger(groupCount);
+    const { replicaCount } = this.context.options;
+    const group = this.random.drawInteger(this.cluster.openGroupCount);
     const extraCount = this.random.drawOneIn(2) ? this.random.drawInteger(replicaCount - this.faultTolerance) : 0;
     const targets = (await this.shuffleMembers(group, interruption)).slice(0, this.faultTolerance + 1 + extraCount);
     await this.interruptReplicas(targets, interruption, group);
   }
 
   /** Interrupts `targets` until every group except `stoppedGroup` has completed an update. */
-  private async interruptReplicas(targets: Replica[], interruption: Interruption, stoppedGroup?: number) {
+  async interruptReplicas(targets: Replica[], interruption: Interruption, stoppedGroup?: number) {
     await Promise.all(targets.map((replica) => replica.startInterruption(interruption)));
     const startMs = performance.now();
     if (stoppedGroup !== undefined) this.workload.startOutageRequests(stoppedGroup);
@@ -114,7 +142,7 @@ export class FaultInjector {
   private async injectFlapping(): Promise<void> {
     const interruptions = new Map<Replica, Interruption>();
     for (let step = 0; step < this.context.options.maxHoldMs / 25; step++) {
-      const replica = this.random.drawElement(this.cluster.replicas);
+      const replica = this.random.drawElement(this.cluster.listReplicas());
       const [current, next] = [interruptions.get(replica), this.random.drawElement(INTERRUPTIONS)];
       // A new member reads no partition command while it waits for the registry update.
       const isPossible = next === "Kill" ? !isLongLived(this.context, replica) : next === "Pause" || !replica.isJoining;
@@ -130,7 +158,7 @@ export class FaultInjector {
     await Promise.all([...interruptions].map(([replica, interruption]) => replica.endInterruption(interruption)));
   }
 
-  private async injectDataLoss(isRollback: boolean): Promise<void> {
+  async injectDataLoss(isRollback: boolean): Promise<void> {
     const targets = await this.chooseMinorities("Kill");
     if (isRollback) {
       await Promise.all(targets.map((replica) => replica.createSnapshot()));
@@ -149,7 +177,7 @@ export class FaultInjector {
   }
 
   /** Replaces f members of every group, of which every other one is dead. */
-  private async injectReplacement(): Promise<void> {
+  async injectReplacement(): Promise<void> {
     const oldMembers = this.random.shuffleElements(await this.chooseMinorities("Kill"));
     // A later rollback can return these to an earlier epoch.
     await Promise.all((await this.chooseMinorities("Kill", oldMembers)).map((replica) => replica.createSnapshot()));
@@ -223,42 +251,46 @@ export class FaultInjector {
 
   /** Moves one service of every group to the next group, then to any group, and then back. */
   private async injectMoves(): Promise<void> {
-    const [{ operations }, { groupCount }] = [this.workload, this.context.options];
+    const [{ operations }, { openGroupCount }] = [this.workload, this.cluster];
     const offset = this.random.drawInteger(SERVICES_PER_GROUP);
     const services = this.record.services.filter((_, index) => index % SERVICES_PER_GROUP === offset);
     operations.hasMovedServices = true;
-    for (const drawDistance of [() => 1, () => this.random.drawInteger(groupCount), () => 0]) {
+    for (const drawDistance of [() => 1, () => this.random.drawInteger(openGroupCount), () => 0]) {
       const moves = services.map(({ name, group }) =>
-        this.context.runCommand([
-          "service",
-          "move",
-          name,
-          `--group=${(group + drawDistance()) % groupCount}`,
-          ...operations.deployment.requestArguments,
-        ]),
+        this.moveService({ name, group: (group + drawDistance()) % openGroupCount }),
       );
       await Promise.all([...moves, this.injectOverlappingFault()]);
       await this.holdFault(4);
     }
-    operations.hasMovedServices = false;
+    operations.hasMovedServices = this.hasClosedGroup();
   }
 
-  /** Adds a group once per run. Its services then return, because the other faults rely on their groups. */
   private async injectGrowth(): Promise<void> {
-    if (this.cluster.hasGrown) return;
-    const { operations } = this.workload;
-    const { controller, clusterKeys, requestArguments } = operations.deployment;
-    const moveService = ({ name, group }: { name: string; group: number }) =>
-      this.context.runCommand(["service", "move", name, `--group=${group}`, ...requestArguments]);
-    operations.hasMovedServices = true;
+    this.workload.operations.hasMovedServices = true;
     await Promise.all([this.cluster.addGroup(), this.injectOverlappingFault()]);
     // The share of the added group may have no service.
-    await moveService({ ...this.record.services[0]!, group: this.context.options.groupCount });
+    await this.moveService({ ...this.record.services[0]!, group: this.context.options.groupCount });
     await this.holdFault(2);
-    const homes = [...this.record.services, { name: controller, group: await routeService(clusterKeys, controller) }];
-    await Promise.all(homes.map(moveService));
+    await this.returnServices();
+  }
+
+  /** Moves all services back, because the other faults rely on their groups. */
+  async returnServices(): Promise<void> {
+    const { operations } = this.workload;
+    const { controller, clusterKeys } = operations.deployment;
+    const group = Math.min(await routeService(clusterKeys, controller), this.cluster.openGroupCount - 1);
+    await Promise.all([...this.record.services, { name: controller, group }].map((home) => this.moveService(home)));
     await this.holdFault(4);
-    operations.hasMovedServices = false;
+    operations.hasMovedServices = this.hasClosedGroup();
+  }
+
+  async moveService({ name, group }: { name: string; group: number }): Promise<void> {
+    const { requestArguments } = this.workload.operations.deployment;
+    await this.context.runCommand(["service", "move", name, `--group=${group}`, ...requestArguments]);
+  }
+
+  private hasClosedGroup(): boolean {
+    return this.cluster.openGroupCount < this.context.options.groupCount;
   }
 
   private async injectGatewayKill(): Promise<void> {
@@ -275,25 +307,26 @@ export class FaultInjector {
   }
 
   /** The second probe gives the peers the certificates of the first, which a returning replica asks them for. */
-  private async probeSettledHeights(): Promise<Map<number, number>> {
+  async probeSettledHeights(): Promise<Map<number, number>> {
     const heights = await this.workload.probeGroups();
     await this.workload.probeGroups();
     return heights;
   }
 
-  private async recordRecoveries(replicas: Replica[], acknowledgedHeights: Map<number, number>): Promise<void> {
+  async recordRecoveries(replicas: Replica[], acknowledgedHeights: Map<number, number>): Promise<void> {
     const recordRecovery = async (replica: Replica) => {
       const servingHeight = (await replica.waitUntilServing()).height;
       const acknowledgedHeight = acknowledgedHeights.get(replica.location.group)!;
-      this.record.recoveries.push({ replica: replica.id, acknowledgedHeight, servingHeight });
+      const hasSynced = await replica.checkStateSync();
+      this.record.recoveries.push({ replica: replica.id, acknowledgedHeight, servingHeight, hasSynced });
     };
     await Promise.all(replicas.map(recordRecovery));
   }
 
   /** Returns `count` members of every group that are not in `excluded`. */
-  private async chooseMinorities(interruption: Interruption, excluded: Replica[] = [], count = this.faultTolerance) {
+  async chooseMinorities(interruption: Interruption, excluded: Replica[] = [], count = this.faultTolerance) {
     const targets: Replica[] = [];
-    for (let group = 0; group < this.context.options.groupCount; group++) {
+    for (let group = 0; group < this.cluster.openGroupCount; group++) {
       const members = await this.shuffleMembers(group, interruption);
       targets.push(...members.filter((replica) => !excluded.includes(replica)).slice(0, count));
     }
@@ -301,7 +334,7 @@ export class FaultInjector {
   }
 
   /** Returns the members that may get `interruption` in random order, in half of the cases with the leader first. */
-  private async shuffleMembers(group: number, interruption: Interruption): Promise<Replica[]> {
+  async shuffleMembers(group: number, interruption: Interruption): Promise<Replica[]> {
     const replicas = interruption === "Kill" ? this.listKillable() : this.cluster.replicas;
     const members = this.random.shuffleElements(replicas.filter((replica) => replica.location.group === group));
     if (this.random.drawOneIn(2)) return members;
@@ -311,7 +344,11 @@ export class FaultInjector {
   }
 
   private listKillable(): Replica[] {
-    return this.cluster.replicas.filter((replica) => !isLongLived(this.context, replica));
+    return this.cluster.listReplicas().filter((replica) => this.isKillable(replica));
+  }
+
+  isKillable(replica: Replica): boolean {
+    return !isLongLived(this.context, replica);
   }
 
   private holdFault(divisor: number): Promise<void> {

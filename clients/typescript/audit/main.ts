@@ -16,7 +16,7 @@ import { Cluster } from "./cluster.js";
 import { Context, printProgress } from "./context.js";
 import { Coverage } from "./coverage.js";
 import { deployServices } from "./deployment.js";
-import { FaultInjector } from "./faults.js";
+import { CLUSTER_OPERATION_ROUND_COUNT, FaultInjector } from "./faults.js";
 import { Operations } from "./operations.js";
 import { parseOptions } from "./options.js";
 import { checkPlantedViolations } from "./planted.js";
@@ -37,7 +37,7 @@ class Audit {
 
   async runAudit(): Promise<void> {
     const { context, coverage } = this;
-    const { existingCluster, isSoak, durationMs, roundMs, minStallMs } = context.options;
+    const { existingCluster, isSoak, durationMs, roundMs } = context.options;
     const firstPort = await reservePorts(context.options.firstPort);
     const cluster = existingCluster ? undefined : new Cluster(context, firstPort + 2);
     await cluster?.startCluster();
@@ -50,12 +50,14 @@ class Audit {
     const monitor = cluster && isSoak ? new SoakMonitor(context, cluster, gateways[0]!) : undefined;
 
     const [endMs, roundCount] = [performance.now() + durationMs, Math.ceil(durationMs / roundMs)];
+    const minRoundCount = context.options.hasClusterOperations ? CLUSTER_OPERATION_ROUND_COUNT : 1;
     for (let round = 1, isLast = false; !isLast; round++) {
       if (round > 1) await operations.startNextRecord();
       monitor?.sampleHeap();
       printProgress(`round ${round} starts at ${new Date().toISOString()}`);
       const workload = new Workload(context, operations, round);
       const injector = cluster && new FaultInjector(context, cluster, gateways[1]!, workload, round);
+      if (cluster && round === 1) await workload.fillLogs();
       workload.startWorkers();
       const backups = cluster && new Backups(context, cluster.clusterPath, round);
       await (injector?.injectFaults() ?? delay(round > roundCount ? CLOSING_ROUND_MS : durationMs / roundCount));
@@ -63,10 +65,10 @@ class Audit {
       const sampleLatencies = await monitor?.runFaultFreeInterval();
       await workload.stopWorkers();
       sampleLatencies?.(operations.record);
-      isLast = injector ? performance.now() >= endMs : round > roundCount;
+      isLast = injector ? performance.now() >= endMs && round >= minRoundCount : round > roundCount;
       if (isLast) await monitor?.stopSampling();
       // After a restart, the logs come from the disks.
-      await injector?.restartReplicas(isLast ? cluster!.replicas : undefined);
+      await injector?.restartReplicas(isLast ? cluster!.listReplicas() : undefined);
       const checkRound = (readLogs?: () => Promise<boolean[]>) => this.checkRound(operations, readLogs);
       await (backups?.checkRestore(operations.record, checkRound) ?? checkRound());
       await workload.stopSubscribers();
@@ -76,7 +78,7 @@ class Audit {
 
     await Promise.all([...gateways, ...(cluster?.replicas ?? [])].map((server) => server.stopServer()));
     console.log(coverage.formatCounts());
-    coverage.checkCases(!!cluster, minStallMs);
+    coverage.checkCases(context.options);
     monitor?.checkTrends();
     const plantedCount = checkPlantedViolations(operations.record, !!cluster);
     printProgress(`0 violations; the checker caught all ${plantedCount} planted violations`);

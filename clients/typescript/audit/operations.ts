@@ -135,6 +135,15 @@ export class Operations {
     }
   }
 
+  /** Returns the group that hosts `service`. */
+  async findGroup(service: number): Promise<number> {
+    for (;;) {
+      const request = await this.clients[0]!.prepareUpdate(this.getCalls(service).trimLog(0));
+      const { kind, group } = await this.clients[0]!.submit(request);
+      if (kind === "replied") return group;
+    }
+  }
+
   /** Upgrades `service` through its controller, with a request that is submitted twice. */
   async runControllerUpgrade(service: number, version: number): Promise<void> {
     const { controller, services, modules } = this.deployment;
@@ -260,7 +269,9 @@ export class Operations {
       while (await retryExpired(() => this.clients[0]!.update(this.getCalls(service).trimLog(endIndex))));
     };
     await Promise.all(this.record.services.map(({ final }, service) => trimLog(service, final.position.length)));
-    this.record = createRecord(this.record.services);
+    // The last fault of a round may have moved services for good.
+    const { services } = this.deployment;
+    this.record = createRecord(this.record.services.map((it, index) => ({ ...it, group: services[index]!.group })));
   }
 
   private async readBlockTimeMs(service: number): Promise<number> {

@@ -19,6 +19,8 @@ On its own cluster, where each kind of fault occurs once per round:
   --replicas N        The replicas per group, 4 or 7 [default: 4]
   --max-hold-ms N     The longest time for which a fault is held beyond its probes [default: 5000]
   --soak              Also checks that memory, disk use, file descriptors and p99 stay flat
+  --cluster-operations  Also runs the balancer, a shrink and an upgrade, in at least three rounds
+  --next-ssc FILE     The binary of that upgrade, with the feature ssc-execution/test-release [default: --ssc]
 On an existing cluster, where it injects no fault:
   --cluster FILE      The cluster file
   --key FILE          A key that owns the namespace [default: developer.key beside the cluster file]
@@ -34,6 +36,7 @@ export function parseOptions() {
     options: {
       help: { type: "boolean" },
       ssc: { type: "string" },
+      "next-ssc": { type: "string" },
       module: { type: "string" },
       seed: defineOption(1),
       "duration-s": defineOption(120),
@@ -44,6 +47,7 @@ export function parseOptions() {
       replicas: defineOption(4),
       "max-hold-ms": defineOption(5000),
       soak: { type: "boolean", default: false },
+      "cluster-operations": { type: "boolean", default: false },
       cluster: { type: "string" },
       key: { type: "string" },
       namespace: defineOption("dev"),
@@ -64,19 +68,26 @@ export function parseOptions() {
   if (!ssc || !module) throw new RangeError("--ssc and --module are required; see --help");
   if (!["4", "7"].includes(replicas)) throw new RangeError(`--replicas is ${replicas}; expected 4 or 7`);
   if (cluster && soak) throw new RangeError("--soak samples local processes, so it excludes --cluster");
+  const hasClusterOperations = values["cluster-operations"];
+  if (hasClusterOperations && (cluster || soak))
+    throw new RangeError("--cluster-operations excludes --cluster and --soak");
   return {
     ssc: resolve(ssc),
+    nextSsc: resolve(values["next-ssc"] ?? ssc),
     modulePath: module,
     seed: getInteger("seed", 0),
     // The trend of a soak needs several rounds in each third of the run.
     durationMs: 1000 * getInteger("duration-s", soak ? 300 : 0),
-    groupCount: cluster ? getInteger("groups", 1) : getInteger("groups", 2, 7),
+    groupCount: cluster
+      ? getInteger("groups", 1)
+      : getInteger("groups", hasClusterOperations ? 3 : 2, 28 / Number(replicas)),
     concurrency: getInteger("concurrency", 1),
     timeoutMs: 1000 * getInteger("timeout-s", 2),
     firstPort: getInteger("first-port", 1024, 65_000),
     replicaCount: Number(replicas),
     maxHoldMs: getInteger("max-hold-ms", 0),
     isSoak: soak,
+    hasClusterOperations,
     existingCluster: cluster ? { clusterPath: cluster, keyPath: key ?? join(dirname(cluster), "developer.key") } : null,
     namespace,
     roundMs: 1000 * getInteger("round-s", 1),

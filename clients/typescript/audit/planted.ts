@@ -5,7 +5,7 @@ import { RULES, type Rule, checkRecord } from "./checker.js";
 import { ID_STRIDE, type Operation, type RoundRecord } from "./record.js";
 
 /** These rules have evidence only if the audit injects the faults. */
-const FAULT_RULES: Rule[] = ["Quorum", "Isolation", "CatchUp", "Handover", "Drain", "Backup"];
+const FAULT_RULES: Rule[] = ["Quorum", "Isolation", "CatchUp", "Handover", "Reconfiguration", "Drain", "Backup"];
 
 /** Changes a record and restores it, which is faster than a copy. */
 class Editor {
@@ -305,6 +305,22 @@ const MUTATIONS: Mutation[] = [
     "a handover keeps the old key",
     "Handover",
     (it) => it.changeFields(it.record.handovers[0], ({ oldEpoch }) => ({ newEpoch: oldEpoch })),
+  ],
+  [
+    "a member misses a resize",
+    "Reconfiguration",
+    (it) =>
+      it.changeFields(it.record.reconfigurations.find(({ actual }) => actual.groupSize)?.actual, () => ({
+        groupSize: 1,
+      })),
+  ],
+  [
+    "a removed member keeps its share",
+    "Reconfiguration",
+    (it) =>
+      it.changeFields(it.record.reconfigurations.find(({ actual }) => actual.exitCode)?.actual, () => ({
+        hasShare: true,
+      })),
   ],
   [
     "a drain endangers the quorum",

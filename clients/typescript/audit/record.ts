@@ -79,6 +79,7 @@ export interface Recovery {
   acknowledgedHeight: number;
   /** Its height when it first reported the phase `serving`. */
   servingHeight: number;
+  hasSynced: boolean;
 }
 
 /** A replacement or a key rotation, as one member of the next epoch reports it. */
@@ -88,6 +89,13 @@ export interface Handover {
   newEpoch: number;
   /** The exit code of the replaced member, if it was running. */
   oldMemberExitCode?: number | null;
+}
+
+/** The state of a member after a resize, an excusal, an upgrade or its removal. */
+export interface Reconfiguration {
+  replica: string;
+  expected: Record<string, unknown>;
+  actual: Record<string, unknown>;
 }
 
 export interface Drain {
@@ -109,6 +117,9 @@ export interface RoundRecord {
   outages: Outage[];
   recoveries: Recovery[];
   handovers: Handover[];
+  reconfigurations: Reconfiguration[];
+  /** The commands that were killed, each with its phase. */
+  interruptions: string[];
   drains: Drain[];
   /** The logs of each restored cluster, and when the command that created its backup started. */
   restores: { backup: string; startMs: number; services: Service[] }[];
@@ -129,6 +140,8 @@ export function createRecord(services: Service[]): RoundRecord {
     outages: [],
     recoveries: [],
     handovers: [],
+    reconfigurations: [],
+    interruptions: [],
     drains: [],
     restores: [],
   };

@@ -34,6 +34,8 @@ export async function reservePorts(firstPort: number): Promise<number> {
 
 /** A process that fails the run if it exits by itself. */
 export abstract class Server {
+  /** Whether an operation removes it, after which it exits by itself. */
+  mayExit = false;
   protected child: ChildProcess | undefined;
 
   constructor(
@@ -62,7 +64,8 @@ export abstract class Server {
   protected spawnProcess(commandArguments: string[]): ChildProcess {
     const child = this.context.startServer(this.name, commandArguments);
     child.on("exit", (code, signal) => {
-      if (this.child === child) this.context.reportFailure(new Error(`${this.name} exited with ${code ?? signal}`));
+      if (this.child !== child || this.mayExit) return;
+      this.context.reportFailure(new Error(`${this.name} exited with ${code ?? signal}`));
     });
     return (this.child = child);
   }
@@ -109,6 +112,7 @@ export interface ReplicaLocation {
 export class Replica extends Server {
   readonly id: string;
   readonly dataPath: string;
+  readonly keyPath: string;
   private readonly snapshotPath: string;
   /** Whether it starts with `ssc node join`. */
   isJoining = false;
@@ -121,6 +125,7 @@ export class Replica extends Server {
     super(context, `replica-${location.group}.${location.member}-${location.port}`);
     this.id = `${location.group}.${location.member}`;
     this.dataPath = join(dirname(location.clusterPath), "data", this.id);
+    this.keyPath = join(dirname(location.clusterPath), "keys", `${this.id}.key`);
     this.snapshotPath = `${this.dataPath}.snapshot`;
   }
 
@@ -132,7 +137,7 @@ export class Replica extends Server {
       ...["--cluster", clusterPath, "--replica", this.id, "--enable-partitions", "--parent-pid", `${process.pid}`],
       ...["--metrics-port", `${metricsPort}`, "--metrics-token-file", join(this.context.directory, "metrics.token")],
       // A small cache is full early in a soak, and makes reads reach the files.
-      ...["--cache-bytes", `${8 << 20}`],
+      ...["--cache-bytes", `${8 << 20}`, "--release-dir", this.context.directory],
     ]);
     child.stdout!.on("data", (data: Buffer) => this.child === child && (this.output += data.toString()));
   }
@@ -141,6 +146,11 @@ export class Replica extends Server {
   async readNewMember(): Promise<string> {
     await this.context.waitUntil(`${this.name} prints its key`, () => this.output.includes("\n"));
     return (JSON.parse(this.output.split("\n")[0]!) as { member: string }).member;
+  }
+
+  /** Returns whether it has ever fetched a state because its peers had trimmed their logs. */
+  async checkStateSync(): Promise<boolean> {
+    return (await readFile(join(this.context.directory, `${this.name}.log`))).includes("state sync starts checkpoint");
   }
 
   /** Resolves when `interruption` is in effect. */
@@ -183,6 +193,8 @@ export class Replica extends Server {
     return {
       phase: /^ssc_phase\{.*phase="(\w+)".*\} 1(\.0)?$/m.exec(metrics)![1]!,
       epoch: getGauge("ssc_epoch"),
+      groupSize: getGauge("ssc_group_size"),
+      protocolVersion: getGauge("ssc_protocol_version"),
       height: getGauge("ssc_height"),
       isLeader: getGauge("ssc_leader") === 1,
     };

@@ -10,6 +10,10 @@ import { LIFETIME_MS, buildProbe, generatePlan } from "./plans.js";
 import { Random } from "./random.js";
 import { DELEGATION_MISUSES } from "./record.js";
 
+/** A replica retains 32 MiB of its log before its last checkpoint. */
+const LOG_FILL_BYTES = 36 << 20;
+const LOG_PADDING_BYTES = 1_000_000;
+
 export class Workload {
   private readonly tasks: Promise<unknown>[] = [];
   private readonly subscribers: Promise<void>[] = [];
@@ -71,7 +75,18 @@ export class Workload {
       await this.operations.runRead(group * SERVICES_PER_GROUP, true);
       return [group, answer.height!];
     };
-    return new Map(await Promise.all(probed.map(({ group }) => probeGroup(group))));
+    return new Map(await Promise.all([...new Set(probed.map(({ group }) => group))].map(probeGroup)));
+  }
+
+  /** Writes more to the log of each group than its members retain, so that an empty replica needs a state sync. */
+  async fillLogs(): Promise<void> {
+    const plan = { ...buildProbe([]), paddingBytes: LOG_PADDING_BYTES };
+    const fillLog = async (_: unknown, service: number) => {
+      for (let bytes = 0; bytes < LOG_FILL_BYTES / SERVICES_PER_GROUP; bytes += LOG_PADDING_BYTES) {
+        await this.operations.runUpdate(service, plan);
+      }
+    };
+    await Promise.all(this.operations.deployment.services.map(fillLog));
   }
 
   /** Sends `group`, whose workers are blocked, a new read and updates that expire before or after its outage ends. */
