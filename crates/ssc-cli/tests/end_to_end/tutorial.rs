@@ -163,6 +163,11 @@ fn the_randomness_page_works_as_written() {
 }
 
 #[test]
+fn the_moving_page_works_as_written() {
+    follow_page("moving.md", "app", 4);
+}
+
+#[test]
 fn the_gateway_page_works_as_written() {
     follow_page("gateway.md", "app", 10);
 }
