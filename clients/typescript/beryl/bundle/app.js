@@ -447,6 +447,10 @@ function isRefusal(error) {
 }
 
 // src/platform.ts
+function findNodeModule(name) {
+  const { process } = globalThis;
+  return process?.getBuiltinModule?.(name);
+}
 function checkPlatform() {
   const { TextEncoder: TextEncoder2, TextDecoder: TextDecoder2, fetch: fetch2, crypto: crypto2 } = globalThis;
   const apis = Object.entries({ TextEncoder: TextEncoder2, TextDecoder: TextDecoder2, fetch: fetch2, "crypto.subtle": crypto2?.subtle });
@@ -531,8 +535,10 @@ function checkOptions(functionName, options, types) {
   }
 }
 
-// src/sha256_web.ts
+// src/sha256.ts
+var nodeCrypto = findNodeModule("node:crypto");
 async function computeSha256(input) {
+  if (nodeCrypto) return new Uint8Array(nodeCrypto.createHash("sha256").update(input).digest());
   return new Uint8Array(await crypto.subtle.digest("SHA-256", input));
 }
 
@@ -701,15 +707,13 @@ var AddedGroups = class {
     return true;
   }
   /**
-   * As `learnGroup`, for a request that another client has prepared. The group to which its service hashes has sent that
-   * client there. Without a service, any exported group may have.
+   * As `learnGroup`, for the group of a request that another client has prepared. The routes of its service lead to `host`.
+   * Without a service, any exported group that is not retired may have sent that client there.
    */
-  async learnStoredGroup(request, limits) {
-    if (request.group < this.exportedCount) return true;
-    const service = readService(request);
-    const certifiers = service === void 0 ? [...Array(this.exportedCount).keys()] : [await routeService(this.keys, service)];
-    const results2 = certifiers.map((certifier) => this.learnGroup(request.group, certifier, limits));
-    return (await Promise.all(results2)).every(Boolean);
+  async learnStoredGroup(group, host, limits) {
+    const exportedGroups = [...Array(this.exportedCount).keys()];
+    const certifiers = host === void 0 ? exportedGroups.filter((id) => this.keys.groups[id].successor === void 0) : [host];
+    return (await Promise.all(certifiers.map((certifier) => this.learnGroup(group, certifier, limits)))).every(Boolean);
   }
   async fetchFirstKey(group, certifier, limits) {
     const signer = await SigningKey.generateKey();
@@ -771,6 +775,48 @@ function startRequest(url, body) {
   };
 }
 
+// src/http_node.ts
+var http = findNodeModule("node:http");
+var https = findNodeModule("node:https");
+var DISPATCHER_KEY = /* @__PURE__ */ Symbol.for("undici.globalDispatcher.1");
+var originalFetch = globalThis.fetch;
+function isFetchCustomized() {
+  const dispatcher = globalThis[DISPATCHER_KEY];
+  return globalThis.fetch !== originalFetch || dispatcher !== void 0 && dispatcher.constructor.name !== "Agent";
+}
+function wrapResponse(message) {
+  let resumeRead;
+  for (const event of ["readable", "error", "close"]) message.on(event, () => resumeRead?.());
+  return {
+    status: message.statusCode,
+    headers: { get: (name) => message.headers[name.toLowerCase()]?.toString() ?? null },
+    async readChunk() {
+      for (; ; ) {
+        const chunk = message.read();
+        if (chunk) return new Uint8Array(chunk);
+        if (message.complete) return void 0;
+        if (message.destroyed) throw new Error("the connection closed within the response");
+        await new Promise((resolve) => resumeRead = resolve);
+      }
+    }
+  };
+}
+function startRequest2(url, body) {
+  if (!http || !https || isFetchCustomized()) return startRequest(url, body);
+  const request = (/^https:/i.test(url) ? https : http).request(url, { method: "POST", headers: ACCEPT_HEADERS });
+  let message;
+  return {
+    response: new Promise((resolve, reject) => {
+      request.on("error", reject).on("response", (response) => resolve(wrapResponse(message = response)));
+      request.end(body);
+    }),
+    abort() {
+      if (message?.complete) message.removeAllListeners("readable").resume();
+      else request.destroy();
+    }
+  };
+}
+
 // src/transport.ts
 var MAX_MESSAGE_BYTES = (1 << 20) + (16 << 10);
 var MAX_DETAIL_BYTES = 300;
@@ -818,7 +864,7 @@ var Exchange = class {
   async postRequest(gateway, path, body) {
     this.signal?.throwIfAborted();
     this.throwIfClosed();
-    this.request = startRequest(gateway.replace(/\/+$/, "") + path, joinBytes([body]));
+    this.request = startRequest2(gateway.replace(/\/+$/, "") + path, joinBytes([body]));
     const response = this.response = await this.request.response.finally(this.throwIfClosed);
     if (response.status === 200) return response.headers;
     const detail = new TextDecoder().decode((await this.readBody()).subarray(0, MAX_DETAIL_BYTES));
@@ -1684,13 +1730,14 @@ var Client = class {
   }
   async describeUpdate(call, idempotencyKey, limits) {
     const action = encodeAction(ActionKind.Update, call);
-    return { group: await this.findGroup(call.service, limits), action, isSigned: true, idempotencyKey };
+    const group = await this.checkUpdateRoute(call.service, await this.routes.routeService(call.service), limits);
+    return { group, action, isSigned: true, idempotencyKey };
   }
   async runRead(service, action, options) {
     const [limits, isSigned] = [this.createLimits(options), !options.isAnonymous && !!this.options.signer];
     const group = await this.routes.routeService(service);
     if (this.gateways.failedGroups.has(group)) {
-      return this.runOperation({ group: await this.findGroup(service, limits), action, isSigned }, limits);
+      return this.runOperation({ group: await this.checkRoute(service, group, limits), action, isSigned }, limits);
     }
     const [operation, readController, checkController] = [
       { group, action, isSigned },
@@ -1727,10 +1774,13 @@ var Client = class {
     }
     return this.runOperation({ group: nextGroup, action, isSigned }, limits);
   }
-  /** Returns the group for `service`, after a check of its route if that group has failed. */
-  async findGroup(service, limits) {
-    const group = await this.routes.routeService(service);
-    return this.gateways.failedGroups.has(group) ? this.checkRoute(service, group, limits) : group;
+  /**
+   * Returns the group for an update of `service`, whose route leads to `group`. Only its group can prove that an update which
+   * was sent never runs, so the route is checked unless that group is known to answer.
+   */
+  async checkUpdateRoute(service, group, limits) {
+    const isAnswering = this.gateways.isInService(group) && !this.gateways.failedGroups.has(group);
+    return isAnswering ? group : this.checkRoute(service, group, limits);
   }
   /**
    * Returns the group for `service` instead of `group`, which may be unable to report that the service has left it. If `group`
@@ -1818,9 +1868,8 @@ var Client = class {
     ];
     const hopDeadlineMs = limits.deadlineMs - this.timeoutMs / LAST_HOP_DIVISOR;
     for (let hopCount = 0; ; hopCount++) {
-      const isChecked = hopCount === 0 && this.gateways.failedGroups.has(operation.group);
-      if (operation.service !== void 0 && !this.gateways.isInService(operation.group) && !isChecked) {
-        operation.group = await this.checkRoute(operation.service, operation.group, limits);
+      if (operation.service !== void 0 && hopCount > 0) {
+        operation.group = await this.checkUpdateRoute(operation.service, operation.group, limits);
       }
       const request = await signRequest();
       await onPrepared?.(request);
@@ -1845,11 +1894,8 @@ var Client = class {
     if (this.ownRequests.has(request)) return;
     try {
       const service = this.addedGroups.isAdded(request.group) ? readService(request) : void 0;
-      if (service !== void 0) {
-        const slotGroup = await routeService(this.options.clusterKeys, service);
-        if (await this.checkRoute(service, slotGroup, limits) === request.group) return;
-      }
-      if (await this.addedGroups.learnStoredGroup(request, limits)) return;
+      const host = service === void 0 ? void 0 : await this.checkRoute(service, await routeService(this.options.clusterKeys, service), limits);
+      if (host === request.group || await this.addedGroups.learnStoredGroup(request.group, host, limits)) return;
     } catch (error) {
       throw new UnknownOutcomeError(request, error);
     }
