@@ -14,6 +14,7 @@ use ssc_gateway::{AllowedOrigins, ClusterKeys, Gateway, GatewaySettings, Service
 use ssc_types::Registry;
 
 use crate::cluster::ClusterArguments;
+use crate::metrics::{MetricsArguments, format_metrics_field};
 use crate::output::{ExitStatus, Printer};
 use crate::signal::StopSignals;
 
@@ -64,6 +65,8 @@ pub struct GatewayArguments {
     #[arg(long, value_name = "SECONDS", default_value_t = GatewaySettings::default().idle_timeout.as_secs(),
           value_parser = clap::value_parser!(u64).range(1..=86_400))]
     idle_timeout_s: u64,
+    #[command(flatten)]
+    metrics: MetricsArguments,
 }
 
 impl GatewayArguments {
@@ -91,14 +94,19 @@ pub fn run_gateway(arguments: GatewayArguments, printer: Printer) -> Result<Exit
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.max_blocking_threads(MAX_BLOCKING_THREAD_COUNT).enable_all().build();
     let result = runtime.context("cannot start the asynchronous runtime")?.block_on(async {
+        let (cluster, metrics_arguments) = (arguments.cluster.clone(), arguments.metrics.clone());
         let (mut signals, settings) = (StopSignals::install()?, arguments.into_settings());
         if settings.tls.is_none() && !settings.address.ip().is_loopback() {
             tracing::warn!("without --tls-certificate, arguments and replies cross the network in plaintext");
         }
         let gateway = Gateway::bind(registry, settings).await?;
         gateway.merge_history(&history);
-        let url = gateway.get_url();
-        printer.print_result(&json!({ "event": "ready", "gateway": url }), format_args!("ready: gateway={url}"));
+        let (url, metrics) = (gateway.get_url(), gateway.get_metrics());
+        let metrics_url = metrics_arguments.start_server(&cluster, move || metrics.encode_text()).await?;
+        printer.print_result(
+            &json!({ "event": "ready", "gateway": url, "metrics_url": metrics_url }),
+            format_args!("ready: gateway={url}{}", format_metrics_field(metrics_url.as_deref())),
+        );
         tokio::select! {
             _ = gateway.serve_connections() => {}
             () = signals.wait_for_signal() => {}

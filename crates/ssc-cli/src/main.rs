@@ -19,6 +19,7 @@ mod invocation;
 mod key;
 mod logs;
 mod management;
+mod metrics;
 mod migrate;
 mod option_conflicts;
 mod output;

@@ -16,6 +16,7 @@ mod error;
 mod handovers;
 mod inputs;
 mod keep_alive;
+mod metrics;
 mod origins;
 mod route_certificates;
 mod routes;
@@ -28,6 +29,7 @@ mod warnings;
 
 pub use cluster_keys::ClusterKeys;
 pub use error::GatewayError;
+pub use metrics::GatewayMetrics;
 pub use origins::AllowedOrigins;
 pub use server::Gateway;
 pub use service_http::ServiceDomain;

@@ -33,7 +33,7 @@ use crate::route_certificates::{RouteParameters, fetch_route_certificate};
 use crate::service_http::{ChunkCapacity, route_service_request};
 use crate::subscriptions::{convert_transient_errors, relay_subscription, stream_public_events};
 use crate::warnings::WarningThrottle;
-use crate::{ClusterKeys, GatewaySettings};
+use crate::{ClusterKeys, GatewayMetrics, GatewaySettings};
 
 const OPENAPI_DESCRIPTION: &str = include_str!("../openapi.json");
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7200);
@@ -55,6 +55,7 @@ pub(crate) struct Context {
     pub(crate) subscriber_capacity: Arc<Semaphore>,
     pub(crate) subscriber_warning: WarningThrottle,
     pub(crate) chunk_capacity: ChunkCapacity,
+    pub(crate) metrics: GatewayMetrics,
     start_time: Instant,
 }
 
@@ -69,6 +70,7 @@ impl Context {
             subscriber_capacity,
             subscriber_warning: Default::default(),
             chunk_capacity: Default::default(),
+            metrics: GatewayMetrics::new(),
             start_time: Instant::now(),
         }
     }

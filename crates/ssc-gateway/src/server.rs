@@ -92,6 +92,11 @@ impl Gateway {
         format!("{}://{}", if self.tls_acceptor.is_some() { "https" } else { "http" }, self.address)
     }
 
+    /// Returns the metrics that [`Self::serve_connections`] updates.
+    pub fn get_metrics(&self) -> crate::GatewayMetrics {
+        self.context.metrics.clone()
+    }
+
     /// Accepts connections until the future is dropped.
     pub async fn serve_connections(self) -> Infallible {
         let router = build_router(self.context.clone());

@@ -29,6 +29,7 @@ pub use self::target::ServiceDomain;
 use self::target::{Target, find_target};
 use crate::body::read_limited_body;
 use crate::error::HttpError;
+use crate::metrics::Route;
 use crate::routes::{Context, build_invalid_error, identify_client_address};
 
 /// It leaves room for the largest head in the argument.
@@ -41,17 +42,24 @@ pub(crate) async fn route_service_request(
     next: Next,
 ) -> Response {
     let target = match find_target(request.uri(), request.headers(), context.settings.service_domain.as_ref()) {
-        None => return next.run(request).await,
+        None => {
+            let response = next.run(request).await;
+            context.metrics.count_response(Route::Gateway, response.status());
+            return response;
+        }
         Some(target) => target,
     };
     let has_own_origin = target.as_ref().is_ok_and(|target| target.has_own_origin);
+    let route =
+        if matches!(*request.method(), Method::GET | Method::HEAD) { Route::HttpQuery } else { Route::HttpUpdate };
     let result = async {
         let address = identify_client_address(&context, &request);
         context.admit_request(address)?;
-        Box::pin(serve_request(context, address, target?, request)).await
+        Box::pin(serve_request(context.clone(), address, target?, request)).await
     };
     let mut response = result.await.into_response();
     add_gateway_headers(response.headers_mut(), has_own_origin);
+    context.metrics.count_response(route, response.status());
     response
 }
 
@@ -72,7 +80,14 @@ impl Endpoint {
         let certified = if request.is_query() {
             client.query(None, call).await?
         } else {
-            client.run_anonymous_update(call).await?
+            client.run_anonymous_update(call).await.map_err(|error| match error.into() {
+                // Only a signed request is deduplicated when it is sent again.
+                HttpError::OutcomeUnknown(_) => HttpError::OutcomeUnknown(
+                    "the group certified no outcome; the request may have run or still run, and a repeated one is new"
+                        .into(),
+                ),
+                error => error,
+            })?
         };
         match certified.outcome {
             CallOutcome::Replied(value) => match codec::decode::<HttpResult>(&value, ValueSource::Service) {

@@ -30,6 +30,14 @@ pub fn start_worker(cluster: &Cluster, options: &[&str]) -> Process {
     process
 }
 
+/// Returns the page at the `metrics_url` of a worker or a gateway.
+pub fn fetch_metrics(cluster: &Cluster, metrics_url: &str, has_token: bool) -> String {
+    let token = std::fs::read_to_string(cluster.get_path(".ssc/metrics.token")).unwrap();
+    let mut command = build_command("curl", &cluster.get_path(""));
+    command.args(["--silent", "--noproxy", "*", "--oauth2-bearer", if has_token { token.trim() } else { "none" }]);
+    String::from_utf8(command.arg(metrics_url).output().unwrap().stdout).unwrap()
+}
+
 /// A server that replies with the path of a request while it is open, and holds the requests otherwise.
 struct EchoServer {
     url: String,
@@ -135,15 +143,10 @@ fn metrics_of_a_worker_count_its_attempts_and_need_the_token() {
     command.args(["worker", "worker.toml", "--metrics-port=0", "--json"]).stderr(std::process::Stdio::null());
     let mut worker = Process::spawn(&mut command);
     let event: Value = serde_json::from_str(&worker.take_stdout().lines().next().unwrap().unwrap()).unwrap();
-    let fetch_metrics = |token: &str| {
-        let mut command = build_command("curl", &cluster.get_path(""));
-        command.args(["--silent", "--noproxy", "*", "--oauth2-bearer", token, event["metrics_url"].as_str().unwrap()]);
-        String::from_utf8(command.output().unwrap().stdout).unwrap()
-    };
-    assert!(fetch_metrics("none").starts_with("expected the header"));
-    let token = std::fs::read_to_string(cluster.get_path(".ssc/metrics.token")).unwrap();
+    let metrics_url = event["metrics_url"].as_str().unwrap();
+    assert!(fetch_metrics(&cluster, metrics_url, false).starts_with("expected the header"));
     let has_series = |name: &str, rest: &str| {
-        fetch_metrics(token.trim()).contains(&format!("\nssc_worker_{name}{{endpoint=\"echo\"{rest}\n"))
+        fetch_metrics(&cluster, metrics_url, true).contains(&format!("\nssc_worker_{name}{{endpoint=\"echo\"{rest}\n"))
     };
     wait_until("the missing service counts as an error", || {
         has_series("leased_calls", "} 0") && !has_series("cluster_errors_total", "} 0")

@@ -56,10 +56,14 @@ pub(super) fn build_body(
         return Ok(prefix.into());
     }
     first.body = Default::default();
+    let aborted_body_count = endpoint.context.metrics.aborted_body_count.clone();
     let reader = ChunkReader { endpoint, request, first, remaining_range };
     let chunks =
         stream::try_unfold(reader, async |mut reader| Ok(reader.read_chunk().await?.map(|chunk| (chunk, reader))));
-    let chunks = chunks.inspect_err(|error| tracing::debug!(%error, "aborting a chunked response"));
+    let chunks = chunks.inspect_err(move |error| {
+        aborted_body_count.inc();
+        tracing::debug!(%error, "aborting a chunked response");
+    });
     let chunks = stream::iter((!prefix.is_empty()).then_some(Ok(prefix))).chain(chunks).boxed();
     Ok(Body::new(ChunkedBody { chunks, remaining_bytes: range.end - range.start }))
 }

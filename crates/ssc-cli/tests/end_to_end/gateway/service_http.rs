@@ -28,6 +28,36 @@ impl Response {
 }
 
 #[test]
+fn metrics_count_responses_by_route_and_status() {
+    let cluster = Cluster::start(1, 1);
+    let prefix = build_prefix(&cluster.deploy("http", 0, HTTP_MODULE).name);
+    let started = Gateway::start(&cluster, &["--metrics-port=0"]);
+    let (address, metrics_url) = started.address.split_once(" metrics=").unwrap();
+    let gateway = Gateway { address: address.into(), _process: None };
+    for line in ["GET /v1/health", "GET $/count", "HEAD $/count", "GET $/status?503", "POST $/refuse"] {
+        gateway.send_request(&line.replace('$', &prefix), "", "");
+    }
+    let metrics = crate::external_calls::fetch_metrics(&cluster, metrics_url, true);
+    let mut series = Vec::from_iter(metrics.lines().filter(|line| !line.starts_with('#') && !line.ends_with(" 0")));
+    series.sort_unstable();
+    let expected = [("gateway", 2, 1), ("http_query", 2, 2), ("http_query", 5, 1), ("http_update", 4, 1)];
+    let format_series = |(route, digit, count)| {
+        format!("ssc_gateway_responses_total{{route=\"{route}\",status=\"{digit}xx\"}} {count}")
+    };
+    assert_eq!(series, expected.map(format_series));
+    assert!(metrics.contains("\nssc_gateway_aborted_bodies_total 0\n"), "{metrics}");
+}
+
+#[test]
+fn update_that_outlasts_the_timeout_runs_once_and_its_error_advises_no_retry() {
+    let cluster = Cluster::start(1, 1);
+    let (service, gateway) = (cluster.deploy("http", 0, HTTP_MODULE), Gateway::start(&cluster, &["--timeout-s=4"]));
+    let response = gateway.send_request(&format!("POST {}/sleep?600000", build_prefix(&service.name)), "", "");
+    assert!(response.status == 504 && response.get_text().contains("a repeated one is new"), "{response:?}");
+    assert_eq!(service.query("get_count", json!([])), 1);
+}
+
+#[test]
 fn service_gets_the_request_and_sets_only_what_its_origin_owns() {
     let cluster = Cluster::start(1, 1);
     let (service, gateway) = (cluster.deploy("http", 0, HTTP_MODULE), Gateway::open_dev(&cluster));
