@@ -7,7 +7,7 @@
 //! it starts.
 //!
 //! A queue that becomes active starts at the scheduler's own virtual time, so idleness earns nothing. A queue that
-//! empties after using much fuel keeps its lead, its *debt*, as long as other services have work. After a *long* task, a
+//! empties after using more than its share of a block keeps its lead, its *debt*, as long as other services have work. After a *long* task, a
 //! queue waits until the next block, so that one service cannot make blocks slow. For the same reason, the queues that
 //! are *heavy* in a block share a part of its fuel.
 //!
@@ -51,7 +51,7 @@ use ssc_types::{ServiceName, StateError, StateRead, StateWrite, Timestamp, prefe
 pub use self::lending::LentTasks;
 use self::source_usage::SourceUsage;
 use self::start_share::StartShare;
-use crate::resources::cost::{HEAVY_BUDGET_DIVISOR, HEAVY_QUEUE_DIVISOR, LONG_TASK_DIVISOR};
+use crate::resources::cost::{HEAVY_BUDGET_DIVISOR, HEAVY_QUEUE_DIVISOR, LONG_TASK_DIVISOR, MIN_DEBT_DIVISORS};
 use crate::scheduler::lane::{Lane, PREFETCH_DISTANCE, SegmentId, SpareBuffers};
 use crate::scheduler::task::{LaneId, Task, compute_task_bytes};
 use crate::state::keys::{Table, build_record_error, decode_record, read_record, scan_records};
@@ -555,8 +555,9 @@ impl Scheduler {
         self.activate_queue(index);
     }
 
-    /// Stores the queues that have tasks or a debt above `min_debt_fuel`, and removes the others.
-    pub fn finish_block(&mut self, state: &mut impl StateWrite, min_debt_fuel: u64) {
+    /// Stores the queues that have tasks or a debt above their share of a block, and removes the others.
+    pub fn finish_block(&mut self, state: &mut impl StateWrite, max_block_fuel: u64) {
+        let min_debt_fuel = max_block_fuel / self.active_count.clamp(MIN_DEBT_DIVISORS.0, MIN_DEBT_DIVISORS.1);
         let debt_threshold = if self.active_count == 0 { u64::MAX } else { self.clock.virtual_time + min_debt_fuel };
         let mut writes = Vec::new();
         (self.light_fuel, self.heavy_fuel) = (0, 0);

@@ -26,7 +26,6 @@ use crate::guest::host::CallLedgers;
 use crate::guest::modules::ResidentModules;
 use crate::guest::service_state::ServiceStates;
 use crate::lifecycle::PendingUpgrades;
-use crate::resources::cost::MIN_DEBT_DIVISOR;
 use crate::resources::reported_costs::ReportedCosts;
 use crate::resources::scrub::ScrubState;
 use crate::resources::work_limits::EarlierLimits;
@@ -180,7 +179,7 @@ impl GroupState {
     /// Writes everything that the block changed, except for the streams.
     pub fn write_changes(&mut self, tree: &mut StateTree, limits: &Limits) {
         self.outbox.finish_block(&mut self.streams);
-        self.scheduler.finish_block(tree, limits.max_block_fuel / MIN_DEBT_DIVISOR);
+        self.scheduler.finish_block(tree, limits.max_block_fuel);
         self.invocations.finish_block(tree);
         self.shortcut_targets.finish_block(tree);
         self.services.finish_block(tree);

@@ -37,8 +37,9 @@ pub const COOLDOWN_TASK_DIVISOR: u64 = 2;
 pub const HEAVY_QUEUE_DIVISOR: u64 = 256;
 /// The further tasks of heavy services share `max_block_fuel` divided by this, plus as much as all other tasks use.
 pub const HEAVY_BUDGET_DIVISOR: u64 = 4;
-/// The scheduler keeps the debt of an idle service if it exceeds `max_block_fuel` divided by this.
-pub const MIN_DEBT_DIVISOR: u64 = 16;
+/// The scheduler keeps the debt of an idle service if it exceeds `max_block_fuel` divided by the number of active services,
+/// within these bounds. The services that return without a debt thus delay a new one by about one block.
+pub const MIN_DEBT_DIVISORS: (u64, u64) = (16, 1024);
 
 /// What a queued call, request or timer counts beside its argument, against credits and quotas.
 pub const TASK_OVERHEAD_BYTES: usize = 256;

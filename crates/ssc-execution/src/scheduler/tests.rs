@@ -6,7 +6,6 @@ use rand_chacha::ChaCha8Rng;
 use ssc_types::{Bytes, Caller, GroupId, MemoryState};
 
 use super::*;
-use crate::resources::cost::MIN_DEBT_DIVISOR;
 use crate::scheduler::task::{
     CallOrigin, CallPayload, InvocationKey, Operation, QueuedCall, QueuedRequest, RequestOrigin,
 };
@@ -26,7 +25,7 @@ fn turn_takes_exactly_the_tasks_that_were_listed_before_its_wave() {
     let (mut scheduler, mut state, mut wave) = (Scheduler::default(), MemoryState::default(), Vec::new());
     let service = "a/b".parse().unwrap();
     (0..10_000).for_each(|number| scheduler.push_task(&service, build_task(number)));
-    scheduler.finish_block(&mut state, 0);
+    scheduler.finish_block(&mut state, MAX_BLOCK_FUEL);
     (10_000..10_005).for_each(|number| scheduler.push_task(&service, build_task(number)));
     for expected_count in [10_005, 3] {
         scheduler.begin_wave(MAX_BLOCK_FUEL, &mut wave);
@@ -120,7 +119,7 @@ fn run_block(
             block_fuel += turn_fuel;
         }
     }
-    scheduler.finish_block(state, MAX_BLOCK_FUEL / MIN_DEBT_DIVISOR);
+    scheduler.finish_block(state, MAX_BLOCK_FUEL);
     tasks
 }
 
@@ -176,4 +175,40 @@ fn every_lane_runs_in_order_within_a_bounded_number_of_blocks() {
             }
         }
     }
+}
+
+/// Each of the other services has one task at a time, like an invocation that awaits in a loop.
+#[test]
+fn short_task_does_not_wait_for_one_task_of_every_other_service() {
+    let neighbour = "a/neighbour".parse::<ServiceName>().unwrap();
+    let cases = [(600, 20), (600, 50), (600, 200), (600, 1000), (100, 20)];
+    let max_waits = cases.map(|(service_count, tasks_per_block)| {
+        let (mut scheduler, mut state) = (Scheduler::default(), MemoryState::default());
+        let mut idle_services = Vec::from_iter((0..service_count).map(|index| format!("a/{index}").parse().unwrap()));
+        let (mut push_heights, mut max_wait) = (std::collections::VecDeque::new(), 0);
+        // All services start together, so none has a debt during the first round.
+        let start_height = service_count / tasks_per_block + 1;
+        for height in 0..10 * start_height {
+            idle_services.drain(..).for_each(|service| scheduler.push_task(&service, build_task(0)));
+            if height >= start_height {
+                scheduler.push_task(&neighbour, build_task(0));
+                push_heights.push_back(height);
+            }
+            let get_fuel =
+                |name: &ServiceName, _| if *name == neighbour { 1 } else { MAX_BLOCK_FUEL / tasks_per_block };
+            for (service, _) in run_block(&mut scheduler, &mut state, get_fuel) {
+                if service == neighbour {
+                    push_heights.pop_front();
+                } else {
+                    idle_services.push(service);
+                }
+            }
+            max_wait = max_wait.max(push_heights.front().map_or(0, |push_height| height + 1 - push_height));
+        }
+        max_wait
+    });
+    assert!(
+        max_waits.iter().all(|wait| *wait <= MAX_LAG_BLOCK_COUNT + 1),
+        "waits of {max_waits:?} blocks for {cases:?}"
+    );
 }
