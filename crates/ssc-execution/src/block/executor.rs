@@ -23,7 +23,7 @@ use crate::block::group_state::{GroupState, OpenCalls};
 use crate::block::speculation::{SpeculationCounts, Speculator};
 use crate::guest::modules::ModuleCache;
 use crate::resources::service_load::LoadTable;
-use crate::resources::service_meter::{CpuClock, ServiceMeter};
+use crate::resources::service_meter::{CpuClock, ServiceMeter, TurnTimer};
 use crate::resources::warm_meter::WarmMeter;
 use crate::state::clock::GroupClock;
 use crate::state::keys::{decode_record, parse_storage_owner};
@@ -240,7 +240,7 @@ impl Executor {
             warm_meter: std::mem::take(&mut self.warm_meter),
             ..BlockOutput::default()
         };
-        let start_time = Instant::now();
+        let (start_time, timer) = (Instant::now(), self.service_meter.clock.map(TurnTimer::start));
         if !executes_nothing && let Err(error) = self.apply_block(input, clock, reply_root.is_none(), &mut output) {
             // The first error is the cause. If the reload fails too, the next block repeats it.
             self.state = None;
@@ -269,9 +269,13 @@ impl Executor {
         self.warm_meter.finish_block(self.clock.timer_time, |service| {
             self.state.as_ref().is_some_and(|state| state.scheduler.has_runnable_work(service))
         });
-        // A simulation must not depend on the real time.
-        let duration =
-            self.speculator.pool.shuffle_seed.map_or_else(|| start_time.elapsed(), |_| Duration::from_secs(1));
+        let duration = match timer {
+            // A simulation must not depend on the real time.
+            _ if self.speculator.pool.shuffle_seed.is_some() => Duration::from_secs(1),
+            // All turns have run on this thread. A wait for a core must not start the timing of each one.
+            Some(timer) if !self.speculator.has_workers() => Duration::from_nanos(timer.measure_ns()),
+            _ => start_time.elapsed(),
+        };
         self.service_meter.finish_block(
             clock.timer_time,
             duration,

@@ -90,7 +90,7 @@ impl ServiceMeter {
         TurnTimes { clock: self.clock, times_all_turns: time < self.timing_end_time, totals: BTreeMap::new() }
     }
 
-    /// Records a block that has taken `duration` for `fuel`.
+    /// Records a block that has taken `duration` for `fuel`. That is its wall time only if workers have run turns.
     pub fn finish_block(&mut self, time: Timestamp, duration: Duration, fuel: u64, turn_times: TurnTimes) {
         if duration > MIN_EXCESS_DURATION + Duration::from_nanos(fuel) {
             self.timing_end_time = time.add_ms(TIMING_DURATION_MS + 2 * duration.as_millis() as u64);

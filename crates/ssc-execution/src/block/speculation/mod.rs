@@ -146,6 +146,11 @@ impl Speculator {
         self.disk_meter.is_disk_bound(tree.get_disk_wait_ns())
     }
 
+    /// Returns whether workers have run in this block or in the [`IDLE_TIMEOUT_MS`] before it.
+    pub fn has_workers(&self) -> bool {
+        self.last_use_time.is_some()
+    }
+
     /// Observes a block, and frees the memory of idle workers.
     pub fn finish_block(&mut self, timer_time: Timestamp, output: &BlockOutput, modules: &mut ModuleCache) {
         let BlockOutput { statistics, speculation_counts, .. } = output;
