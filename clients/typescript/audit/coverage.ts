@@ -30,6 +30,7 @@ export class Coverage {
   private readonly counts = new Map<string, number>();
   /** The longest time within a round for which one group certified nothing. */
   private maxStallMs = 0;
+  private maxStallStartMs = 0;
 
   addRecord({ services, operations, subscriptions, faults, interruptions, recoveries }: RoundRecord): void {
     const answerTimesMs = services.map((): number[] => []);
@@ -66,15 +67,17 @@ export class Coverage {
     interruptions.forEach((interruption) => this.addCase(`Kill of ${interruption}`));
     for (const timesMs of answerTimesMs) {
       timesMs.sort((left, right) => left - right);
-      timesMs.forEach(
-        (timeMs, index) => (this.maxStallMs = Math.max(this.maxStallMs, timeMs - (timesMs[index - 1] ?? timeMs))),
-      );
+      for (const [index, timeMs] of timesMs.entries()) {
+        const startMs = timesMs[index - 1] ?? timeMs;
+        if (timeMs - startMs > this.maxStallMs) [this.maxStallMs, this.maxStallStartMs] = [timeMs - startMs, startMs];
+      }
     }
   }
 
   formatCounts(): string {
     const counts = [...this.counts].map(([name, count]) => `${name}: ${count}`).sort();
-    return `${counts.join(", ")}; the longest stall of a group: ${Math.round(this.maxStallMs)} ms`;
+    const stall = `${Math.round(this.maxStallMs)} ms from ${(this.maxStallStartMs / 1000).toFixed(1)} s on`;
+    return `${counts.join(", ")}; the longest stall of a group: ${stall}`;
   }
 
   checkCases({ existingCluster, hasClusterOperations, minStallMs }: Options): void {

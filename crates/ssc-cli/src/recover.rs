@@ -9,7 +9,7 @@ mod streams;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use serde::Serialize;
 use ssc_client::{Client, ClientSettings, load_signing_key};
@@ -18,6 +18,7 @@ use ssc_types::{AdminCommand, AdminReply, GroupId, Height, RecoveryStatus, Repli
 use crate::cluster::ClusterArguments;
 use crate::group_status::fetch_group_statuses;
 use crate::output::{ExitStatus, Printer};
+use crate::registry::find_group;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -98,8 +99,7 @@ pub async fn run_recover(arguments: RecoverArguments, printer: Printer) -> Resul
         (arguments.cluster.create_client(settings)?, Duration::from_secs(arguments.timeout_s.into()));
     // The stored registry may lack groups, members and addresses.
     let (registry, group) = (client.fetch_registry().await, GroupId(arguments.group));
-    let quorum_size =
-        registry.get_group(group).with_context(|| format!("the cluster has no group {group}"))?.get_quorum_size();
+    let quorum_size = find_group(&registry, group)?.get_quorum_size();
     let recovery = Recovery { client, group, quorum_size, timeout };
 
     let mut assessment = recovery.assess_group().await?;

@@ -16,7 +16,7 @@ use super::POLL_INTERVAL;
 use super::slot_moves::{RateArguments, complete_slot_moves, wait_for_unfinished_moves};
 use crate::group_status::fetch_group_statuses;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
-use crate::registry::UpdateOptions;
+use crate::registry::{UpdateOptions, find_group};
 
 /// The least interval between two reports of one cause whose numbers change.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
@@ -83,7 +83,7 @@ pub async fn run_shrink(arguments: ShrinkArguments, printer: Printer) -> Result<
 /// Refuses what would otherwise fail only after the moves.
 fn check_groups(registry: &Registry, groups: &[GroupId]) -> Result<()> {
     for &id in groups {
-        let group = registry.get_group(id).with_context(|| format!("the cluster has no group {id}"))?;
+        let group = find_group(registry, id)?;
         ensure!(id != GroupId(0), RetirementError::FirstGroup);
         if let Some((predecessor, _)) = registry.iter_active_groups().find(|(_, other)| other.successor == Some(id)) {
             bail!(RetirementError::Successor(id, predecessor));

@@ -18,7 +18,7 @@ use ssc_node::parse_replica_id;
 use ssc_types::{GroupId, Operators, PublicKey, Registry, RegistryChange, ReplicaId};
 
 pub use self::membership::{
-    JoinArguments, ReplaceArguments, ResizeArguments, run_cluster_resize, run_node_join, run_node_replace,
+    JoinArguments, ReplaceArguments, ResizeArguments, find_group, run_cluster_resize, run_node_join, run_node_replace,
 };
 use self::proposal::{describe_update, load_proposal, save_proposal, sign_update};
 pub use self::session::Session;

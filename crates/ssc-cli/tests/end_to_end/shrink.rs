@@ -139,6 +139,7 @@ async fn a_shrunk_cluster_grows_rebalances_and_is_restored() {
     cluster.run_line("cluster shrink 3").assert_error(1, "group 3 is the successor of group 2");
     assert_eq!(cluster.run_line("cluster shrink 1 2").parse_json(0)["groups"], json!([0, 3]));
     cluster.run_line("registry rotate-key 1").assert_error(1, "group 1 is retired");
+    cluster.run_line("cluster recover --group 1 --key .ssc/operator.key").assert_error(1, "group 1 is retired");
     cluster.run_line(&format!("service move {} --group 1", names[0])).assert_error(1, "group 1 is retired");
 
     // The client has answers from both groups, and knows neither a move nor the retirement.
