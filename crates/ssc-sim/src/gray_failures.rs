@@ -43,6 +43,8 @@ pub struct GrayFigures {
     pub latencies: Vec<Duration>,
     /// Of all groups together.
     pub view_change_count: u64,
+    /// The time from the fault to each of those view changes.
+    pub view_change_delays: Vec<Duration>,
 }
 
 impl GrayFigures {
@@ -66,6 +68,7 @@ impl Simulation {
         let mut faulty_members = Vec::new();
         let mut stall_end_times = vec![Duration::ZERO; self.processes.len()];
         let mut steal_times = stall_end_times.clone();
+        let mut view_change_delays = Vec::new();
         for tick in 0..TICK_COUNT {
             if tick == FAULT_TICK || (case == GrayCase::NoisyHosts && tick % 6000 == FAULT_TICK) {
                 faulty_members = self.start_gray_fault(case, &mut random);
@@ -97,6 +100,8 @@ impl Simulation {
                 let [first, last] = [(); 2].map(|()| 1 + random.draw_index(GROUP_SIZES.len() - 1));
                 let invocation = self.create_tree(&[(first, 1), (0, 1), (last, 1)], 0);
                 self.schedule_operation(Duration::ZERO, Operation::Update { invocation, must_run: true });
+                let delay = tick.saturating_sub(FAULT_TICK) * TICK_INTERVAL;
+                view_change_delays.resize((self.sum_views() - start_view_sum) as usize, delay);
             }
             self.run_for(TICK_INTERVAL)?;
         }
@@ -112,7 +117,7 @@ impl Simulation {
         self.repair_all()?;
         self.wait_for_convergence()?;
         check_history(&self.collect_history()?)?;
-        Ok(GrayFigures { latencies, view_change_count })
+        Ok(GrayFigures { latencies, view_change_count, view_change_delays })
     }
 
     /// Returns the faulty member of each group.
