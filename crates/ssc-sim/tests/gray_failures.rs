@@ -67,10 +67,7 @@ fn measure_noisy_hosts() {
 #[test]
 #[ignore = "prints the figures of journal/leader-streams.md"]
 fn measure_leader_replacement() {
-    for case in [
-        GrayCase::SlowCpu(0, 0.2),
-        GrayCase::PacketLoss(0, 0.05),
-    ] {
+    for case in [GrayCase::SlowCpu(0, 0.2), GrayCase::PacketLoss(0, 0.05)] {
         let threads = Vec::from_iter((1..=6).map(|seed| std::thread::spawn(move || run_gray_seed(case, seed))));
         let runs = Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap().unwrap()));
         let delays = Vec::from_iter(runs.iter().flat_map(|figures| figures.view_change_delays.iter().copied()));

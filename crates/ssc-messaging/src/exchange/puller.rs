@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use ssc_types::{MemberIndex, MonotonicTime};
 
-use super::context::Context;
+use super::context::{Context, MemberSet};
 use super::inbox::{Inbox, Progress};
 use super::{ExchangeError, StreamMessage, SubscriptionId};
 use crate::{Slice, SliceError};
 
-/// How long a puller does not return to its preferred server after that server has misbehaved or a stall.
+/// How long after a forgery or a stall a puller does not return to its preferred server, and ignores redirects to suspected ones.
 const PREFERRED_SERVER_PENALTY: Duration = Duration::from_secs(30);
 /// How long after a stop in favour of a member of lower rank a takeover prevents the next stop. That member may be faulty.
 const YIELD_INTERVAL: Duration = Duration::from_secs(10);
@@ -78,6 +78,10 @@ pub(super) struct Puller {
     next_redirect_time: MonotonicTime,
     has_used_preferred_server: bool,
     preferred_server_penalty_end: MonotonicTime,
+    /// The servers that may have caused a stall or a forgery during that penalty.
+    suspected_servers: MemberSet,
+    /// Set from a takeover from another puller until the first slice. A redirect before that slice probably names its server.
+    suspects_redirect_target: bool,
     next_yield_time: MonotonicTime,
     /// Whether this replica pulls because of a stall.
     has_taken_over: bool,
@@ -146,9 +150,15 @@ impl Puller {
         self.select_server(context, order.get_member(order.get_rank(server) + 1), delay);
     }
 
+    /// Starts or extends the penalty, and suspects the current server.
     fn penalize_server(&mut self, context: &Context) {
-        if self.get_server() == Some(self.get_preferred_server(context)) {
-            self.preferred_server_penalty_end = context.now + PREFERRED_SERVER_PENALTY;
+        if context.now >= self.preferred_server_penalty_end {
+            self.suspected_servers = MemberSet::default();
+        }
+        self.preferred_server_penalty_end = context.now + PREFERRED_SERVER_PENALTY;
+        match self.get_server() {
+            Some(server) => self.suspected_servers.set(server, true),
+            None => self.suspects_redirect_target = true,
         }
     }
 
@@ -191,12 +201,16 @@ impl Puller {
         }
     }
 
-    /// Handles the advice of `server` to pull from `target`. After a penalty, the target may be the faulty server.
+    /// Handles the advice of `server` to pull from `target`, unless that is suspected. A server that loses packets causes
+    /// takeovers and may win them, so its advice must still count afterwards.
     pub fn handle_redirect(&mut self, context: &Context, server: MemberIndex, target: MemberIndex) {
-        if self.get_server() == Some(server)
-            && context.now >= self.preferred_server_penalty_end
-            && context.assignment.peer_order.iter_members().contains(&target)
-        {
+        if self.get_server() != Some(server) || !context.assignment.peer_order.iter_members().contains(&target) {
+            return;
+        }
+        if self.suspects_redirect_target {
+            self.suspected_servers.set(target, true);
+        }
+        if context.now >= self.preferred_server_penalty_end || !self.suspected_servers.contains(target) {
             self.redirect_target = Some(target);
             self.pending_redirect_time = (target != server).then_some(self.next_redirect_time);
         }
@@ -220,7 +234,7 @@ impl Puller {
         server: MemberIndex,
         slice: Slice,
     ) -> Result<(), ExchangeError> {
-        self.last_activity_time = context.now;
+        (self.last_activity_time, self.suspects_redirect_target) = (context.now, false);
         match self.inbox.push_slice(slice, context.settings) {
             // An honest server skips acknowledged messages, which this replica may not have seen certified yet.
             Err(ExchangeError::InvalidSlice(SliceError::Gap { .. })) => {
@@ -234,7 +248,9 @@ impl Puller {
     /// Leaves a server that has sent a forged slice, and drops all that was built on it.
     pub fn handle_forgery(&mut self, context: &mut Context) {
         self.inbox.discard_forged_slices();
-        self.penalize_server(context);
+        if self.get_server() == Some(self.get_preferred_server(context)) {
+            self.penalize_server(context);
+        }
         self.select_next_server(context);
     }
 
@@ -378,10 +394,8 @@ impl Puller {
             if !self.is_draining_backlog(context, &announcement) {
                 tracing::debug!(source = %context.peer, server = announcement.server, "taking over a stalled stream");
                 // The announcer may redirect to the server that has caused the stall.
-                self.preferred_server_penalty_end = context.now + PREFERRED_SERVER_PENALTY;
-                if self.may_have_slices_in_transit(context, &announcement) {
-                    self.pending_redirect_time = None;
-                } else {
+                self.penalize_server(context);
+                if !self.may_have_slices_in_transit(context, &announcement) {
                     self.select_server(context, announcement.server, Duration::ZERO);
                 }
                 (self.has_taken_over, self.next_yield_time) = (true, self.yield_interval_end);

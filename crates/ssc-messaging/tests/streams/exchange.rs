@@ -227,6 +227,21 @@ fn redirect_to_a_silent_member_stalls_a_stream_only_once() {
     }
 }
 
+#[test]
+fn stream_leaves_the_server_of_a_takeover_once_that_is_on_standby() {
+    let mut network = Network::new(&[7, 7], ExchangeSettings::default());
+    let healthy_ms = measure_delivery_ms(&mut network);
+    let [first_server, second_server] = [0, 1].map(|rank| get_ranked_member(0, 7, rank));
+    network.set_fault(first_server, Fault::Silent);
+    assert!(measure_delivery_ms(&mut network) > healthy_ms + 400);
+    for (_, exchange) in network.exchanges.iter_mut().filter(|(id, _)| id.group == GroupId(0)) {
+        exchange.set_standby_members([first_server.member, second_server.member].into_iter());
+    }
+    network.run_for(1200);
+    network.set_fault(second_server, Fault::Delaying);
+    assert_eq!(measure_delivery_ms(&mut network), healthy_ms);
+}
+
 /// Faulty members that vote let a group run ahead of as many honest ones, which then neither pull nor probe.
 #[test]
 fn stream_drains_while_faulty_and_lagging_members_cover_all_links() {

@@ -29,11 +29,16 @@ const WINDOWS_PER_BATCH: usize = 16;
 /// A late peer gets the rest of a batch at once if that is at most this multiple of the window of the quorum. Otherwise it fetches the batch.
 const MAX_BURST_WINDOW_COUNT: usize = 4;
 /// While the last f peers acknowledge a part this often, they may delay a batch by twice the time that the quorum took.
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+/// It exceeds the queue that uploads of clients cause on a slow link, because the fetch of a skipped peer would lengthen that queue.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// For this long after a part, the messages of its sender may be late because of the transfer.
+const RECEIVING_DURATION: Duration = Duration::from_millis(500);
 /// A batch that does not fit the windows starts with a probe if the last one is older than this.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// If no part could be sent for this long, the rest of the batch leaves at once.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// That timeout is this long while a peer has acknowledged a part as recently, because the stall is then probably a queue.
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Consecutive bytes of an encoded batch. An empty one at offset 0 measures the delay of the link.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -140,7 +145,7 @@ impl<T> PacedBatches<T> {
     /// Returns whether `peer` sends or has just sent a batch in several parts, which explains a delay of its messages.
     pub fn is_receiving(&self, now: MonotonicTime, peer: MemberIndex) -> bool {
         self.links.get(&peer).is_some_and(|link| {
-            !link.received.is_empty() || link.last_part_time.is_some_and(|time| now < time + PROGRESS_INTERVAL)
+            !link.received.is_empty() || link.last_part_time.is_some_and(|time| now < time + RECEIVING_DURATION)
         })
     }
 
@@ -169,7 +174,11 @@ impl<T> PacedBatches<T> {
     /// Returns when the current batch ends whatever the peers have acknowledged.
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
         let (encoded, _) = self.queue.front()?;
-        let Some(quorum_time) = self.quorum_time else { return Some(self.last_part_time + STALL_TIMEOUT) };
+        let Some(quorum_time) = self.quorum_time else {
+            let acknowledgement_time = self.links.values().filter_map(|link| link.last_acknowledgement_time).max();
+            let deadline = acknowledgement_time.map(|time| time.min(self.last_part_time) + MAX_STALL_TIMEOUT);
+            return deadline.max(Some(self.last_part_time + STALL_TIMEOUT));
+        };
         let late_links = self.links.values().filter(|link| !link.is_ready(encoded, self.quorum_window_bytes));
         let progress_time = late_links.filter_map(|link| link.last_acknowledgement_time).max();
         let max_time = quorum_time + 2 * quorum_time.saturating_sub(self.start_time);

@@ -278,14 +278,14 @@ impl LoadBalancer {
         self.is_slow || self.has_high_steal
     }
 
-    fn is_repeatedly_slow(&self) -> bool {
-        self.is_slow && self.excess_history.count_ones() >= MIN_EXCESS_COUNT
+    fn is_repeatedly_slow(&self, min_excess_count: u32) -> bool {
+        self.is_slow && self.excess_history.count_ones() >= min_excess_count
     }
 
-    /// Returns whether this replica is so slow that a leader would resign. The streams that it carries may be the cause, so
-    /// one that returns them instead resigns only at the next excess.
+    /// Returns whether a leader returns its streams, which may be the cause of its delays. That happens one excess before
+    /// it would resign, so carrying them does not postpone a resignation.
     pub fn poll_repeated_slowness(&mut self) -> bool {
-        let is_slow = self.is_repeatedly_slow();
+        let is_slow = self.is_repeatedly_slow(MIN_EXCESS_COUNT - 1);
         if is_slow {
             self.excess_history = (1 << (MIN_EXCESS_COUNT - 1)) - 1;
         }
@@ -299,7 +299,7 @@ impl LoadBalancer {
         // The view of a paused member ends only by a timeout, which a small gain is not worth.
         let next_leader = (self.own_member + 1) % self.peers.len() as MemberIndex;
         let is_due = self.may_resign
-            && (self.is_repeatedly_slow() && successor_count > self.get_fault_tolerance()
+            && (self.is_repeatedly_slow(MIN_EXCESS_COUNT) && successor_count > self.get_fault_tolerance()
                 || self.has_high_steal
                 || self.steal_excess_permille > LEADER_STEAL_MARGIN && !self.is_lagging(next_leader)
                 || self.disk_history.count_ones() >= MIN_DISK_BOUND_COUNT);
@@ -485,10 +485,10 @@ mod tests {
     #[test]
     fn leader_that_returns_its_streams_resigns_only_at_a_further_excess() {
         let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
-        for round_count in 1..=MIN_EXCESS_COUNT {
+        for round_count in 1..MIN_EXCESS_COUNT {
             balancer.observe_round(Duration::from_millis(200));
             run_intervals(&mut balancer, 1, |_, _| 0);
-            assert_eq!(balancer.poll_repeated_slowness(), round_count == MIN_EXCESS_COUNT);
+            assert_eq!(balancer.poll_repeated_slowness(), round_count == MIN_EXCESS_COUNT - 1);
         }
         run_intervals(&mut balancer, 5, |_, _| 0);
         assert!(balancer.is_slow() && !balancer.poll_resignation());
