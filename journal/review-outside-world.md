@@ -61,7 +61,7 @@ The Byzantine members had been changed to spare each batch with an anonymous upd
 So a faulty member has one advantage over an outsider: it reads the request, with its bearer tokens and signatures. It reads the state of the service too. A key per gateway would not help, because
 anybody may run a gateway. Deduplication by content would merge two equal requests of an honest sender, and one added header evades it. Only the service knows what a signature covers.
 
-The product was therefore right, and the test was too weak. The members now alter those batches again. The guest verifies a signature, deduplicates like a webhook handler, and journals
+The product was therefore right, and the test was too weak. The members now alter those batches again. That alone produced no second run in 144 seeds, so five kinds of them also append valid copies with another nonce. The guest verifies a signature, deduplicates like a webhook handler, and journals
 each repeated run. The checker allows one run for the client's request unless that expired or was rejected, and one for each distinct forgery that a member has sent. A second model read this change.
 
 ## Findings

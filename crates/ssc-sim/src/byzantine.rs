@@ -154,6 +154,12 @@ impl Adversary {
                 return None;
             }
             (Fuzzer, _) if random.draw_bool(0.1) => return Some(fuzz_bytes(random, &codec::encode(&message))),
+            // These behaviours have no other use for their batches.
+            (Replayer | ReplyForger | ProgressForger | ShareWithholder | ShareCorrupter, Batch(batch))
+                if let Some(copy) = copy_anonymous_updates(batch) =>
+            {
+                *batch = copy
+            }
             (Replayer, _) => return Some(self.replay_message(random, codec::encode(&message))),
             (InvalidProposer, Consensus(message)) => self.alter_proposal(message),
             (FalseAttester, Batch(batch)) => {
@@ -325,11 +331,22 @@ type ControlMessages = (
 type BatchContent = (u64, Vec<Request>, Vec<Slice>, ControlMessages);
 
 /// Returns `batch` after `alter_entries` has got its serial number, requests and slices.
-fn rewrite_batch(batch: &[u8], alter_entries: impl FnOnce(u64, &mut [Request], &mut [Slice])) -> Bytes {
+fn rewrite_batch(batch: &[u8], alter_entries: impl FnOnce(u64, &mut Vec<Request>, &mut [Slice])) -> Bytes {
     let (serial_number, mut requests, mut slices, rest): BatchContent =
         codec::decode(batch).expect("a batch is a serial number, requests, slices and control messages");
     alter_entries(serial_number, &mut requests, &mut slices);
     codec::encode(&(serial_number, requests, slices, rest))
+}
+
+/// Returns `batch` with a valid copy of each of its anonymous updates, if it has any.
+fn copy_anonymous_updates(batch: &[u8]) -> Option<Bytes> {
+    let altered = rewrite_batch(batch, |_, requests, _| {
+        let mut copies = requests.clone();
+        copies.retain(|request| request.get_sender().is_none() && !request.action.is_read());
+        copies.iter_mut().for_each(|request| request.nonce.0[0] ^= 1);
+        requests.extend(copies);
+    });
+    (altered.len() > batch.len()).then_some(altered)
 }
 
 /// Returns the requests in the encoded `message`, if that is a well-formed batch.

@@ -295,7 +295,10 @@ impl Simulation {
             journals.extend(audit.get_reply().map(|value| decode_entries(value)));
         }
         for entry in journals.iter().flatten().filter(|entry| entry.kind > EntryKind::Started) {
-            self.count_occurrence(&format!("call_{:?}", entry.kind).to_lowercase());
+            self.count_occurrence(&match entry.kind {
+                EntryKind::Repeated => "copied_anonymous_update".into(),
+                kind => format!("call_{kind:?}").to_lowercase(),
+            });
         }
         if (0..self.processes.len())
             .filter_map(|index| self.get_details(index))

@@ -23,7 +23,7 @@ fn fixed_seeds_keep_all_promises_and_reach_the_rare_states() {
         "signal_taken",
         "draw",
         "recurring_timer",
-        "call_repeated",
+        "copied_anonymous_update",
         "external_response",
         "external_rejection",
         "external_unknown",
