@@ -92,7 +92,7 @@ pub async fn run_scrub(arguments: ScrubArguments, printer: Printer) -> Result<Ex
         }
         if progress_time.elapsed() >= PROGRESS_INTERVAL {
             progress_time = Instant::now();
-            print_diagnostic(format_args!("{text}"));
+            text.lines().for_each(print_diagnostic);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
