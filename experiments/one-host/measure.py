@@ -1,147 +1,120 @@
 #!/usr/bin/env python3
-"""Runs cases of docs/performance.md once on an idle host with 32 cores, and prints one line per benchmark.
+"""Runs cases of docs/performance.md once on an idle Linux host with 32 cores, and prints one line per case.
 
-Run it from the root of a checkout. Rates are operations/s of the whole cluster, and latencies are p50/p99 in ms.
+Each step is OFFERED>GOODPUT in thousands of operations/s, then the highest p50 and p99 in ms of the completed operations of
+any class but `post`. `*` marks a missed objective, and `?` an invalid step. The CPU time is that of the last step.
 """
 
 import argparse
 import json
+import os
+import re
 import subprocess
 import tempfile
-import tomllib
-from collections.abc import Callable
-from dataclasses import dataclass, replace
+import time
+from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
-from statistics import median
+from statistics import mean
 from typing import Any
 
-Report = dict[str, Any]
-
+WORKLOADS = Path(__file__).resolve().parents[2] / "workloads"
 WORKLOAD_GROUP_COUNT = 60
-CAPACITY_PROBE_COUNT = 3
-# The report gives refused operations a latency of 1e9 ms.
-MAX_PRINTED_LATENCY_MS = 9999
+WARM_UP_S = 4
 
 
 @dataclass(frozen=True)
 class Benchmark:
-    """A workload and its layout. Without `duration_s`, the workload keeps its own duration."""
+    """A workload and its layout. With `rates` in operations/s of the cluster, its phase runs for `step_s` at each."""
 
     workload: str
     group_count: int
-    options: str
-    duration_s: int | None = 30
+    options: str = ""
+    rates: tuple[int, ...] = ()
+    step_s: int = 10
 
 
-PEER_MIX = Benchmark("peer_mix", 1, "--replica-cores 0-6")
-BERYL = Benchmark("beryl_peak", 4, "--replica-cores 0-27")
-HOT_GROUP_OPTIONS = "--replicas 1 --hot-group-replicas 7 --hot-group-cores 0-6 --replica-cores 10-27"
-
-
-def get_goodput(report: Report) -> float:
-    phase = report["phases"][0]
-    return float(phase["updates_per_s"] + phase["reads_per_s"])
-
-
-def print_report(report: Report) -> None:
-    """Prints the first phase. The p50 is that of the first class, and the p99 the highest except that of `post`."""
-    phase = report["phases"][0]
-    classes = phase["operations"]
-    seconds_p99_ms = [min(second["p99_ms"], MAX_PRINTED_LATENCY_MS) for second in report["timeline"]]
-    p50_ms = min(classes[0]["p50_ms"], MAX_PRINTED_LATENCY_MS)
-    p99_ms = max(entry["completed_p99_ms"] for entry in classes if entry["kind"] != "post")
-    refused_share = sum(entry["refused"] for entry in classes) / sum(entry["offered"] for entry in classes)
-    print(
-        f"{phase['offered_per_s'] / 1000:.1f}k>{get_goodput(report) / 1000:.1f}k {p50_ms:.1f}/{p99_ms:.0f}",
-        f"refused {refused_share:.1%} lag {phase['send_lag_p99_ms']:.0f} views {phase['view_change_count']}",
-        f"seconds {max(seconds_p99_ms):.0f}/{median(seconds_p99_ms):.0f}",
-        f"cpu {phase['replica_cpu_us_per_operation']:.0f}",
-        "met" if phase["is_objective_met"] else "missed",
-        *(f"{fault['kind']} {fault['commit_resume_ms']}/{fault['recovery_s']}" for fault in report["faults"]),
-        flush=True,
-    )
-
-
-def run_benchmark(binary: str, benchmark: Benchmark, rate: float | None = None) -> Report:
-    """Runs `benchmark` at `rate`, or at the rate of its workload. Raises on a violation or an unanswered operation."""
-    path = Path(f"workloads/{benchmark.workload}.toml")
-    phase = tomllib.loads(path.read_text())["phase"][0]
-    options = ["--json", "--groups", str(benchmark.group_count), *benchmark.options.split()]
-    if rate is not None:
-        options += ["--rate-scale", str(rate * WORKLOAD_GROUP_COUNT / benchmark.group_count / phase["rate"])]
-    if benchmark.duration_s is not None:
-        options += ["--duration-scale", str(benchmark.duration_s / phase["duration_s"])]
-    with tempfile.TemporaryDirectory() as data_directory:
-        command = [binary, "bench", str(path), "--data-dir", data_directory, *options]
-        process = subprocess.run(command, capture_output=True, text=True, check=False)
-    if process.returncode != 0:
-        raise RuntimeError(f"{path} ended with status {process.returncode}: {process.stderr[-300:]}")
-    report: Report = json.loads(process.stdout.splitlines()[-1])
-    print_report(report)
-    if report["unanswered_count"] > 0:
-        raise RuntimeError(f"{path} has unanswered_count {report['unanswered_count']}")
-    return report
-
-
-def measure_goodput(binary: str, benchmark: Benchmark, probe_rate: int) -> float:
-    """Estimates the goodput in 5 s at `probe_rate`, which must exceed it, and then offers a quarter more than that."""
-    estimate = get_goodput(run_benchmark(binary, replace(benchmark, duration_s=5), probe_rate))
-    return get_goodput(run_benchmark(binary, benchmark, estimate * 1.25))
-
-
-def find_capacity(binary: str, benchmark: Benchmark, low_rate: float, high_rate: float) -> float | None:
-    """Bisects between the rates, and returns the highest one that met the objective in a valid run."""
-    capacity = None
-    for _ in range(CAPACITY_PROBE_COUNT):
-        rate = (low_rate + high_rate) / 2
-        report = run_benchmark(binary, benchmark, rate)
-        if report["is_objective_met"] and report["is_valid"]:
-            capacity = low_rate = rate
-        else:
-            high_rate = rate
-    return capacity
-
-
-def measure_peer_mix(binary: str) -> None:
-    goodput = get_goodput(run_benchmark(binary, replace(PEER_MIX, duration_s=8), 100_000))
-    capacity = find_capacity(binary, PEER_MIX, goodput * 0.4, goodput * 1.2)
-    if capacity is not None:
-        run_benchmark(binary, PEER_MIX, capacity * 0.7)
-
-
-def measure_beryl(binary: str) -> None:
-    goodput = measure_goodput(binary, BERYL, 180_000)
-    find_capacity(binary, BERYL, goodput * 0.2, goodput * 0.9)
-
-
-def measure_cores(binary: str) -> None:
-    for cores, probe_rate in [("0-3", 100_000), ("0-15", 200_000)]:
-        measure_goodput(binary, Benchmark("beryl_peak", 1, f"--replicas 4 --replica-cores {cores}"), probe_rate)
-
-
-def bind_benchmark(benchmark: Benchmark, rate: float | None = None) -> Callable[[str], Report]:
-    return lambda binary: run_benchmark(binary, benchmark, rate)
-
-
-CASES: dict[str, Callable[[str], object]] = {
-    "peer_mix": measure_peer_mix,
-    "low_load": bind_benchmark(PEER_MIX, 2000),
-    "beryl": measure_beryl,
-    "cores": measure_cores,
-    "20_groups": bind_benchmark(Benchmark("beryl_peak", 20, "")),
-    "viral_room": bind_benchmark(Benchmark("viral_room", 60, HOT_GROUP_OPTIONS, 10)),
-    **{
-        workload: bind_benchmark(replace(PEER_MIX, workload=workload, duration_s=10))
-        for workload in ["reads", "large_arguments", "large_fanout"]
-    },
-    "large_state": bind_benchmark(
-        Benchmark("large_state", 1, "--replicas 1 --replica-cores 1 --cache-bytes 34000000", 10), 120_000
-    ),
-    **{
-        workload: bind_benchmark(Benchmark(f"recovery/{workload}", 3, "", None))
-        for workload in ["leader", "no_quorum", "restart"]
-    },
+SEVEN_CORES = "--replica-cores 0-6"
+HOT_GROUP = "--replicas 1 --hot-group-replicas 7 --hot-group-cores 0-6 --replica-cores 7-27"
+CASES = {
+    "one_of_60": Benchmark("one_of_60", 60, HOT_GROUP, (32_000,), 12),
+    "peer_mix": Benchmark("peer_mix", 1, SEVEN_CORES, (2000, *range(15_000, 40_000, 5000), 45_000, 55_000), 4),
+    "3_groups": Benchmark("beryl_peak", 3, "--replica-cores 0-20", (120_000, 180_000), 5),
+    "4_groups": Benchmark("beryl_peak", 4, "--replica-cores 0-27", (60_000,)),
+    "20_groups": Benchmark("beryl_peak", 20, rates=(30_000,)),
+    "60_groups": Benchmark("beryl_peak", 60, rates=(90_000,)),
+    "one_core": Benchmark("beryl_peak", 1, "--replicas 4 --replica-cores 0-3", (50_000, 80_000), 4),
+    "four_cores": Benchmark("beryl_peak", 1, "--replicas 4 --replica-cores 0-15", (130_000, 180_000), 4),
+    "reads": Benchmark("reads", 1, SEVEN_CORES, (100_000,)),
+    "large_arguments": Benchmark("large_arguments", 1, f"{SEVEN_CORES} --duration-scale 0.5"),
+    "viral_room": Benchmark("viral_room", 60, HOT_GROUP, (20_500,)),
+    **{name: Benchmark(f"recovery/{name}", 3) for name in ["leader", "no_quorum", "restart"]},
 }
+
+
+def build_workload(benchmark: Benchmark) -> str:
+    text = (WORKLOADS / f"{benchmark.workload}.toml").read_text()
+    if not benchmark.rates:
+        return text
+    head, phase = text.split("[[phase]]")
+    phase = re.sub(r"(?m)^duration_s = .*", f"duration_s = {benchmark.step_s}", phase)
+    rates = (rate * WORKLOAD_GROUP_COUNT // benchmark.group_count for rate in benchmark.rates)
+    return "[[phase]]".join([head, *(re.sub(r"(?m)^rate = .*", f"rate = {rate}", phase) for rate in rates)])
+
+
+def read_pinned_cpu_s(parent_id: int) -> float:
+    """Returns the mean CPU time of the children of `parent_id` that are pinned to one core."""
+    tick_counts = []
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        # A process may exit meanwhile.
+        with suppress(FileNotFoundError, ProcessLookupError):
+            fields = path.read_text().rpartition(")")[2].split()
+            if int(fields[1]) == parent_id and len(os.sched_getaffinity(int(path.parent.name))) == 1:
+                tick_counts.append(int(fields[11]) + int(fields[12]))
+    return mean(tick_counts) / os.sysconf("SC_CLK_TCK")
+
+
+def measure_pinned_cores(parent_id: int, duration_s: float) -> float:
+    start_cpu_s = read_pinned_cpu_s(parent_id)
+    time.sleep(duration_s)
+    return (read_pinned_cpu_s(parent_id) - start_cpu_s) / duration_s
+
+
+def format_step(phase: dict[str, Any]) -> str:
+    classes = [entry for entry in phase["operations"] if entry["kind"] != "post"]
+    goodput = phase["updates_per_s"] + phase["reads_per_s"]
+    p99_ms = max(entry["completed_p99_ms"] for entry in classes)
+    # The report counts a refusal as an infinite latency.
+    p50_ms = min(max(entry["p50_ms"] for entry in classes), p99_ms)
+    marks = ("" if phase["is_objective_met"] else "*") + ("?" if phase["send_lag_p99_ms"] > 10 else "")
+    return f"{phase['offered_per_s'] / 1000:.0f}>{goodput / 1000:.1f} {p50_ms:.0f}/{p99_ms:.0f}{marks}"
+
+
+def run_benchmark(binary: str, benchmark: Benchmark) -> str:
+    """Returns the results as one line. Raises on a violation or an unanswered operation."""
+    options = ["--json", "--groups", str(benchmark.group_count), *benchmark.options.split()]
+    # Version 3 has no balancer.
+    if "--no-balancer" in subprocess.check_output([binary, "bench", "--help"], text=True):
+        options.append("--no-balancer")
+    results, line = [], ""
+    with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile() as output:
+        path = Path(directory, "workload.toml")
+        path.write_text(build_workload(benchmark))
+        command = [binary, "bench", str(path), "--data-dir", directory, *options]
+        with subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True) as process:
+            for line in process.stderr or ():
+                if line == "running\n" and benchmark.workload == "one_of_60":
+                    time.sleep(WARM_UP_S)
+                    core_count = measure_pinned_cores(process.pid, benchmark.step_s - WARM_UP_S - 1)
+                    results.append(f"{core_count:.3f} cores per pinned replica")
+        if process.returncode != 0:
+            raise RuntimeError(f"{benchmark.workload} ended with status {process.returncode}: {line}")
+        output.seek(0)
+        report = json.loads(output.readlines()[-1])
+    results += map(format_step, report["phases"])
+    results.append(f"{report['phases'][-1]['replica_cpu_us_per_operation']:.0f} us/operation")
+    results += (f"{fault['kind']} {fault['commit_resume_ms']} ms" for fault in report["faults"])
+    return ", ".join(results)
 
 
 def main() -> None:
@@ -150,8 +123,7 @@ def main() -> None:
     parser.add_argument("cases", nargs="+", choices=CASES)
     arguments = parser.parse_args()
     for name in arguments.cases:
-        print("#", name, flush=True)
-        CASES[name](arguments.binary)
+        print(f"{name}: {run_benchmark(arguments.binary, CASES[name])}", flush=True)
 
 
 if __name__ == "__main__":
