@@ -37,6 +37,8 @@ use crate::{NodeArguments, NodeError, raise_descriptor_limit};
 /// How long a node waits for its port and its data directory, which its killed predecessor may still hold.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Half as many as execution uses, so a checkpoint gets a third of a saturated disk.
+const JOB_READ_THREAD_COUNT: usize = 16;
 
 /// Runs replica `id` in this process until SIGINT or SIGTERM, or until the binary of a later version takes it over.
 pub fn run_replica_process(arguments: NodeArguments, id: ReplicaId) -> Result<(), NodeError> {
@@ -153,6 +155,7 @@ fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfi
     settings.consensus.broadcasts_votes = arguments.broadcast_votes;
     size_caches(&mut settings, arguments, history.get_registry(), id);
     settings.tree.sleep = Some(std::thread::sleep);
+    settings.tree.read_thread_count = JOB_READ_THREAD_COUNT;
     settings.sync.max_bytes_per_s = arguments.sync_bytes_per_s;
     Ok((ReplicaConfig { registry, id, protocol_version: ssc_replica::get_build_version(), keys, settings }, history))
 }

@@ -41,7 +41,7 @@ pub fn get_thread_disk_wait() -> Duration {
     TOTAL_WAIT.get()
 }
 
-pub(super) fn record_disk_wait(duration: Duration) {
+pub(crate) fn record_disk_wait(duration: Duration) {
     TOTAL_WAIT.set(TOTAL_WAIT.get() + duration);
     WAIT_COUNT.set(WAIT_COUNT.get() + 1);
 }

@@ -22,6 +22,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub(crate) use cursor::RunCursor;
 pub(crate) use disk_wait::expects_disk_waits;
+#[cfg(test)]
+pub(crate) use disk_wait::record_disk_wait;
 pub use disk_wait::{DiskWaitObserver, count_disk_waits, get_thread_disk_wait, set_disk_wait_observer};
 pub(crate) use filter::hash_key;
 pub(crate) use key::{InlineKey, KeyWindow, WINDOW_BYTES, compare_keys};

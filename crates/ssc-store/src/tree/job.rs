@@ -21,6 +21,7 @@ use crate::{SizeScale, StoreError};
 pub struct TreeJob {
     pub(super) token: JobToken,
     pub(super) directory: Directory,
+    pub(super) read_thread_count: usize,
     pub(super) geometry: Geometry,
     /// The newest checkpoint when the job was created.
     pub(super) base: Arc<Checkpoint>,
@@ -95,15 +96,15 @@ impl TreeJob {
 
     /// Does the work.
     pub fn run(self) -> TreeJobResult {
-        let Self { token, directory, geometry, base, task } = self;
-        TreeJobResult(token.run_job(|token| task.run(&directory, geometry, &base.manifest, token)))
+        let Self { token, directory, read_thread_count, geometry, base, task } = self;
+        TreeJobResult(token.run_job(|token| task.run((&directory, read_thread_count), geometry, &base.manifest, token)))
     }
 }
 
 impl Task {
     fn run(
         self,
-        directory: &Directory,
+        (directory, read_thread_count): (&Directory, usize),
         geometry: Geometry,
         base: &Manifest,
         token: &JobToken,
@@ -121,7 +122,9 @@ impl Task {
                 let result = run_merge_step(directory, geometry, base, level_index, token);
                 report_corruption(Some(level_index), result.map(|extension| Output::Merged { level_index, extension }))
             }
-            Task::Seal(seal) => report_corruption(None, seal.write_checkpoint(directory, geometry, base, token)),
+            Task::Seal(seal) => {
+                report_corruption(None, seal.write_checkpoint((directory, read_thread_count), geometry, base, token))
+            }
             Task::Publish { id, live_blobs } => {
                 id.map_or(Ok(()), |id| write_pointer(directory, id))?;
                 remove_unlisted_blobs(directory, &live_blobs)?;
@@ -151,7 +154,7 @@ fn read_metadata<'a>(
 impl Seal {
     fn write_checkpoint(
         &self,
-        directory: &Directory,
+        (directory, read_thread_count): (&Directory, usize),
         geometry: Geometry,
         previous: &Manifest,
         token: &JobToken,
@@ -168,7 +171,7 @@ impl Seal {
             is_size_reduced: self.forecast.size_scale.is_reduced(),
             is_space_exhausted: self.is_space_exhausted,
             previous_step_bytes: previous.step_bytes,
-            garbage: estimate_garbage(directory, geometry, &levels, time, token)?,
+            garbage: estimate_garbage((directory, read_thread_count), geometry, &levels, time, token)?,
             flushed_bytes: compute_run_bytes(&self.flush.tables),
             flushed_entry_count: self.entry_count,
             interval_ms: time.get_ms_since(previous.chain.time),

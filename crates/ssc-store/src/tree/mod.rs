@@ -24,6 +24,7 @@ mod job;
 mod memtable;
 mod merging_cursor;
 mod migration;
+mod overlapped_reads;
 mod partition;
 mod pins;
 mod plan;
@@ -90,6 +91,8 @@ pub struct TreeSettings {
     pub lease_bytes: u64,
     /// Suspends the thread of a job that is ahead of the blocks. Without it, jobs run at full speed.
     pub sleep: Option<fn(Duration)>,
+    /// The threads on which a job overlaps reads that wait for the disk. A simulation needs 1.
+    pub read_thread_count: usize,
 }
 
 impl Default for TreeSettings {
@@ -101,6 +104,7 @@ impl Default for TreeSettings {
             lease_timeout: Duration::from_secs(30),
             lease_bytes: 96 << 20,
             sleep: None,
+            read_thread_count: 1,
         }
     }
 }
@@ -164,6 +168,7 @@ pub struct StateTree {
     reader: TableReader,
     reserved_cache_bytes: u64,
     metadata_bytes: u64,
+    read_thread_count: usize,
     is_metadata_job_in_flight: bool,
     checkpointer: Checkpointer,
     job_scope: JobScope,
@@ -208,6 +213,7 @@ impl StateTree {
             reader,
             reserved_cache_bytes,
             metadata_bytes: settings.metadata_bytes,
+            read_thread_count: settings.read_thread_count,
             is_metadata_job_in_flight: false,
             directory,
             limits: limits.clone(),
@@ -398,6 +404,7 @@ impl StateTree {
         Some(TreeJob {
             token: self.job_scope.create_token(),
             directory: self.directory.clone(),
+            read_thread_count: self.read_thread_count,
             geometry: Geometry::new(&self.limits),
             base: self.checkpointer.newest.clone(),
             task,

@@ -1,7 +1,10 @@
 //! Results, summaries and files depend on the committed blocks alone.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use rand::Rng;
-use ssc_store::MemoryFileSystem;
+use ssc_store::{MemoryFileSystem, StateTree, TreeSettings};
 use ssc_types::MemoryState;
 
 use crate::harness::{History, MAX_UNCOMMITTED_BLOCKS, Replica, compare_reads, generate_block, scan_all};
@@ -37,6 +40,18 @@ fn rollbacks_and_job_timing_change_nothing() {
             }
             compare_reads(&replica.tree, &state, &mut replica.random);
         }
+        replica.finish_history(&history);
+    }
+}
+
+#[test]
+fn jobs_that_overlap_their_reads_write_the_same_files() {
+    for seed in 0..6 {
+        let (history, file_system) = (History::generate(seed, 600), MemoryFileSystem::new());
+        let mut replica = Replica::open(&file_system, &history.limits, seed).unwrap();
+        let settings = TreeSettings { read_thread_count: 4, ..TreeSettings::default() };
+        replica.tree = StateTree::open(Arc::new(file_system.clone()), settings, &history.limits).unwrap();
+        file_system.set_read_duration(Some(Duration::from_secs(1)));
         replica.finish_history(&history);
     }
 }
