@@ -33,10 +33,11 @@ cluster and a third move. The record is checked against the scanned service afte
 | | After a scrub, no file of a replica has one | `scrubbed files` |
 | Scan, extract | A scan has exactly the live rows, and an extracted service all that was acknowledged before its backup | `exact scan`; an assertion of the test |
 
-Each run then changes its own record in one way for each of these 26 names, and the checker must report that name. These violations are planted in the record, not in the product.
+Each run then changes its own record in one way for each of these 26 names, and the checker must report that name. Five faults were also planted in the product, one run each. The check reported
+`chunk-of-another-etag`, `leased-call-rejected`, `overwritten-signal`, `external-key-changes-in-move` and `scrub-without-full-merge` as `one ETag`, `rejected is unsent`, `taken once`, `one key` and `scrubbed files`.
 
 The first complete run passed in 111 s, on a shared machine at a load average of 87. It had 2,062 orders with 2,437 attempts, of which 217 orders were not sent and 227 ended unknown. Of 2,271 webhooks, 39 ran although
-their sender got no response. 51 of 400 downloads ended in an error, and the restored cluster finished 23 open orders.
+their sender got no response. 51 of 400 downloads ended in an error, and the restored cluster finished 23 open orders. Three further runs passed in 102 to 123 s.
 
 It cannot show that a draw is unpredictable; the simulator checks when shares leave. Gateways and workers are paused, but not cut off by a network filter. No fault happens during the
 scrub, the export or the restore.
@@ -62,7 +63,8 @@ So a faulty member has one advantage over an outsider: it reads the request, wit
 anybody may run a gateway. Deduplication by content would merge two equal requests of an honest sender, and one added header evades it. Only the service knows what a signature covers.
 
 The product was therefore right, and the test was too weak. The members now alter those batches again. That alone produced no second run in 144 seeds, so five kinds of them also append valid copies with another nonce. The guest verifies a signature, deduplicates like a webhook handler, and journals
-each repeated run. The checker allows one run for the client's request unless that expired or was rejected, and one for each distinct forgery that a member has sent. A second model read this change.
+each repeated run. The checker allows one run for the client's request unless that expired or was rejected, and one for each distinct forgery that a member has sent. A second model read this rule.
+With only Byzantine members that copy, and every unkeyed update anonymous, 200 seeds had 311 repeated runs and no violation.
 
 ## Findings
 
