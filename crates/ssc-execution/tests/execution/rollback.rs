@@ -89,16 +89,22 @@ fn a_rollback_of_the_callee_is_found_without_traffic_and_the_repair_ends_its_los
 
 #[test]
 fn a_lost_call_that_ends_after_the_repair_does_not_answer_the_call_that_reuses_its_id() {
-    let (mut cluster, [caller, callee]) = Cluster::with_services(build_limits(), [0, 1]);
-    let height = get_height(&cluster, 0);
-    cluster.submit_update(&caller, "call_with_timeout", (&callee, 1000, 9000));
-    cluster.run_rounds(5);
-    cluster.restore_group(0, height);
-    let repair = sign_repair(&cluster.registry);
-    (0..2).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
-    // The lost call appends line 1.
-    assert_eq!(cluster.call_update::<Option<u64>>(&caller, "call_with_timeout", (&callee, 2000, 9000)), Some(2));
-    cluster.finish_test();
+    // The repair allocates IDs too, so both calls have the same ID for only one of these counts.
+    for lost_id_count in 0..4 {
+        let (mut cluster, [caller, callee]) = Cluster::with_services(build_limits(), [0, 1]);
+        let height = get_height(&cluster, 0);
+        for _ in 0..lost_id_count {
+            assert_eq!(cluster.call_update::<Result<u32, CallError>>(&caller, "count_hops", ([&caller],)), Ok(1));
+        }
+        cluster.submit_update(&caller, "call_with_timeout", (&callee, 1000, 9000));
+        cluster.run_rounds(5);
+        cluster.restore_group(0, height);
+        let repair = sign_repair(&cluster.registry);
+        (0..2).for_each(|group| cluster.run_block(group, Some(build_payload(&[&repair]))));
+        // The lost call appends line 1.
+        assert_eq!(cluster.call_update::<Option<u64>>(&caller, "call_with_timeout", (&callee, 2000, 9000)), Some(2));
+        cluster.finish_test();
+    }
 }
 
 /// Two groups that call each other, and a faulty member that batches old slices.
