@@ -22,4 +22,8 @@ the new page. With a budget of 0.5% of a core, a quarter of the heap was convert
 collapsed again waits twice as long each time. A thread that accesses the range meanwhile waits for the collapse.
 
 In one run of a group of 4 on a busy host, 63 to 79% of the heap had huge pages after 10 s, and 80 to 85% after 28 s. The thread took 0.2 s
-in the first 10 s, and 0.06 to 0.09 s in the next 18. The gain of a whole replica was not measured.
+in the first 10 s, and 0.06 to 0.09 s in the next 18.
+
+**A whole replica,** measured later with [switches per member](flat-profile.md#copies-purges-and-the-clock): without huge pages, a follower of `one_of_60.toml` at 8x
+uses 1.1 ± 0.6% more CPU time, has twice as many page faults, and needs 1% less memory. That is in seconds 8 to 17 of the load, and includes the collapsing
+thread. The gain is much smaller than that of `execute_block` suggested, and only just above the noise.

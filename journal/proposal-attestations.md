@@ -42,7 +42,14 @@ On a quiet host with 32 cores, three alternating runs showed **no gain of the wh
 | The same: refused in the third run | 3% | 21% |
 | `one_of_60.toml` at 10x: p50 / p99 of `transfer`, ms | 67 / 129, 67 / 111, 70 / 115 | 71 / 205, 71 / 113, 64 / 101 |
 
-The CPU time of the hot group was not recorded in those runs. The change is kept for the counts: a follower verifies a third of the signatures of requests at medium load.
+The CPU time of the hot group was not recorded in those runs. Later, a switch was compared by itself on that host: `one_of_60.toml` at 8x, `quick` without LTO,
+three runs of 9 s each. **Followers use 7% less CPU time,** so the change stays.
+
+| Measure | Without | With |
+|---|---|---|
+| Mean of the followers, cores | 0.73, 0.73, 0.75 | 0.70, 0.67, 0.70 |
+| Leader, cores | 0.84, 0.78, 0.83 | 0.82, 0.86, 0.82 |
+| p50 / p99 of `transfer`, ms | 65 / 120, 62 / 125, 68 / 131 | 62 / 122, 63 / 114, 62 / 125 |
 
 ## Wrong guesses
 

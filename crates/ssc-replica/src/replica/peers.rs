@@ -90,7 +90,7 @@ impl Replica {
         if self.upgrade.has_ended_version() {
             return Ok(());
         }
-        let message = codec::decode_shared(&message)?;
+        let message = codec::decode(&message)?;
         if peer.group != self.config.id.group {
             return self.dispatch_peer_message(now, peer, message);
         }
