@@ -183,6 +183,11 @@ pub struct Cluster {
 }
 
 impl TestGroup {
+    fn new(replica: Replica) -> Self {
+        let (payload, statistics) = Default::default();
+        Self { replica, payload, is_down: false, statistics, streams: None, blocks: Vec::new() }
+    }
+
     /// Executes all recorded blocks on the fresh `replica`, and compares the results.
     pub fn verify_replica(&self, replica: &mut Replica) {
         for expected in &self.blocks {
@@ -209,14 +214,9 @@ impl Cluster {
         registry.operators = Operators::new([ssc_crypto::SigningKey::from_seed(OPERATOR_SEED).get_public_key()]);
         registry.validate().unwrap();
         let registry = Arc::new(registry);
-        let groups = registry.iter_groups().map(|(group, _)| TestGroup {
-            replica: Replica::open(&registry, group, MemoryFileSystem::new()),
-            payload: Payload::default(),
-            is_down: false,
-            statistics: BlockStatistics::default(),
-            streams: None,
-            blocks: Vec::new(),
-        });
+        let groups = registry
+            .iter_groups()
+            .map(|(group, _)| TestGroup::new(Replica::open(&registry, group, MemoryFileSystem::new())));
         let (groups, time, outcomes) = (groups.collect(), Timestamp(1_000_000), HashMap::new());
         Self {
             registry,
@@ -229,6 +229,16 @@ impl Cluster {
             is_recording: true,
             request_count: 0,
         }
+    }
+
+    /// Starts the next group in the registry of group 0. Afterwards [`Self::registry`] is no genesis, so nothing can be replayed.
+    pub fn start_added_group(&mut self) {
+        let (history, group) = (self.groups[0].replica.executor.get_history(), GroupId(self.groups.len() as u16));
+        self.registry = history.get_registry().clone();
+        let file_system = MemoryFileSystem::new();
+        let tree = StateTree::open(Arc::new(file_system.clone()), TreeSettings::default(), &self.registry.limits);
+        let executor = Executor::open(history.build_genesis(group).unwrap(), group, tree.unwrap()).unwrap();
+        self.groups.push(TestGroup::new(Replica { executor, file_system, time_quality: TimeQuality::Exact }));
     }
 
     /// Returns a cluster with one test service in each of `service_groups`, and their names.

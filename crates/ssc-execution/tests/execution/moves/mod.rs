@@ -8,6 +8,7 @@ mod queues;
 mod random;
 mod refusals;
 mod repairs;
+mod retirement;
 mod rollbacks;
 mod route_pages;
 mod state;

@@ -1,0 +1,41 @@
+//! What outlives a retired group.
+
+use super::*;
+use crate::registry::{build_payload, sign_change};
+
+impl Cluster {
+    /// Orders `change` in all groups that are up.
+    fn order_change(&mut self, change: RegistryChange) {
+        let record = sign_change(&self.registry, change);
+        for group in 0..self.groups.len() {
+            if !self.groups[group].is_down {
+                self.run_block(group, Some(build_payload(&[&record])));
+            }
+        }
+        self.registry = self.groups[0].replica.executor.get_registry().clone();
+        self.run_rounds(20);
+    }
+}
+
+#[test]
+fn group_that_is_added_after_a_retirement_accepts_the_calls_of_a_service_that_has_left_the_retired_one() {
+    let (mut cluster, [callee, _, caller]) = Cluster::with_services(build_limits(), [0, 1, 2]);
+    let group = GroupId(2);
+    cluster.move_service(&caller, 1);
+    cluster.order_change(RegistryChange::CloseGroup { group, successor: GroupId(0) });
+    let (first, last) = (cluster.registry.groups[2].first_slot, Slot::MAX);
+    let status = cluster.start_move(group, build_order(MoveScope::Slots { first, last }, 1));
+    assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+    cluster.run_rounds(50);
+    cluster.groups[2].is_down = true;
+    let retirement = Retirement { max_request_expiry: cluster.time, destinations: [GroupId(1)].into() };
+    cluster.order_change(RegistryChange::RetireGroup { group, epoch: 0, retirement });
+
+    let (other, _) = ssc_crypto::deal_cluster(&[1], |id| format!("added-{id}"), [4; 32]);
+    let Group { key, members, .. } = other.groups[0].clone();
+    let record = sign_change(&cluster.registry, RegistryChange::AddGroup { group: GroupId(3), key, members });
+    (0..2).for_each(|group| cluster.run_block(group, Some(build_payload(&[&record]))));
+    cluster.start_added_group();
+    cluster.move_service(&callee, 3);
+    assert_eq!(cluster.call_update::<Result<u32, ssc_sdk::CallError>>(&caller, "count_hops", ([&callee],)), Ok(1));
+}
