@@ -19,7 +19,11 @@ includes the fields that serde skips.
 
 The check found no further difference; [the final checks](final-checks-version-4.md) list the runs. The planted faults `unstored-*` include the original bug.
 
-RESULTS
+| Planted fault | First failing seed, and block |
+|---|---|
+| `unstored-second-slot` | 0, at block 25 |
+| `unstored-source-usage` | 0, at block 10 |
+| `unstored-cooldown` | 6, at block 73 |
 
 ## Wrong guesses
 
