@@ -50,9 +50,9 @@ so the p99 decides nothing. The last column has the cycle, and a slice's time fr
 
 - **The view starts without it.** The followers then take the streams of a paused leader at the view change, with a sixth of the handshakes each. A new leader that took them
   at once would need up to two handshakes per peer group, look slow, and resign.
-- **Its load is no reason to resign.** The threshold for slowness of a leader that carries rises by the excess of its rounds, up to twice. At the third excess it returns the streams, and it resigns at the next.
+- **Its load is no reason to resign.** The threshold for slowness of a leader that carries rises by the excess of its rounds, up to twice. At the second excess it returns the streams, and it resigns at the next; see [below](#a-leader-that-stalls).
   The runs on separate hosts always doubled it. In the simulator (`GrayCase::SlowCpu(0, 0.2)`, seeds 1 to 4), a leader that stalled for 20% of the time then resigned after a mean of 3.6 s, and all four seeds missed the objective from 3 s on.
-  Now it takes 2.7 s and one seed misses. Without streams at the leader, or with them but with neither allowance, it takes 1.9 s and one seed misses.
+  With the allowance by its rounds, and the streams returned at the third excess, it took 2.7 s and one seed missed. Without streams at the leader, or with them but with neither allowance, it takes 1.9 s and one seed misses.
   Resigning at the third excess was rejected: where the streams cause the delay, each successor would resign too.
 - **The limit on yielding now starts with a takeover.** It had applied to every change of the carrier, so a follower would have pulled a second copy for 10 s.
 - A follower that was still subscribed to an idle stream had followed the redirect to the other leader. When both leaders paused, no live member knew another, and the
@@ -86,3 +86,16 @@ Each row alternated with runs of the code before streams at the leader. The host
 |---|---|---|
 | One | 834, 862, 824 | 532, 707, 515 |
 | Up to five | 238, 235 | 483, 482 |
+
+## A leader that stalls
+
+A leader that returned its streams at the third excess needed a fourth to resign. `measure_leader_replacement` in the simulator's `gray_failures.rs` runs 6 seeds of 4 groups.
+
+| The streams return at | Mean time to resign: stalls of 20%; 5% loss | Seeds above 250 ms with the stalls |
+|---|---|---|
+| The third excess | 2.66 s; 1.73 s | 2 |
+| The second, if that is twice the threshold | 2.18 s; 1.41 s | 2 |
+| **The second** | 1.94 s; 1.41 s | 0 |
+| The same, with [the fix of the redirects](bugs/streams-stay-on-a-lossy-server.md) | 2.11 s; 1.28 s | 1 |
+
+`measure_noisy_hosts` has a p99 of 202 ms and 10 view changes with the first row and with the third. On real hosts, leaders will return their streams more often; that was not measured by itself.

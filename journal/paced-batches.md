@@ -57,9 +57,28 @@ The variants before the last one had small updates of up to 1.06 s, and up to 3 
 8.6 / 21, 9.9 / 26 and 11.2 / 32 ms after. A small cost is thus not excluded. At four times that rate on the crowded machine, 205 and 107 of 644 `set_profile` completed before and 119 and 136 after,
 and two to four times as many reads.
 
+## Slow links in both directions
+
+With `--both-ways`, the uploads of clients queue up to 500 KB before a member, which is 0.8 s. Its acknowledgements then came too late. The origin skipped it after 500 ms, or sent the
+rest of the batch unpaced after 1 s. A skipped member fetches the whole batch from one peer after another, and a leader from every member that offers it. Those copies keep the queues full.
+
+These runs shared a machine with a load average of 50 to 95. Cells are the slowest small update of each burst in s; 30 is the timeout.
+
+| Variant | 9 of 512 KiB | 30 of 100 KB |
+|---|---|---|
+| Before | 30, 11, 3.7, 2.2, 1.9, 22, 30, 30 | 1.4, 1.3, 1.6, 1.3, 3.2, 2.0, 2.4, 2.2, 5.7, 5.6 |
+| Clients have a send buffer of 8 KiB, as a bound on what pacing them could gain | 14, 11 | 2.0, 1.4, 2.1 |
+| A fetch waits 3 µs longer per missing byte | 30, 13 | 2.4 |
+| A late peer gets 2 s, and a stall 3 s | 3.8, 2.1, 5.4, 3.1, 3.2, 5.6, 2.2, 2.3, 6.7 | 1.5, 2.1, 1.6, 1.6, 1.5, 3.1 |
+| Both of those, and a late peer may take four times as long as the quorum | 21, 4.9, 3.1 | 2.5 |
+| **A late peer gets 2 s, and a stall 3 s if a peer has acknowledged a part as recently** | 1.2, 4.4, 3.5, 1.7, 13, 3.8, 3.3, 2.8, 3.8 | 2.4, 1.4, 2.2, 1.3, 1.7, 10 |
+
+The condition keeps the timeout of 1 s for a member that hears nobody. **The target is still missed:** the last row changed the view 0 to 5 times per burst, and up to 13 of 30 large updates expired.
+No small update failed, as they did in three of the eight bursts of 512 KiB before. The guess that pacing the uploads alone would suffice was wrong. It would also take paced fetches.
+
 ## Limits
 
-- Uploads of clients are not paced. With `--both-ways`, which also limits what a member receives, 30 updates of 100 KB still changed the view 9 times and delayed small ones by up to 22 s.
+- Uploads of clients are not paced. If they fill the link to a member, views change and small updates take seconds, as measured above.
 - After 500 ms without large requests, a window shrinks. The next batch above 12 KiB then takes up to 10 round trips for 1 MiB, of which TCP's own slow start would need about 7.
 - Many requests below 8 KiB, large slices, large replies and the batches that a lagging member fetches are not paced.
 - A link that becomes slow within 2 s of a large request gets one burst of the old window.

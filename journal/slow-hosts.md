@@ -34,8 +34,23 @@ The *ratio* is the highest utilization, divided by that under a perfect placemen
 N = 10 was the first guess. It chased drift that it could not catch, and reversed the direction 13 times in two hours for speeds that alternate every 10 s, against the test's limit of 12.
 On equal hosts, 24 seeds make exactly the same moves as without speeds.
 
+## Real processes
+
+Both setups have four groups of 1 under `beryl_peak.toml`, and alternate the two balancers on new clusters. They used a build without the steal time. No run had a violation.
+
+| Setup | `transfer` without speeds | With them |
+|---|---|---|
+| `experiments/slow-hosts` at 6x on an idle machine, beside one other benchmark. Nothing was refused. p50 / p99 in ms | 45 / 459, 37 / 255, 46 / 575 | 43 / 454, 45 / 507, 48 / 424 |
+| At 4x without pinning, at a load average of 50 to 65. Signals stop one replica for 6 of every 9 ms. Refused of 3,850, and p50 in ms | 141, 238; 1,287, 877; 949, 556 | 0, 89; 374, 357; 848, 433 |
+
+**The first shows no gain.** The balancer found the slow group, but that refused nothing before either. Its latency is probably the wait for its core, which less load does not shorten.
+The second is better in each pair, but equal runs differ by more than that. Its estimates were 1.3 to 1.4 for a replica that has a third of the time. Groups of 1 make many small blocks,
+whose fixed time puts the lower bound far below the truth. In the third run nothing moved. Two earlier pairs with pinned cores on the busy machine had one run better and one worse by their refusals,
+and in the worse one the balancer named other groups than the one with the busy loops.
+
 ## Limits
 
+- Refused requests are no load, so a group that is already saturated looks less loaded than it is.
 - A service that dominates its group stays there, even on slow hosts.
 - A service whose time far exceeds its load makes its group look slow. Its neighbours leave, and in the model it moved up to twice with them.
 - A host that becomes slow after the balancer's first minute is followed with a time constant of 60 s. Steal time that lasts for tens of seconds is mostly not followed.
