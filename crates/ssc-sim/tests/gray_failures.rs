@@ -64,15 +64,28 @@ fn measure_noisy_hosts() {
     );
 }
 
+/// Runs the seeds 1 to 6 of `case`.
+fn print_figures(case: GrayCase) {
+    let threads = Vec::from_iter((1..=6).map(|seed| std::thread::spawn(move || run_gray_seed(case, seed))));
+    let runs = Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap().unwrap()));
+    let delays = Vec::from_iter(runs.iter().flat_map(|figures| figures.view_change_delays.iter().copied()));
+    let mean_delay = delays.iter().sum::<Duration>() / delays.len().max(1) as u32;
+    let p99s = Vec::from_iter(runs.iter().map(|figures| figures.get_percentile(99)));
+    println!("{case:?}: {} view changes after a mean of {mean_delay:.2?}; p99 {p99s:.0?}", delays.len());
+}
+
 #[test]
 #[ignore = "prints the figures of journal/leader-streams.md"]
 fn measure_leader_replacement() {
-    for case in [GrayCase::SlowCpu(0, 0.2), GrayCase::PacketLoss(0, 0.05)] {
-        let threads = Vec::from_iter((1..=6).map(|seed| std::thread::spawn(move || run_gray_seed(case, seed))));
-        let runs = Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap().unwrap()));
-        let delays = Vec::from_iter(runs.iter().flat_map(|figures| figures.view_change_delays.iter().copied()));
-        let mean_delay = delays.iter().sum::<Duration>() / delays.len().max(1) as u32;
-        let p99s = Vec::from_iter(runs.iter().map(|figures| figures.get_percentile(99)));
-        println!("{case:?}: {} view changes after a mean of {mean_delay:.2?}; p99 {p99s:.0?}", delays.len());
+    [GrayCase::SlowCpu(0, 0.2), GrayCase::PacketLoss(0, 0.05)].into_iter().for_each(print_figures);
+}
+
+#[test]
+#[ignore = "prints the figures of journal/gray-failures.md"]
+fn measure_other_rates() {
+    for offset in [0, 1] {
+        [0.02, 0.1, 0.2].into_iter().for_each(|fraction| print_figures(GrayCase::PacketLoss(offset, fraction)));
+        print_figures(GrayCase::SlowCpu(offset, 0.9));
     }
+    print_figures(GrayCase::PausedMembers);
 }
