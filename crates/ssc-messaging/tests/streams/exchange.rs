@@ -232,12 +232,14 @@ fn stream_leaves_the_server_of_a_takeover_once_that_is_on_standby() {
     let mut network = Network::new(&[7, 7], ExchangeSettings::default());
     let healthy_ms = measure_delivery_ms(&mut network);
     let [first_server, second_server] = [0, 1].map(|rank| get_ranked_member(0, 7, rank));
-    network.set_fault(first_server, Fault::Silent);
+    // The puller that takes over is then the only one.
+    [first_server, get_ranked_member(1, 7, 0)].into_iter().for_each(|id| network.set_fault(id, Fault::Silent));
     assert!(measure_delivery_ms(&mut network) > healthy_ms + 400);
-    for (_, exchange) in network.exchanges.iter_mut().filter(|(id, _)| id.group == GroupId(0)) {
-        exchange.set_standby_members([first_server.member, second_server.member].into_iter());
+    for (id, exchange) in &mut network.exchanges {
+        let ranks = 0..[2, 1][id.group.to_index()];
+        exchange.set_standby_members(ranks.map(|rank| get_ranked_member(id.group.0, 7, rank).member));
     }
-    network.run_for(1200);
+    (0..20).for_each(|_| _ = measure_delivery_ms(&mut network));
     network.set_fault(second_server, Fault::Delaying);
     assert_eq!(measure_delivery_ms(&mut network), healthy_ms);
 }

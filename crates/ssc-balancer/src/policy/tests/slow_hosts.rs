@@ -119,7 +119,7 @@ fn service_whose_load_is_underestimated_does_not_keep_moving() {
         model.run_for(Duration::from_secs(1800));
         let (ratio, hosts) = (model.compute_utilization_ratio(), &model.services[seed as usize].hosts);
         assert!(ratio < 1.35 && hosts.len() <= 4, "seed {seed}: ratio = {ratio}, hosts = {hosts:?}");
-        assert!(model.rounds.last().unwrap().0 < Duration::from_secs(1500), "seed {seed}: {:?}", model.rounds);
+        assert!(model.rounds.len() <= 12, "seed {seed}: {:?}", model.rounds);
     }
 }
 
