@@ -81,3 +81,20 @@ Real processes ran `workloads/gray` once each, on 3 groups of 7 with a round tri
 0.7 s, except the 3.7 s of `noisy_hosts.toml`. The p99 over all classes was about 95 ms without a fault, and that of the worst second was 336 ms under loss, 238 ms with a
 slow CPU, 299 ms with a one-way cut and 987 ms with f paused members. The old code ran on a busier host, so its figures do not compare. Its leader
 with 20% loss stayed for all 9 s, at a p99 of 1.0 to 1.8 s.
+
+## Other rates
+
+`measure_other_rates` runs 6 seeds of each case, after [a bug](bugs/streams-stay-on-a-lossy-server.md) that 5% loss had shown. The p99 is from 3 s after the fault.
+
+| In every group | Mean time to a view change, s | p99 of the seeds, ms |
+|---|---|---|
+| The leader loses 2%; 10%; 20% | 1.45; 0.88; 0.78 | 149 to 196; 150 to 172; 160 to 171 |
+| A follower loses 2%, 10% or 20% | None | 147 to 154 |
+| The leader; a follower has a tenth of its CPU | 0.64; none | 149 to 153; 150 to 155 |
+| The leader and its successor are paused | 0.32 | 149 to 154 |
+
+The 5 s windows that include the onset of `f_paused.toml` miss the objective by design: a paused leader is detected after 200 ms of silence, and a paused successor later still.
+
+Real processes ran all of `workloads/gray` and `workloads/recovery` once, the latter also on version 3, with 2 groups of 7 at half the rate or less, and with a fifteenth to a fiftieth of the large states. No run had a violation or an
+unanswered request. The machine had a load average of 60 to 95, and both versions missed the objective throughout, so those runs show nothing about it. **A leader with 20% loss stayed there.**
+The probable cause is that the threshold for slowness grows with the typical delay, and doubles on a crowded host, while a retransmission still takes 28 ms.

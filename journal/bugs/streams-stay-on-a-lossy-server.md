@@ -10,7 +10,7 @@ It then went on standby, and its redirect was ignored. The same rule kept stream
 
 **What failed.** Following that first redirect after 1 s stalled a stream twice for one silent member, and failed `redirect_to_a_silent_member_stalls_a_stream_only_once`.
 
-**What remains.** A lossy announcer that is already on standby names a healthy member at once. The stream then stays until the source changes its carrier again after the 30 s, or to another member before.
-A flag in `Redirect` could tell the two cases apart.
+**What remains.** A lossy announcer that is already on standby names a healthy member at once, which is then suspected. The stream stays until its source has another carrier, or until
+the next stall. No run has shown that. A flag in `Redirect` could tell the two cases apart.
 
-**Test.** `stream_leaves_the_server_of_a_takeover_once_that_is_on_standby`.
+**Test.** `stream_leaves_the_server_of_a_takeover_once_that_is_on_standby`. Its first two versions also passed without the fix, because a second puller was still subscribed.
