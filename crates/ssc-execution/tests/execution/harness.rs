@@ -76,7 +76,7 @@ pub struct Replica {
 }
 
 /// The number of blocks between two comparisons of the state in memory with the stored one.
-static STATE_CHECK_INTERVAL: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+pub static STATE_CHECK_INTERVAL: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
     std::env::var("SSC_STATE_CHECK_INTERVAL").map_or(7, |text| text.parse().expect("it is a number of blocks"))
 });
 

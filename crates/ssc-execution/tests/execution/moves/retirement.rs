@@ -39,3 +39,17 @@ fn group_that_is_added_after_a_retirement_accepts_the_calls_of_a_service_that_ha
     cluster.move_service(&callee, 3);
     assert_eq!(cluster.call_update::<Result<u32, ssc_sdk::CallError>>(&caller, "count_hops", ([&callee],)), Ok(1));
 }
+
+#[test]
+fn retirement_of_a_group_that_has_never_started_is_stored() {
+    let (mut cluster, [service, _]) = Cluster::with_services(build_limits(), [0, 1]);
+    let group = GroupId(2);
+    cluster.add_unstarted_group();
+    cluster.move_service(&service, 1);
+    cluster.registry = cluster.groups[0].replica.executor.get_registry().clone();
+    cluster.order_change(RegistryChange::CloseGroup { group, successor: GroupId(0) });
+    cluster.order_change(RegistryChange::RetireGroup { group, epoch: 0, retirement: Retirement::default() });
+    assert!(cluster.registry.is_retired(group));
+    // The harness compares the state in memory with the stored one.
+    (0..*STATE_CHECK_INTERVAL).for_each(|_| cluster.run_block(0, Some(build_payload(&[]))));
+}
