@@ -96,6 +96,7 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [huge-pages](huge-pages.md) | Huge pages for the dense parts of a loaded heap |
 | [proposal-attestations](proposal-attestations.md) | A proposal as the attestation of its batches |
 | [guest-counters](guest-counters.md) | Counters in Wasm globals, and a codec with fewer copies |
+| [cold-awaits](cold-awaits.md) | Warm services, debts and overlapped garbage samples, which protect a neighbour from cold tasks |
 | [cold-state](cold-state.md) | Overlapping and budgeting the reads that wait for the disk |
 | [slow-services](slow-services.md) | Members report the services that take longer than their fuel |
 | [code-cache](code-cache.md) | Compiled code on disk, and many modules |

@@ -46,7 +46,25 @@ Three alternating runs of each budget, with the rows as above. Beryl ran beside 
 | One row per timer, thousand rows/s | 23.1, 24.2, 26.9 | 21.2, 21.0, 20.5 |
 | Neighbour's p99 beside the awaits, ms | 446, 396, 406 | 623, 373, 887 |
 
-**With two groups, Beryl at 5x misses the objective,** although nothing is refused. The replicas used 6.7 to 7.0 of their 8 cores, and a call between groups waits for several blocks. That run was not profiled.
+**With two groups, Beryl at 5x misses the objective,** although nothing is refused. The replicas used 6.7 to 7.0 of their 8 cores, and a call between groups waits for several blocks. Twelve later runs without link-time optimization, beside other benchmarks,
+also missed it: 454 to 531 µs per operation in four replicas, and up to 5% refused. The median of transfers was 225 to 507 ms on cores 0 to 7,
+and 148 to 477 ms on every second core, where the lowest p99 was 279 ms.
+
+A profile of one saturated replica in one group, on the shared machine, has no dominant cost. There were about 0.7 reads from files and 0.3 sleeps per operation.
+
+| Part | CPU time |
+|---|---|
+| Sleeping for a read, and its system call | 12% |
+| The rest of the gets, most of which find the old size for a put | 9% |
+| Scans, mostly their seeks in every run | 11% |
+| Waking workers, and rayon's search for jobs | 7% |
+| Guests and the rest of the workers | 22% |
+| The serial execution | 19% |
+| The event loop, with signatures and the log | 15% |
+| Flushes and merges | 6% |
+
+One closure per thread instead of one per job, and one search of the tables per seek instead of two, address about 4% of that profile. Their gain is within the noise:
+454 to 509 µs per operation with them, and 465 to 531 without. Running tasks ahead to start eight reads per sleep was not built; by estimate it gives 27,000 rows/s after awaits.
 
 ## What the steps showed
 
@@ -79,4 +97,4 @@ Three alternating runs of each budget, with the rows as above. Beryl ran beside 
 
 Single reads after an await or in a timer miss 32,000 rows/s on one core, which is saturated. The first blocks of a flood precede the reports. Gets whose keys depend
 on earlier values, and the gets of one update, wait one at a time; an update that repeats this makes its service [slow](slow-services.md).
-The read fuel is a mean, so a service whose rows are in memory pays it too.
+The read fuel is a mean, so the queries of a service whose rows are in memory pay it too. [Cold awaits](cold-awaits.md) removes it from the share of such a service.

@@ -52,7 +52,7 @@ the second group 17,000 to 30,000, measured with 32 processes on that one core. 
 | Queries of 100 rows | 10,200 and 11,100 rows/s | A neighbour: 289 and 317 |
 | 1,000 invocations with one read per await | 8,200 rows/s | **A neighbour's updates: 14,401**; its queries: 3,650 |
 
-So the model is too kind: it charges no CPU time for a read, and here that is the limit. The last row is far worse than its 373 to 887 ms under the model. Its cause was not found.
+So the model is too kind: it charges no CPU time for a read, and here that is the limit. The last row is far worse than its 373 to 887 ms under the model. [Cold awaits](cold-awaits.md) has its causes.
 
 ## How does version 4 compare with version 3 on the same hosts?
 
