@@ -37,3 +37,8 @@ The error messages were otherwise enough to continue: each named the field, the 
 
 About 1,600 words on how a group divides its disks, replies and idempotency keys moved to `crates/ssc-execution/src/resources/shares.md`, the memory table to `crates/ssc-node/src/bounds.md`, and the disk measurements of version 2 to their experiment.
 No user can act on those details, but whoever changes the rules needs them.
+
+## After an install from a git URL
+
+`cargo install --locked --git URL ssc-cli` built commit `a4bc72c5`, and cargo's checkout was then deleted. In an empty directory, `ssc demo` passed its audit, and `ssc new` wrote the SDK of that commit. Its four tests passed, and the
+commands of the tutorial's steps 3 and 4 and the two errors of step 5 gave the documented output. Nothing had to be fixed. The machine has no Wasm target for rustup, so this used `SSC_WASM_TOOLCHAIN`, and `rustup target add` is untested.
