@@ -23,7 +23,7 @@ deleted them. Each later access stepped over 6,000 deleted tombstones, without f
 |---|---|
 | A limit on the age of tables | Every group would rewrite its state periodically, and nothing would tell the operator that a member has done it |
 | A key per service that is destroyed | It erases only whole services |
-| **A command that merges all levels, and then waits for each member** | Chosen. It took 7.3 s on two nearly empty groups of 4. No large state was timed |
+| **A command that merges all levels, and then waits for each member** | Chosen. It took 7.3 s on two nearly empty groups of 4. With 205 MB it took [18 s](measurements-version-4.md#each-feature-through-each-interface) |
 
 The merge is a function of the blocks, like any other. The manifest has no new field: execution names the step in each block. The log recycles its segments without clearing them, so a scrub
 leaves and deletes all existing ones. Clearing each recycled segment would double the writes of the log.
