@@ -95,8 +95,8 @@ gain. Version 3 did not repeat the 17,900 updates/s that `60_groups` had reached
 | Upgrade | Blobs | 219 | 258 |
 | Extract | Blobs | 373 | 559 |
 
-**The worst gap is the scrub of an almost empty cluster: 7.1 s,** where every other feature takes at most 0.7 s. It also took 7.4 s on a busy machine, so it seems to wait rather than
-work. That was left as it is. Between interfaces, the worst gap is the replay of events: as server-sent events, read by Python, it takes 3.6 times as long as in the Rust client.
+**The worst gap is the scrub of an almost empty cluster: 7.1 s,** where every other feature takes at most 0.7 s. It also took 7.4 s on a busy machine. By the code, it waits for several
+checkpoints, which are 1.25 s apart, so this is no bug. Between interfaces, the worst gap is the replay of events: as server-sent events, read by Python, it takes 3.6 times as long as in the Rust client.
 The run also found that the scrub printed an escaped line break between the progress of two groups.
 
 ## CI
