@@ -17,3 +17,5 @@ That build takes 18 CPU minutes, so it is a step before a release and no part of
 that has a second assignment.
 
 A second scan, of commit `64178099` in the profile `quick` without LTO, reported none of 265,982 functions.
+
+A third, of commit `62cfee44` with Rust 1.95.0 and the flags of `scripts/build-release`, reported none of 231,596 functions.
