@@ -33,14 +33,14 @@ large differences mean anything.
 
 - **`one_of_60.toml`.** Guests, execution, state and streams are now a third of a follower, and guest code is near its roofline. Packets, signatures, hashes and copies are three fifths, and much of
   that is per block or per slice. The group [clocks itself](pacing.md), so it spends saved time on more blocks. At 8x on the idle host, a follower already used 0.69 cores, and the leader 0.83.
-- **`peer_mix.toml`.** In one profile of a saturated group on the crowded host, signatures took about a quarter of a replica, and the kernel a sixth. Beside those, guest code (5%) and `memmove` (6%), no function
+- **`peer_mix.toml`.** In one profile of a saturated group on the crowded host, signatures took 22% of a follower, and the kernel a sixth. Beside those, guest code (5%) and `memmove` (6%), no function
   has 3%. Signatures are [near their floor](proposal-attestations.md) of f + 1 verifications. Refusals cost too: goodput falls from 38,000/s at 50,000 offered to 29,000/s at 95,000.
 - **Four cores.** One core gained 1.5 times, and four cores only 1.1 times. The four replicas use 11.5 of their 16 cores, at 34 blocks/s instead of 45. The [serial thread](parallel-execution.md)
   is the likely limit, but it was not profiled in version 4.
 
 [Removing copies](flat-profile.md#copies-purges-and-the-clock) gained nothing. The largest remaining gain is the [profile-guided build](release-builds.md#version-4), which none of these figures includes.
 
-**Attestations for the leader's batch of slices** were not measured. From the shares, they would save four followers about 6% each and the leader
+**Attestations for the leader's batch of slices** were not measured. If slices are half of its signatures, they would save each of four followers about 6%, and the leader
 nothing. But the proposal directly follows that batch, so every quorum would wait for one more message.
 
 ## Features that the main job does not use
