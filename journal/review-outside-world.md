@@ -37,7 +37,7 @@ Each run then changes its own record in one way for each of these 26 names, and 
 `chunk-of-another-etag`, `leased-call-rejected`, `overwritten-signal`, `external-key-changes-in-move` and `scrub-without-full-merge` as `one ETag`, `rejected is unsent`, `taken once`, `one key` and `scrubbed files`.
 
 The first complete run passed in 111 s, on a shared machine at a load average of 87. It had 2,062 orders with 2,437 attempts, of which 217 orders were not sent and 227 ended unknown. Of 2,271 webhooks, 39 ran although
-their sender got no response. 51 of 400 downloads ended in an error, and the restored cluster finished 23 open orders. Three further runs passed in 102 to 123 s.
+their sender got no response. 51 of 400 downloads ended in an error, and the restored cluster finished 23 open orders. Four further runs, the last after all fixes below, passed in 96 to 123 s.
 
 It cannot show that a draw is unpredictable; the simulator checks when shares leave. Gateways and workers are paused, but not cut off by a network filter. No fault happens during the
 scrub, the export or the restore.
