@@ -43,6 +43,11 @@ All on a shared host with 32 cores at a load average of 50 to 135, with
 | 4, without filled logs and with a full second round | 3 of 4 | 4 | dev | 439 | 56 | 38 | 36,267 | 26,039 | 91,572 | 8.1 |
 | 5 | 3 of 4 | 4 | dev | 426 | 44 | 36 | 39,692 | 30,690 | 108,798 | 1.5 |
 | 6 | 3 of 7 | 2 | dev | 362 | 44 | 41 | 30,494 | 16,362 | 58,355 | 8.9 |
+| 6, at the freeze | 3 of 7 | 2 | dev | 311 | 44 | 41 | 59,038 | 28,907 | 101,010 | 2.6 |
+| 10, at the freeze, with `--max-hold-ms 3000` | 3 of 4 | 8 | dev | 550 | 44 | 25 | 91,750 | 108,325 | 372,508 | 3.4 |
+
+The stalls include the injected outages. The two above 8 s were not diagnosed, because a run that passes keeps no logs; the audit now prints when
+its longest one began. A rehearsal of the soak, of 400 s and with the binary from before the fixes below, had 82,852 operations, no violation and flat series.
 
 
 ## Findings
