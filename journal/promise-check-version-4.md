@@ -35,7 +35,7 @@ Each run ends by planting 51 violations in its last record, at least one per rul
 
 ## Runs
 
-All on a shared host with 32 cores at a load average of 50 to 135, with
+All on a shared host with 32 cores at a load average of about 50 to 135, with
 `--cluster-operations --duration-s 0 --max-hold-ms 500 --timeout-s 60`. None had a violation. A kill is one of a command with its members.
 
 | Seed | Groups | `--concurrency` | Binary | Duration, s | Faults | Kills | Operations | Calls | Events | Longest stall, s |
@@ -45,19 +45,24 @@ All on a shared host with 32 cores at a load average of 50 to 135, with
 | 6 | 3 of 7 | 2 | dev | 362 | 44 | 41 | 30,494 | 16,362 | 58,355 | 8.9 |
 | 6, at the freeze | 3 of 7 | 2 | dev | 311 | 44 | 41 | 59,038 | 28,907 | 101,010 | 2.6 |
 | 10, at the freeze, with `--max-hold-ms 3000` | 3 of 4 | 8 | dev | 550 | 44 | 25 | 91,750 | 108,325 | 372,508 | 3.4 |
+| 1 | 3 of 4 | 4 | quick, of the frozen trunk | 384 | 44 | 36 | 73,535 | 55,437 | 195,164 | 10.3 |
+| 1 | 3 of 4 | 4 | quick, of the frozen trunk | 325 | 44 | 36 | 70,080 | 53,362 | 185,015 | 3.1 |
+| 1, after the last fix of the client | 3 of 4 | 4 | quick, of the frozen trunk | 349 | 44 | 33 | 66,491 | 51,696 | 180,889 | 2.5 |
 
-The stalls include the injected outages. The two above 8 s were not diagnosed, because a run that passes keeps no logs; the audit now prints when
-its longest one began. A rehearsal of the soak, of 400 s and with the binary from before the fixes below, had 82,852 operations, no violation and flat series.
+The stalls include the injected outages. The three above 8 s are not diagnosed, because a run that passes keeps no record. They may be
+the last request of a round with the delay of 15 s below, which the search for them found.
+A rehearsal of the soak, of 400 s and with the binary from before the fixes below, had 82,852 operations, no violation and flat series.
 
 
 ## Findings
 
-No run lost an update or gave a wrong answer. These came from using the operations and from reading the client:
+No run lost an update or gave a wrong answer. These came from using the operations, from the latencies in a record, and from reading the client:
 
 | Finding | Cause | Fix and test |
 |---|---|---|
 | After a shrink, the first `prepareUpdate` of each new TypeScript client with old keys signed for the retired group, which never answers | Only `update` checked the route before signing | Both use one check. `growth.test.ts` fails without it |
 | A stored request for an added group could not be submitted once its service had left that group | The client asked the retired group of the slot for the key | It asks the current host. `growth.test.ts` |
+| After a retirement, 30 operations of one run took 15 to 17 s, each after a fault of seconds | If the first route check of a read failed, the next came 15 s later, and the retired group never answers | The delay doubles from 250 ms. The slowest operation of the next run took 5.3 s. `growth.test.ts` fails without it |
 | `ssc bench --cluster` hung in its setup after a shrink | It uploaded modules to retired groups | It uses the open groups. `shrink.rs` |
 | `ssc service move` to a retired group reported an unknown outcome, and `ssc cluster recover` asked for "1 running members" | Neither checked for a retirement | Both refuse. `shrink.rs` |
 | The dry run of a shrink accepted moves between protocol versions, which all fail | Only execution compared the versions | The plan does too. `upgrade.rs` |

@@ -167,7 +167,7 @@ const MIN_REFERENCE_BYTES = 16 + 1 + 32;
 const MAX_DELEGATION_LIFETIME_MS = 90 * 86_400_000;
 /** A step that another one may have to follow gets the timeout, up to the default one, divided by this. */
 const STEP_TIMEOUT_DIVISOR = 4;
-/** How long a read waits for the first answer of a group before its route is checked. */
+/** How long a read waits for the first answer of a group before its route is checked. It doubles for each check. */
 const FIRST_CHECK_DELAY_MS = 250;
 /**
  * No hop starts in the last part of the timeout, which is the timeout divided by this. A request that the deadline
@@ -336,7 +336,7 @@ export class Client {
     const abortStaleRead = async () => {
       const [{ signal }, stepMs] = [checkController, this.stepTimeoutMs];
       let delayMs = this.gateways.answeredGroups.has(group) ? stepMs : Math.min(stepMs, FIRST_CHECK_DELAY_MS);
-      for (; nextGroup === undefined; delayMs = stepMs) {
+      for (; nextGroup === undefined; delayMs = Math.min(2 * delayMs, stepMs)) {
         await waitForDelay(delayMs, signal);
         if (signal.aborted) return;
         const checkedGroup = operation.group;

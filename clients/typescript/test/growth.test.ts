@@ -1,4 +1,7 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, request as sendRequest } from "node:http";
+import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -71,6 +74,21 @@ test("clients with old and new keys find the services of retired groups", async 
   const request = await createClient().prepareUpdate(counter.add(1n));
   assert.equal(request.group, 0);
   assert.equal((await createClient().submit(request)).kind, "replied");
+
+  // An outage fails the first route checks of a read. At one check per quarter of the timeout, none would follow.
+  let routeRequestCount = 0;
+  const proxy = createServer((request, response) => {
+    if (request.url!.startsWith("/v1/routes") && ++routeRequestCount <= 4) return void response.writeHead(503).end();
+    const { method, headers } = request;
+    const upstream = sendRequest(cluster.ready.gateway + request.url!, { method, headers }, (answer) =>
+      answer.pipe(response.writeHead(answer.statusCode!, answer.headers)),
+    );
+    request.pipe(upstream.on("error", () => response.destroy()));
+  });
+  context.after(() => proxy.close().closeAllConnections());
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  const gateways = [`http://127.0.0.1:${(proxy.address() as AddressInfo).port}`];
+  assert.equal(await new ssc.Client({ clusterKeys: oldKeys, gateways }).query(counter.getCount()), 5n);
 
   // The service has left the added group of a stored request, and the retired group of its slot cannot certify that key.
   await cluster.runCommand("cluster", "grow", "--groups=4");
