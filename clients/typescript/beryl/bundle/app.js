@@ -1748,7 +1748,7 @@ var Client = class {
     const abortStaleRead = async () => {
       const [{ signal }, stepMs] = [checkController, this.stepTimeoutMs];
       let delayMs = this.gateways.answeredGroups.has(group) ? stepMs : Math.min(stepMs, FIRST_CHECK_DELAY_MS);
-      for (; nextGroup === void 0; delayMs = stepMs) {
+      for (; nextGroup === void 0; delayMs = Math.min(2 * delayMs, stepMs)) {
         await waitForDelay(delayMs, signal);
         if (signal.aborted) return;
         const checkedGroup = operation.group;
