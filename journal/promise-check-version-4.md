@@ -51,7 +51,7 @@ All on a shared host with 32 cores at a load average of about 50 to 135, with
 
 The stalls include the injected outages. The three above 8 s are not diagnosed, because a run that passes keeps no record. They may be
 the last request of a round with the delay of 15 s below, which the search for them found.
-A rehearsal of the soak, of 400 s and with the binary from before the fixes below, had 82,852 operations, no violation and flat series.
+Seven earlier attempts failed on defects of the new audit code, and none on a rule. A rehearsal of the soak, of 400 s and with the binary from before the fixes below, had 82,852 operations, no violation and flat series.
 
 
 ## Findings
@@ -62,7 +62,7 @@ No run lost an update or gave a wrong answer. These came from using the operatio
 |---|---|---|
 | After a shrink, the first `prepareUpdate` of each new TypeScript client with old keys signed for the retired group, which never answers | Only `update` checked the route before signing | Both use one check. `growth.test.ts` fails without it |
 | A stored request for an added group could not be submitted once its service had left that group | The client asked the retired group of the slot for the key | It asks the current host. `growth.test.ts` |
-| After a retirement, 30 operations of one run took 15 to 17 s, each after a fault of seconds | If the first route check of a read failed, the next came 15 s later, and the retired group never answers | The delay doubles from 250 ms. The slowest operation of the next run took 5.3 s. `growth.test.ts` fails without it |
+| Around and after a retirement, 36 operations of one run took 15 to 17 s, each during a fault of seconds | If the first route check of a read failed, the next came 15 s later, and the retired group never answers | The delay doubles from 250 ms. The slowest operation of the next run took 5.3 s. `growth.test.ts` fails without it |
 | `ssc bench --cluster` hung in its setup after a shrink | It uploaded modules to retired groups | It uses the open groups. `shrink.rs` |
 | `ssc service move` to a retired group reported an unknown outcome, and `ssc cluster recover` asked for "1 running members" | Neither checked for a retirement | Both refuse. `shrink.rs` |
 | The dry run of a shrink accepted moves between protocol versions, which all fail | Only execution compared the versions | The plan does too. `upgrade.rs` |
