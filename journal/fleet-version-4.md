@@ -78,3 +78,7 @@ reached 5 to 203 ms on the worst generator, so the runs at 5x and 10x are not va
 
 One machine cannot carry 60 groups at 5x, has no hosts of different speeds for the balancer to weigh, and cannot drop the unsynced writes of 420 replicas at once. The last run alternates
 both versions with merged histories, saturates them, pauses f members of every group, and cuts the power of all hosts under load.
+
+## Do the fixes of cold awaits hold on real disks?
+
+The 14 s appeared only on hosts whose state exceeds their memory. One group of 4 on one-core hosts repeats that run with [the fixes](cold-awaits.md).
