@@ -48,7 +48,21 @@ The second is better in each pair, but equal runs differ by more than that. Its 
 whose fixed time puts the lower bound far below the truth. In the third run nothing moved. Two earlier pairs with pinned cores on the busy machine had one run better and one worse by their refusals,
 and in the worse one the balancer named other groups than the one with the busy loops.
 
-## Limits
+## The fleet, and the decision
+
+On [60 groups](fleet-version-4.md#what-does-the-finished-version-4-carry-and-does-it-survive-a-power-loss), the balancers took turns on one cluster. Each settled at 5x or 6x and was then stopped. These are p50 / p99 of `transfer` in ms.
+
+| Placement by | 5x | 10x | Refused at 10x |
+|---|---|---|---|
+| Load alone | 228 / 433 | 434 / 1,119 | None |
+| Load and speed | 244 / 607, 249 / 487, 263 / 499 | 498 / 1,562, 520 / 1,338, 528 / 7,438, 609 / infinite | 0.06%, 0.15%, 0.9%, 1.1% |
+| Load alone again | 260 / 625 | 519 / 2,779, 536 / 2,154 | 0.8%, 0.6% |
+
+The figures follow the time more than the placement. The balancer found slowdowns of at most 1.31, and named other groups 45 s later.
+Its placement was up to 13 minutes old, and it was stopped during its last round, so the comparison is unkind to it. But no run on real processes shows a gain beyond the noise,
+so it is a patch in `experiments/slow-hosts`, and the product balances load alone.
+
+## Limits of the patch
 
 - Refused requests are no load, so a group that is already saturated looks less loaded than it is.
 - A service that dominates its group stays there, even on slow hosts.

@@ -1,7 +1,6 @@
 //! The load of a group, from the uncertified reports of its members.
 //!
-//! **Invariant:** each figure is the median or the (f + 1)th highest of at least 2f + 1 reports, so it lies between those of two
-//! honest members.
+//! **Invariant:** each figure is the median of at least 2f + 1 reports, so it lies between those of two honest members.
 
 use std::collections::BTreeMap;
 
@@ -13,10 +12,6 @@ pub struct MemberReport {
     pub time: Timestamp,
     /// The load since the start of the process.
     pub total_load: u64,
-    /// The blocks that it has executed since then, and the time that they took, waits for a core or a disk included.
-    pub block_count: u64,
-    pub execution_time_us: u64,
-    pub steal_percent: u8,
     pub hot_services: Vec<ServiceLoad>,
     pub storage_bytes: u64,
     pub free_bytes: u64,
@@ -29,46 +24,10 @@ impl From<ReplicaDetails> for MemberReport {
         Self {
             time: details.status.time,
             total_load: details.counters.compute_load(),
-            block_count: details.durations.execution.bucket_counts.into_iter().fold(0, u64::saturating_add),
-            execution_time_us: details.durations.execution.sum_us,
-            steal_percent: details.steal_percent,
             hot_services: details.hot_services,
             storage_bytes: details.storage_bytes,
             free_bytes: details.storage_limit_bytes.saturating_sub(details.storage_bytes).min(free_disk_bytes),
         }
-    }
-}
-
-/// What a block costs the slowest member of the fastest quorum. All figures are positive and finite.
-#[derive(Clone, Copy, Debug)]
-pub struct BlockCost {
-    /// The execution time per block.
-    pub us_per_block: f64,
-    /// The execution time per unit of load.
-    pub us_per_load: f64,
-    /// The CPU time of the host, divided by the part that its hypervisor does not withhold.
-    pub steal_factor: f64,
-}
-
-impl BlockCost {
-    /// Returns `None` if `fault_tolerance + 1` members have executed no load.
-    fn from_reports(reports: &[&[&MemberReport; 2]], fault_tolerance: usize) -> Option<Self> {
-        let select_value = |compute_value: &dyn Fn(&MemberReport, &MemberReport) -> f64| {
-            let mut values = Vec::from_iter(reports.iter().map(|[first, last]| compute_value(first, last)));
-            let value = *values.select_nth_unstable_by(fault_tolerance, |left, right| right.total_cmp(left)).1;
-            value.is_finite().then_some(value)
-        };
-        let select_time_us = |get_total: fn(&MemberReport) -> u64| {
-            select_value(&|first, last| {
-                let time_us = last.execution_time_us.saturating_sub(first.execution_time_us).max(1);
-                time_us as f64 / get_total(last).saturating_sub(get_total(first)) as f64
-            })
-        };
-        Some(Self {
-            us_per_block: select_time_us(|report| report.block_count)?,
-            us_per_load: select_time_us(|report| report.total_load)?,
-            steal_factor: select_value(&|_, last| 100.0 / f64::from(100 - last.steal_percent.min(99)))?,
-        })
     }
 }
 
@@ -77,8 +36,6 @@ impl BlockCost {
 pub struct GroupLoad {
     /// The load of the group.
     pub load: f64,
-    /// How long its blocks took, unless it was idle.
-    pub block_cost: Option<BlockCost>,
     /// The slot and the load of each of its busiest services.
     pub hot_services: Vec<(Slot, f64)>,
     /// The size of its services and modules.
@@ -108,7 +65,6 @@ impl GroupLoad {
             load: compute_median(reports.iter().map(|[first, last]| {
                 compute_rate(last.total_load - first.total_load, last.time.get_ms_since(first.time))
             })),
-            block_cost: BlockCost::from_reports(&reports, quorum_size / 2),
             hot_services: services.filter(|(_, load)| *load > 0.0).collect(),
             storage_bytes: compute_median(reports.iter().map(|[_, last]| last.storage_bytes as f64)),
             free_bytes: compute_median(reports.iter().map(|[_, last]| last.free_bytes as f64)),
@@ -120,7 +76,7 @@ fn compute_rate(load: u64, duration_ms: u64) -> f64 {
     1e3 * load as f64 / duration_ms.max(1) as f64
 }
 
-pub(crate) fn compute_median(values: impl IntoIterator<Item = f64>) -> f64 {
+fn compute_median(values: impl IntoIterator<Item = f64>) -> f64 {
     let mut values = Vec::from_iter(values);
     let index = values.len() / 2;
     *values.select_nth_unstable_by(index, f64::total_cmp).1

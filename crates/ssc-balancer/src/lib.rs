@@ -1,6 +1,6 @@
 //! Measures the groups of a cluster, and moves ranges of slots between them. It is an ordinary client with one operator key.
 //!
-//! `group_load`, `slowdown`, `weights`, `plan`, `policy` and `shares` decide without I/O. `measurement` and `slot_moves` talk to the
+//! `group_load`, `weights`, `plan`, `policy` and `shares` decide without I/O. `measurement` and `slot_moves` talk to the
 //! cluster, and [`Balancer`] joins both. `journal/balancer.md` has the reasons.
 
 mod group_load;
@@ -10,14 +10,13 @@ mod policy;
 mod shares;
 mod slot_moves;
 mod slots;
-mod slowdown;
 mod watch;
 mod weights;
 
-pub use group_load::{BlockCost, GroupLoad};
+pub use group_load::GroupLoad;
 pub use measurement::{LoadMeter, fetch_slot_hosts, fetch_slot_layout, find_unfinished_move};
 pub use plan::{PlanSettings, PlannedMove, Usage, plan_rebalance};
 pub use shares::{plan_evacuation, plan_shares};
 pub use slot_moves::{MoveProgress, MoveTotals, run_slot_moves};
 pub use slots::{SlotLayout, SlotMove};
-pub use watch::{Balancer, BalancerEvent, Imbalance};
+pub use watch::{Balancer, BalancerEvent};

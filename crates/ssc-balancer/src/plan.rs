@@ -1,6 +1,6 @@
 //! Chooses ranges of slots whose moves even out weight and size.
 //!
-//! The *cost* of a group is the square of the distance of its weight from its target, plus that of its size above its
+//! The *cost* of a group is the square of the distance of its weight from the mean, plus that of its size above its
 //! target. **Invariant:** each move lowers the sum of the costs by a minimum. So a plan ends, and no move only shifts an
 //! excess to another group, or trades it for a greater one in the other dimension.
 
@@ -17,6 +17,8 @@ const SIZE: usize = 1;
 
 /// Differences in size are relative to the target of the group, or to this value if that is greater.
 const MIN_SIZE_SCALE: f64 = (1 << 20) as f64;
+/// A group gets no slots if one service has this fraction of the mean weight.
+const FILLED_GROUP_FRACTION: f64 = 0.9;
 /// About how long a move takes beside its copy.
 const MOVE_OVERHEAD_S: f64 = 1.0;
 /// Slots return to a group that they have left only from one whose excess is this multiple of the tolerance.
@@ -152,12 +154,16 @@ impl Planner {
                 add_usage(&mut slots[usize::from(slot)], 1.0, usage);
             }
         }
-        let groups = weights.groups.iter().zip(limits).enumerate().map(|(index, (weight, limits))| Group {
+        let groups = weights.groups.iter().zip(limits).map(|(weight, limits)| Group {
             usage: [weight.compute_total(), limits.bytes],
-            target: [weights.get_target(index), limits.target_bytes],
-            scale: [weights.get_scale(index), limits.target_bytes.max(MIN_SIZE_SCALE)],
+            target: [weights.mean, limits.target_bytes],
+            scale: [weights.get_scale(), limits.target_bytes.max(MIN_SIZE_SCALE)],
             copy_budget_bytes: limits.max_copied_bytes,
-            free_bytes: if weights.is_filled(index) { 0.0 } else { limits.max_added_bytes },
+            // The load of a service that fills its group may be far above its weight.
+            free_bytes: match weight.find_max_service_weight() > weights.get_scale() * FILLED_GROUP_FRACTION {
+                true => 0.0,
+                false => limits.max_added_bytes,
+            },
             departures: Vec::new(),
         });
         let may_divide_ranges = hosts.chunk_by(PartialEq::eq).count() < MAX_RANGE_COUNT;
@@ -232,15 +238,13 @@ impl Planner {
         let allows_return = source.get_excess(dimension) > RETURN_TOLERANCE_MULTIPLE * tolerance;
         for (destination_id, destination) in destinations {
             let room = get_room(destination);
-            // The usage that would give the destination the present excess of the source, and that which evens both out.
-            let destination_scale = destination.scale[dimension];
-            let difference = (source.get_excess(dimension) - destination.get_excess(dimension)) * destination_scale;
-            let leveling_usage = difference / (1.0 + destination_scale / source.scale[dimension]);
+            let difference =
+                (source.get_excess(dimension) - destination.get_excess(dimension)) * source.scale[dimension];
             let mut limits = [
                 f64::INFINITY,
                 source.copy_budget_bytes.min(destination.copy_budget_bytes).min(destination.free_bytes),
             ];
-            limits[dimension] = limits[dimension].min(room).min(leveling_usage);
+            limits[dimension] = limits[dimension].min(room).min(difference / 2.0);
             let compute_cost = |usage| source.compute_cost(-1.0, usage) + destination.compute_cost(1.0, usage);
             let cost = compute_cost([0.0; 2]);
             for SlotRange { first, last, usage } in units.iter().flat_map(|units| iter_candidates(units, limits)) {
@@ -249,7 +253,7 @@ impl Planner {
                 let is_needed = needs_large_move && usage[dimension] > max_room && first != largest_unit.first;
                 let rank = (is_needed, usage[dimension] <= room, gain / duration_s);
                 // The error in the weight of a large service must not pass for a gain.
-                let lowers_maximum = usage[dimension] < difference - tolerance / 2.0 * destination_scale;
+                let lowers_maximum = usage[dimension] < difference - tolerance / 2.0 * source.scale[dimension];
                 let is_valid =
                     gain > tolerance * tolerance / 2.0 && lowers_maximum && usage[SIZE] <= destination.free_bytes;
                 let overlaps = |slots: &SlotMove| slots.first_slot <= last && first <= slots.last_slot;
@@ -314,13 +318,7 @@ mod tests {
     /// Returns the plan for 4 groups with equal shares of the slots, and the usage of each group after it.
     fn plan_moves(get_usage: impl Fn(usize) -> Usage) -> (Vec<SlotMove>, Vec<Usage>) {
         let measure_groups = |hosts: &[GroupId]| {
-            let load = GroupLoad {
-                load: 0.0,
-                block_cost: None,
-                hot_services: Vec::new(),
-                storage_bytes: 0.0,
-                free_bytes: 0.0,
-            };
+            let load = GroupLoad { load: 0.0, hot_services: Vec::new(), storage_bytes: 0.0, free_bytes: 0.0 };
             let (mut loads, mut usages) = (vec![load; 4], vec![Vec::new(); 4]);
             for (slot, host) in (0..=Slot::MAX).zip(hosts).filter(|(slot, _)| get_usage((*slot).into()) != [0.0; 2]) {
                 let ([load, bytes], group) = (get_usage(slot.into()), &mut loads[host.to_index()]);

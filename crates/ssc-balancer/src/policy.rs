@@ -2,7 +2,6 @@
 //!
 //! # Invariants
 //!
-//! - The excess of a group is relative to its capacity, so a group on slower hosts ends with less load.
 //! - A group is *hot* only once its excess above the tolerance has accumulated over several intervals (a CUSUM test). So
 //!   noise and short bursts move nothing.
 //! - A group that has given slots away accepts none during a cooldown, which doubles whenever the group has to give away
@@ -22,7 +21,6 @@ use ssc_types::GroupId;
 use crate::group_load::GroupLoad;
 use crate::plan::{GroupLimits, PlanSettings, PlannedMove, Planner, WEIGHT};
 use crate::slots::{SlotLayout, SlotMove};
-use crate::slowdown::SlowdownEstimator;
 use crate::weights::Weights;
 
 /// The number of intervals on which a round is based.
@@ -65,7 +63,6 @@ pub struct Policy {
     /// The newest intervals since the last round.
     intervals: VecDeque<Vec<GroupLoad>>,
     groups: Vec<GroupHistory>,
-    estimator: SlowdownEstimator,
     /// Each with the end of its [`FAILURE_DELAY`].
     failed_moves: Vec<(SlotMove, Duration)>,
     /// The moves of the last [`MAX_COOLDOWN`], each with the time at which it is forgotten.
@@ -78,7 +75,6 @@ impl Policy {
             settings,
             intervals: VecDeque::new(),
             groups: Vec::new(),
-            estimator: SlowdownEstimator::default(),
             failed_moves: Vec::new(),
             recent_moves: Vec::new(),
         }
@@ -96,8 +92,7 @@ impl Policy {
             self.discard_intervals();
             self.groups.resize(loads.len(), GroupHistory::default());
         }
-        self.estimator.observe_loads(&loads);
-        let weights = self.compute_weights(&loads);
+        let weights = Weights::from_loads(&loads);
         for (index, group) in self.groups.iter_mut().enumerate().filter(|(_, group)| group.retry_time <= now) {
             let change = weights.compute_excess(index) / self.settings.tolerance - 1.0;
             group.evidence = (group.evidence + change.min(1.0)).max(0.0);
@@ -112,15 +107,6 @@ impl Policy {
         } else {
             Verdict::Balanced
         }
-    }
-
-    /// Iterates over the factor by which the capacity of each group is divided.
-    pub fn iter_slowdowns(&self) -> impl Iterator<Item = f64> {
-        self.estimator.iter_slowdowns()
-    }
-
-    fn compute_weights(&self, loads: &[GroupLoad]) -> Weights {
-        Weights::from_loads(loads).with_slowdowns(self.iter_slowdowns())
     }
 
     /// A round also takes the groups that would soon cause another.
@@ -145,7 +131,7 @@ impl Policy {
                 _ => 0.0,
             },
         });
-        let mut planner = Planner::new(&self.compute_weights(&loads), limits, layout, self.settings);
+        let mut planner = Planner::new(&Weights::from_loads(&loads), limits, layout, self.settings);
         self.failed_moves.iter().for_each(|(slots, _)| planner.exclude_slots(slots));
         self.recent_moves.retain(|(_, end_time)| now < *end_time);
         self.recent_moves.iter().for_each(|(slots, _)| planner.record_departure(*slots));

@@ -18,36 +18,19 @@ use crate::policy::{Policy, Verdict};
 use crate::slot_moves::{MoveProgress, MoveTotals, run_slot_moves};
 use crate::slots::SlotMove;
 
-/// How the load and the speed of the groups differ.
-#[derive(Clone, Debug, Serialize)]
-pub struct Imbalance {
-    /// The load of the busiest group, divided by the mean.
-    pub max_load_ratio: f64,
-    /// The groups that get less load because they execute more slowly, each with that factor.
-    pub slow_groups: Vec<(GroupId, f64)>,
-}
-
-impl fmt::Display for Imbalance {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "the busiest group has {:.2} times the mean load", self.max_load_ratio)?;
-        for (index, (group, slowdown)) in self.slow_groups.iter().enumerate() {
-            write!(formatter, "{} {group} ({slowdown:.2} times)", if index == 0 { "; slower groups:" } else { "," })?;
-        }
-        Ok(())
-    }
-}
-
 /// What a [`Balancer`] reports.
 #[derive(Clone, Debug, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum BalancerEvent {
     /// No group has an excess that a move can reduce. It is reported once after the start and after each round.
-    Balanced(Imbalance),
+    Balanced {
+        /// The load of the busiest group, divided by the mean.
+        max_load_ratio: f64,
+    },
     /// A round starts.
     Planned {
-        /// Its cause.
-        #[serde(flatten)]
-        imbalance: Imbalance,
+        /// The load of the busiest group, divided by the mean.
+        max_load_ratio: f64,
         /// Its moves.
         moves: Vec<SlotMove>,
     },
@@ -67,10 +50,11 @@ pub enum BalancerEvent {
 
 impl fmt::Display for BalancerEvent {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let describe_load = |ratio| format!("the busiest group has {ratio:.2} times the mean load");
         match self {
-            Self::Balanced(imbalance) => write!(formatter, "balanced: {imbalance}"),
-            Self::Planned { imbalance, moves } => {
-                write!(formatter, "starting {} moves: {imbalance}", moves.len())
+            Self::Balanced { max_load_ratio } => write!(formatter, "balanced: {}", describe_load(max_load_ratio)),
+            Self::Planned { max_load_ratio, moves } => {
+                write!(formatter, "starting {} moves: {}", moves.len(), describe_load(max_load_ratio))
             }
             Self::Moved { moved, duration_s } => write!(formatter, "moved {moved} in {duration_s:.1} s"),
             Self::Warning { message } => write!(formatter, "warning: {message}"),
@@ -163,20 +147,16 @@ impl Balancer {
     async fn run_interval(&mut self, meter: &mut LoadMeter) -> Result<bool> {
         let loads = meter.measure_interval(&self.client, self.interval).await?;
         let max_load_ratio = compute_max_load_ratio(&loads);
-        let verdict = self.policy.observe_loads(self.start_time.elapsed(), loads);
-        let slowdowns = meter.get_groups().iter().copied().zip(self.policy.iter_slowdowns());
-        let imbalance =
-            Imbalance { max_load_ratio, slow_groups: slowdowns.filter(|(_, slowdown)| *slowdown > 1.0).collect() };
-        match verdict {
+        match self.policy.observe_loads(self.start_time.elapsed(), loads) {
             Verdict::Balanced => {
                 if !std::mem::replace(&mut self.has_reported_balance, true) {
-                    (self.report_event)(BalancerEvent::Balanced(imbalance));
+                    (self.report_event)(BalancerEvent::Balanced { max_load_ratio });
                 }
                 return Ok(true);
             }
             Verdict::Undecided => {}
             Verdict::Hot(hot_groups) => {
-                self.run_round(meter.get_groups(), &hot_groups, imbalance).await?;
+                self.run_round(meter.get_groups(), &hot_groups, max_load_ratio).await?;
                 *meter = LoadMeter::start(&self.client).await;
             }
         }
@@ -184,7 +164,7 @@ impl Balancer {
     }
 
     /// The policy and `hot_groups` name a group by its index in `groups`.
-    async fn run_round(&mut self, groups: &[GroupId], hot_groups: &[GroupId], imbalance: Imbalance) -> Result<()> {
+    async fn run_round(&mut self, groups: &[GroupId], hot_groups: &[GroupId], max_load_ratio: f64) -> Result<()> {
         let Self { client, key, policy, report_event, .. } = self;
         // The measurements do not cover what another command is moving.
         if let Some(MoveStatus { source, destination, .. }) = find_unfinished_move(client, key).await? {
@@ -198,7 +178,7 @@ impl Balancer {
             return Ok(());
         }
         self.has_reported_balance = false;
-        report_event(BalancerEvent::Planned { imbalance, moves: moves.clone() });
+        report_event(BalancerEvent::Planned { max_load_ratio, moves: moves.clone() });
         let failed_parts = RefCell::new(Vec::new());
         let result = run_slot_moves(client, key, &moves, self.max_bytes_per_s, |progress| {
             if let MoveProgress::Failed(slots, _) = progress {

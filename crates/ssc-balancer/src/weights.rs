@@ -3,8 +3,6 @@
 //! A service cannot be divided, and all its callers wait for the blocks of one group. So its weight includes a headroom
 //! that grows with its share of a group. A service that fills a group weighs as much as that group, because the rest of its
 //! load says nothing about what the other groups have to carry. No weight depends on the group of the service.
-//!
-//! Each group should have weight in proportion to its *capacity*, which falls with its [slowdown](crate::slowdown).
 
 use ssc_types::Slot;
 
@@ -14,16 +12,12 @@ use crate::group_load::GroupLoad;
 const MIN_SCALE: f64 = 100e6;
 /// All headrooms together are at most this fraction of the load of the cluster, which bounds their cost in capacity.
 const MAX_HEADROOM_FRACTION: f64 = 0.03;
-/// A service with this fraction of the mean weight fills its group.
-const FILLED_GROUP_FRACTION: f64 = 0.9;
 
 pub struct GroupWeight {
     /// The slot and the weight of each of the busiest services.
     pub hot_services: Vec<(Slot, f64)>,
     /// The weight of all other services.
     pub remainder: f64,
-    /// The multiple of the mean weight that the group should have. The mean of all capacities is 1.
-    pub capacity: f64,
 }
 
 impl GroupWeight {
@@ -32,14 +26,14 @@ impl GroupWeight {
         let hot_load: f64 = hot_services.iter().map(|(_, load)| load).sum();
         let factor = if hot_load > *load { load / hot_load } else { 1.0 };
         let hot_services = hot_services.iter().map(|(slot, load)| (*slot, load * factor)).collect();
-        Self { hot_services, remainder: (load - hot_load).max(0.0), capacity: 1.0 }
+        Self { hot_services, remainder: (load - hot_load).max(0.0) }
     }
 
     fn iter_hot_weights(&self) -> impl Iterator<Item = f64> {
         self.hot_services.iter().map(|(_, weight)| *weight)
     }
 
-    fn find_max_service_weight(&self) -> f64 {
+    pub fn find_max_service_weight(&self) -> f64 {
         self.iter_hot_weights().fold(0.0, f64::max)
     }
 
@@ -51,7 +45,7 @@ impl GroupWeight {
 pub struct Weights {
     pub groups: Vec<GroupWeight>,
     /// The mean weight of the groups.
-    mean: f64,
+    pub mean: f64,
 }
 
 impl Weights {
@@ -68,33 +62,14 @@ impl Weights {
         Self { groups, mean }
     }
 
-    /// Sets the capacities from the slowdown of each group. A filled group keeps 1, which is the limit of the weight of its service.
-    pub fn with_slowdowns(mut self, slowdowns: impl Iterator<Item = f64>) -> Self {
-        let slowdowns = Vec::from_iter(slowdowns.enumerate().filter(|(index, _)| !self.is_filled(*index)));
-        let mean_speed = slowdowns.iter().map(|(_, slowdown)| 1.0 / slowdown).sum::<f64>() / slowdowns.len() as f64;
-        slowdowns.iter().for_each(|(index, slowdown)| self.groups[*index].capacity = 1.0 / (slowdown * mean_speed));
-        self
+    pub fn get_scale(&self) -> f64 {
+        self.mean.max(MIN_SCALE)
     }
 
-    /// Returns whether one service fills group `index`. Its load may then be far above its weight.
-    pub fn is_filled(&self, index: usize) -> bool {
-        self.groups[index].find_max_service_weight() > self.mean.max(MIN_SCALE) * FILLED_GROUP_FRACTION
-    }
-
-    /// Returns the weight that group `index` should have.
-    pub fn get_target(&self, index: usize) -> f64 {
-        self.mean * self.groups[index].capacity
-    }
-
-    /// Returns the weight to which the excess of group `index` is relative.
-    pub fn get_scale(&self, index: usize) -> f64 {
-        self.mean.max(MIN_SCALE) * self.groups[index].capacity
-    }
-
-    /// Returns by which fraction of its scale group `index` exceeds both its target and its heaviest service.
+    /// Returns by which fraction of the scale group `index` exceeds both the mean and its heaviest service.
     pub fn compute_excess(&self, index: usize) -> f64 {
         let group = &self.groups[index];
-        (group.compute_total() - group.find_max_service_weight().max(self.get_target(index))) / self.get_scale(index)
+        (group.compute_total() - group.find_max_service_weight().max(self.mean)) / self.get_scale()
     }
 }
 

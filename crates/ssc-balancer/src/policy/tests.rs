@@ -8,8 +8,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ssc_types::{ServiceLoad, ServiceName, Slot, SlotUsage, Timestamp};
 
-mod slow_hosts;
-
 use super::*;
 use crate::group_load::MemberReport;
 use crate::slots::SLOT_COUNT;
@@ -22,16 +20,11 @@ const GROUP_SIZE: usize = 4;
 const QUORUM_SIZE: usize = 3;
 /// The load of an average group without dominant services.
 const GROUP_LOAD: f64 = 300e6;
-/// The time of a block cycle outside execution, and the fixed execution time of a block at a slowdown of 1.
-const NETWORK_TIME_S: f64 = 0.015;
-const FIXED_BLOCK_TIME_S: f64 = 0.002;
 
 struct Service {
     name: ServiceName,
     slot: Slot,
     load: f64,
-    /// Its execution time per unit of load, at a slowdown of 1.
-    ns_per_load: f64,
     bytes: u64,
     /// Its groups so far.
     hosts: Vec<GroupId>,
@@ -46,14 +39,6 @@ struct Model {
     services: Vec<Service>,
     /// The standard deviation of the load of a group in one interval, as a fraction. That of a service is twice as high.
     noise: f64,
-    /// The slowdown of the members of each group.
-    slowdowns: Vec<f64>,
-    /// Their steal time, which here adds nothing to their execution time.
-    steal_percents: Vec<u8>,
-    /// The standard deviation of the logarithm of the execution time of a group in one interval.
-    time_noise: f64,
-    /// Whether the policy gets the execution times.
-    reports_times: bool,
     /// Whether one member of each group lies, while an honest one may be silent.
     has_liars: bool,
     capacity_bytes: u64,
@@ -74,10 +59,6 @@ impl Model {
             hosts,
             services: Vec::new(),
             noise: 0.03,
-            slowdowns: vec![1.0; group_count],
-            steal_percents: vec![0; group_count],
-            time_noise: 0.08,
-            reports_times: true,
             has_liars: false,
             capacity_bytes: 1 << 50,
             fails_moves: false,
@@ -117,14 +98,7 @@ impl Model {
             let name: ServiceName = format!("a/{}", self.random.random::<u64>()).parse().unwrap();
             let (slot, host) = (name.compute_slot(), self.hosts[usize::from(name.compute_slot())]);
             if group.is_none_or(|group| group == host) {
-                return self.services.push(Service {
-                    name,
-                    slot,
-                    load,
-                    ns_per_load: 1.0,
-                    bytes: 20_000,
-                    hosts: vec![host],
-                });
+                return self.services.push(Service { name, slot, load, bytes: 20_000, hosts: vec![host] });
             }
         }
     }
@@ -139,28 +113,10 @@ impl Model {
         self.list_group_services().iter().map(|services| services.iter().map(|service| service.load).sum()).collect()
     }
 
-    /// Returns for each group the fraction of the time that its load takes, without the fixed time of blocks.
-    fn list_utilizations(&self) -> Vec<f64> {
-        let groups = self.list_group_services().into_iter().zip(&self.slowdowns);
-        groups.map(|(services, slowdown)| compute_utilization(&services, *slowdown)).collect()
-    }
-
-    /// Returns the highest utilization, divided by that of all groups under a perfect placement.
-    fn compute_utilization_ratio(&self) -> f64 {
-        let total_utilization = compute_utilization(&Vec::from_iter(&self.services), 1.0);
-        let total_speed: f64 = self.slowdowns.iter().map(|slowdown| 1.0 / slowdown).sum();
-        self.list_utilizations().into_iter().fold(0.0, f64::max) * total_speed / total_utilization
-    }
-
-    /// `time_random` is for the execution times only, so that the loads of a seed do not depend on them.
-    fn measure_group(
-        &self,
-        services: &[&Service],
-        index: usize,
-        [random, time_random]: &mut [ChaCha8Rng; 2],
-    ) -> GroupLoad {
+    fn measure_group(&self, services: &[&Service], random: &mut ChaCha8Rng) -> GroupLoad {
         let mut add_noise = |load: f64, deviation: f64| {
-            (load * INTERVAL.as_secs_f64() * (1.0 + deviation * sample_normal_value(random))) as u64
+            let normal_value = (0..3).map(|_| random.random_range(-1.0..1.0)).sum::<f64>();
+            (load * INTERVAL.as_secs_f64() * (1.0 + deviation * normal_value)) as u64
         };
         let mut hot_services = Vec::from_iter(services.iter().map(|service| ServiceLoad {
             service: service.name.clone(),
@@ -173,47 +129,29 @@ impl Model {
         hot_services.sort_unstable_by_key(|entry| Reverse(entry.fuel));
         hot_services.truncate(REPORTED_SERVICE_COUNT);
         let storage_bytes = services.iter().map(|service| service.bytes).sum();
-        // A group clocks itself, so its blocks grow with its utilization.
-        let slowdown = self.slowdowns[index] * (self.time_noise * sample_normal_value(time_random)).exp();
-        let (utilization, fixed_time_s) = (compute_utilization(services, slowdown), slowdown * FIXED_BLOCK_TIME_S);
-        let block_rate = (1.0 - utilization).max(0.1) / (NETWORK_TIME_S + fixed_time_s);
         let last = MemberReport {
-            block_count: (block_rate * INTERVAL.as_secs_f64()) as u64,
-            steal_percent: self.steal_percents[index],
-            execution_time_us: INTERVAL.mul_f64(utilization + block_rate * fixed_time_s).as_micros() as u64,
             time: Timestamp(INTERVAL.as_millis() as u64),
             total_load: add_noise(services.iter().map(|service| service.load).sum(), self.noise),
             hot_services,
             storage_bytes,
             free_bytes: self.capacity_bytes - storage_bytes,
         };
-        let first = MemberReport {
-            time: Timestamp(0),
-            total_load: 0,
-            block_count: 0,
-            execution_time_us: 0,
-            hot_services: Vec::new(),
-            ..last
-        };
+        let first = MemberReport { time: Timestamp(0), total_load: 0, hot_services: Vec::new(), ..last };
         let mut reports = vec![[&first, &last]; random.random_range(QUORUM_SIZE..=GROUP_SIZE)];
-        let (false_report, liar_index) =
-            (falsify_report(&last, random, time_random), random.random_range(0..reports.len()));
+        let (false_report, liar_index) = (falsify_report(&last, random), random.random_range(0..reports.len()));
         if self.has_liars {
             reports[liar_index] = [&first, &false_report];
         }
-        let load = GroupLoad::from_reports(&reports, QUORUM_SIZE).unwrap();
-        GroupLoad { block_cost: load.block_cost.filter(|_| self.reports_times), ..load }
+        GroupLoad::from_reports(&reports, QUORUM_SIZE).unwrap()
     }
 
     fn run_for(&mut self, duration: Duration) {
         let end_time = self.now + duration;
         while self.now < end_time {
             self.now += INTERVAL;
-            let random = ChaCha8Rng::from_rng(&mut self.random);
-            let mut randoms = [random.clone(), random];
-            randoms[1].set_stream(1);
-            let groups = self.list_group_services().into_iter().enumerate();
-            let loads = groups.map(|(index, services)| self.measure_group(&services, index, &mut randoms)).collect();
+            let mut random = ChaCha8Rng::from_rng(&mut self.random);
+            let groups = self.list_group_services();
+            let loads = groups.iter().map(|services| self.measure_group(services, &mut random)).collect();
             if let Verdict::Hot(hot_groups) = self.policy.observe_loads(self.now, loads) {
                 self.run_round(&hot_groups);
             }
@@ -246,19 +184,6 @@ impl Model {
         self.services.iter().map(|service| service.load * (service.hosts.len() - 1) as f64).sum()
     }
 
-    /// Returns the times of the rounds whose source differs from that of the previous one.
-    fn list_reversal_times_s(&self) -> Vec<u64> {
-        let reversals = self.rounds.windows(2).filter(|rounds| rounds[0].1[0].source != rounds[1].1[0].source);
-        reversals.map(|rounds| rounds[1].0.as_secs()).collect()
-    }
-
-    fn assert_no_return(&self, seed: u64) {
-        for Service { name, hosts, .. } in &self.services {
-            let has_returned = (1..hosts.len()).any(|index| hosts[..index].contains(&hosts[index]));
-            assert!(!has_returned, "seed {seed}: {name} has been in the groups {hosts:?}");
-        }
-    }
-
     /// Returns the highest ratio of the load of a group to the least that any placement allows it.
     fn compute_imbalance(&self) -> f64 {
         let mean = self.list_group_loads().iter().sum::<f64>() / self.group_count as f64;
@@ -270,21 +195,9 @@ impl Model {
     }
 }
 
-fn sample_normal_value(random: &mut ChaCha8Rng) -> f64 {
-    (0..3).map(|_| random.random_range(-1.0..1.0)).sum()
-}
-
-fn compute_utilization(services: &[&Service], slowdown: f64) -> f64 {
-    slowdown * services.iter().map(|service| service.load * service.ns_per_load).sum::<f64>() / 1e9
-}
-
 /// Returns `report` with extreme figures, and with repeated and invented services.
-fn falsify_report(report: &MemberReport, random: &mut ChaCha8Rng, time_random: &mut ChaCha8Rng) -> MemberReport {
-    let choose_false_value = |value: u64, random: &mut _| *[0, value / 3, 3 * value, u64::MAX].choose(random).unwrap();
-    let [block_count, execution_time_us] =
-        [report.block_count, report.execution_time_us].map(|value| choose_false_value(value, time_random));
-    let steal_percent = time_random.random();
-    let mut falsify_value = |value: u64| choose_false_value(value, random);
+fn falsify_report(report: &MemberReport, random: &mut ChaCha8Rng) -> MemberReport {
+    let mut falsify_value = |value: u64| *[0, value / 3, 3 * value, u64::MAX].choose(random).unwrap();
     let mut hot_services = [&report.hot_services[..]; 2].concat();
     for (index, entry) in hot_services.iter_mut().enumerate() {
         (entry.fuel, entry.duration_ms) = (falsify_value(entry.fuel), falsify_value(entry.duration_ms));
@@ -296,16 +209,7 @@ fn falsify_report(report: &MemberReport, random: &mut ChaCha8Rng, time_random: &
     let [total_load, storage_bytes, free_bytes] =
         [report.total_load, report.storage_bytes, report.free_bytes].map(&mut falsify_value);
     let time = Timestamp(falsify_value(report.time.0).max(1));
-    MemberReport {
-        time,
-        total_load,
-        block_count,
-        execution_time_us,
-        steal_percent,
-        hot_services,
-        storage_bytes,
-        free_bytes,
-    }
+    MemberReport { time, total_load, hot_services, storage_bytes, free_bytes }
 }
 
 #[test]
@@ -324,7 +228,10 @@ fn any_skew_is_balanced_within_a_minute_and_noise_then_moves_little() {
         assert!(late_round_count <= 2 + model.group_count / 8, "seed {seed}: late_round_count = {late_round_count}");
         let late_fraction = (model.compute_moved_load() - early_load) / model.list_group_loads().iter().sum::<f64>();
         assert!(late_fraction < 0.1, "seed {seed}: late_fraction = {late_fraction} in {:?}", model.rounds);
-        model.assert_no_return(seed);
+        for Service { name, hosts, .. } in &model.services {
+            let has_returned = (1..hosts.len()).any(|index| hosts[..index].contains(&hosts[index]));
+            assert!(!has_returned, "seed {seed}: {name} has been in the groups {hosts:?}");
+        }
     }
 }
 
@@ -333,7 +240,6 @@ fn lying_members_change_no_move() {
     for seed in SEEDS {
         let [honest_rounds, rounds] = [false, true].map(|has_liars| {
             let mut model = Model { has_liars, ..Model::generate(seed) };
-            model.slowdowns[1] = 1.0 + (seed % 2) as f64;
             model.run_for(Duration::from_secs(30));
             model.rounds
         });
@@ -380,7 +286,8 @@ fn oscillating_load_is_followed_ever_more_rarely() {
             }
             model.run_for(Duration::from_secs(period_s));
         }
-        let times_s = model.list_reversal_times_s();
+        let reversals = model.rounds.windows(2).filter(|rounds| rounds[0].1[0].source != rounds[1].1[0].source);
+        let times_s = Vec::from_iter(reversals.map(|rounds| rounds[1].0.as_secs()));
         // Each of the two groups doubles its cooldown six times.
         assert!(times_s.len() <= 12, "period_s = {period_s}: the direction changed at {times_s:?}");
     }
