@@ -88,10 +88,12 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [fleet-version-4](fleet-version-4.md) | The questions that needed separate machines |
 | [tail-calls](tail-calls.md) | A copy of the response saves the first caller a block |
 | [balancer](balancer.md) | The policy of continuous balancing |
-| [slow-hosts](slow-hosts.md) | Less load for groups on slow hosts |
+| [slow-hosts](slow-hosts.md) | Less load for groups on slow hosts, which gained nothing on a fleet |
 | [packets](packets.md) | Fan-out slices linger; nine other variants of the network |
 | [dials](dials.md) | Bounded dials at the start of many groups |
 | [call-path](call-path.md) | The cost of the host side of a call |
+| [profile-version-4](profile-version-4.md) | The CPU time of version 4 beside its roofline, and the cause of each miss |
+| [module-layers](module-layers.md) | The order of the modules, the remaining cycle, and handwritten code that stays |
 | [flat-profile](flat-profile.md) | Changes that did not speed up execution, and why the query cache stays |
 | [huge-pages](huge-pages.md) | Huge pages for the dense parts of a loaded heap |
 | [proposal-attestations](proposal-attestations.md) | A proposal as the attestation of its batches |
@@ -110,7 +112,7 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [baseline](baseline.md) | The first measured commit |
 | [measurements-version-1](measurements-version-1.md) | The one-host runs of version 1 |
 | [measurements-version-2](measurements-version-2.md) | Version 2 against version 1 and its targets |
-| [measurements-version-4](measurements-version-4.md) | The corrections of version 4 against version 3, and the duration of CI |
+| [measurements-version-4](measurements-version-4.md) | The one-host targets against version 3, the time of each feature, and the duration of CI |
 | [execution-speed](execution-speed.md) | Caches, and two passes over a flat profile |
 | [parallel-execution](parallel-execution.md) | Workers that run guests ahead of the serial execution |
 | [request-records](request-records.md) | Why the outcomes of a block are stored in chunks |
@@ -135,6 +137,10 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [old-release-builds](old-release-builds.md) | One Cargo run builds all releases |
 | [compiler-bug](compiler-bug.md) | Finding a miscompilation in the optimized MIR |
 | [regression-scripts-version-4](regression-scripts-version-4.md) | The earlier reproductions on version 4, and the tests that replace some |
+| [stored-state-check](stored-state-check.md) | The state in memory must equal the one that a restart loads |
+| [promise-check-version-4](promise-check-version-4.md) | The promises of the main job and of cluster operations, on real processes |
+| [final-checks-version-4](final-checks-version-4.md) | Seeds, planted faults, migrations, and the second reading of changed tests |
+| [manual-reader-test](manual-reader-test.md) | Where a reader of the manual alone got stuck, and the install from a git URL |
 | [suspected-bugs](suspected-bugs.md) | Which suspected bugs of version 2 were reproduced, and which were not tried |
 | [leads](leads.md) | Suspected bugs that are untested or refuted |
-| Reviews of [consensus](review-consensus.md), [membership](review-membership.md), [messaging](review-messaging.md), [operations](review-operations.md), [services](review-services.md), [storage](review-storage.md), [promises](review-promises.md), [declared values](review-declared-values.md), [time and recovery](review-time-and-recovery.md), [version 2](review-version-2.md) and [version 3](review-version-3.md) | What reviews by a model found |
+| Reviews of [consensus](review-consensus.md), [membership](review-membership.md), [messaging](review-messaging.md), [operations](review-operations.md), [services](review-services.md), [storage](review-storage.md), [promises](review-promises.md), [declared values](review-declared-values.md), [time and recovery](review-time-and-recovery.md), [the outside world](review-outside-world.md), [version 2](review-version-2.md) and [version 3](review-version-3.md) | What reviews by a model found |

@@ -79,6 +79,28 @@ reached 5 to 203 ms on the worst generator, so the runs at 5x and 10x are not va
 One machine cannot carry 60 groups at 5x, has no hosts of different speeds for the balancer to weigh, and cannot drop the unsynced writes of 420 replicas at once. The last run alternates
 both versions with merged histories, saturates them, pauses f members of every group, and cuts the power of all hosts under load.
 
+These are `c0f0bd8` and `0d62572e`, both `quick` builds, in this order within each load. The [balancer with speeds](slow-hosts.md#the-fleet-and-the-decision) had placed the services, and was stopped. The least round trip was 2 ms.
+Steal time had a median of 11% over the whole time, and 38% on the worst host. Runs lasted 10 s, 8 s at 10x, and 6 s at 20x. `ssc check` merged all 16 histories of each run, and found no violation and no unanswered operation.
+
+| Load | Version 4: `transfer` p50 / p99 in ms | Refused | Send lag p99 | Version 3 | Refused | Send lag p99 |
+|---|---|---|---|---|---|---|
+| 1x | 140 / 680, 140 / 430, 136 / 321 | None | 8, 8, 5 | 204 / 532, 228 / 521, 218 / 551 | None | 8, 6, 5 |
+| 5x | 244 / 607, 249 / 487, 263 / 499 | None | 135, 11, 18 | 566 / 1,055, 543 / 953, 479 / 903 | None | 63, 18, 12 |
+| 5x before any balancer | 305 / 776 | None | 74 | | | |
+| 10x | 498 / 1,562, 520 / 1,338, 528 / 7,438 | 0.06, 0.15, 0.94% | 58, 34, 33 | Medians of 1,669, 1,223, 1,094 | 4.1, 3.8, 3.6% | 94, 90, 113 |
+| 20x | 1,058,000 operations/s, or 11.8x | 32% | 263 | 836,000, or 9.3x | 37% | 1,056 |
+
+At 5x, the median is 0.43 to 0.55 of the released one, and the p99 0.51 to 0.58. The objective is missed at every load, and at 1x the first run has a worse p99 than version 3.
+At 1x the hosts were half idle, with up to 63% steal time, and a plain read already had a p99 of 161 to 413 ms. Version 4 changed its views 8 to 32 times per run, and version 3 2 to 8 times.
+Only the runs at 1x are valid by their send lag. Version 3 saturated at 14x on an earlier fleet, so these hosts are about a third slower, and the ratio of 1.27 would give about 18x there, not 22x.
+
+**Power loss.** All 105 hosts lost power 17 s into a run of 50 s at 1x, and restarted 5 s later. Refusals ended 5 s after the restart, and the p99 was then 266 to 362 ms per second, as before. The merged history of 4.5 million operations has no violation.
+
+**Paused members.** Members 0 and 1 of every group were stopped for 20 s at 1x. In the first 8 s, the p99 per second was 1.8 to 7.6 s, and twice infinite, and about 5,000 operations were refused, nearly all for a refused call.
+It then stayed at 0.7 to 2 s, and was back 3 s after they resumed. Version 2 had peaked at 1.2 s on another fleet. Version 3 did not run this case, so a regression is not excluded.
+The logs show the longest stalls in groups 16 to 19. Each needed a member with 71% steal time for its quorum, and three of its leaders resigned within 3 s. Group 19 certified 7 blocks in 5 s.
+A resignation cannot take a slow member out of a quorum that needs everybody, so resigning less while f members are silent is the next thing to try.
+
 ## Do the fixes of cold awaits hold on real disks?
 
 The 14 s appeared only on hosts whose state exceeds their memory. One group of 4 on one-core hosts repeats that run with [the fixes](cold-awaits.md).
