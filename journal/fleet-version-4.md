@@ -104,3 +104,14 @@ A resignation cannot take a slow member out of a quorum that needs everybody, so
 ## Do the fixes of cold awaits hold on real disks?
 
 The 14 s appeared only on hosts whose state exceeds their memory. One group of 4 on one-core hosts repeats that run with [the fixes](cold-awaits.md).
+
+This is one run of a `quick` build with `0d62572e`, on other hosts than before. The state had 4.5 GB, and the page cache 0.6 GB. One host had 8% steal time, and the others under 2%.
+
+| Case | Rows/s | p50 / p99 of a neighbour's updates in ms |
+|---|---|---|
+| Queries of 20; 100 rows | 17,000; 18,400 | 157 / 294; 117 / 287 |
+| 1,000 invocations with one read per await, three periods | 11,400, 10,900, 9,600 | 260 / 699, 246 / 627, 259 / 549 |
+| 1,000 timers with one read | 10,100 | 247 / 413 |
+| 1,000 invocations with 20 reads per await; 500 updates with 20 reads | 13,600; 13,600 | 430 / 1,003; 412 / 888 |
+
+The 14 s are gone. The neighbour still misses the objective.
