@@ -98,3 +98,14 @@ The 5 s windows that include the onset of `f_paused.toml` miss the objective by 
 Real processes ran all of `workloads/gray` and `workloads/recovery` once, the latter also on version 3, with 2 groups of 7 at half the rate or less, and with a fifteenth to a fiftieth of the large states. No run had a violation or an
 unanswered request. The machine had a load average of 60 to 95, and both versions missed the objective throughout, so those runs show nothing about it. **A leader with 20% loss stayed there.**
 The probable cause is that the threshold for slowness grows with the typical delay, and doubles on a crowded host, while a retransmission still takes 28 ms.
+
+These single runs followed at a load average of 28 to 50. Cells are the `recovery_s` of each fault.
+
+| Workload | Result |
+|---|---|
+| `slow_cpu.toml`, `one_way_cut.toml` | 0 s for all faults |
+| `f_paused.toml` | 0.4 s; version 3 took 1.5 s on a busier machine |
+| `packet_loss.toml`: a follower with 5 and 20%; the leader with 1, 5 and 20% | 0, 0; 0, **4.0**, 0.5 s, with one view change. Commit `1093bda9` had 0 s throughout, also with one |
+| The same with 2 and 12%; 3, 10 and 15% | 0, 0; 0, **3.4**, 1.9 s |
+
+**A leader with 5 or 10% loss missed the target of 3 s** in those two runs. In the first, only one of three lossy leaders was replaced. One pair does not show whether that is a regression.
