@@ -21,7 +21,6 @@ use crate::workload::{Operation, Workload};
 
 /// How long each step that must finish may take once the environment is healthy.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(120);
-const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(480);
 /// How long f faulty replicas on each side may stall a stream.
 const MAX_STREAM_STALL: Duration = Duration::from_secs(2);
 /// How long a stream is idle before its delay is checked.
@@ -245,8 +244,7 @@ impl Simulation {
         let end_time = self.queue.get_time();
         let is_later_poll =
             |record: &Record| matches!(record.operation, Operation::MoveStep(_)) && record.first_start_time > end_time;
-        let description = "the operations that avoid the group without quorum";
-        self.wait_with_extension(Property::Isolation, description, self.get_max_extension(), |simulation| {
+        self.wait_until(Property::Isolation, "the operations that avoid the group without quorum", |simulation| {
             simulation.clients.iter_unanswered().all(|record| {
                 record.group == group
                     || is_later_poll(record)
@@ -263,7 +261,7 @@ impl Simulation {
     }
 
     pub fn wait_for_operations(&mut self, description: &str) -> Result<(), Violation> {
-        self.wait_with_extension(Property::Liveness, description, self.get_max_extension(), |simulation| {
+        self.wait_until(Property::Liveness, description, |simulation| {
             simulation.clients.iter_unanswered().next().is_none()
         })
     }
@@ -323,30 +321,8 @@ impl Simulation {
         description: &str,
         is_done: impl Fn(&Self) -> bool,
     ) -> Result<(), Violation> {
-        self.wait_with_extension(property, description, Duration::ZERO, is_done)
-    }
-
-    /// Returns how much longer the operations of a workload may take while [`Scenario::has_slow_reads`] throttles them.
-    fn get_max_extension(&self) -> Duration {
-        if self.scenario.has_slow_reads() { MAX_TIMEOUT_EXTENSION } else { Duration::ZERO }
-    }
-
-    /// Runs until `is_done`. For up to `max_extension`, the timeout restarts at each answered operation.
-    fn wait_with_extension(
-        &mut self,
-        property: Property,
-        description: &str,
-        max_extension: Duration,
-        is_done: impl Fn(&Self) -> bool,
-    ) -> Result<(), Violation> {
-        let mut end_time = self.queue.get_time() + LIVENESS_TIMEOUT;
-        let max_end_time = end_time + max_extension;
+        let end_time = self.queue.get_time() + LIVENESS_TIMEOUT;
         while !is_done(self) {
-            if self.queue.get_time() >= end_time {
-                let completions = self.clients.records.iter().filter_map(|record| record.completion.as_ref());
-                let last_time = completions.map(|(_, time)| *time).max().unwrap_or_default();
-                end_time = max_end_time.min(last_time + LIVENESS_TIMEOUT);
-            }
             require!(self.queue.get_time() < end_time, property, "timeout in {description}: {}", self.describe_state());
             self.run_for(POLL_INTERVAL)?;
         }
