@@ -1,18 +1,37 @@
 # The final checks of version 4
 
-All ran on one shared machine with 32 cores, at a load average of 55 to 140. They were run and judged by a model.
+All ran on one shared machine with 32 cores, at a load average of 35 to 140. They were run and judged by a model.
 
 ## Simulator
 
-No seed violated a safety property. All failures were the timeout of 120 s for the operations of a seed, with every correct replica serving.
+Seeds 1000000 to 1006799 ran once each. From `ec703418` on, they include the [check of the stored state](stored-state-check.md). The features were frozen at `a4bc72c5`.
 
-- **Slow reads.** A third of the seeds makes the replicas measure 10 ms to 1 s per disk read, also after the faults end. With the small `max_block_fuel` of a seed, one task then fills a block or starts
-  a cooldown, so a group runs 3 to 7 tasks per second. Five such seeds that failed finish with more time. Ending the slow reads with the faults was not tried: the meter forgets over 4,096 reads, which takes minutes at that rate.
-  The operations of those seeds now get 10 minutes, if one is answered every 120 s. **That loosens the test**, as its second reader found: a tenfold slowdown passes there. The other waits and the other seeds keep 120 s.
-- **Long chains.** Seeds 1001479 (`1093bda9`) and 1003881 (`a4bc72c5`) have network delays of 24 and 30 ms, so a block takes about 350 ms. Their traces show operations that start when earlier ones end, and answers until the last second.
-  The first moves services through a stream window of 3 kB. No operation waited for more than 75 s. The limit is unchanged, so such seeds still fail. They were not run to their end.
+| Commit | Seeds | Longer timeout | Failures | Other seeds that recovered after more than 120 s |
+|---|---|---|---|---|
+| `1093bda9` | 3,020 | No | 18 | 1 |
+| `ec703418` | 770 | Yes | 0 | 6 |
+| `a4bc72c5` | 1,040 | Yes | 1 | 7 |
+| `0d62572e` | 1,770 | Yes | 3 | 13 |
+| `e608f87c` | 50 | Yes | 0 | 1 |
+| `306e5a3a`, with that timeout reverted | 150 | No | 2 | 0 |
+
+No seed violated a safety property, but a seed that times out skips the final check of its history. All 24 failures are time limits, and about one seed in 160 fails without the longer timeout.
+
+- **Slow reads (20 seeds).** A third of the seeds makes the replicas measure 10 ms to 1 s per disk read, also after the faults end. With the small `max_block_fuel` of a seed, one task then fills a block or starts
+  a cooldown, so a group runs 3 to 7 tasks per second. Four of the 20 were traced; the others have slow reads and the same message. Seed 1005103 instead took 33 s of the 30 s after a clock fault.
+  `operations_finish_in_time_with_slow_reads` is the expected failure. Ending the slow reads with the faults was not tried: the meter forgets over 4,096 reads, which takes minutes at that rate.
+- **Slow blocks (4 seeds).** Seeds 1001479, 1003881, 1006330 and 1006386 have network delays of 21 to 30 ms, and 3 to 7 blocks per second. Their traces show answers until the end.
+  The last three pass all checks with a limit of 600 s. The first, of `1093bda9`, was not run to its end.
+
+**A wrong step.** For 3,630 seeds, those with slow reads got 10 or 22 minutes if an operation was answered every 120 s. All of them finished their workload, the slowest after 325 s, and all but 1005103 passed.
+But its second reader found that a tenfold slowdown would pass too, so it was reverted. Most seeds of the last column fail again.
+
+Seeds 2000000 to 2000023 of the excusal, resize, shrink and upgrade scenarios passed at `f84ea4ca`.
 
 ## Planted faults
+
+All 124 are caught, but not in one run: 51 at `1093bda9`, 65 at `46bc28b5`, and 8 at later commits by the same steps without the script. The 68 that seeds catch are in the
+[table](../crates/ssc-sim/src/simulator.md#planted-faults), and their seeds pass without the faults. Four needed a seed above 80.
 
 | Fault | Finding | Now |
 |---|---|---|
@@ -20,16 +39,31 @@ No seed violated a safety property. All failures were the timeout of 120 s for t
 | `response-across-repair` | Not caught. A repair now allocates an ID, so the two calls of its test no longer shared one | The test tries four offsets |
 | `retirement-loses-successors`, `unstored-trust-removal` | The 12 seeds of the shrink scenario caught each at one commit and missed it at another | Each has a test in `ssc-execution` |
 | `reply-before-certificate` | Its patch applied, but no longer compiled | Fixed |
-| `unverified-slice-messages` | Not caught within 7 minutes, which is a few hundred seeds | It names the tests of the induction |
+| `unverified-slice-messages`, `no-stream-probes` | The simulator did not catch them within 17 minutes of CPU time each, which is a few hundred seeds. Why it has become slower at that is not known | They name tests of `ssc-messaging` |
 
 ## Migration
 
 `scripts/test-migration` passed 37 of 37 tests at `46bc28b5`, from versions 1, 2 and 3.
 
+At `0d62572e`, twice: version 3 ran `beryl_peak.toml` on 3 groups of 7 at 4,500 operations/s, and was killed under load. Its 1.7 GB migrated in 20 and 10 s. The four Beryl modules were deployed during the next run of 60 s,
+and another run followed. No run had a violation or an unanswered operation. None met the latency objective, at a load average above 100.
+In the second attempt all 2,001 services took their modules. In the first, 4 of 800 profiles were refused and kept their module. The message was not kept; the likely cause is the drain timeout of 2 s.
+
 ## The reproductions of earlier bugs
 
 [An earlier run](regression-scripts-version-4.md) explains the changed results. A first pass at `1093bda9` found one regression: the sources of the TypeScript client needed the `imports` of its package.json,
 so public-10 and six client scripts could not load them. The client now finds the modules of Node at run time.
+
+After the freeze, at `a4bc72c5`, `0d62572e` or `e608f87c`, the 14 scripts for version 3 pass, and 139 of the 151 for version 2.
+
+| Script | Reason |
+|---|---|
+| known-10, backup-5, outside-13, services-2, -4, -8, -12, -13 and -14 | The changed results of the earlier run |
+| known-9 | Its module has no hook |
+| known-13, known-27 | Known issues. The p90 of known-27 was 513 ms at a load of about 100, and 165 ms at 49; its limit is 150 ms |
+
+The six scripts that migrate from version 1 ran with version 3 as the old binary; `scripts/test-migration` has the chain. storage-6 needs 250 blocks per second, and passed only in its third run, at a load of 49.
+In the first pass, known-28 did not reach its height in time, and moves-10 exceeded its 45 s, as it [does on an overloaded host](bugs/moves-10-move-starved-by-writes.md). Both passed in the second.
 
 ## Second reading of changed tests
 

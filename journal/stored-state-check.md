@@ -17,7 +17,10 @@ includes the fields that serde skips.
 
 ## Results
 
-The check found no further difference; [the final checks](final-checks-version-4.md) list the runs. The planted faults `unstored-*` include the original bug.
+The check found no further difference in [3,780 new seeds](final-checks-version-4.md#simulator), nor in the execution tests, which also ran once with a check after every block.
+At every 7th block, it added 19% of CPU time to a sample of those tests, in one run.
+
+The original bug is the planted fault `unstored-trust-removal`. A test of a retirement finds it without any restart, and names `Moves.trust`. The simulator finds three others:
 
 | Planted fault | First failing seed, and block |
 |---|---|
