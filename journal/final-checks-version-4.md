@@ -78,3 +78,8 @@ In the first pass, known-28 did not reach its height in time, and moves-10 excee
 | The simulator empties a directory whose `fallback-keys` it has corrupted (seed 1190) | As strict for all other errors. That member already counts among the f faults. The promise is narrower, and [documented](host-setup.md) |
 | `try_forced_deletion` expects `ServiceMoving` instead of `Conflict` | As strict: it requires one exact outcome, and the counts of runs are unchanged |
 | A forged copy of an anonymous update explains one more run | As strict, with a wider fault model: without a forgery no second run passes |
+
+## After the last fix
+
+The [promise check](promise-check-version-4.md) ran once more on `306e5a3a`, with seed 11. It found no violation, and caught its 51 planted ones. Only the simulator and documents have changed since.
+The README's demo passed in a fresh clone.
