@@ -83,3 +83,6 @@ In the first pass, known-28 did not reach its height in time, and moves-10 excee
 
 The [promise check](promise-check-version-4.md) ran once more on `306e5a3a`, with seed 11. It found no violation, and caught its 51 planted ones. Only the simulator and documents have changed since.
 The README's demo passed in a fresh clone.
+
+The same binary then ran the soak for 21 minutes on the otherwise idle machine: 20 rounds of faults, 248,963 operations and no violation. Memory, descriptors and disk use stayed within their tolerances.
+The p99 of updates between faults was 31, 30 and 39 ms in the three thirds of the run.
