@@ -21,7 +21,7 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 |---|---|
 | [execution-model](execution-model.md) | Durable awaits and an exact reset of each instance |
 | [execution-state](execution-state.md) | The records and the scheduler of execution |
-| [compilers](compilers.md) | Winch first, Cranelift for hot modules; no unreachable code |
+| [compilers](compilers.md) | Only Winch, after Cranelift for hot modules stopped groups; no unreachable code |
 | [guest-sdk](guest-sdk.md) | The SDK's encoding, allocator and executor |
 | [value-round-trips](value-round-trips.md) | A write fails unless its value decodes again |
 | [storage-schema](storage-schema.md) | Schemas derived from serde, and checked by the group |

@@ -74,3 +74,9 @@ never uses the polymorphic stack of unreachable code. A generator that inserts s
 Clearing the operands at `unreachable` would have fixed this input. The rewrite now omits all code after an unconditional
 branch or trap, so that neither it nor a compiler sees a polymorphic stack, and an upload validates the rewritten module too.
 Then 40,000 modules of each of the three generators loaded, agreed between Winch, Cranelift and wasmi, and reset exactly.
+
+## One compiler
+
+Other shapes did exist: [three](bugs/threads-1-optimized-code-stops-group.md) broke the estimates of Cranelift's stack, running time and memory, and
+each stopped a group. A fourth estimate would have the same flaw, because the register allocator has no bound that a validator could compute. So
+replicas now run only Winch. Cranelift remains as the reference of the differential tests.

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use ssc_runtime::{End, Entry, RuntimeError, is_optimizable};
+use ssc_runtime::{End, Entry, RuntimeError, validate_module};
 
 use crate::oracle::{build_module, compare_with_oracle};
 use crate::support::{TestGuest, build_wasm, get_continuation, get_reply};
@@ -48,7 +48,7 @@ pub fn check_input(input: &[u8]) {
 
 /// What validation accepts loads and runs alike under both compilers, and leaves nothing in the instance.
 fn check_binary(wasm: &[u8]) {
-    if !is_optimizable(wasm) {
+    if validate_module(wasm).is_err() {
         return;
     }
     let mut guest = TestGuest { fuel_limit: 1_000_000, ..TestGuest::load_wasm(wasm) };

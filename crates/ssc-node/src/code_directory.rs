@@ -16,14 +16,14 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(3);
 /// Opens the cache of replica `id`, whose data directory at `data_path` exists.
 ///
 /// Data directories that have the names of their replicas, such as `data/0.1`, share a cache in their parent, if that is on
-/// the same disk. The host has `host_replica_count` replicas.
-pub(crate) fn open_code_cache(data_path: &Path, id: ReplicaId, host_replica_count: u64) -> Option<Arc<CodeCache>> {
+/// the same disk.
+pub(crate) fn open_code_cache(data_path: &Path, id: ReplicaId) -> Option<Arc<CodeCache>> {
     let get_device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
     let shared_cache = (data_path.parent())
         .filter(|parent| data_path.ends_with(id.to_string()) && get_device(parent) == get_device(data_path))
-        .and_then(|parent| CodeCache::open(&parent.join(CODE_CACHE_NAME), host_replica_count).ok());
+        .and_then(|parent| CodeCache::open(&parent.join(CODE_CACHE_NAME)).ok());
     let own_path = data_path.join(CODE_CACHE_NAME);
-    let cache = shared_cache.map_or_else(|| CodeCache::open(&own_path, 1), Ok).and_then(start_trimming);
+    let cache = shared_cache.map_or_else(|| CodeCache::open(&own_path), Ok).and_then(start_trimming);
     cache.inspect_err(|error| tracing::warn!("cannot keep compiled code in {}: {error}", own_path.display())).ok()
 }
 

@@ -191,7 +191,7 @@ impl EventLoop {
         let status = ReplicaStatus { phase, ..self.replica.get_status(self.clock.read_time()) };
         self.endpoint.close_all_connections();
         drop((self.replica, self.key_file));
-        self.lanes.stop(|lane| lane != JobLane::Compile);
+        self.lanes.stop(|_| true);
         (HaltedNode { endpoint: self.endpoint, details_requests: self.details_requests, status }, self.follower)
     }
 

@@ -13,7 +13,6 @@ use ssc_transport::Waker;
 use ssc_types::MovingAverage;
 
 use crate::NodeError;
-use crate::compile_thread::run_compile_job;
 use crate::contention::CpuSample;
 use crate::process::{STACK_BYTES, lower_thread_priority};
 use crate::threads::ThreadBudget;
@@ -31,11 +30,11 @@ const MAX_INLINE_WRITE_DURATIONS: (Duration, Duration) = (Duration::from_micros(
 type LaneResult = (Result<JobResult, NodeError>, JobLane, Duration);
 
 /// Votes wait for the log. Blocks wait for flushes and compactions only once these lag, so they get a quarter of a
-/// contended core. The compile lane only waits for [`run_compile_job`].
+/// contended core.
 fn get_nice_value(lane: JobLane) -> i32 {
     match lane {
         JobLane::Log | JobLane::Execution | JobLane::Verification | JobLane::Clients => 0,
-        JobLane::Flush | JobLane::Background | JobLane::Sync | JobLane::Compile => 5,
+        JobLane::Flush | JobLane::Background | JobLane::Sync => 5,
     }
 }
 
@@ -64,12 +63,9 @@ impl Lanes {
             let thread = std::thread::Builder::new().name(name.clone()).stack_size(STACK_BYTES).spawn(move || {
                 lower_thread_priority(get_nice_value(lane));
                 let _allocation_cache = lane.is_cpu_bound().then(ssc_allocator::ThreadCache::enable);
-                let run_job = |job| {
-                    if lane == JobLane::Compile { run_compile_job(job, thread_budget.compile_delay) } else { job.run() }
-                };
                 for job in jobs {
                     let start_time = Instant::now();
-                    let result = catch_unwind(AssertUnwindSafe(|| run_job(job)));
+                    let result = catch_unwind(AssertUnwindSafe(|| job.run()));
                     let duration = start_time.elapsed();
                     if let duration @ SLOW_STEP_MS.. = duration.as_millis() {
                         tracing::debug!(target: "ssc_node::slow", "a job of lane {lane:?} took {duration} ms");

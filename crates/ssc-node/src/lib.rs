@@ -6,7 +6,6 @@
 
 mod arguments;
 mod code_directory;
-mod compile_thread;
 mod contention;
 mod data_directory;
 mod error;

@@ -248,10 +248,9 @@ fn open_replica(
     let file_system =
         retry_while_held(ErrorKind::WouldBlock, || lock_data_directory(data_path)).map_err(convert_error)?;
     release::remove_trial_directory(data_path);
-    let host_replica_count = crate::memory::count_host_replicas(history.get_registry(), config.id);
+
     config.settings.cpu_clock = Some(crate::process::measure_thread_cpu_time);
-    config.settings.modules.code_cache =
-        crate::code_directory::open_code_cache(data_path, config.id, host_replica_count);
+    config.settings.modules.code_cache = crate::code_directory::open_code_cache(data_path, config.id);
     // The process that held the directory may have stored a secret or a share since the key file was first read.
     config.keys =
         load_replica_keys(&config.registry, &arguments.cluster, config.id, &arguments.get_key_path(config.id))?;

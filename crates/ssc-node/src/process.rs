@@ -72,42 +72,6 @@ pub(crate) fn lower_thread_priority(increment: i32) {
     }
 }
 
-/// Runs the current thread only on an otherwise idle core. Unlike with a nice value, any thread that wakes up preempts
-/// it at once.
-pub(crate) fn set_idle_thread_priority() {
-    #[cfg(target_os = "linux")]
-    {
-        // SAFETY: `sched_param` consists of integers, and the call only reads it.
-        let error_code =
-            unsafe { libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_IDLE, &std::mem::zeroed()) };
-        if error_code != 0 {
-            tracing::warn!("cannot set the policy SCHED_IDLE: {}", io::Error::from_raw_os_error(error_code));
-        }
-    }
-}
-
-/// Sets the nice value of the current thread, and gives it the shortest time slice. Since Linux 6.6, a waking thread may
-/// wait for the end of that slice, whatever the nice values; since 6.12, a thread can shorten it.
-pub(crate) fn set_preemptible_thread_priority(nice_value: i32) {
-    #[cfg(target_os = "linux")]
-    {
-        let attributes = libc::sched_attr {
-            size: size_of::<libc::sched_attr>() as u32,
-            sched_policy: libc::SCHED_BATCH as u32,
-            sched_flags: 0,
-            sched_nice: rustix::process::nice(0).map_or(nice_value, |current| current.max(nice_value)),
-            sched_priority: 0,
-            sched_runtime: 100_000,
-            sched_deadline: 0,
-            sched_period: 0,
-        };
-        // SAFETY: The call only reads `attributes`, which states its own size.
-        if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } != 0 {
-            tracing::warn!("cannot shorten the time slice of a thread: {}", io::Error::last_os_error());
-        }
-    }
-}
-
 /// Makes this process end when its parent, whose ID is `parent_pid`, ends.
 pub fn exit_with_parent(parent_pid: u32) -> io::Result<()> {
     let has_parent = move || std::os::unix::process::parent_id() == parent_pid;

@@ -53,7 +53,7 @@ pub(crate) fn check_expected_version() -> Result<(), FileError> {
 pub(crate) fn run_requested_trial(config: &mut ReplicaConfig, data_path: &Path) -> Result<bool, FileError> {
     let Some(path) = std::env::var_os(TRIAL_VARIABLE).map(PathBuf::from) else { return Ok(false) };
     crate::process::lower_thread_priority(TRIAL_NICE_INCREMENT);
-    config.settings.modules.code_cache = crate::code_directory::open_code_cache(data_path, config.id, 1);
+    config.settings.modules.code_cache = crate::code_directory::open_code_cache(data_path, config.id);
     let file_system = OsFileSystem::open(&path).map_err(|error| FileError::new(&path, error))?;
     let deadline = Instant::now() + TRIAL_TIMEOUT / 2;
     Replica::try_upgrade(config, Arc::new(file_system), || Instant::now() < deadline)

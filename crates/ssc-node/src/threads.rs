@@ -9,7 +9,6 @@ use std::time::Duration;
 use ssc_types::{Registry, ReplicaId};
 
 use crate::NodeArguments;
-use crate::compile_thread::compute_compile_delay;
 use crate::contention::CpuSample;
 use crate::memory::count_host_replicas;
 
@@ -25,7 +24,6 @@ const MIN_THREADED_EXECUTION_DURATION: Duration = Duration::from_millis(1);
 const MAX_THREADED_UTILIZATION: f64 = 0.5;
 
 pub(crate) struct ThreadBudget {
-    pub compile_delay: Duration,
     max_count: NonZeroUsize,
     /// Whether the operator has chosen `max_count`, which then holds under contention too.
     is_fixed: bool,
@@ -54,16 +52,14 @@ impl ThreadBudget {
         // The replicas of a supervisor or a local cluster share both.
         let host_count = count_host_cores().filter(|_| arguments.parent_pid.is_none()).unwrap_or(allowed_count);
         let replica_count = count_host_replicas(registry, id) as usize;
-        let compile_delay = compute_compile_delay(registry, id, replica_count as f64 / host_count as f64);
         let share = compute_core_share(allowed_count, host_count, replica_count);
         let max_count = arguments.threads.unwrap_or(share);
         tracing::info!(thread_count = max_count, "the threads are sized");
-        Self { compile_delay, ..Self::new(max_count, arguments.threads.is_some(), allowed_count) }
+        Self::new(max_count, arguments.threads.is_some(), allowed_count)
     }
 
     fn new(max_count: NonZeroUsize, is_fixed: bool, allowed_count: usize) -> Self {
         Self {
-            compile_delay: Duration::ZERO,
             max_count,
             is_fixed,
             is_contended: false,

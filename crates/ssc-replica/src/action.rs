@@ -72,8 +72,6 @@ pub enum JobLane {
     Background,
     /// Reads and writes of state sync, the preparation of log segments, and measurements of the disk.
     Sync,
-    /// Optimizing compilation. It has no time bound, so no block may wait for this lane.
-    Compile,
     /// The execution of blocks.
     Execution,
     /// The verification of the batches of peers.
@@ -84,16 +82,8 @@ pub enum JobLane {
 
 impl JobLane {
     /// All lanes, in the order of their discriminants.
-    pub const ALL: [Self; 8] = [
-        Self::Log,
-        Self::Flush,
-        Self::Background,
-        Self::Sync,
-        Self::Compile,
-        Self::Execution,
-        Self::Verification,
-        Self::Clients,
-    ];
+    pub const ALL: [Self; 7] =
+        [Self::Log, Self::Flush, Self::Background, Self::Sync, Self::Execution, Self::Verification, Self::Clients];
 
     /// Returns whether the jobs are steps of a block that need only a core.
     pub fn is_cpu_bound(self) -> bool {
@@ -155,8 +145,7 @@ impl Job {
             Work::Tree(job) if job.is_urgent() => JobLane::Flush,
             Work::Tree(_) => JobLane::Background,
             Work::Sync(job) if job.is_writeback() => JobLane::Flush,
-            Work::Compile(job) if job.is_preload() => JobLane::Background,
-            Work::Compile(_) => JobLane::Compile,
+            Work::Compile(_) => JobLane::Background,
             Work::Sync(_) | Work::Serve(..) | Work::Backup(_) | Work::LogMaintenance(_) | Work::MeasureDisk(..) => {
                 JobLane::Sync
             }

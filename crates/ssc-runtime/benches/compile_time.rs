@@ -1,4 +1,4 @@
-//! Measures the largest module of each expensive shape that Winch gets, and the largest that Cranelift gets.
+//! Measures the largest module of each expensive shape that validation accepts.
 //!
 //! Usage: `cargo bench -p ssc-runtime --bench compile_time [-- FILTER]`
 
@@ -6,7 +6,7 @@ use std::io::{Read, Write};
 use std::process::{Command, Stdio};
 use std::time::Instant;
 
-use ssc_runtime::{Compiler, Runtime, is_optimizable, validate_module};
+use ssc_runtime::{Runtime, validate_module};
 
 /// Returns the fields of a module whose size grows with the parameter.
 type Shape = fn(usize) -> String;
@@ -82,8 +82,9 @@ const SHAPES: &[(&str, Shape)] = &[
     }),
 ];
 
-/// Returns the largest module of `shape` that `is_accepted`, to within 6%.
-fn find_largest_module(shape: Shape, is_accepted: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
+/// Returns the largest module of `shape` that is valid, to within 6%.
+fn find_largest_module(shape: Shape) -> Option<Vec<u8>> {
+    let is_accepted = |wasm: &[u8]| validate_module(wasm).is_ok();
     let build_module =
         |size| wat::parse_str(format!(r#"(module (memory (export "memory") 1) {})"#, shape(size))).unwrap();
     let mut size = (0..).map(|exponent| 1 << exponent).take_while(|&size| is_accepted(&build_module(size))).last()?;
@@ -94,32 +95,27 @@ fn find_largest_module(shape: Shape, is_accepted: impl Fn(&[u8]) -> bool) -> Opt
 }
 
 /// Compiles the module on the standard input. It runs in a child process, so that the peak memory is its own.
-fn measure_compilation(name: &str, compiler: Compiler) {
+fn measure_compilation(name: &str) {
     let mut wasm = Vec::new();
     std::io::stdin().read_to_end(&mut wasm).unwrap();
     let start = Instant::now();
-    Runtime::new().unwrap().load_module_with(&wasm, compiler).unwrap();
+    Runtime::new().unwrap().load_module(&wasm).unwrap();
     let (elapsed_s, status) =
         (start.elapsed().as_secs_f64(), std::fs::read_to_string("/proc/self/status").unwrap_or_default());
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim();
-    println!("{name:<26}{:<10}{:>5} KB {elapsed_s:>6.2} s, peak {peak}", format!("{compiler:?}"), wasm.len() / 1000);
+    println!("{name:<26}{:>5} KB {elapsed_s:>6.2} s, peak {peak}", wasm.len() / 1000);
 }
 
 fn main() {
     let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-')).unwrap_or_default();
-    if let Ok(compiler) = std::env::var("MEASURED_COMPILER") {
-        return measure_compilation(&filter, if compiler == "Winch" { Compiler::Winch } else { Compiler::Cranelift });
+    if std::env::var_os("MEASURES_COMPILATION").is_some() {
+        return measure_compilation(&filter);
     }
     for &(name, shape) in SHAPES.iter().filter(|(name, _)| name.contains(&filter)) {
-        for (compiler, wasm) in [
-            ("Winch", find_largest_module(shape, |wasm| validate_module(wasm).is_ok())),
-            ("Cranelift", find_largest_module(shape, is_optimizable)),
-        ] {
-            let Some(wasm) = wasm else { continue };
-            let mut command = Command::new(std::env::current_exe().unwrap());
-            let mut child = command.arg(name).env("MEASURED_COMPILER", compiler).stdin(Stdio::piped()).spawn().unwrap();
-            child.stdin.take().unwrap().write_all(&wasm).unwrap();
-            assert!(child.wait().unwrap().success(), "{name} failed under {compiler}");
-        }
+        let Some(wasm) = find_largest_module(shape) else { continue };
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        let mut child = command.arg(name).env("MEASURES_COMPILATION", "1").stdin(Stdio::piped()).spawn().unwrap();
+        child.stdin.take().unwrap().write_all(&wasm).unwrap();
+        assert!(child.wait().unwrap().success(), "{name} failed");
     }
 }

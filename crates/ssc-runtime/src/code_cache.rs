@@ -2,8 +2,8 @@
 //!
 //! # Invariants
 //!
-//! - A read returns only bytes that this executable has written for the same module and tier. The checksum of a file is keyed
-//!   with all three, so a damaged, stale or misnamed file is a miss. So is one that another user can have written.
+//! - A read returns only bytes that this executable has written for the same module. The checksum of a file is keyed
+//!   with both, so a damaged, stale or misnamed file is a miss. So is one that another user can have written.
 //! - No error leaves this module, and no file stays open or mapped. Anyone may delete any of the files at any time.
 //! - After [`CodeCache::trim_files`], the files take at most [`compute_code_cache_bytes`].
 
@@ -33,13 +33,12 @@ pub fn compute_code_cache_bytes(spare_bytes: u64) -> u64 {
 #[derive(Debug)]
 pub struct CodeCache {
     path: PathBuf,
-    replica_count: u64,
     executable: File,
     /// Computed for the first module. It is `None` if the executable is unreadable.
     executable_digest: OnceLock<Option<blake3::Hash>>,
 }
 
-/// Identifies the code of one module and tier from one executable.
+/// Identifies the code of one module from one executable.
 #[derive(Clone, Copy)]
 pub(crate) struct CodeKey(blake3::Hash);
 
@@ -61,8 +60,8 @@ fn is_cache_name(name: &str) -> bool {
 }
 
 impl CodeCache {
-    /// Creates the directory `path` if needed. About `replica_count` replicas use it.
-    pub fn open(path: &Path, replica_count: u64) -> io::Result<Self> {
+    /// Creates the directory `path` if needed.
+    pub fn open(path: &Path) -> io::Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         if !is_private(&fs::metadata(path)?) {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, "another user can write to it"));
@@ -70,18 +69,14 @@ impl CodeCache {
         rustix::fs::access(path, rustix::fs::Access::WRITE_OK)?;
         // The link stays valid if an upgrade has replaced the file.
         let executable = File::open("/proc/self/exe").or_else(|_| File::open(std::env::current_exe()?))?;
-        Ok(Self { path: path.into(), replica_count, executable, executable_digest: OnceLock::new() })
+        Ok(Self { path: path.into(), executable, executable_digest: OnceLock::new() })
     }
 
-    pub(crate) fn get_replica_count(&self) -> u64 {
-        self.replica_count
-    }
-
-    /// Returns the keys of the baseline code and of the optimized code of `wasm`.
-    pub(crate) fn compute_keys(&self, wasm: &[u8]) -> Option<[CodeKey; 2]> {
+    /// Returns the key of the code of `wasm`.
+    pub(crate) fn compute_key(&self, wasm: &[u8]) -> Option<CodeKey> {
         let hash_executable = || Some(blake3::Hasher::new().update_reader(&self.executable).ok()?.finalize());
-        let digest = blake3::keyed_hash(self.executable_digest.get_or_init(hash_executable).as_ref()?.as_bytes(), wasm);
-        Some([0, 1].map(|tier| CodeKey(blake3::keyed_hash(digest.as_bytes(), &[tier]))))
+        let digest = self.executable_digest.get_or_init(hash_executable).as_ref()?;
+        Some(CodeKey(blake3::keyed_hash(digest.as_bytes(), wasm)))
     }
 
     fn build_path(&self, key: CodeKey) -> PathBuf {
@@ -172,14 +167,14 @@ mod tests {
 
     fn open_cache() -> (tempfile::TempDir, CodeCache) {
         let directory = tempfile::tempdir().unwrap();
-        let cache = CodeCache::open(&directory.path().join("code"), 1).unwrap();
+        let cache = CodeCache::open(&directory.path().join("code")).unwrap();
         (directory, cache)
     }
 
     #[test]
     fn every_damaged_or_truncated_file_is_a_miss() {
         let (_directory, cache) = open_cache();
-        let [key, _] = cache.compute_keys(b"module").unwrap();
+        let key = cache.compute_key(b"module").unwrap();
         cache.write_code(key, b"machine code");
         assert_eq!(cache.read_code(key).unwrap(), b"machine code");
         let original = fs::read(cache.build_path(key)).unwrap();
@@ -196,13 +191,11 @@ mod tests {
     }
 
     #[test]
-    fn code_of_another_module_tier_or_executable_is_a_miss() {
+    fn code_of_another_module_or_executable_is_a_miss() {
         let ((_directory, cache), (_other_directory, other_build)) = (open_cache(), open_cache());
         other_build.executable_digest.set(Some(blake3::hash(b"another executable"))).unwrap();
-        let [key, other_tier] = cache.compute_keys(b"module").unwrap();
-        for other_key in
-            [other_tier, cache.compute_keys(b"other").unwrap()[0], other_build.compute_keys(b"module").unwrap()[0]]
-        {
+        let key = cache.compute_key(b"module").unwrap();
+        for other_key in [cache.compute_key(b"other").unwrap(), other_build.compute_key(b"module").unwrap()] {
             cache.write_code(other_key, b"machine code");
             fs::rename(cache.build_path(other_key), cache.build_path(key)).unwrap();
             assert_eq!(cache.read_code(key), None);
@@ -212,7 +205,7 @@ mod tests {
     #[test]
     fn links_and_files_that_another_user_can_write_are_refused() {
         let (directory, cache) = open_cache();
-        let [key, _] = cache.compute_keys(b"module").unwrap();
+        let key = cache.compute_key(b"module").unwrap();
         let (path, target_path) = (cache.build_path(key), directory.path().join("target"));
         cache.write_code(key, b"machine code");
         fs::copy(&path, &target_path).unwrap();
@@ -222,14 +215,14 @@ mod tests {
         std::os::unix::fs::symlink(target_path, &path).unwrap();
         assert_eq!(cache.read_code(key), None);
         fs::set_permissions(&cache.path, fs::Permissions::from_mode(0o777)).unwrap();
-        assert!(CodeCache::open(&cache.path, 1).is_err());
+        assert!(CodeCache::open(&cache.path).is_err());
     }
 
     #[test]
     fn filling_disk_evicts_the_least_recently_used_code_and_no_foreign_file() {
         let (_directory, cache) = open_cache();
         let keys = [0, 1, 2].map(|index| {
-            let [key, _] = cache.compute_keys(&[index]).unwrap();
+            let key = cache.compute_key(&[index]).unwrap();
             cache.write_code(key, b"machine code");
             let time = SystemTime::UNIX_EPOCH + Duration::from_secs(index.into());
             File::open(cache.build_path(key)).unwrap().set_modified(time).unwrap();

@@ -1,6 +1,6 @@
-//! Estimates of what a function costs the compilers. `benches/compile_time.rs` checks them on expensive shapes.
+//! What a function costs the compiler. `benches/compile_time.rs` checks it on expensive shapes.
 
-use wasmparser::{BlockType, FuncType, Operator};
+use wasmparser::Operator;
 
 use crate::rewrite::get_nondeterministic_nan_type;
 
@@ -13,11 +13,6 @@ pub struct FunctionComplexity {
     pub instruction_count: u32,
     /// The time and memory that Winch needs, in units of one simple instruction. Validation limits the total.
     pub compile_cost: u64,
-    /// The number of edges in the control flow graph, those of injected checks included.
-    edge_count: u64,
-    /// The parameters and results of all blocks, for each of which Cranelift creates a variable.
-    block_value_count: u64,
-    loop_count: u64,
 }
 
 impl FunctionComplexity {
@@ -26,7 +21,7 @@ impl FunctionComplexity {
     }
 
     /// Adds a validated instruction, after which the operand stack has `operand_count` values.
-    pub fn add_instruction(&mut self, operator: &Operator, operand_count: u32, types: &[FuncType]) {
+    pub fn add_instruction(&mut self, operator: &Operator, operand_count: u32) {
         use Operator::*;
         let (weight, edge_count) = match operator {
             Br { .. } | BrIf { .. } | Else | End | Return | Call { .. } => (1, 1),
@@ -40,30 +35,8 @@ impl FunctionComplexity {
         };
         self.instruction_count += 1;
         self.max_operand_count = self.max_operand_count.max(operand_count);
-        self.edge_count += edge_count;
         // Winch visits or moves the operands at each edge.
         self.compile_cost += weight + edge_count * u64::from(4 + operand_count / 4);
-        if let Block { blockty } | If { blockty } | Loop { blockty } = operator {
-            self.loop_count += u64::from(matches!(operator, Loop { .. }));
-            self.block_value_count += match *blockty {
-                BlockType::Empty => 0,
-                BlockType::Type(_) => 1,
-                BlockType::FuncType(index) => {
-                    (types[index as usize].params().len() + types[index as usize].results().len()) as u64
-                }
-            };
-        }
-    }
-
-    /// Returns the time and memory that Cranelift needs, in the units of [`Self::compile_cost`].
-    ///
-    /// SSA construction and register allocation grow with the product of the edges and the variables, and loop
-    /// analysis with the product of the edges and the loops. The square keeps very large functions away from it.
-    pub fn estimate_optimization_cost(&self) -> u64 {
-        let variable_count = u64::from(self.local_count + self.max_operand_count) + self.block_value_count;
-        100 + self.compile_cost
-            + self.edge_count * (variable_count + self.loop_count) / 4
-            + self.compile_cost.pow(2) / 8192
     }
 }
 

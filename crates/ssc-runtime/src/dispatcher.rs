@@ -5,11 +5,6 @@ use wasmtime::{Store, Trap, TypedFunc};
 use crate::guest::StoreState;
 use crate::rewrite::{DISPATCH_EXPORT, NO_FUNCTION};
 
-/// A trap of guest code. It is no [`Trap`], so that an outer dispatcher does not save its stale counters.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct GuestTrap(pub Trap);
-
 /// The dispatcher of one instance. Before and after each call, the control memory has the counters and the globals.
 pub struct Dispatcher(TypedFunc<u32, ()>);
 
@@ -28,6 +23,6 @@ impl Dispatcher {
     fn handle_error(&self, store: &mut Store<StoreState>, error: wasmtime::Error) -> wasmtime::Result<()> {
         let trap = error.downcast::<Trap>()?;
         self.0.call(store, NO_FUNCTION)?;
-        Err(GuestTrap(trap).into())
+        Err(trap.into())
     }
 }

@@ -6,7 +6,6 @@ use ssc_types::{Bytes, FailureReason};
 use wasmtime::Caller;
 
 use crate::memory::{Counter, GuestMemory};
-use crate::optimized::Baseline;
 use crate::{Handle, Host, HostError, RuntimeError, WaitMode, fuel};
 
 /// Why an import ends the transaction.
@@ -86,13 +85,11 @@ pub struct InstanceState {
     pub pending_buffer: Vec<u8>,
 }
 
-/// The data of a store. The first two parts are present while guest code runs.
+/// The data of a store. Both parts are present while guest code runs.
 #[derive(Default)]
 pub struct StoreState {
     pub instance: Option<InstanceState>,
     pub transaction: Option<TransactionState>,
-    /// Present in the store of optimized code.
-    pub baseline: Option<Box<Baseline>>,
 }
 
 /// The remaining fuel.

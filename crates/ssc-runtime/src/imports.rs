@@ -88,7 +88,6 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<StoreState>> {
         abort([message, message_length];);
         grow_memory(; added_pages: u32);
     }
-    linker.func_wrap(abi::IMPORT_MODULE, crate::rewrite::BASELINE_IMPORT, crate::optimized::run_baseline)?;
     Ok(linker)
 }
 

@@ -10,13 +10,11 @@ use ssc_types::{Bytes, FailureReason};
 use wasmtime::{InstancePre, Store, Trap};
 
 use crate::continuation::{encode_continuation, restore_continuation};
-use crate::dispatcher::{Dispatcher, GuestTrap};
+use crate::dispatcher::Dispatcher;
 use crate::guest::{
     Fuel, InstanceState, Interruption, RequestedEnd, StoreState, TransactionState, check_limit, create_trap,
 };
 use crate::memory::{Counter, GuestMemory, MemoryImage};
-use crate::optimized::{Baseline, LentMemory, instantiate_optimized};
-use crate::profile::Profile;
 use crate::validate::{EntryPoint, ParsedModule};
 use crate::{
     End, Host, MAX_CONTINUATION_BYTES, MAX_MEMORY_BYTES, MAX_STACK_BYTES, PAGE_BYTES, RuntimeError, Transaction, fuel,
@@ -25,8 +23,8 @@ use crate::{
 
 /// The native stack that guest code may use. It is address space only: a page is resident once a guest reaches it.
 ///
-/// The injected counter must stop a recursion before this limit does, whatever frames the compiler lays out. The
-/// factor leaves 1 KiB per local and 32 bytes per instruction.
+/// The injected counter must stop a recursion before this limit does. A frame of Winch has only the locals, the operands and
+/// the parameters and results of one call. The counter has 8 bytes for each, and the factor leaves 1 KiB.
 pub const GUEST_STACK_BYTES: usize = 128 * MAX_STACK_BYTES;
 /// The native stack for the imports and the host, below the deepest guest frame.
 const HOST_STACK_BYTES: usize = 8 << 20;
@@ -34,22 +32,19 @@ const HOST_STACK_BYTES: usize = 8 << 20;
 const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 /// Larger fuel limits are reduced to this, so that the signed counter cannot overflow.
 const MAX_FUEL: u64 = 1 << 62;
-const REPORT_INTERVAL_FUEL: u64 = 4_000_000;
 
 thread_local! {
     /// Guests run on this stack, so that the stack size of the calling thread does not matter.
     static NATIVE_STACK: Cell<Option<Box<DefaultStack>>> = const { Cell::new(None) };
 }
 
-/// What all instances of a module share, whichever compiler produced them.
+/// What all instances of a module share.
 pub struct InstanceTemplate {
     image: Arc<MemoryImage>,
     /// The bits of each mutable global.
     initial_globals: Vec<u64>,
     shadow_stack_bytes: usize,
     declared_max_pages: u32,
-    /// The function index of each table element.
-    table: Arc<[u32]>,
     can_resume: bool,
 }
 
@@ -65,7 +60,6 @@ impl InstanceTemplate {
                 .collect(),
             shadow_stack_bytes: module.get_shadow_stack_bytes(),
             declared_max_pages: module.declared_max_pages,
-            table: module.list_table_elements().into_iter().map(Option::unwrap_or_default).collect(),
             can_resume: module.entry_points.iter().any(|(entry_point, _)| *entry_point == EntryPoint::Resume),
         }
     }
@@ -74,9 +68,9 @@ impl InstanceTemplate {
         self.image.size_bytes
     }
 
-    /// Returns the size of the memory image and the table.
+    /// Returns the size of the memory image.
     pub fn measure_bytes(&self) -> usize {
-        self.image.content.len() + size_of_val(&*self.table)
+        self.image.content.len()
     }
 }
 
@@ -88,20 +82,6 @@ pub struct Invocation<'a> {
     pub fuel_limit: u64,
 }
 
-/// The machine code of a module.
-#[derive(Clone)]
-pub struct Code {
-    pub baseline: InstancePre<StoreState>,
-    pub optimized: Option<OptimizedCode>,
-}
-
-#[derive(Clone)]
-pub struct OptimizedCode {
-    pub compiled: InstancePre<StoreState>,
-    /// Whether it has each function.
-    pub coverage: Arc<[bool]>,
-}
-
 pub struct Instance {
     store: Store<StoreState>,
     dispatcher: Dispatcher,
@@ -109,27 +89,16 @@ pub struct Instance {
     /// For each mutable global, its bits XOR its initial bits.
     global_differences: Vec<u64>,
     shadow_stack_bytes: usize,
-    /// The fuel of baseline code since the last report.
-    unreported_fuel: u64,
 }
 
 impl Instance {
-    pub fn new(code: &Code, template: &InstanceTemplate) -> Result<Self, RuntimeError> {
-        let mut store = Store::new(code.baseline.module().engine(), StoreState::default());
-        let mut instance = code.baseline.instantiate(&mut store)?;
+    pub fn new(code: &InstancePre<StoreState>, template: &InstanceTemplate) -> Result<Self, RuntimeError> {
+        let mut store = Store::new(code.module().engine(), StoreState::default());
+        let instance = code.instantiate(&mut store)?;
         let memories = [rewrite::MEMORY_EXPORT, rewrite::CONTROL_EXPORT]
             .map(|name| instance.get_memory(&mut store, name).expect("the rewrite exports the memory"));
         memories[0].grow(&mut store, ((MAX_MEMORY_BYTES - template.image.size_bytes) / PAGE_BYTES) as u64)?;
         let [base, control] = memories.map(|memory| NonNull::new(memory.data_ptr(&store)).expect("a memory is mapped"));
-        if let Some(optimized) = &code.optimized {
-            let memories = memories.map(|memory| LentMemory {
-                address: memory.data_ptr(&store).expose_provenance(),
-                size_bytes: memory.data_size(&store),
-            });
-            let dispatcher = Dispatcher::new(&mut store, instance)?;
-            let baseline = Baseline { store, dispatcher, table: template.table.clone(), used_fuel: 0 };
-            (store, instance) = instantiate_optimized(&optimized.compiled, baseline, memories)?;
-        }
         let dispatcher = Dispatcher::new(&mut store, instance)?;
         // SAFETY: Both memories are new, have their maximum size, and live as long as the store that owns the result.
         // Guest code does not run while the state of the store is borrowed.
@@ -145,17 +114,7 @@ impl Instance {
         });
         let (initial_globals, shadow_stack_bytes) = (template.initial_globals.clone(), template.shadow_stack_bytes);
         let global_differences = vec![0; initial_globals.len()];
-        Ok(Self { store, dispatcher, initial_globals, global_differences, shadow_stack_bytes, unreported_fuel: 0 })
-    }
-
-    /// Counts a transaction that has used `fuel`, and reports to `profile` from time to time.
-    pub fn update_profile(&mut self, fuel: u64, profile: &Profile) {
-        self.unreported_fuel +=
-            self.store.data_mut().baseline.as_mut().map_or(fuel, |baseline| take(&mut baseline.used_fuel));
-        if self.unreported_fuel >= REPORT_INTERVAL_FUEL {
-            let fuel = take(&mut self.unreported_fuel);
-            profile.add_report(self.get_state().memory.get_coverage(), fuel);
-        }
+        Ok(Self { store, dispatcher, initial_globals, global_differences, shadow_stack_bytes })
     }
 
     /// Runs one transaction and resets the instance. After an error or a panic, the instance must be dropped.
@@ -239,7 +198,7 @@ impl Instance {
             Ok(interruption) => return interruption,
             Err(error) => error,
         };
-        create_trap(match error.downcast_ref::<GuestTrap>().map(|trap| trap.0) {
+        create_trap(match error.downcast_ref::<Trap>() {
             Some(Trap::UnreachableCodeReached) if fuel.0 < 0 => return Interruption::OutOfFuel,
             Some(Trap::UnreachableCodeReached) if self.get_state().memory.get_counter(Counter::Stack) < 0 => {
                 let message = format!("the call stack exceeded its limit of {MAX_STACK_BYTES} bytes");

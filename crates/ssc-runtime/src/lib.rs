@@ -2,14 +2,14 @@
 //!
 //! [`validate_module`] applies the static limits. [`Runtime::load_module`] rewrites a module so that it counts its
 //! own fuel and stack and records its writes, compiles it, and creates its one instance. [`Runtime::run`] runs one
-//! transaction on that instance against a [`Host`], and then resets the instance. Once a module is hot, a
-//! [`CompileJob`] optimizes the functions that have run; the others keep their baseline code. A [`CodeCache`] keeps the
-//! code of both compilers.
+//! transaction on that instance against a [`Host`], and then resets the instance. A [`CodeCache`] keeps the machine code.
 //!
 //! # Invariants
 //!
 //! - A [`Transaction`] is a function of the module, the entry, the fuel limit and the answers of the host. It does
 //!   not depend on the compiler, on the stack of the calling thread or on earlier transactions.
+//! - Validation bounds the time and memory of a compilation, fuel the time of a transaction, and the stack counter its native
+//!   stack. That holds only for the single-pass compiler, so no module gets another one; see `journal/compilers.md`.
 //! - Nothing that a guest does results in a [`RuntimeError`], and no local failure results in a [`Transaction`].
 //! - The limits, the fuel table, the failure messages and the continuation format enter replicated state, so they
 //!   are part of the protocol. `docs/abi.md` and `docs/limits.md` list them.
@@ -29,12 +29,9 @@ mod limits;
 mod load_cost;
 mod memory;
 mod module;
-mod optimized;
-mod profile;
 mod rewrite;
 mod runtime;
 mod signatures;
-mod stored_code;
 mod transaction;
 mod validate;
 
@@ -44,7 +41,7 @@ pub use error::*;
 pub use host::*;
 pub use limits::*;
 pub use load_cost::LoadCost;
-pub use module::{CompileJob, CompileResult, Module, is_optimizable};
+pub use module::Module;
 pub use runtime::{Compiler, Runtime};
 pub use transaction::*;
 pub use validate::{count_methods, validate_module};

@@ -23,15 +23,11 @@ pub const WINDOW_BYTES: usize = 192;
 const OVERHANG_BYTES: usize = WINDOW_BYTES + 8;
 /// The control memory holds the counters, and from this offset 8 bytes for each mutable global.
 pub const GLOBALS_OFFSET: usize = 32;
-/// 8 bytes for each parameter or result of a call from optimized code to baseline code.
-pub const BRIDGE_OFFSET: usize = GLOBALS_OFFSET + 8 * Limit::GLOBALS.maximum;
-/// The callee of a stub or selector, as an `i32`: its function index in the guest's module, or the complement of a table index.
-pub const CALLEE_OFFSET: usize = BRIDGE_OFFSET + 8 * Limit::PARAMETERS.maximum;
+/// The table index of an indirect call, for its selector, as an `i32`.
+pub const CALLEE_OFFSET: usize = GLOBALS_OFFSET + 8 * Limit::GLOBALS.maximum;
 pub const DIRTY_MAP_OFFSET: usize = (CALLEE_OFFSET + 4).next_multiple_of(64);
 pub const DIRTY_MAP_BYTES: usize = MAX_MEMORY_BYTES / LINE_BYTES;
-/// One byte per function, which its baseline code sets.
-pub const COVERAGE_OFFSET: usize = DIRTY_MAP_OFFSET + DIRTY_MAP_BYTES;
-pub const CONTROL_BYTES: usize = COVERAGE_OFFSET + Limit::FUNCTIONS.maximum;
+pub const CONTROL_BYTES: usize = DIRTY_MAP_OFFSET + DIRTY_MAP_BYTES;
 /// The dirty map is scanned in chunks of this size, which divides the number of lines in a page.
 const SCAN_CHUNK_BYTES: usize = 64;
 const PAGE_LINE_COUNT: usize = PAGE_BYTES / LINE_BYTES;
@@ -128,12 +124,6 @@ impl GuestMemory {
     pub fn get_globals(&mut self) -> &mut [[u8; 8]; Limit::GLOBALS.maximum] {
         // SAFETY: The range is within the control memory, and `self` is borrowed exclusively.
         unsafe { self.control.add(GLOBALS_OFFSET).cast().as_mut() }
-    }
-
-    /// Returns for each function the byte that its baseline code sets.
-    pub fn get_coverage(&mut self) -> &mut [u8; Limit::FUNCTIONS.maximum] {
-        // SAFETY: The range is within the control memory, and `self` is borrowed exclusively.
-        unsafe { self.control.add(COVERAGE_OFFSET).cast().as_mut() }
     }
 
     /// Returns the most memory that can be resident now, between transactions.

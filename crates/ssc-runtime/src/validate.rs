@@ -14,7 +14,7 @@ use wasmparser::{
 
 use crate::complexity::FunctionComplexity;
 use crate::limits::Limit;
-use crate::rewrite::{REWRITTEN_FEATURES, Tier, rewrite_module};
+use crate::rewrite::{REWRITTEN_FEATURES, rewrite_module};
 use crate::{MethodKind, ModuleError, PAGE_BYTES, abi};
 
 /// What `memory.grow` may reach in a memory that declares no maximum.
@@ -31,7 +31,7 @@ pub fn validate_module(wasm: &[u8]) -> Result<(), ModuleError> {
 pub fn count_methods(wasm: &[u8]) -> Result<usize, ModuleError> {
     let module = ParsedModule::parse(wasm)?;
     Validator::new_with_features(REWRITTEN_FEATURES)
-        .validate_all(&rewrite_module(&module, Tier::Baseline)?)
+        .validate_all(&rewrite_module(&module)?)
         .map_err(|_| ModuleError::Unsupported("code that the runtime cannot meter"))?;
     Ok(module.entry_points.iter().filter(|(entry_point, _)| matches!(entry_point, EntryPoint::Method(..))).count())
 }
@@ -291,7 +291,7 @@ impl<'a> ParsedModule<'a> {
             let operand_count = validator.operand_stack_height();
             Limit::OPERANDS.check_value(operand_count)?;
             Limit::NESTING.check_value(validator.control_stack_height())?;
-            complexity.add_instruction(&operator, operand_count, &self.types);
+            complexity.add_instruction(&operator, operand_count);
             if let Operator::Call { function_index } = operator {
                 callees.push(function_index);
             }

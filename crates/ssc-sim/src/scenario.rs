@@ -109,7 +109,6 @@ impl Scenario {
                 JobLane::Log | JobLane::Sync => random.draw_duration_us(100, 20_000),
                 JobLane::Flush => random.draw_duration_us(100, 100_000),
                 JobLane::Background => random.draw_duration_us(100, 400_000),
-                JobLane::Compile => Duration::from_secs(1),
                 JobLane::Execution => random.draw_duration_us(500, 30_000),
                 JobLane::Verification | JobLane::Clients => random.draw_duration_us(50, 3000),
             }),

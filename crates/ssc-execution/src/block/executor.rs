@@ -392,7 +392,7 @@ impl Executor {
         self.speculator.is_disk_bound(&self.tree)
     }
 
-    /// Returns a module to compile in the background, which makes its deployment or its services faster.
+    /// Returns a module to compile in the background, which makes its deployment faster.
     pub fn poll_compile_job(&mut self) -> Option<CompileJob> {
         self.modules.poll_compile_job()
     }
@@ -402,7 +402,7 @@ impl Executor {
         self.modules.apply_settings(settings);
     }
 
-    /// Installs the result of a [`CompileJob`], if its module is still loaded.
+    /// Records the end of a [`CompileJob`].
     pub fn handle_compile_result(&mut self, result: CompileResult) {
         self.modules.handle_compile_result(result);
     }

@@ -117,33 +117,17 @@ pub fn sort_by_module<T>(items: &mut [T], keys: impl IntoIterator<Item = (Option
     }
 }
 
-/// The load of an uploaded module, or the optimizing compilation of a frequently used one. It may run on any thread,
-/// at any time or never.
-pub struct CompileJob(Compilation);
+/// The load of an uploaded module. It may run on any thread, at any time or never.
+pub struct CompileJob(PreloadJob);
 
-enum Compilation {
-    Preload(PreloadJob),
-    Optimize(Digest, ssc_runtime::CompileJob),
-}
-
-/// The result of a [`CompileJob`]. That of a preload is empty.
-pub struct CompileResult(Option<(Digest, ssc_runtime::CompileResult)>);
+/// Shows that a [`CompileJob`] has ended.
+pub struct CompileResult(());
 
 impl CompileJob {
-    /// Returns whether a deployment may wait for this job, which must then not run in idle time.
-    pub fn is_preload(&self) -> bool {
-        matches!(self.0, Compilation::Preload(_))
-    }
-
     /// Compiles the module.
     pub fn run(self) -> CompileResult {
-        match self.0 {
-            Compilation::Preload(job) => {
-                job.run();
-                CompileResult(None)
-            }
-            Compilation::Optimize(digest, job) => CompileResult(Some((digest, job.run()))),
-        }
+        self.0.run();
+        CompileResult(())
     }
 }
 
@@ -189,10 +173,6 @@ pub struct ModuleCache {
     block_use_count: u64,
     code_size_percent: u64,
     loaded_bytes: u64,
-    /// Whether a block has ended since the last search for a job that found none.
-    may_have_job: bool,
-    /// A compilation cannot be cancelled, so no other one queues behind it.
-    is_compiling: bool,
     preloads: Preloads,
 }
 
@@ -208,8 +188,6 @@ impl ModuleCache {
             block_use_count: 0,
             code_size_percent: 100,
             loaded_bytes: 0,
-            may_have_job: false,
-            is_compiling: false,
             preloads: Preloads::default(),
         })
     }
@@ -219,14 +197,10 @@ impl ModuleCache {
         self.runtime.set_code_cache(settings.code_cache.clone());
     }
 
-    /// Accounts for grown instances, and installs the code that other replicas have optimized.
+    /// Accounts for grown instances.
     pub(crate) fn finish_block(&mut self) {
-        self.may_have_job = true;
         let start_use_count = std::mem::replace(&mut self.block_use_count, self.use_count);
         for cached in self.modules.iter_mut().filter(|cached| cached.last_use > start_use_count) {
-            if cached.module.install_stored_code() {
-                cached.forks = Default::default();
-            }
             cached.sizes = ModuleSizes::measure(&cached.module);
         }
         self.evict_modules();
@@ -295,31 +269,11 @@ impl ModuleCache {
     }
 
     pub(crate) fn poll_compile_job(&mut self) -> Option<CompileJob> {
-        if let Some(job) = self.preloads.poll_job() {
-            return Some(CompileJob(Compilation::Preload(job)));
-        }
-        if self.is_compiling || !self.may_have_job {
-            return None;
-        }
-        let job = self
-            .modules
-            .iter_mut()
-            .find_map(|cached| Some(Compilation::Optimize(cached.digest, cached.module.take_compile_job()?)));
-        (self.is_compiling, self.may_have_job) = (job.is_some(), job.is_some());
-        job.map(CompileJob)
+        self.preloads.poll_job().map(CompileJob)
     }
 
-    pub(crate) fn handle_compile_result(&mut self, result: CompileResult) {
-        let Some((digest, result)) = result.0 else { return self.preloads.handle_job_finished() };
-        self.is_compiling = false;
-        if let Some(cached) = self.modules.iter_mut().find(|cached| cached.digest == digest) {
-            cached.module.install(result);
-            (cached.forks, cached.sizes) = (None, ModuleSizes::measure(&cached.module));
-        } else if let Some(index) = self.find_evicted_index(digest) {
-            let (_, module, sizes) = &mut self.evicted_modules[index];
-            module.install(result);
-            *sizes = ModuleSizes::measure(module);
-        }
+    pub(crate) fn handle_compile_result(&mut self, _: CompileResult) {
+        self.preloads.handle_job_finished();
     }
 
     fn find_evicted_index(&self, digest: Digest) -> Option<usize> {

@@ -11,7 +11,7 @@ fn deployment_works_before_and_after_the_preload_job() {
         let module = cluster.upload_module(TEST_SERVICE);
         let executor = &mut cluster.groups[0].replica.executor;
         let job = executor.poll_compile_job().unwrap();
-        assert!(job.is_preload() && executor.is_preloading() && executor.poll_compile_job().is_none());
+        assert!(executor.is_preloading() && executor.poll_compile_job().is_none());
         let mut steps: [Step; 2] = [
             Box::new(|cluster| cluster.groups[0].replica.executor.handle_compile_result(job.run())),
             Box::new(|cluster| {

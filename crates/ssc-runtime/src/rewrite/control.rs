@@ -8,7 +8,7 @@ use wasm_encoder::{BlockType, InstructionSink, MemArg, ValType};
 
 use super::CONTROL_MEMORY;
 use super::metering::Charge;
-use crate::memory::{CALLEE_OFFSET, COVERAGE_OFFSET, Counter, DIRTY_MAP_OFFSET, LINE_BYTES};
+use crate::memory::{Counter, DIRTY_MAP_OFFSET, LINE_BYTES};
 
 /// The first globals of a rewritten module. Those of the guest follow.
 pub const CACHED_COUNTERS: [Counter; 3] = [Counter::Fuel, Counter::Stack, Counter::LoadSurcharge];
@@ -40,12 +40,6 @@ pub trait ControlSink {
 
     /// Copies each number from the control memory to its global.
     fn restore_numbers(&mut self, numbers: &[CachedNumber]) -> &mut Self;
-
-    /// Stores the `i32` that `push_callee` pushes at [`CALLEE_OFFSET`].
-    fn store_callee(&mut self, push_callee: impl FnOnce(&mut Self) -> &mut Self) -> &mut Self;
-
-    /// Records that the function at `index` has run.
-    fn mark_function(&mut self, index: usize) -> &mut Self;
 
     /// Pushes the value of the cached `counter`.
     fn load_counter(&mut self, counter: Counter) -> &mut Self;
@@ -112,14 +106,6 @@ impl ControlSink for InstructionSink<'_> {
         numbers.iter().fold(self, |sink, number| {
             sink.load_number(number.value_type, number.offset).global_set(number.global_index)
         })
-    }
-
-    fn store_callee(&mut self, push_callee: impl FnOnce(&mut Self) -> &mut Self) -> &mut Self {
-        emit_store(push_callee(self.i32_const(0)), ValType::I32, CALLEE_OFFSET)
-    }
-
-    fn mark_function(&mut self, index: usize) -> &mut Self {
-        self.i32_const(0).i32_const(1).i32_store8(create_memarg(COVERAGE_OFFSET + index))
     }
 
     fn load_counter(&mut self, counter: Counter) -> &mut Self {

@@ -7,9 +7,9 @@ use super::barrier::{Barrier, BarrierTracker, KnownValue};
 use super::control::ControlSink;
 use super::metering::Charge;
 use super::reachability::ReachabilityTracker;
-use super::{Layout, Tier, convert_type, map_global};
+use super::{Layout, convert_type, map_global};
 use crate::complexity::FunctionComplexity;
-use crate::memory::{Counter, LINE_BYTES};
+use crate::memory::{CALLEE_OFFSET, Counter, LINE_BYTES};
 use crate::validate::ParsedFunction;
 use crate::{ModuleError, PAGE_BYTES};
 
@@ -38,8 +38,6 @@ struct FunctionRewriter<'a> {
 }
 
 /// Returns what a call of `function` counts against [`crate::MAX_STACK_BYTES`].
-///
-/// The instructions count, because an optimizing compiler may keep the result of each in a stack slot.
 fn compute_frame_bytes(function: &FunctionComplexity) -> i64 {
     i64::from(64 + 8 * (function.local_count + function.max_operand_count) + function.instruction_count / 4)
 }
@@ -66,9 +64,6 @@ pub fn rewrite_function(function: &ParsedFunction, index: usize, layout: Layout)
         ),
         code: Vec::new(),
     };
-    if matches!(layout.tier, Tier::Baseline) {
-        rewriter.get_sink().mark_function(index);
-    }
     if plan.counts_against_stack() {
         rewriter.emit_prologue(compute_frame_bytes(&function.complexity));
     }
@@ -141,16 +136,12 @@ impl FunctionRewriter<'_> {
                 }
                 layout.emit_call(&mut self.get_sink(), function_index);
             }
-            Operator::CallIndirect { type_index, table_index } => {
+            Operator::CallIndirect { type_index, .. } => {
                 self.emit_stack_handover();
                 let element = self.get_local(InjectedLocal::Address);
                 let mut sink = self.get_sink();
-                sink.local_set(element).store_callee(|sink| sink.local_get(element).i32_const(-1).i32_xor());
-                if layout.has_selectors {
-                    sink.call(layout.get_selector(type_index));
-                } else {
-                    sink.local_get(element).call_indirect(table_index, type_index);
-                }
+                sink.local_set(element).store_number(ValType::I32, CALLEE_OFFSET, element);
+                sink.call(layout.get_selector(type_index));
             }
             Operator::GlobalGet { global_index }
                 if let Some((value_type, offset)) = layout.globals[global_index as usize] =>

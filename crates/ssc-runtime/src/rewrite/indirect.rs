@@ -1,8 +1,8 @@
-//! The functions that replace `call_indirect` in baseline code, whose table is then empty. They also replace it if the table
-//! has an import, because a call of an import must save the fuel.
+//! The functions that replace `call_indirect`, so that the table stays empty.
 //!
 //! The engine compiles a trampoline with Cranelift for each function in a table, which takes longer than Winch needs for
-//! the function. So each type gets a *selector*, which finds the callee by a binary search for the table index.
+//! the function. So each type gets a *selector*, which finds the callee by a binary search for the table index. It also saves
+//! the fuel before it calls an import.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -32,7 +32,7 @@ pub fn build_selectors(module: &ParsedModule, layout: Layout) -> Vec<Function> {
         let parameter_count = function_type.params().len() as u32;
         let mut function = Function::new([(1, ValType::I32)]);
         let sink = &mut function.instructions();
-        sink.load_number(ValType::I32, CALLEE_OFFSET).i32_const(-1).i32_xor().local_set(parameter_count);
+        sink.load_number(ValType::I32, CALLEE_OFFSET).local_set(parameter_count);
         emit_search(sink, callees.get(&type_index).map_or(&[], Vec::as_slice), parameter_count, layout);
         // This traps as the original call would.
         (0..=parameter_count).for_each(|local| _ = sink.local_get(local));

@@ -1,7 +1,7 @@
 //! Plans the fuel charges and stack checks of all functions, callees before their callers.
 //!
 //! A small function without calls then needs no injected code but its barriers: its callers pay its fuel, and it does not
-//! count against the stack. The plan depends on the module alone, so all tiers share it.
+//! count against the stack.
 
 use wasmparser::{BinaryReaderError, Operator};
 

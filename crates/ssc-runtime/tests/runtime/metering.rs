@@ -1,7 +1,7 @@
 //! Fuel, stack and memory limits, traps, NaNs and tiering.
 
 use proptest::prelude::*;
-use ssc_runtime::{Compiler, End};
+use ssc_runtime::End;
 use ssc_types::FailureReason::{LimitExceeded, OutOfFuel, Trapped};
 
 use crate::differential::create_config;
@@ -189,7 +189,7 @@ fn a_tree_of_small_functions_without_a_loop_runs_out_of_fuel() {
 }
 
 #[test]
-fn functions_that_share_a_stub_stay_distinct() {
+fn functions_that_share_a_selector_stay_distinct() {
     let mut guest = TestGuest::load_fields(
         r#"(table 5 funcref) (elem (i32.const 1) $ten $hundred $thousand)
            (func $ten (result i32) (i32.const 10)) (func $hundred (result i32) (i32.const 100))
@@ -198,11 +198,7 @@ fn functions_that_share_a_stub_stay_distinct() {
            (func (export "ssc_query_second") (call $reply_i32 (i32.add (call $hundred)
              (i32.add (call_indirect (result i32) (i32.const 1)) (call_indirect (result i32) (i32.const 3))))))"#,
     );
-    for position in 0..10 {
-        let job = guest.modules[2].take_partial_compile_job(|index| index == position).unwrap();
-        guest.modules[2].install(job.run());
-        assert_eq!(["first", "second"].map(|method| get_i32_reply(guest.run_method(method))), [10, 1110]);
-    }
+    assert_eq!(["first", "second"].map(|method| get_i32_reply(guest.run_method(method))), [10, 1110]);
 }
 
 #[test]
@@ -309,40 +305,7 @@ fn arithmetic_returns_the_canonical_nan() {
 }
 
 #[test]
-fn a_hot_module_moves_to_cranelift_with_the_same_results() {
-    let mut guest = load_body("(loop (br 0))");
-    guest.fuel_limit = 100_000;
-    assert!(guest.modules[0].take_compile_job().is_none());
-    let expected = guest.run_method("run");
-    let job = (0..1000).find_map(|_| {
-        guest.run_method("run");
-        guest.modules[0].take_compile_job()
-    });
-    assert!(guest.modules[0].take_compile_job().is_none());
-    let result = std::thread::spawn(|| job.unwrap().run()).join().unwrap();
-    assert_eq!((result.get_error(), guest.modules[0].get_compiler()), (None, Compiler::Winch));
-    guest.modules[0].install(result);
-    assert_eq!(guest.modules[0].get_compiler(), Compiler::Cranelift);
-    assert_eq!(guest.run_method("run"), expected);
-}
-
-#[test]
-fn a_function_that_becomes_hot_later_gets_another_job() {
-    let mut guest = TestGuest::load_fields(
-        r#"(func (export "ssc_update_first") (loop (br 0))) (func (export "ssc_update_second") (loop (br 0)))"#,
-    );
-    guest.fuel_limit = 5_000_000;
-    for (method, expected) in [("first", true), ("first", false), ("second", true), ("second", false), ("first", false)]
-    {
-        guest.run_method(method);
-        let job = guest.modules[0].take_compile_job();
-        assert_eq!(job.is_some(), expected, "{method}");
-        job.into_iter().for_each(|job| guest.modules[0].install(job.run()));
-    }
-}
-
-#[test]
-fn values_globals_and_traps_cross_from_baseline_code_to_optimized_code() {
+fn values_globals_and_traps_cross_calls() {
     for end in [
         "",
         "(unreachable)",
@@ -359,13 +322,9 @@ fn values_globals_and_traps_cross_from_baseline_code_to_optimized_code() {
                  (call $swap (i32.const 2) (f64.const 30) (i64.const 400) (f32.const 5))
                  f64.convert_i32_u f64.add i64.trunc_f64_u i64.add (global.get $sum) i64.add (call $reply_i64) drop)"#
         ));
-        for parity in 0..2 {
-            let job = guest.modules[2].take_partial_compile_job(|index| index % 2 == parity).unwrap();
-            guest.modules[2].install(job.run());
-            let transaction = guest.run_method("run");
-            if end.is_empty() {
-                assert_eq!(get_reply(transaction), 834u64.to_le_bytes());
-            }
+        let transaction = guest.run_method("run");
+        if end.is_empty() {
+            assert_eq!(get_reply(transaction), 834u64.to_le_bytes());
         }
     }
 }

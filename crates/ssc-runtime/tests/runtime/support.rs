@@ -194,7 +194,7 @@ pub fn build_wasm(page_count: u32, fields: &str) -> Vec<u8> {
 /// A module under both compilers. Every run asserts that they agree on the result, the fuel and the effects.
 pub struct TestGuest {
     pub runtime: Runtime,
-    pub modules: [Module; 3],
+    pub modules: [Module; 2],
     pub host: TestHost,
     pub fuel_limit: u64,
 }
@@ -202,17 +202,9 @@ pub struct TestGuest {
 impl TestGuest {
     pub fn load_wasm(wasm: &[u8]) -> Self {
         let runtime = Runtime::new().unwrap();
-        let mut modules = [Compiler::Winch, Compiler::Cranelift, Compiler::Winch]
-            .map(|compiler| runtime.load_module_with(wasm, compiler).unwrap());
-        assert_eq!(modules[0].get_compiler(), Compiler::Winch, "Winch failed on a valid module");
-        // In the third module, each compiler has every second function.
-        let checksum: usize = wasm.iter().map(|byte| usize::from(*byte)).sum();
-        if let Some(result) =
-            modules[2].take_partial_compile_job(|index| (index + checksum).is_multiple_of(2)).map(|job| job.run())
-        {
-            assert_eq!(result.get_error(), None);
-            modules[2].install(result);
-        }
+        let modules =
+            [Compiler::Winch, Compiler::Cranelift].map(|compiler| runtime.load_module_with(wasm, compiler).unwrap());
+        assert!(modules[0].has_code(), "Winch failed on a valid module");
         Self { runtime, modules, host: TestHost::default(), fuel_limit: FUEL_LIMIT }
     }
 
@@ -221,17 +213,11 @@ impl TestGuest {
     }
 
     pub fn run_entry(&mut self, entry: Entry) -> Transaction {
-        let initial_host = self.host.clone();
+        let mut other_host = self.host.clone();
         let first = self.runtime.run(&mut self.modules[0], entry, self.fuel_limit, &mut self.host).unwrap();
-        for (module, name) in self.modules[1..].iter_mut().zip(["Cranelift", "mixed code"]) {
-            let mut host = initial_host.clone();
-            assert_eq!(
-                first,
-                self.runtime.run(module, entry, self.fuel_limit, &mut host).unwrap(),
-                "Winch and {name} disagree"
-            );
-            assert_eq!(self.host, host);
-        }
+        let second = self.runtime.run(&mut self.modules[1], entry, self.fuel_limit, &mut other_host).unwrap();
+        assert_eq!(first, second, "Winch and Cranelift disagree");
+        assert_eq!(self.host, other_host);
         assert!(first.fuel_used <= self.fuel_limit);
         first
     }
