@@ -19,3 +19,7 @@ that has a second assignment.
 A second scan, of commit `64178099` in the profile `quick` without LTO, reported none of 265,982 functions.
 
 A third, of commit `62cfee44` with Rust 1.95.0 and the flags of `scripts/build-release`, reported none of 231,596 functions.
+
+**Correction.** The first option was dismissed wrongly: with `RUSTC_BOOTSTRAP=1`, a stable compiler accepts the flag. The scan never saw the services of
+users, and [one was miscompiled](bugs/suspects-1-build-miscompiles-service.md). The builds of services and `scripts/build-release` now disable the pass. The scan remains
+for a binary that plain `cargo` builds. Neither covers the precompiled standard library.

@@ -82,6 +82,20 @@ fn build_error_names_the_dependency_that_needs_a_host_and_the_remedy() {
 }
 
 #[test]
+#[ignore = "needs a Wasm toolchain; scripts/test runs it"]
+fn comparison_that_is_both_a_condition_and_an_integer_is_not_miscompiled() {
+    let cluster = Cluster::start(1, 1);
+    fs::create_dir_all(cluster.get_path("trials/src")).unwrap();
+    let manifest = "[package]\nname = 'trials'\nedition = '2024'\n[workspace]\n";
+    fs::write(cluster.get_path("trials/Cargo.toml"), manifest).unwrap();
+    fs::write(cluster.get_path("trials/src/lib.rs"), include_str!("projects/trial_counter.rs")).unwrap();
+    let mut command = cluster.build_command();
+    command.args(["deploy", "dev/trials", "trials", "--json"]).env_remove("CARGO_TARGET_DIR");
+    Output::from(command.output().unwrap()).parse_json(0);
+    assert_eq!(cluster.run_line("call dev/trials count_grants []").parse_json(0)["reply"], 2);
+}
+
+#[test]
 fn module_of_the_maximum_size_is_deployed_moved_and_exported() {
     let cluster = Cluster::start_with_limits(&[4, 1], Default::default());
     let mut wasm = fs::read(COUNTER_MODULE).unwrap();
