@@ -14,11 +14,12 @@ use ssc_types::{
 
 use crate::BackupStore;
 
-/// Names the format of the index and of the parts of logs, and the execution rules of their blocks.
-const MAGIC: &[u8] = b"sscbak04";
-const VERSION_3_MAGIC: &[u8] = b"sscbak03";
-/// Protocol version 2 has no sequence number after the index.
-const VERSION_2_MAGIC: &[u8] = b"sscbak01";
+/// By protocol version. A magic names the format of the index and of the parts of logs, and the execution rules of their blocks.
+/// Version 2 has no sequence number after the index.
+const MAGICS: [(u32, &[u8]); 4] = [(5, b"sscbak05"), (4, b"sscbak04"), (3, b"sscbak03"), (2, b"sscbak01")];
+const MAGIC: &[u8] = MAGICS[0].1;
+
+const _: () = assert!(MAGICS[0].0 == PROTOCOL_VERSION, "each protocol version needs its own magic");
 
 /// Names a backup by the prefix of the digest of its index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -114,7 +115,7 @@ fn build_statement(cluster: ClusterId, digest: &Digest) -> Statement {
 
 impl Backup {
     fn verify_index(genesis: &Arc<Registry>, bytes: &[u8]) -> Result<Self> {
-        let (protocol_version, content) = [(PROTOCOL_VERSION, MAGIC), (3, VERSION_3_MAGIC), (2, VERSION_2_MAGIC)]
+        let (protocol_version, content) = MAGICS
             .into_iter()
             .find_map(|(version, magic)| Some((version, bytes.strip_prefix(magic)?)))
             .context("it has a format that this build does not know")?;
@@ -153,7 +154,7 @@ impl Backup {
         ensure!(
             self.protocol_version == PROTOCOL_VERSION,
             "backup {} has protocol version {version}, whose blocks this build cannot execute; verify or restore it with the \
-             `ssc` of version {version}, and then migrate the restored cluster as docs/upgrading.md describes",
+             `ssc` of version {version}, and then upgrade the restored cluster as docs/upgrading.md describes",
             self.get_id(),
             version = self.protocol_version
         );

@@ -20,7 +20,6 @@ mod key;
 mod logs;
 mod management;
 mod metrics;
-mod migrate;
 mod option_conflicts;
 mod output;
 mod project;
@@ -126,8 +125,6 @@ enum Command {
     /// Create, verify, restore and prune backups of a whole cluster
     #[command(subcommand)]
     Backup(backup::BackupCommand),
-    /// Convert the data directories of version 3 on this host, while the whole cluster is stopped
-    Migrate(ssc_migration::MigrateArguments),
     /// Execute the log of a stopped replica again, and name the first block and keys that differ
     Replay(ssc_node::ReplayArguments),
     /// Show or change the registry: namespaces, operator keys, addresses and the protocol version
@@ -233,7 +230,6 @@ fn run_as_replica_user(command: Command, printer: Printer) -> Result<ExitStatus>
         Command::Node(NodeCommand::Run(node) | NodeCommand::Join(registry::JoinArguments { node, .. })) => {
             become_host_user(&node.cluster, &node.host)
         }
-        Command::Migrate(arguments) => become_host_user(&arguments.cluster, &arguments.host),
         Command::Node(NodeCommand::Keygen(arguments)) => become_replica_user(&arguments.cluster, None, None),
         Command::Node(NodeCommand::Init(fleet::NodeInitArguments { cluster, data_dir, .. })) => {
             become_replica_user(cluster, None, data_dir.as_deref())
@@ -305,7 +301,6 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitStatus> {
             run_node(block_on(registry::run_node_join(arguments, printer))?, printer)
         }
         Command::Backup(command) => backup::run_backup_command(command, printer),
-        Command::Migrate(arguments) => migrate::run_migrate(arguments, printer),
         Command::Replay(arguments) => replay::run_replay(arguments, printer),
         Command::Node(NodeCommand::Replace(arguments)) => block_on(registry::run_node_replace(arguments, printer)),
         Command::Registry(command) => block_on(registry::run_registry_command(command, printer)),

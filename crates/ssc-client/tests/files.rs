@@ -30,8 +30,8 @@ fn cluster_file_errors_name_the_file_the_line_and_the_cause() {
     let [first_key, last_key] = [0, 3].map(|member| registry.groups[1].members[member].key.to_string());
     for (original, replacement, cause) in [
         ("protocol_version", "protocol_versoin", "unknown field `protocol_versoin`"),
-        ("protocol_version = 4", "protocol_version = 5", "this build supports only versions 1 to 4"),
-        ("protocol_version = 4", "protocol_version = \"1\"", "expected u32"),
+        ("protocol_version = 5", "protocol_version = 6", "this build supports only versions 1 to 5"),
+        ("protocol_version = 5", "protocol_version = \"1\"", "expected u32"),
         ("host-1.2:7000", "host-1.2", "replica 1.2 has address \"host-1.2\"; expected HOST:PORT"),
         (&last_key, "abcd", "Invalid string length"),
         (&last_key, &first_key, "replica 1.3 has the same key"),

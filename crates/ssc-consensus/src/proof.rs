@@ -104,11 +104,6 @@ pub(crate) fn build_header_statement(scope: &Scope, header: &Header) -> Statemen
     scope.build_statement(Purpose::Header, &header.compute_digest())
 }
 
-/// Verifies the signatures of `lock` against `group` in the epoch of `scope`. A [`Lock::Handover`] has none, and fails.
-pub fn verify_signed_lock(scope: Scope, group: &Group, lock: &Lock) -> Result<(), MessageError> {
-    Verifier { scope, group: group.clone(), past_epochs: Vec::new(), migration_block: None }.verify_lock(lock)
-}
-
 /// Verifies statements against the keys of one group in one epoch.
 pub(crate) struct Verifier {
     pub scope: Scope,

@@ -376,27 +376,27 @@ fn groups_take_one_version_at_a_time_and_added_ones_start_with_the_activated_one
         fixture.history.add_record(sign_changes(&registry, changes, &fixture.operators[..3])).unwrap();
         Ok::<_, String>(())
     };
-    let activation = RegistryChange::ActivateProtocol { version: 5 };
-    let with_new_member = vec![build_replacement(0, 0, &[(1, 9)]), build_upgrade(0, 0, 5).remove(1)];
+    let activation = RegistryChange::ActivateProtocol { version: 6 };
+    let with_new_member = vec![build_replacement(0, 0, &[(1, 9)]), build_upgrade(0, 0, 6).remove(1)];
     assert!(apply_changes(&mut fixture, with_new_member).unwrap_err().contains("keeps all members"));
     assert!(
-        apply_changes(&mut fixture, build_upgrade(0, 0, 6)).unwrap_err().contains("cannot take protocol version 6")
+        apply_changes(&mut fixture, build_upgrade(0, 0, 7)).unwrap_err().contains("cannot take protocol version 7")
     );
-    apply_changes(&mut fixture, build_upgrade(0, 0, 5)).unwrap();
+    apply_changes(&mut fixture, build_upgrade(0, 0, 6)).unwrap();
     fixture.hand_over(0);
-    assert!(apply_changes(&mut fixture, build_upgrade(0, 1, 6)).unwrap_err().contains("version 4 is activated"));
+    assert!(apply_changes(&mut fixture, build_upgrade(0, 1, 7)).unwrap_err().contains("version 5 is activated"));
     assert_eq!(
         apply_changes(&mut fixture, vec![activation.clone()]),
-        Err("group 1 still runs protocol version 4".into())
+        Err("group 1 still runs protocol version 5".into())
     );
-    apply_changes(&mut fixture, build_upgrade(1, 0, 5)).unwrap();
+    apply_changes(&mut fixture, build_upgrade(1, 0, 6)).unwrap();
     fixture.hand_over(1);
     let Group { key, members, .. } = deal_cluster(&[1], |_| "added:1".into(), [2; 32]).0.groups.remove(0);
     apply_changes(&mut fixture, vec![activation, RegistryChange::AddGroup { group: GroupId(2), key, members }])
         .unwrap();
     // The genesis lacks the handovers of the other groups.
-    assert_eq!(fixture.history.build_genesis(GroupId(2)).unwrap().get_group_version(GroupId(2)), 5);
-    apply_changes(&mut fixture, build_upgrade(0, 1, 6)).unwrap();
+    assert_eq!(fixture.history.build_genesis(GroupId(2)).unwrap().get_group_version(GroupId(2)), 6);
+    apply_changes(&mut fixture, build_upgrade(0, 1, 7)).unwrap();
 }
 
 #[test]
@@ -408,11 +408,11 @@ fn only_the_certificate_decides_whether_a_cancelled_upgrade_has_happened() {
     fixture.apply_change(build_replacement(0, 0, &[]));
     let rotation = sign_next_handover(&fixture, fixture.history.get_registry());
     let (mut earlier_history, registry) = (fixture.history.clone(), fixture.history.get_registry().clone());
-    fixture.history.add_record(sign_changes(&registry, build_upgrade(0, 0, 5), &fixture.operators[..3])).unwrap();
+    fixture.history.add_record(sign_changes(&registry, build_upgrade(0, 0, 6), &fixture.operators[..3])).unwrap();
     let upgrade = sign_next_handover(&fixture, fixture.history.get_registry());
     assert_eq!(earlier_history.add_record(upgrade.clone()), Err(RecordError::UnauthorizedHandover(GroupId(0), 0)));
     let cancellation = fixture.sign_change(RegistryChange::CancelReplacement { group: GroupId(0), epoch: 0 });
-    for (handover, expected_version) in [(rotation, 4), (upgrade, 5)] {
+    for (handover, expected_version) in [(rotation, 5), (upgrade, 6)] {
         let [first, second] = [[&handover, &cancellation], [&cancellation, &handover]].map(|records| {
             let mut history = fixture.history.clone();
             records.into_iter().for_each(|record| assert_eq!(history.add_record(record.clone()), Ok(true)));

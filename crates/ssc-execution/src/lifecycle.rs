@@ -44,7 +44,8 @@ pub use self::moving::{
 };
 pub use self::retention::reclaim_unused;
 pub use self::upgrade::{
-    PendingUpgrades, check_timer_during_upgrade, check_transaction_during_upgrade, run_task_during_upgrade,
+    PendingUpgrade, PendingUpgrades, check_timer_during_upgrade, check_transaction_during_upgrade,
+    run_task_during_upgrade,
 };
 use self::upgrade::{discard_pending_upgrade, end_pending_upgrade, reject_superseded_upgrade};
 pub use self::workers::is_worker;

@@ -12,20 +12,19 @@ use ssc_replica::{Replica, get_build_version};
 use ssc_store::{FileSystem, Log, LogSettings, MemoryFileSystem, OsFileSystem, is_blob_name, is_log_name};
 use ssc_types::{Digest, FIRST_UPGRADABLE_VERSION, PROTOCOL_VERSION};
 
-/// The marker of the release with protocol version 3.
-pub const VERSION_3_MARKER_NAME: &str = "protocol-3-1e6c2f9adebdd702";
+const VERSION_3_MARKER_NAME: &str = "protocol-3-1e6c2f9adebdd702";
 const VERSION_2_MARKER_NAME: &str = "protocol-2-ae5dc46244358641";
 const BACKUP_PREFIX: &str = "version-";
 const MARKER_PREFIX: &str = "protocol-";
 
 /// Which build has written a data directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum DirectoryVersion {
+pub(crate) enum DirectoryVersion {
     /// The directory is missing, or has neither a log nor a checkpoint.
     Empty,
-    /// The release with this earlier protocol version.
+    /// The release with this protocol version, which needs an offline migration.
     Released(u32),
-    /// `ssc migrate` has not finished, and has left no marker.
+    /// An offline migration has not finished, and has left no marker.
     Migrating,
     /// A build with the execution rules of this one.
     Current,
@@ -42,17 +41,17 @@ pub fn get_execution_fingerprint() -> u64 {
     fingerprint.expect("the fingerprint is hexadecimal") ^ u64::from(get_build_version() - PROTOCOL_VERSION)
 }
 
-/// Returns the name of the subdirectory in which `ssc migrate` keeps the files of protocol `version`.
-pub fn build_backup_name(version: u32) -> String {
+/// Returns the name of the subdirectory in which an offline migration keeps the files of protocol `version`.
+fn build_backup_name(version: u32) -> String {
     format!("{BACKUP_PREFIX}{version}")
 }
 
-/// Returns whether `ssc migrate` creates a subdirectory `name`, for the files of an earlier version or the votes on a block.
+/// Returns whether an offline migration creates a subdirectory `name`, for the files of an earlier version or the votes on a block.
 fn is_backup_name(name: &str) -> bool {
     let name = name.strip_suffix(".partial").unwrap_or(name);
     let strip_version = |version| name.strip_prefix(&format!("{}-", build_backup_name(version)));
-    (1..=PROTOCOL_VERSION).filter_map(strip_version).any(|digest| digest.parse::<Digest>().is_ok())
-        || (1..PROTOCOL_VERSION).any(|version| name == build_backup_name(version))
+    (1..=FIRST_UPGRADABLE_VERSION).filter_map(strip_version).any(|digest| digest.parse::<Digest>().is_ok())
+        || (1..FIRST_UPGRADABLE_VERSION).any(|version| name == build_backup_name(version))
 }
 
 fn build_marker_name() -> String {
@@ -60,7 +59,7 @@ fn build_marker_name() -> String {
 }
 
 /// Returns whether `name` is the version marker of any build.
-pub fn is_marker_name(name: &str) -> bool {
+fn is_marker_name(name: &str) -> bool {
     parse_marker_version(name).is_some()
 }
 
@@ -70,7 +69,7 @@ fn parse_marker_version(name: &str) -> Option<u32> {
 }
 
 /// Returns the version of the data directory at `path`.
-pub fn read_directory_version(path: &Path) -> io::Result<DirectoryVersion> {
+pub(crate) fn read_directory_version(path: &Path) -> io::Result<DirectoryVersion> {
     let entries = match fs::read_dir(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(DirectoryVersion::Empty),
         entries => entries?,
@@ -120,32 +119,35 @@ fn read_unmarked_version(path: &Path, names: &[String]) -> io::Result<DirectoryV
     })
     .map_err(io::Error::other)?;
     Ok(match log_version {
-        Some(version @ 1..PROTOCOL_VERSION) => DirectoryVersion::Released(version),
-        Some(PROTOCOL_VERSION) => DirectoryVersion::Current,
+        Some(version @ 1..FIRST_UPGRADABLE_VERSION) => DirectoryVersion::Released(version),
+        // All later versions share this log format. Their key files and their states name the version.
+        Some(FIRST_UPGRADABLE_VERSION) => DirectoryVersion::Current,
         None if !has_newer_pointer => DirectoryVersion::Released(1),
         _ => DirectoryVersion::Other(format!("its file {MARKER_PREFIX}* is missing")),
     })
 }
 
-/// Returns the steps that take a data directory of the earlier protocol `version` to that of this build.
-pub fn describe_upgrade(version: u32) -> String {
-    let previous = PROTOCOL_VERSION - 1;
-    let first_step = match version < previous {
-        true => format!("`ssc-v{previous} migrate --old-binary ./ssc-v{version}` on all hosts, and then "),
+/// Returns the steps that take a data directory of the released protocol `version` to that of this build.
+fn describe_migration(version: u32) -> String {
+    let first_step = match version < 3 {
+        true => format!("`ssc-v3 migrate --old-binary ./ssc-v{version}` on all hosts, and then "),
         false => String::new(),
     };
     format!(
         "it has protocol version {version}, but this build runs version {PROTOCOL_VERSION}; stop all replicas of the cluster, and \
-         run {first_step}`ssc migrate --old-binary ./ssc-v{previous}` on all hosts, with the --cluster of the replicas. ssc-vN is \
-         the binary of version N; see docs/upgrading.md"
+         run {first_step}`ssc-v4 migrate --old-binary ./ssc-v3` on all hosts, with the --cluster of the replicas. Then start them \
+         with ssc-v4, and run `ssc-v4 cluster upgrade 5`. ssc-vN is the binary of version N; see docs/upgrading.md"
     )
 }
 
 /// Fails unless this build may open the data directory at `path`. It changes nothing.
 pub(crate) fn check_directory_version(path: &Path) -> io::Result<DirectoryVersion> {
     let cause = match read_directory_version(path)? {
-        DirectoryVersion::Released(version) => describe_upgrade(version),
-        DirectoryVersion::Migrating => "its migration is unfinished; repeat `ssc migrate`".into(),
+        DirectoryVersion::Released(version) => describe_migration(version),
+        DirectoryVersion::Migrating => {
+            "its offline migration is unfinished; repeat `migrate` with the binary that began it; see docs/upgrading.md"
+                .into()
+        }
         DirectoryVersion::Upgradable(version) => {
             format!(
                 "it has protocol version {version}, but this build runs version {}; run ssc-v{version}",
@@ -162,7 +164,7 @@ pub(crate) fn check_directory_version(path: &Path) -> io::Result<DirectoryVersio
 }
 
 /// Durably marks the directory of `file_system` as written by this build.
-pub fn write_version_marker(file_system: &OsFileSystem) -> io::Result<()> {
+fn write_version_marker(file_system: &OsFileSystem) -> io::Result<()> {
     file_system.create_file(&build_marker_name())?.sync()?;
     file_system.sync_directory()
 }
@@ -225,7 +227,7 @@ impl MigrationBackup {
         Self(backups.map(|entry| entry.path()).collect())
     }
 
-    /// Once a block of this version is certified, the migration cannot be cancelled, and the files only take space.
+    /// Once a block after the migration is certified, the migration cannot be cancelled, and the files only take space.
     pub(crate) fn delete_if_obsolete(&mut self, replica: &Replica) {
         if self.0.is_empty() || !replica.follows_certified_block() {
             return;

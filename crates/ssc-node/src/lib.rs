@@ -36,18 +36,14 @@ mod write_check;
 
 pub use arguments::{HostArguments, NodeArguments, parse_replica_id};
 pub use code_directory::CODE_CACHE_NAME;
-pub use data_directory::{
-    DirectoryVersion, VERSION_3_MARKER_NAME, build_backup_name, describe_upgrade, get_execution_fingerprint,
-    is_marker_name, open_data_directory, read_directory_version, write_version_marker,
-};
+pub use data_directory::{get_execution_fingerprint, open_data_directory};
 pub use error::NodeError;
 pub use file_owner::become_replica_user;
 pub use host_layout::{PERMIT_FILE, build_data_path, build_key_path, create_directory, ensure_initialized};
-pub use listen_address::choose_listen_address;
 pub use monitoring::{
     BearerToken, MonitoredProcess, flush_log, initialize_logging, is_log_format_json, queue_log_line, serve_monitoring,
 };
-pub use node::{listen_at, load_replica_keys, retry_while_held, run_replica_process};
+pub use node::{load_replica_keys, run_replica_process};
 pub use partition::PartitionControl;
 pub use ports::PortReservation;
 pub use process::{

@@ -7,7 +7,7 @@ use ssc_types::Registry;
 use crate::HostArguments;
 
 /// Returns the address from `--listen` or `--listen-ip`, or else one at which the replicas of `registry` reach `public_address`.
-pub fn choose_listen_address(arguments: &HostArguments, public_address: &str, registry: &Registry) -> String {
+pub(crate) fn choose_listen_address(arguments: &HostArguments, public_address: &str, registry: &Registry) -> String {
     arguments.listen.clone().unwrap_or_else(|| {
         let addresses = registry.iter_replicas().map(|(_, member)| member.address.as_str());
         let resolve_address =

@@ -310,7 +310,7 @@ fn start_listeners(
 }
 
 /// Listens at the first address of the name that belongs to this host.
-pub fn listen_at(endpoint: &mut Endpoint, address: &str) -> io::Result<std::net::SocketAddr> {
+fn listen_at(endpoint: &mut Endpoint, address: &str) -> io::Result<std::net::SocketAddr> {
     let mut result = Err(io::Error::other("the host name has no address"));
     for address in address.to_socket_addrs()? {
         result = endpoint.listen(address);
@@ -322,7 +322,7 @@ pub fn listen_at(endpoint: &mut Endpoint, address: &str) -> io::Result<std::net:
 }
 
 /// Repeats `acquire` for a short time while it fails with `held_kind`, because an earlier process is still exiting.
-pub fn retry_while_held<T>(held_kind: ErrorKind, mut acquire: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+fn retry_while_held<T>(held_kind: ErrorKind, mut acquire: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     let (deadline, mut has_logged) = (Instant::now() + TAKEOVER_TIMEOUT, false);
     loop {
         match acquire() {

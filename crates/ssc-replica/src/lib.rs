@@ -34,7 +34,6 @@ pub use dissemination::paced_batches::BatchPart;
 pub use dissemination::send_window::{PartAcknowledgement, PartStamp};
 pub use error::{PeerError, ReplicaError};
 pub use ingress::client_sink::ClientId;
-pub use log::block_log::is_initial_state_record;
 pub use log::logged_block::LoggedBlock;
 pub use membership::key_fallback::KeyFallback;
 pub use membership::member_keys::{MemberKeys, PendingSecret};

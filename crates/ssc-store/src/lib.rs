@@ -33,5 +33,5 @@ pub use table::{DiskWaitObserver, count_disk_waits, get_thread_disk_wait, set_di
 pub use tree::{
     BlockInfo, BlockSummary, CheckpointBacklog, FullMergeStep, MAX_PIN_COUNT, PinCommand, RecordedWrite, SizeScale,
     StateEntry, StateTree, TreeJob, TreeJobResult, TreeSettings, TreeStatistics, WRITE_SET_KIND, WriteApplier,
-    WriteSet, estimate_headroom_bytes, read_state_file,
+    WriteSet, estimate_headroom_bytes,
 };

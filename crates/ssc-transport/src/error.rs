@@ -49,7 +49,7 @@ pub enum TransportError {
     /// The remote member of the own group would compute other headers.
     #[error(
         "the remote replica has execution rules of version {} with fingerprint {:016x}; expected version {} with {:016x}; \
-         run one release on all members of a group, and let `ssc migrate` finish before they start",
+         run one release on all members of a group",
         .actual.0, .actual.1, .expected.0, .expected.1
     )]
     ExecutionMismatch {

@@ -1,4 +1,4 @@
-//! Lets the tests of a migration see the types of the state records.
+//! Lets the tests of an upgrade see the types of the state records.
 
 use serde::Deserialize;
 

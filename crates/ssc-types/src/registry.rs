@@ -17,7 +17,7 @@ pub const MAX_GROUP_SIZE: usize = GROUP_SIZES[GROUP_SIZES.len() - 1];
 pub const MAX_GROUP_COUNT: usize = 1024;
 /// The version of all that determines a header: the fuel table, the limits of modules, the records of the state, the
 /// file formats and the merge plan. New clusters start with it, and this build executes no other.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 /// The maximum length of an address: a DNS name, a colon and a port.
 pub const MAX_ADDRESS_BYTES: usize = 259;
 /// The maximum number of operator keys.
@@ -476,7 +476,7 @@ mod tests {
         assert_eq!(registry.validate(), Err(RegistryError::SlotOrder(GroupId(1), 0)));
         registry.groups[0].members.clear();
         assert_eq!(registry.validate(), Err(RegistryError::GroupSize(GroupId(0), 0)));
-        registry.protocol_version = 5;
-        assert_eq!(registry.validate(), Err(RegistryError::ProtocolVersion(5)));
+        registry.protocol_version = PROTOCOL_VERSION + 1;
+        assert_eq!(registry.validate(), Err(RegistryError::ProtocolVersion(PROTOCOL_VERSION + 1)));
     }
 }

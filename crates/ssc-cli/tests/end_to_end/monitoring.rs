@@ -279,7 +279,10 @@ fn admin_keys_see_only_what_their_role_allows() {
 
     fs::remove_file(cluster.get_path(".ssc/developer.key")).unwrap();
     let status = &fetch_replica(&[])["status"];
-    assert_eq!([&status["epoch"], &status["registry_version"], &status["protocol_version"]], [0, 1, 4]);
+    assert_eq!(
+        [&status["epoch"], &status["registry_version"], &status["protocol_version"]],
+        [0, 1, ssc_types::PROTOCOL_VERSION]
+    );
     cluster.run(&["stream", "list"]).assert_error(1, "set --key or SSC_KEY");
     cluster.run(&["dashboard", "--key=monitor", "--listen=0.0.0.0:0"]).assert_error(2, "expected a loopback address");
 }

@@ -30,14 +30,14 @@ const COUNTED_EXCESS_DIVISOR: u64 = 2;
 const FULL_WINDOW: u64 = u64::MAX;
 
 #[derive(Debug, Serialize, Deserialize)]
-enum WindowMessage {
+pub(super) enum WindowMessage {
     Grant { grant_id: u64, window_bytes: u64 },
     Confirmation { grant_id: u64 },
 }
 
 /// Both windows between this group and one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct PeerWindows {
+pub(super) struct PeerWindows {
     /// The last grant to the peer. In the entry of this group, the window that its capacity allows.
     granted_bytes: u64,
     /// The largest window that the peer may still use.

@@ -1,4 +1,4 @@
-//! The types of the records that outlast a migration, for the tests that compare them with those of the previous release.
+//! The types of the records that outlast an upgrade, for the tests that compare them with those of the previous release.
 
 use ssc_messaging::MessageCertificate;
 use ssc_runtime::Handle;
@@ -7,7 +7,7 @@ use ssc_types::{
     PublicKey, RegistryRecord, RequestId, ServiceHead, ServiceName, Timestamp,
 };
 
-use crate::block::{disk_space, error_reports, service_log};
+use crate::block::{call_windows, disk_space, error_reports, service_log};
 use crate::calls::invocation::{Invocation, SlotState};
 use crate::calls::shortcut;
 use crate::calls::wire;
@@ -25,7 +25,7 @@ fn split_chunk(chunk: &[u8]) -> Vec<&[u8]> {
     requests::record_table::iter_entries(chunk).filter_map(|(_, record)| record).collect()
 }
 
-/// Passes the types to `visitor`. It omits those of unfinished moves, which no migration accepts.
+/// Passes the types to `visitor`. It omits those of unfinished moves, for which an upgrade waits.
 #[rustfmt::skip]
 pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
     use Framing::{Chunk, Prefix, Sequence, Single};
@@ -43,6 +43,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         ssc_types::Caller, ssc_types::RejectionReason, ssc_types::FailureReason, CallOutcome, ssc_types::Refusal,
         ssc_types::RegistryChange, ssc_types::MovePhase, ssc_types::ScrubPhase, ssc_types::StreamFault, ssc_types::KeyBinding, ssc_crypto::KeyGenerationPhase,
         task::Origin, task::Operation, task::LaneId, Task, shortcut::Shortcut, calls::timed_waits::WaitSubject, SlotState, idempotency::KeyState, requests::delegated_updates::Readers,
+        moves::holds::HoldKind, moves::copy::CopiedTable, moves::messages::SourceMessage, moves::messages::DestinationMessage,
     );
     visit_tables! {
         Counters => Single, (u32, group_state::Counters);
@@ -62,7 +63,8 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         EarlierLimits.list if |key| key.len() == 1 => Single, Vec<(u64, work_limits::WorkLimits)>;
         EarlierLimits.timer if |key| key.len() > 1 => Single, u64;
         Clock.times if |key| key.len() == 1 => Single, clock::GroupClock;
-        Clock.jumps if |key| key.len() > 1 => Single, Vec<postponement::TimerJump>;
+        Clock.jumps if |key| key.get(8) == Some(&1) => Single, Vec<postponement::TimerJump>;
+        Clock.cursor if |key| key.get(8) == Some(&2) => Single, waits::TimerKey;
         DiskPressure => Single, disk_space::pressure::DiskPressure;
         Disk => Single, disk_space::DiskState;
         OutcomeUsage.group if |key| key.len() == 1 => Single, requests::usage::OutcomeUsage;
@@ -71,7 +73,8 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         RequestChunk.chunk if |key| key.len() > 1 => Chunk(split_chunk), requests::ledger::RequestRecord;
         AnsweredReadChunk.expiry if |key| key.len() == 1 => Single, Timestamp;
         AnsweredReadChunk.chunk if |key| key.len() > 1 => Chunk(split_chunk), ();
-        SchedulerClock => Single, scheduler::Clock;
+        SchedulerClock.clock if |key| key.len() == 1 => Single, scheduler::Clock;
+        SchedulerClock.usage if |key| key.len() > 1 => Single, Vec<u64>;
         Queue => Single, scheduler::QueueRecord;
         Segment => Sequence, Task;
         Invocation => Single, (u64, Invocation);
@@ -139,8 +142,23 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         Closures => Single, moves::Closures;
         Worker => Single, Vec<lifecycle::workers::Worker>;
         WorkerPoll => Single, calls::worker_polls::WorkerPoll;
+        HttpQuota => Single, u64;
+        ReportedCosts => Single, resources::reported_costs::Record;
+        CallWindow => Single, call_windows::PeerWindows;
+        WaitingQueue => Single, ServiceName;
+        Sleep => Single, ();
+        PendingUpgrade => Single, lifecycle::PendingUpgrade;
+        Settlement.batch if |key| key[8] == 0 => Single, moves::settlement::UnsettledBatch;
+        Settlement.request if |key| key[8] == 1 => Single, HashRanges;
+        Hold => Single, moves::holds::Hold;
+        HeldCall => Single, moves::routes::RoutedCall;
+        CallDeadline => Single, ();
+        RetainedMessage => Single, Bytes;
+        RetainedBatch.staging if |key| key.len() == 9 => Single, u64;
+        RetainedBatch.batch if |key| key.len() > 9 => Single, moves::retained_batch::RetainedBatch;
     }
     ssc_messaging::visit_record_formats(visitor);
     visitor.visit_record::<wire::Item>("Stream.item", &|_| false, Sequence);
-    visitor.visit_record::<moves::trust::Announcement>("Stream.announcement", &|_| false, Single);
+    visitor.visit_record::<moves::messages::MoveMessage>("Stream.move", &|_| false, Single);
+    visitor.visit_record::<call_windows::WindowMessage>("Stream.window", &|_| false, Single);
 }

@@ -19,7 +19,10 @@ const GREETING: &[u8] = &[0x70];
 /// Group → nothing, once it was greeted.
 const GREETED_TABLE: u8 = 0xf0;
 
-pub fn convert_state(tree: &mut StateTree) -> Result<(), StateError> {
+pub fn convert_state(tree: &mut StateTree, version: u32) -> Result<(), StateError> {
+    if version != TEST_VERSION {
+        return Ok(());
+    }
     let mut entries = Vec::new();
     scan_records(tree, &Table::Registry.build_key(&[]), &Table::Registry.get_end_key(), |key, value| {
         entries.push((Key::from_slice(key), wrap_registry_record(TEST_VERSION, Bytes::copy_from_slice(value))));

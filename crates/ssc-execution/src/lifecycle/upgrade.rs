@@ -16,10 +16,9 @@ use ssc_types::{
 use ssc_value::schema::StepBudget;
 
 use self::checks::ModulePair;
-use self::pending::PendingUpgrade;
 pub use self::pending::{
-    PendingUpgrades, check_timer_during_upgrade, check_transaction_during_upgrade, discard_pending_upgrade,
-    end_pending_upgrade, run_task_during_upgrade,
+    PendingUpgrade, PendingUpgrades, check_timer_during_upgrade, check_transaction_during_upgrade,
+    discard_pending_upgrade, end_pending_upgrade, run_task_during_upgrade,
 };
 pub(super) use self::plan::{LiveModule, ModuleChange, UpgradePlan};
 use self::plan::{ScanFindings, plan_upgrade};

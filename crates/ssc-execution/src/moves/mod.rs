@@ -9,23 +9,23 @@
 //! - A name moves again only after its last move is settled, so a forwarded call has reserved space in each group that it reaches.
 
 mod conditions;
-mod copy;
+pub mod copy;
 mod destination;
 mod ended_calls;
 mod former_states;
 mod handoff;
-mod holds;
+pub mod holds;
 mod installation;
 mod key_expiry;
-mod messages;
+pub mod messages;
 mod orders;
 pub mod relays;
-mod retained_batch;
+pub mod retained_batch;
 mod retirement;
 mod retransmission;
 pub mod route_pages;
-mod routes;
-mod settlement;
+pub mod routes;
+pub mod settlement;
 mod single_names;
 mod source;
 mod space;

@@ -31,7 +31,7 @@ use crate::state::services::Service;
 const REINSTALLED_BATCH_ID: u64 = u64::MAX;
 
 #[derive(Debug, Serialize, Deserialize)]
-struct RetainedBatch {
+pub struct RetainedBatch {
     names: HashRanges,
     /// Their `storage_bytes` exclude the timers, which are in the handoff.
     services: Vec<Service>,

@@ -23,7 +23,7 @@ const BATCH_SECTION: u64 = 0;
 const REQUEST_SECTION: u64 = 1;
 
 #[derive(Debug, Serialize, Deserialize)]
-struct UnsettledBatch {
+pub struct UnsettledBatch {
     source: GroupId,
     batch_id: u64,
     names: HashRanges,

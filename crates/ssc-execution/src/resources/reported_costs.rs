@@ -99,7 +99,7 @@ impl Costs {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Record {
+pub(crate) struct Record {
     /// Without the default ones.
     reports: Vec<(PublicKey, Costs)>,
     /// In timer time.

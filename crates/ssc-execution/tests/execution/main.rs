@@ -23,6 +23,7 @@ mod preload;
 mod query_cache;
 mod random;
 mod read_errors;
+mod record_layouts;
 mod registry;
 mod requests;
 mod rollback;

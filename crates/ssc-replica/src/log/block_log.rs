@@ -19,6 +19,7 @@ use crate::log::logged_block::LoggedBlock;
 use crate::log::peer_votes::PeerVotes;
 use crate::log::view_starts::ViewStarts;
 
+/// An upgrade keeps the log, so a build must read that of the previous protocol version.
 const FORMAT_VERSION: u32 = 4;
 /// The size of the unwritten records at which no batches are appended.
 const FULL_BUFFER_BYTES: usize = 16 << 20;
@@ -50,7 +51,7 @@ enum Record {
     Batches(BlockKey, Vec<Bytes>),
     Certificate(Box<Certificate>),
     /// Precedes a trim, with what the replica still needs of the trimmed records. A log without a lock or a certified block
-    /// has none, so that `ssc migrate --cancel` can tell.
+    /// has none, so that `ssc-v4 migrate --cancel` can tell.
     Summary(ViewStarts, PeerVotes),
     /// The replica was initialized with the state of a restore or a migration, so it never starts from the genesis.
     InitialState,
@@ -71,11 +72,6 @@ struct Location {
     certificate: Option<LogPosition>,
     /// The size of the records.
     size: u64,
-}
-
-/// Returns whether the log record `bytes` only says that [`crate::Replica::initialize`] has found a checkpoint.
-pub fn is_initial_state_record(bytes: &[u8]) -> bool {
-    *bytes == *codec::encode(&Record::InitialState)
 }
 
 /// What consensus resumes from.

@@ -1,16 +1,13 @@
-//! Builds the first checkpoint of a protocol version or of a restored cluster, on top of the existing tables.
-
-use std::sync::Arc;
+//! Builds the first checkpoint of a restored cluster, on top of the existing tables.
 
 use bytes::Bytes;
-use ssc_types::{CheckpointId, Digest, Direction, Header, Height, Limits, Timestamp, codec};
+use ssc_types::{CheckpointId, Digest, Direction, Height, Limits, Timestamp};
 
 use super::{BlockInfo, BlockSummary, StateTree, TreeSettings};
-use crate::blob::read_blob;
-use crate::checkpoint::{ChainState, Checkpoint, Forecast, Manifest, write_pointer};
+use crate::StoreError;
+use crate::checkpoint::{ChainState, Checkpoint, Manifest, write_pointer};
 use crate::file_system::Directory;
 use crate::table::Geometry;
-use crate::{FileSystem, StoreError};
 
 /// Conversions read in key order, so a larger cache gains nothing.
 const CACHE_BYTES: u64 = 32 << 20;
@@ -26,11 +23,6 @@ pub struct StateEntry {
     pub expiry: Timestamp,
 }
 
-/// Returns the verified content of the state file with `digest`.
-pub fn read_state_file(file_system: Arc<dyn FileSystem>, digest: Digest) -> Result<Vec<u8>, StoreError> {
-    read_blob(&Directory(file_system), digest)
-}
-
 /// The checkpoint of a migration block is named at once, because a member without it has no log to replay.
 pub(super) fn restore_chain(checkpoint: &Checkpoint) -> ChainState {
     let chain = checkpoint.manifest.chain;
@@ -42,29 +34,6 @@ pub(super) fn restore_chain(checkpoint: &Checkpoint) -> ChainState {
 }
 
 impl StateTree {
-    /// Opens the tables that `encoded_levels` list, and begins the migration block after `parent`.
-    ///
-    /// `encoded_levels` is the end of a manifest, from its levels on, or `None` for the empty state.
-    /// `time` is [`Self::get_time`] after `parent`, which can be far behind the time of that header.
-    pub fn begin_migration(
-        file_system: Arc<dyn FileSystem>,
-        limits: &Limits,
-        encoded_levels: Option<&[u8]>,
-        parent: &Header,
-        time: Timestamp,
-    ) -> Result<Self, StoreError> {
-        let Header { height, state_digest, checkpoint, .. } = *parent;
-        let fields = encoded_levels.map(codec::decode::<(_, Forecast, Timestamp, u32, u64)>).transpose();
-        let fields = fields.map_err(|_| StoreError::CorruptFile(checkpoint.root))?;
-        let manifest = Manifest {
-            chain: ChainState { height, time, state_digest, ..ChainState::default() },
-            step_bytes: Geometry::new(limits).table_bytes,
-            levels: fields.map(|(levels, ..)| levels).unwrap_or_default(),
-            ..Manifest::default()
-        };
-        Self::begin_block_after(&Directory(file_system), limits, manifest)
-    }
-
     /// Begins a migration block after the last block, if that has a sealed checkpoint. The result replaces this tree.
     pub fn begin_migration_at_checkpoint(&self) -> Result<Option<Self>, StoreError> {
         (self.checkpointer.newest.id.height == self.chain.height).then(|| self.reopen_at(self.chain.height)).transpose()
@@ -116,17 +85,6 @@ impl StateTree {
             }
         }
         Ok(entries)
-    }
-
-    /// Moves the writes of the migration block into tables once they have `flush_bytes`, which bounds its memory.
-    pub fn flush_migration_writes(&mut self) -> Result<(), StoreError> {
-        let mut written_bytes = 0;
-        self.visit_buffers(|buffer| written_bytes += buffer.written_bytes);
-        if written_bytes >= self.limits.flush_bytes {
-            self.seal_block(|_| Bytes::new())?;
-            *self = self.reopen_at(self.chain.height - 1)?;
-        }
-        Ok(())
     }
 
     /// Finishes the migration block, and makes its checkpoint the durable one.

@@ -53,7 +53,7 @@ pub use full_merge::FullMergeStep;
 use job::{Output, Task};
 pub use job::{TreeJob, TreeJobResult};
 use memtable::Memtable;
-pub use migration::{StateEntry, read_state_file};
+pub use migration::StateEntry;
 use parking_lot::RwLock;
 pub use pins::{MAX_PIN_COUNT, PinCommand};
 use retention::Retention;

@@ -185,7 +185,7 @@ fn a_probe_exchanges_records_without_events() {
 fn member_of_the_previous_version_gets_the_records_of_its_upgraded_peer_and_no_connection() {
     let (mut fixture, mut chain) = create_chain();
     chain.replace_member(ReplicaId { member: 3, ..SERVER }, 1);
-    let settings = EndpointSettings { protocol_version: 5, ..Default::default() };
+    let settings = EndpointSettings { protocol_version: ssc_types::PROTOCOL_VERSION + 1, ..Default::default() };
     fixture.server = Side::new(&chain.genesis, Some((SERVER, &fixture.keys[0].identity)), settings);
     fixture.server.endpoint.listen(fixture.address).unwrap();
     fixture.server.endpoint.merge_history(&chain.history);
@@ -193,7 +193,7 @@ fn member_of_the_previous_version_gets_the_records_of_its_upgraded_peer_and_no_c
     let mut peer = Side::new(&chain.genesis, Some((PEER, &fixture.keys[1].identity)), EndpointSettings::default());
     peer.endpoint.dial(SERVER);
     fixture.run_until(&mut peer, |peer, _| peer.find_error().is_some());
-    assert!(matches!(peer.find_error(), Some(TransportError::ExecutionMismatch { actual: (5, _), .. })));
+    assert!(matches!(peer.find_error(), Some(TransportError::ExecutionMismatch { actual: (6, _), .. })));
     assert_eq!(get_epoch(&peer), 1);
     assert!(!fixture.server.events.iter().any(|event| matches!(event.kind, EventKind::Connected)));
 }

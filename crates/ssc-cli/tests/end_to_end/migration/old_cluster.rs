@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use ssc_client::{PreparedRequest, SigningKey};
 use ssc_types::{
-    Action, Bytes, CallOutcome, CertifiedReplies, GroupId, MoveOrder, MoveScope, Nonce, Registry, Request,
-    RequestOutcome, Timestamp, codec,
+    Action, Bytes, CallOutcome, CertifiedReplies, GroupId, Nonce, Registry, Request, RequestOutcome, Timestamp, codec,
 };
 
 use super::run_shell;
@@ -30,9 +29,10 @@ pub struct Release {
 pub const VERSION_1: Release = Release { version: 1, commit: "8abe893", idempotency_retention_ms: 1_000_000_000_000 };
 pub const VERSION_2: Release = Release { version: 2, commit: "715f12d", idempotency_retention_ms: 86_400_000 };
 pub const VERSION_3: Release = Release { version: 3, commit: "c0f0bd8", ..VERSION_2 };
+pub const VERSION_4: Release = Release { version: 4, commit: "fe9d73c5", ..VERSION_2 };
 pub const CURRENT_VERSION: Release = Release { version: ssc_types::PROTOCOL_VERSION, commit: "HEAD", ..VERSION_2 };
 
-/// Checkpoints are frequent, and no record expires while the fixture ages.
+/// Checkpoints are frequent, and no record expires during a test.
 const LIMITS: &str = "flush_log_bytes = 262144, outcome_retention_ms = 1000000000000, \
     event_retention_ms = 1000000000000, reclaim_delay_ms = 1000000000000";
 
@@ -41,7 +41,7 @@ impl Release {
         if self == CURRENT_VERSION {
             return SSC.into();
         }
-        std::env::var(format!("SSC_V{}", self.version)).expect("scripts/test-migration sets SSC_V1 to SSC_V3")
+        std::env::var(format!("SSC_V{}", self.version)).expect("scripts/test-migration sets SSC_V1 to SSC_V4")
     }
 
     pub fn build_command(self, cluster: &Cluster, line: &str) -> Command {
@@ -59,11 +59,6 @@ impl Release {
         let mut process = Process::spawn(&mut self.build_command(cluster, format!("dev {options}").trim_end()));
         let event = serde_json::from_str(&process.take_stdout().lines().next().unwrap().unwrap()).unwrap();
         (process, event)
-    }
-
-    /// Returns the status of each replica of `group`, or null for one that is unreachable.
-    pub fn fetch_statuses(self, cluster: &Cluster, group: usize) -> Vec<Value> {
-        self.run_command(cluster, "status").parse_statuses(group)
     }
 
     /// Writes the example module `name` of this release, which its SDK has built, to `NAME.wasm`.
@@ -198,21 +193,6 @@ impl OldCluster {
         let receipt = receipt.unwrap();
         receipt.get_reply();
         receipt
-    }
-
-    /// Lets `destination` accept the service `name`, and returns the action with which its group starts the move.
-    pub fn permit_move(&self, name: &str, destination: u16, max_bytes_per_second: u64) -> Action {
-        let scope = MoveScope::Service(name.parse().unwrap());
-        self.run_action(destination, Action::PermitMove(scope.clone()));
-        Action::StartMove(MoveOrder { scope, destination: GroupId(destination), max_bytes_per_second })
-    }
-
-    pub fn send_kill_signal(&self) {
-        rustix::process::kill_process(
-            Pid::from_raw(self.process.as_ref().unwrap().get_id() as i32).unwrap(),
-            Signal::KILL,
-        )
-        .unwrap();
     }
 
     /// Kills `ssc dev`, and with it all replicas, and waits until they have released their directories.

@@ -1,12 +1,14 @@
-//! Decodes every record of a migrated state with the types of this build.
+//! Decodes every record of an upgraded state with the types of this build.
 
 use std::sync::Arc;
 
+use rustix::process::Signal;
 use serde::Deserialize;
+use serde_json::json;
 use ssc_store::{ScratchFileSystem, StateTree, TreeSettings};
 use ssc_types::{Bytes, FormatVisitor, Framing};
 
-use crate::harness::Cluster;
+use crate::harness::{COUNTER_MODULE, Cluster, wait_until};
 
 /// The keys and values that no format has matched yet.
 struct RecordDecoder(Vec<(Bytes, &'static [u8])>);
@@ -39,16 +41,28 @@ impl FormatVisitor for RecordDecoder {
     fn visit_enumeration<T: Deserialize<'static>>(&mut self) {}
 }
 
-/// Checks the checkpoint of the stopped replica at `data_path`, and returns the number of its records.
-pub fn check_records(cluster: &Cluster, data_path: &str) -> usize {
+/// Stops `cluster` once groups 0 and 1 have checkpoints of their current states, and checks those.
+pub fn check_records(cluster: &mut Cluster) {
+    for group in 0..2 {
+        let height = cluster.fetch_statuses(group)[0]["height"].as_u64();
+        let service = cluster.deploy("filler", group as u16, COUNTER_MODULE);
+        wait_until("the group takes a checkpoint", || {
+            service.run("query", "get_count", json!(["x".repeat(100_000)]));
+            cluster.fetch_statuses(group)[0]["checkpoint_height"].as_u64() >= height
+        });
+    }
+    cluster.stop_dev(Signal::TERM);
+    (0..2).for_each(|group| decode_checkpoint(cluster, &format!(".ssc/data/{group}.0")));
+}
+
+fn decode_checkpoint(cluster: &Cluster, data_path: &str) {
     let copy = tempfile::tempdir().unwrap();
     let file_system = Arc::new(ScratchFileSystem::create(&cluster.get_path(data_path), copy.path()).unwrap());
     let tree = StateTree::open(file_system, TreeSettings::default(), &cluster.load_registry().limits).unwrap();
     let entries = tree.read_entries(&[], &[0xff], usize::MAX).unwrap().into_iter();
     let mut decoder = RecordDecoder(entries.map(|entry| (entry.key, &*entry.value.to_vec().leak())).collect());
-    let record_count = decoder.0.len();
+    assert!(!decoder.0.is_empty(), "{data_path} has no checkpoint");
     ssc_execution::visit_record_formats(&mut decoder);
     let unknown_keys = Vec::from_iter(decoder.0.iter().map(|(key, _)| &key[..]));
-    assert!(unknown_keys.is_empty(), "no table of this build has the keys {unknown_keys:02x?}");
-    record_count
+    assert!(unknown_keys.is_empty(), "visit_record_formats lacks the tables of the keys {unknown_keys:02x?}");
 }

@@ -234,7 +234,7 @@ pub fn write_scenario(release: Release, adds_group: bool) -> Hosts {
     hosts
 }
 
-/// Checks the migrated and running `cluster`.
+/// Checks the upgraded and running `cluster`.
 pub fn check_scenario(release: Release, cluster: &Cluster) {
     let services = Services::open(cluster);
     let Services { counters, caller, callees, paused, deleted, .. } = &services;
@@ -280,7 +280,7 @@ pub fn check_scenario(release: Release, cluster: &Cluster) {
     // The stored formats admit an upgrade, and the members can still generate a key.
     cluster.deploy("caller", 0, TEST_MODULE);
     run("registry rotate-key 0".into()).parse_json(0);
-    let is_current = |status: &Value| status["epoch"] == 2 && status["protocol_version"] == ssc_types::PROTOCOL_VERSION;
+    let is_current = |status: &Value| status["epoch"] == 3 && status["protocol_version"] == ssc_types::PROTOCOL_VERSION;
     wait_until("all members enter the epoch", || cluster.fetch_statuses(0).iter().all(is_current));
     assert_eq!(counters[1].call("move_to", json!([counters[0].name, 9])), json!({ "Ok": 80 }));
 }

@@ -18,7 +18,7 @@ use crate::{BlockInput, ExecutionError, ModuleCache, ModuleSettings};
 fn convert_state(tree: &mut StateTree, version: u32) -> Result<(), StateError> {
     start_version(tree, version)?;
     #[cfg(feature = "test-release")]
-    crate::block::test_release::convert_state(tree)?;
+    crate::block::test_release::convert_state(tree, version)?;
     Ok(())
 }
 

@@ -1,12 +1,12 @@
-//! Beryl under its peak workload, through a kill of version 3, the migration and the upgrade of all its modules.
+//! Beryl under its peak workload, through a kill of version 4, the upgrade of the cluster and that of all its modules.
 
 use serde_json::Value;
 use ssc_bench::beryl::OPENING_BALANCE;
 use ssc_bench::beryl::wire::{BalanceSum, Head};
 use ssc_client::{Client, build_call};
 
-use super::super::old_cluster::{CURRENT_VERSION, OldCluster, Release, VERSION_3};
-use super::migrate_cluster;
+use super::super::old_cluster::{CURRENT_VERSION, OldCluster, Release, VERSION_4};
+use super::upgrade_cluster;
 use crate::harness::{Cluster, Process, ROOT, wait_until};
 
 /// Writes the peak workload with a small population. Two groups get a thirtieth of it, and a post needs 105 other feeds.
@@ -57,23 +57,22 @@ fn sum_balances(cluster: &Cluster, profiles: impl Iterator<Item = String>) -> u6
 #[test]
 #[ignore = "needs the old binaries; run scripts/test-migration"]
 fn cluster_that_was_killed_under_load_takes_the_rebuilt_modules_under_load() {
-    let (old, mut prefix) = (OldCluster::create(VERSION_3), None);
+    let (old, mut prefix) = (OldCluster::create(VERSION_4), None);
     write_workload(&old.hosts.cluster);
-    let old_bench = Process::spawn(&mut VERSION_3.build_command(&old.hosts.cluster, &build_bench_line(10.0)));
+    let old_bench = Process::spawn(&mut VERSION_4.build_command(&old.hosts.cluster, &build_bench_line(10.0)));
     wait_until("the services are deployed", || {
-        let services = list_services(VERSION_3, &old.hosts.cluster);
+        let services = list_services(VERSION_4, &old.hosts.cluster);
         prefix =
             services.iter().find_map(|service| Some(service["name"].as_str()?.strip_suffix("/payments/0")?.to_owned()));
         prefix.is_some()
     });
     let prefix = prefix.unwrap();
     // The first entries may be those of the preload, which is one update.
-    wait_for_transfers(VERSION_3, &old.hosts.cluster, &prefix, 1);
-    wait_for_transfers(VERSION_3, &old.hosts.cluster, &prefix, 5);
+    wait_for_transfers(VERSION_4, &old.hosts.cluster, &prefix, 1);
+    wait_for_transfers(VERSION_4, &old.hosts.cluster, &prefix, 5);
     let mut hosts = old.kill_processes();
     drop(old_bench);
-    migrate_cluster(VERSION_3, &hosts.cluster);
-    hosts.cluster.start_dev(&[]);
+    upgrade_cluster(VERSION_4, &mut hosts.cluster);
 
     let cluster = &hosts.cluster;
     let modules = ["payments", "room", "feed", "profile"]

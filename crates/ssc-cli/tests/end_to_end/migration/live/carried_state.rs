@@ -1,20 +1,20 @@
-//! What earlier releases have left: backups, upgrades under suspended invocations, pins and their own migrations.
+//! What earlier releases have left: backups, upgrades under suspended invocations and pins.
 
 use rustix::process::Signal;
 use serde_json::json;
 
-use super::super::fixture::assign_reserved_ports;
-use super::super::old_cluster::{OldCluster, Release, VERSION_1, VERSION_2, VERSION_3};
+use super::super::assign_reserved_ports;
+use super::super::old_cluster::{OldCluster, Release, VERSION_2, VERSION_3};
 use super::super::run_shell;
-use super::{check_transfers, migrate_cluster, run_load, start_counters};
+use super::{start_counters, upgrade_cluster};
 use crate::harness::{Process, wait_until};
 
-test_releases!([version_2, version_3] backup_is_restored_by_its_release_and_then_migrated);
+test_releases!([version_2, version_3, version_4] backup_is_restored_by_its_release_and_then_upgraded);
 test_releases!([version_2, version_3] invocation_on_a_replaced_module_finishes_also_after_a_further_upgrade);
 // Version 3 itself aborts this invocation if its sleep of 1 s ends before the kill. The previous test covers that release.
 test_releases!([version_2] sleeping_invocation_on_a_replaced_module_finishes);
 
-fn backup_is_restored_by_its_release_and_then_migrated(release: Release) {
+fn backup_is_restored_by_its_release_and_then_upgraded(release: Release) {
     let old = start_counters(release);
     let run_old = |line: &str| release.run_line(&old.hosts.cluster, line);
     let key = run_old("key generate backup.key")["public_key"].take();
@@ -29,10 +29,15 @@ fn backup_is_restored_by_its_release_and_then_migrated(release: Release) {
     let id = run_old("backup create --store store --key backup.key")["backup"].as_str().unwrap().to_owned();
     drop(caller);
     let mut hosts = old.kill_processes();
-    migrate_cluster(release, &hosts.cluster);
     let cluster = &mut hosts.cluster;
-    cluster.start_dev(&[]);
-    cluster.run_line("backup create --store store --key backup.key").parse_json(0);
+    upgrade_cluster(release, cluster);
+    wait_until("the groups have checkpoints of this version", || {
+        let output = cluster.run_line("backup create --store store --key backup.key");
+        if output.exit_code != Some(0) {
+            output.assert_error(1, "has no checkpoint of protocol version");
+        }
+        output.exit_code == Some(0)
+    });
     cluster.run_line("backup verify --store store").parse_json(0);
     cluster.run_line("backup prune --store store --keep 2").parse_json(0);
     assert!(cluster.run_line("backup list --store store").parse_json(0).to_string().contains(&id));
@@ -45,36 +50,10 @@ fn backup_is_restored_by_its_release_and_then_migrated(release: Release) {
     }
     release.run_line(cluster, &restore_line);
     let _ports = assign_reserved_ports(cluster, &[4; 3]);
-    migrate_cluster(release, cluster);
-    cluster.start_dev(&[]);
+    upgrade_cluster(release, cluster);
     cluster.run_line(&format!("service resume {destination}")).parse_json(0);
     assert_eq!(cluster.run_line(&transfer_line).parse_json(0)["reply"], json!({ "Ok": super::INITIAL_COUNT + 7 }));
     assert_eq!(cluster.run_line(&format!("query {source} get_count")).parse_json(0)["reply"], super::INITIAL_COUNT - 7);
-}
-
-/// With `is_split`, the `ssc migrate` of version 2 has left no quorum of group 0 on one migration block.
-#[test]
-#[ignore = "needs the old binaries; run scripts/test-migration"]
-fn cluster_that_version_2_migrated_and_never_served_migrates_again() {
-    for is_split in [false, true] {
-        let old = start_counters(VERSION_1);
-        let transfers = run_load(&old, |wait_for_transfers| wait_for_transfers(200));
-        let mut hosts = old.kill_processes();
-        let cluster = &hosts.cluster;
-        run_shell(cluster, "cp -a .ssc copy");
-        super::migrate_to_version_2(cluster, "");
-        if is_split {
-            super::migrate_to_version_2(cluster, "--cluster copy/cluster.toml --without 0.3");
-            run_shell(cluster, "rm -r .ssc/data/0.[123]; mv copy/data/0.[123] .ssc/data");
-            for release in [VERSION_2, VERSION_1] {
-                VERSION_3.run_line(cluster, &format!("migrate --cancel --old-binary {}", release.get_binary()));
-            }
-        }
-        migrate_cluster(if is_split { VERSION_1 } else { VERSION_2 }, cluster);
-        hosts.cluster.start_dev(&[]);
-        check_transfers(&hosts.cluster, transfers);
-        wait_until("the backups are deleted", || !run_shell(&hosts.cluster, "ls .ssc/data/*").contains("version-"));
-    }
 }
 
 /// Returns the options with which `orders-v2` replaces `orders-v1`.
@@ -99,8 +78,7 @@ fn sleeping_invocation_on_a_replaced_module_finishes(release: Release) {
         has_started && is_suspended()
     });
     let mut hosts = old.kill_processes();
-    migrate_cluster(release, &hosts.cluster);
-    hosts.cluster.start_dev(&[]);
+    upgrade_cluster(release, &mut hosts.cluster);
     assert_eq!(hosts.cluster.run_line(&line).parse_json(0)["outcome"], "replied");
 }
 
@@ -119,8 +97,7 @@ fn invocation_on_a_replaced_module_finishes_also_after_a_further_upgrade(release
     run_old(&format!("deploy dev/orders orders-v2.wasm --force{options}"));
     drop(caller);
     let mut hosts = old.kill_processes();
-    migrate_cluster(release, &hosts.cluster);
-    hosts.cluster.start_dev(&[]);
+    upgrade_cluster(release, &mut hosts.cluster);
     for line in [&format!("deploy dev/orders rebuilt.wasm --force{options}"), "service resume dev/peer", call_line] {
         hosts.cluster.run_line(line).parse_json(0);
     }
@@ -134,8 +111,7 @@ fn removal_of_a_migrated_pin_opens_the_module_to_no_other_namespace() {
     let pin = VERSION_2.run_line(&old.hosts.cluster, "module pin dev counter.wasm");
     let digest = pin["module"].as_str().unwrap();
     let mut hosts = old.kill_processes();
-    migrate_cluster(VERSION_2, &hosts.cluster);
-    hosts.cluster.start_dev(&[]);
+    upgrade_cluster(VERSION_2, &mut hosts.cluster);
     let run_line = |line: &str| hosts.cluster.run_line(line).parse_json(0);
     let key = run_line("key generate shop.key");
     run_line(&format!("registry set-namespace shop {}", key["public_key"].as_str().unwrap()));

@@ -3,14 +3,14 @@
 use serde_json::json;
 
 use super::super::old_cluster::Release;
-use super::migrate_cluster;
+use super::upgrade_cluster;
 use crate::harness::{Cluster, Process, wait_until};
 
 const SCANNER_MODULE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/version1/scanner.wasm");
 /// The old release is killed before a timer or a sleep of this duration is due.
 const DELAY_MS: u64 = 10_000;
 
-test_releases!([version_1, version_2, version_3] work_that_needs_all_fuel_of_the_old_release_finishes);
+test_releases!([version_1, version_2, version_3, version_4] work_that_needs_all_fuel_of_the_old_release_finishes);
 
 fn work_that_needs_all_fuel_of_the_old_release_finishes(release: Release) {
     let mut cluster = Cluster::prepare();
@@ -35,8 +35,7 @@ fn work_that_needs_all_fuel_of_the_old_release_finishes(release: Release) {
     drop(caller);
     process.stop(rustix::process::Signal::TERM);
 
-    migrate_cluster(release, &cluster);
-    cluster.start_dev(&[]);
+    upgrade_cluster(release, &mut cluster);
     cluster.run_line(&job_line).parse_json(0);
     let scanner = cluster.open_service("scanner", 0);
     wait_until("the timer commits", || scanner.list_lines().contains(&"timer final 0".into()));

@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 
 use super::super::old_cluster::{VERSION_1, VERSION_2};
 use super::super::scenario::build_update;
-use super::{migrate_cluster, start_counters};
+use super::{start_counters, upgrade_cluster};
 use crate::harness::TEST_MODULE;
 
 /// Two services of group 0 share their usage bucket. That of group 1 has its own, and is replaced by its old export.
@@ -31,8 +31,7 @@ fn keys_follow_their_services_through_moves_and_a_growth() {
         if release == VERSION_2 {
             super::migrate_to_version_2(&hosts.cluster, "");
         }
-        migrate_cluster(release, &hosts.cluster);
-        hosts.cluster.start_dev(&[]);
+        upgrade_cluster(release, &mut hosts.cluster);
         let run_and_retry = |command: String| {
             hosts.cluster.run_line(&command).parse_json(0);
             for (expected, line) in &retries {
@@ -83,8 +82,7 @@ fn every_device_gets_the_outcome_of_version_1_once_the_service_has_a_hook() {
     let expected_replies = lines.each_ref().map(|line| run_old(line)["reply"].take());
     assert!(!expected_replies[0].is_null() && expected_replies[0] == expected_replies[1]);
     let mut hosts = old.kill_processes();
-    migrate_cluster(VERSION_1, &hosts.cluster);
-    hosts.cluster.start_dev(&[]);
+    upgrade_cluster(VERSION_1, &mut hosts.cluster);
     for line in &lines {
         assert_eq!(hosts.cluster.run_line(line).parse_json(6)["outcome"], "withheld");
     }
@@ -108,8 +106,7 @@ fn key_of_a_service_that_was_deleted_before_the_migration_does_not_run_again() {
         if release == VERSION_2 {
             super::migrate_to_version_2(&hosts.cluster, "");
         }
-        migrate_cluster(release, &hosts.cluster);
-        hosts.cluster.start_dev(&[]);
+        upgrade_cluster(release, &mut hosts.cluster);
         for command in ["service list", "cluster grow --groups 4", &format!("service import {name} old.export")] {
             hosts.cluster.run_line(command).parse_json(0);
             let output = hosts.cluster.run_line(&retry);

@@ -1,6 +1,6 @@
-//! Every record layout of version 3 is still readable, or has a conversion.
+//! Every record layout of version 4 is still readable, or has a conversion.
 //!
-//! The encoding has no names or tags, so the order and the types of fields and variants are the format. `state_formats.txt` is
+//! The encoding has no names or tags, so the order and the types of fields and variants are the format. `record_layouts_v4.txt` is
 //! the result of [`trace_layouts`] in that release.
 
 use std::collections::BTreeMap;
@@ -10,10 +10,8 @@ use serde_reflection::{ContainerFormat, Format, Named, Registry, Samples, Tracer
 use ssc_execution::visit_record_formats;
 use ssc_types::{FormatVisitor, Framing};
 
-use super::{queues, records};
-
-/// The records whose layout a conversion changes.
-const CONVERTED_RECORDS: &[&str] = &["Queue", "Segment"];
+/// The records whose layout `convert_state` changes. Stream messages cannot be converted, because certificates cover their bytes.
+const CONVERTED_RECORDS: &[&str] = &[];
 
 struct LayoutTracer {
     tracer: Tracer,
@@ -36,11 +34,11 @@ impl FormatVisitor for LayoutTracer {
 }
 
 /// Returns the layout of each type by its name, and that of each record by `record:NAME`.
-fn trace_layouts(visit_formats: fn(&mut LayoutTracer)) -> Registry {
+fn trace_layouts() -> Registry {
     let config = TracerConfig::default();
     let tracer = Tracer::new(config.default_borrowed_str_value("a/b").default_string_value("a".into()));
     let mut visitor = LayoutTracer { tracer, samples: Box::leak(Box::default()), formats: BTreeMap::new() };
-    visit_formats(&mut visitor);
+    visit_record_formats(&mut visitor);
     let mut layouts = visitor.tracer.registry().expect("visit_record_formats lists each nested enumeration");
     let records = visitor.formats.into_iter();
     layouts.extend(
@@ -113,34 +111,20 @@ impl Layout {
 }
 
 fn read_old_layouts() -> Registry {
-    let lines = include_str!("state_formats.txt").lines().map(|line| line.split_once(' ').unwrap());
+    let lines = include_str!("record_layouts_v4.txt").lines().map(|line| line.split_once(' ').unwrap());
     Registry::from_iter(lines.map(|(name, layout)| (name.into(), serde_json::from_str(layout).unwrap())))
 }
 
 #[test]
-fn copied_types_have_the_layouts_of_version_3() {
-    let (old, copied) = (
-        read_old_layouts(),
-        trace_layouts(|tracer| {
-            tracer.visit_enumeration::<ssc_types::Caller>();
-            tracer.visit_enumeration::<queues::LaneId>();
-            tracer.visit_enumeration::<queues::Operation>();
-            tracer.visit_record::<queues::Task>("Segment", &|_| false, Framing::Sequence);
-            tracer.visit_record::<queues::Queue>("Queue", &|_| false, Framing::Single);
-            tracer.visit_record::<(u32, records::Counters)>("Counters", &|_| false, Framing::Single);
-        }),
-    );
-    for name in copied.keys().filter(|name| name.starts_with("record:")) {
-        assert_eq!(Layout::from_name(&copied, name), Layout::from_name(&old, name), "{name}");
-    }
-}
-
-#[test]
 fn every_changed_record_has_a_conversion() {
-    let (old, new) = (read_old_layouts(), trace_layouts(visit_record_formats));
+    let (old, new) = (read_old_layouts(), trace_layouts());
     let is_changed = |name: &&String| {
         !new.contains_key(*name) || !Layout::from_name(&new, name).can_decode(&Layout::from_name(&old, name))
     };
     let changed_records = old.keys().filter(is_changed).filter_map(|name| name.strip_prefix("record:"));
-    assert_eq!(Vec::from_iter(changed_records), CONVERTED_RECORDS, "see the documentation of src/conversions.rs");
+    assert_eq!(
+        Vec::from_iter(changed_records),
+        CONVERTED_RECORDS,
+        "add a conversion to convert_state, or use a new key instead"
+    );
 }
