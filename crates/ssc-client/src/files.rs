@@ -194,6 +194,13 @@ pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
     File::open(get_parent_directory(path))?.sync_all()
 }
 
+/// Reads a text file without its UTF-8 byte order marks. A concatenation of files can have one at the start of any line.
+pub fn read_without_byte_order_marks(path: &Path) -> io::Result<Vec<u8>> {
+    let bytes = fs::read(path)?;
+    let lines = bytes.split_inclusive(|byte| *byte == b'\n');
+    Ok(lines.flat_map(|line| line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line)).copied().collect())
+}
+
 fn read_text(path: &Path) -> Result<String, FileError> {
     let bytes = fs::read(path).map_err(|error| FileError::new(path, format_args!("cannot read the file: {error}")))?;
     String::from_utf8(bytes).map_err(|error| {

@@ -325,12 +325,13 @@ fn open_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
 
 fn load_tls_acceptor(files: &TlsFiles) -> Result<TlsAcceptor, GatewayError> {
     let build_error = |path: &Path, cause: &dyn ToString| GatewayError::Tls(path.into(), cause.to_string());
-    let chain = (CertificateDer::pem_file_iter(&files.certificate).and_then(Iterator::collect::<Result<Vec<_>, _>>))
+    let read_pem = |path| ssc_client::read_without_byte_order_marks(path).map_err(|error| build_error(path, &error));
+    let chain = (CertificateDer::pem_slice_iter(&read_pem(&files.certificate)?).collect::<Result<Vec<_>, _>>())
         .map_err(|error| build_error(&files.certificate, &error))?;
     if chain.is_empty() {
         return Err(build_error(&files.certificate, &"it contains no PEM certificate"));
     }
-    let key = PrivateKeyDer::from_pem_file(&files.key).map_err(|error| build_error(&files.key, &error))?;
+    let key = PrivateKeyDer::from_pem_slice(&read_pem(&files.key)?).map_err(|error| build_error(&files.key, &error))?;
     ssc_client::check_secret_mode(&files.key).map_err(|error| build_error(&files.key, &error.cause))?;
     let config = ServerConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
         .with_protocol_versions(&[&rustls::version::TLS13])

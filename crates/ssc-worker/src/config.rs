@@ -1,17 +1,24 @@
-//! The configuration file, which has all URLs and secrets.
+//! The configuration file, which has all URLs and secrets. No error includes a URL or the value of a header.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
-use reqwest::{Certificate, Url};
+use hyper::Uri;
+use hyper::header::{HeaderMap, HeaderName, HeaderValue};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+use rustls_platform_verifier::BuilderVerifierExt;
 use serde::Deserialize;
+use ssc_client::{FileError, load_toml_file, read_without_byte_order_marks};
 use ssc_types::{EndpointName, ServiceName};
+use url::Url;
 
 use crate::Endpoint;
 use crate::endpoint::is_reserved_header;
+use crate::http_client::HttpClient;
 
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 const MAX_TIMEOUT_MS: u64 = 600_000;
@@ -48,8 +55,9 @@ struct HeaderConfig {
 
 /// Reads the configuration file at `path`, and the secrets that it names. Paths in it are relative to its directory.
 pub fn load_endpoints(path: &Path) -> Result<Vec<Endpoint>> {
+    let config: ConfigFile =
+        load_toml_file(path).map_err(remove_quoted_value).context("cannot load the worker configuration")?;
     let read_endpoints = || {
-        let config: ConfigFile = toml::from_str(&std::fs::read_to_string(path)?)?;
         ensure!(!config.endpoints.is_empty(), "it has no endpoint");
         let directory = path.parent().unwrap_or(Path::new(""));
         let build_endpoint = |(name, config): (EndpointName, EndpointConfig)| {
@@ -60,14 +68,19 @@ pub fn load_endpoints(path: &Path) -> Result<Vec<Endpoint>> {
     read_endpoints().with_context(|| format!("cannot load the worker configuration {}", path.display()))
 }
 
+/// serde reports a value of the wrong type as `invalid type: VALUE, expected TYPE`.
+fn remove_quoted_value(error: FileError) -> FileError {
+    match error.cause.rsplit_once(", expected ").filter(|_| error.cause.starts_with("invalid ")) {
+        Some((_, expected)) => FileError { cause: format!("invalid value, expected {expected}"), ..error },
+        None => error,
+    }
+}
+
 impl EndpointConfig {
     fn build_endpoint(self, name: EndpointName, directory: &Path) -> Result<Endpoint> {
         let url = Url::parse(&self.url).context("invalid url")?;
-        ensure!(
-            matches!(url.scheme(), "http" | "https"),
-            "url has the scheme {}; expected http or https",
-            url.scheme()
-        );
+        Uri::try_from(url.as_str()).context("invalid url")?;
+        ensure!(matches!(url.scheme(), "http" | "https"), "url has another scheme; expected http or https");
         ensure!(
             url.username().is_empty() && url.password().is_none() && url.query().is_none() && url.fragment().is_none(),
             "url has credentials, a query or a fragment; put secrets into headers"
@@ -85,36 +98,39 @@ impl EndpointConfig {
         );
         let mut headers = HeaderMap::new();
         for (name, config) in &self.headers {
-            let (name, value) = config.build_header(name, directory).with_context(|| format!("header {name:?}"))?;
+            // An invalid name may be a whole header line.
+            let name = HeaderName::try_from(name).context("a key of headers is no header name")?;
+            let value = config.build_value(&name, directory).with_context(|| format!("header {name:?}"))?;
             ensure!(headers.insert(&name, value).is_none(), "header {name} occurs twice");
         }
-        // A redirect or a proxy variable would send the secrets to another host. Each retry needs a new lease.
-        let builder = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).no_proxy();
-        let builder = builder.retry(reqwest::retry::never()).user_agent(concat!("ssc/", env!("CARGO_PKG_VERSION")));
+        let builder = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()?;
         let builder = match &self.ca_certificate {
-            Some(path) => builder.tls_certs_only(read_certificates(&directory.join(path))?),
+            Some(path) => builder.with_root_certificates(read_certificates(&directory.join(path))?),
             // The host may have no root certificates.
-            None if url.scheme() == "http" => builder.tls_certs_only([]),
-            None => builder,
+            None if url.scheme() == "http" => builder.with_root_certificates(RootCertStore::empty()),
+            None => builder.with_platform_verifier().context("cannot load the root certificates of the system")?,
         };
-        let client = builder.build().context("cannot create the HTTP client")?;
-        let timeout = Duration::from_millis(timeout_ms);
-        Ok(Endpoint { name, services: self.services, url, headers, timeout, max_concurrency, client })
+        let (client, timeout) = (HttpClient::new(builder.with_no_client_auth()), Duration::from_millis(timeout_ms));
+        Ok(Endpoint { name, services: self.services, url: url.into(), headers, timeout, max_concurrency, client })
     }
 }
 
-fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
-    let pem = std::fs::read(path).with_context(|| format!("cannot read ca_certificate {}", path.display()))?;
-    let certificates = Certificate::from_pem_bundle(&pem).unwrap_or_default();
+fn read_certificates(path: &Path) -> Result<RootCertStore> {
+    let pem = read_without_byte_order_marks(path)
+        .with_context(|| format!("cannot read ca_certificate {}", path.display()))?;
+    let certificates = CertificateDer::pem_slice_iter(&pem).collect::<Result<Vec<_>, _>>().unwrap_or_default();
     ensure!(!certificates.is_empty(), "ca_certificate {} is no list of PEM certificates", path.display());
-    Ok(certificates)
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates {
+        roots.add(certificate).with_context(|| format!("ca_certificate {} is invalid", path.display()))?;
+    }
+    Ok(roots)
 }
 
 impl HeaderConfig {
-    /// No error includes the value.
-    fn build_header(&self, name: &str, directory: &Path) -> Result<(HeaderName, HeaderValue)> {
-        let name = HeaderName::try_from(name)?;
-        ensure!(!is_reserved_header(&name) && name != "idempotency-key", "the worker sets it itself");
+    fn build_value(&self, name: &HeaderName, directory: &Path) -> Result<HeaderValue> {
+        ensure!(!is_reserved_header(name) && name != "idempotency-key", "the worker sets it itself");
         let secret = match (&self.env, &self.file) {
             (Some(_), Some(_)) => bail!("it has both env and file"),
             (Some(variable), None) => {
@@ -122,7 +138,9 @@ impl HeaderConfig {
             }
             (None, Some(path)) => {
                 let path = directory.join(path);
-                std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?
+                let bytes =
+                    read_without_byte_order_marks(&path).with_context(|| format!("cannot read {}", path.display()))?;
+                String::from_utf8(bytes).map_err(|_| anyhow!("{} is not UTF-8 text", path.display()))?
             }
             (None, None) => String::new(),
         };
@@ -130,6 +148,6 @@ impl HeaderConfig {
         ensure!(!has_source || !secret.trim().is_empty(), "its secret is empty");
         let mut value = HeaderValue::try_from([&self.text, secret.trim()].concat())?;
         value.set_sensitive(true);
-        Ok((name, value))
+        Ok(value)
     }
 }

@@ -5,6 +5,7 @@
 
 mod config;
 mod endpoint;
+mod http_client;
 mod metrics;
 mod queue;
 
