@@ -213,7 +213,9 @@ pub async fn search_group(
     {
         let reply = client.run_diagnostic_query::<InvocationPage>(key, group, build_query(cursor)).await?;
         let reports = reply.outcome.reports.into_iter();
-        result.invocations.extend(reports.map(|report| (report.origin, Invocation::new(report, group, reply.time))));
+        result
+            .invocations
+            .extend(reports.map(|report| (report.origin, Invocation::new(report, reply.group, reply.time))));
         result.unauthorized_origins.extend(reply.outcome.unauthorized_origins);
         next_cursor = reply.outcome.next_cursor;
     }
