@@ -21,6 +21,7 @@ pub(crate) mod phases;
 pub(crate) mod queued_calls;
 pub(crate) mod record_formats;
 mod responses;
+mod reuse_check;
 mod scheduled_timers;
 pub(crate) mod service_log;
 pub(crate) mod speculation;

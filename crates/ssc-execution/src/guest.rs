@@ -8,6 +8,7 @@ pub(crate) mod modules;
 pub(crate) mod preload;
 pub(crate) mod query_cache;
 pub(crate) mod refusals;
+pub(crate) mod run_cost;
 pub(crate) mod service_state;
 pub(crate) mod speculation;
 pub(crate) mod storage;

@@ -183,6 +183,7 @@ impl Job {
     }
 
     /// With `is_enabled`, an execution panics unless the state in memory then equals the one that a restart would load.
+    /// Either way, it gets the cheaper checks of [`ssc_execution::Executor::set_block_checks`].
     pub fn set_state_check(&mut self, is_enabled: bool) {
         if let Work::Execute(job) = &mut *self.0 {
             job.set_state_check(is_enabled);

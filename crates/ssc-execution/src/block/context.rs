@@ -7,6 +7,7 @@ use ssc_types::{
 
 use crate::block::group_state::GroupState;
 use crate::guest::modules::ModuleCache;
+use crate::guest::run_cost::RunCost;
 use crate::requests::Replies;
 use crate::requests::authorization::build_request_outcome;
 use crate::resources::service_load::LoadSample;
@@ -50,6 +51,8 @@ pub struct BlockOutput {
     /// The services whose handoff waits for their draws. This block assigns them no further coin.
     pub leaving_service_ids: std::collections::BTreeSet<u64>,
     pub speculation_counts: crate::SpeculationCounts,
+    /// See [`crate::Executor::set_block_checks`].
+    pub is_reuse_checked: bool,
 }
 
 impl BlockContext<'_> {
@@ -64,14 +67,14 @@ impl BlockContext<'_> {
         read_count * self.state.costs.get_group_costs().read_fuel
     }
 
-    /// Charges the `read_count` storage reads of a task of `service`, which have waited `wait_count` times on this thread.
+    /// Charges the `cost` of a run in a task of `service`, whose reads have waited `wait_count` times on this thread.
     #[inline]
-    pub fn charge_reads(&mut self, service: (&ServiceName, u64), read_count: u64, wait_count: usize) {
-        let fuel = self.compute_read_fuel(read_count);
+    pub fn charge_run(&mut self, service: (&ServiceName, u64), cost: RunCost, wait_count: usize) {
+        let fuel = self.compute_read_fuel(cost.read_count);
+        self.charge_fuel(cost.fuel + fuel);
         if fuel > 0 {
-            self.charge_fuel(fuel);
             self.output.warm_read_fuel += if self.state.costs.get_group_costs().is_warm(service.1) { fuel } else { 0 };
-            self.output.warm_meter.observe_reads(service, read_count, wait_count);
+            self.output.warm_meter.observe_reads(service, cost.read_count, wait_count);
         }
     }
 

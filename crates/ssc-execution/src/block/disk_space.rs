@@ -24,6 +24,7 @@
 mod calls;
 pub mod pressure;
 mod responses;
+mod written_bytes;
 
 use std::collections::BTreeSet;
 
@@ -127,6 +128,9 @@ pub struct DiskState {
     /// The size of the files, plus what the open block has added so far.
     #[serde(skip)]
     file_bytes: u64,
+    /// The part of `file_bytes` that the open block writes.
+    #[serde(skip)]
+    counted_bytes: u64,
     /// The part of `file_bytes` that is reserved for handoffs.
     #[serde(skip)]
     handoff_bytes: u64,
@@ -159,11 +163,6 @@ impl DiskState {
     /// Returns the size of the files, plus what the open block has added so far.
     pub fn get_file_bytes(&self) -> u64 {
         self.file_bytes
-    }
-
-    /// Counts `bytes` that the open block writes.
-    pub fn add_written_bytes(&mut self, bytes: u64) {
-        self.file_bytes += bytes;
     }
 
     /// Makes `bytes` unavailable to all writes of the open block but those of a handoff.
@@ -247,9 +246,9 @@ impl BlockContext<'_> {
         self.state.costs.update_group_costs(group);
         disk.capacity_bytes = disk.capacities.compute_group_bytes(group);
         disk.size_scale = self.tree.adapt_checkpoints(self.group, disk.capacity_bytes);
-        (disk.file_bytes, disk.handoff_bytes) = (self.tree.get_file_bytes(), 0);
         // The end of a hold copies its calls, and cannot be refused.
-        disk.add_written_bytes(self.state.moves.get_held_bytes());
+        disk.file_bytes = self.tree.get_file_bytes() + self.state.moves.get_held_bytes();
+        (disk.counted_bytes, disk.handoff_bytes) = (0, 0);
         disk.reserve_handoff_bytes(self.state.moves.compute_reserved_bytes());
         self.state.disk.call_reservation =
             self.state.compute_call_reservation(self.group, self.state.disk.capacity_bytes);
@@ -381,9 +380,9 @@ impl BlockContext<'_> {
         self.state.disk.capacity_bytes
     }
 
-    /// Returns the size of the retained outcomes for which the disks have room, if the reserve has run out.
-    pub fn find_outcome_allowance_bytes(&self) -> Option<u64> {
-        Some(self.state.disk.exhaustion?.outcome_bytes + self.state.disk.compute_allowance_bytes())
+    /// If the reserve has run out, returns the lowest size of the retained outcomes since then, and by how much they may exceed it.
+    pub fn find_outcome_allowance(&self) -> Option<(u64, u64)> {
+        Some((self.state.disk.exhaustion?.outcome_bytes, self.state.disk.compute_allowance_bytes()))
     }
 
     fn check_required_bytes(&self, added_bytes: u64, required_bytes: u64) -> Result<(), String> {
@@ -405,8 +404,8 @@ impl DescribeState for DiskState {
             DiskState = self,
             loaded: [capacities, exhaustion, pressure, deferred_groups],
             local: [
-                capacity_bytes, size_scale, file_bytes, handoff_bytes, max_storage_bytes, pending_allowance_bytes,
-                reply_allowance_bytes, call_reservation
+                capacity_bytes, size_scale, file_bytes, counted_bytes, handoff_bytes, max_storage_bytes,
+                pending_allowance_bytes, reply_allowance_bytes, call_reservation
             ],
         );
         Ok(())

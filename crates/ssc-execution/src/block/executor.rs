@@ -72,6 +72,7 @@ pub struct Executor {
     /// The height of the last executed block with a registry record.
     last_record_height: ssc_types::Height,
     is_state_checked: bool,
+    has_block_checks: bool,
 }
 
 impl Executor {
@@ -115,6 +116,7 @@ impl Executor {
             load_table: LoadTable::default(),
             last_record_height: 0,
             is_state_checked: false,
+            has_block_checks: false,
         })
     }
 
@@ -238,6 +240,7 @@ impl Executor {
         let mut output = BlockOutput {
             turn_times: self.service_meter.begin_block(clock.timer_time),
             warm_meter: std::mem::take(&mut self.warm_meter),
+            is_reuse_checked: self.has_block_checks,
             ..BlockOutput::default()
         };
         let (start_time, timer) = (Instant::now(), self.service_meter.clock.map(TurnTimer::start));
@@ -250,8 +253,13 @@ impl Executor {
         if !executes_nothing {
             handover =
                 self.advance_key_generation(&BlockInput { time: clock.timer_time, ..*input }, &previous_registry);
+            let disk = &mut self.state.as_mut().expect("the block has executed").disk;
+            disk.finish_block(&mut self.tree, &self.history.get_registry().limits);
         }
         let summary = self.tree.finish_block();
+        if !executes_nothing && self.has_block_checks {
+            self.assert_writes_are_counted();
+        }
         self.modules.finish_block();
         if self.modules.is_preloading() || self.state.as_ref().is_some_and(GroupState::is_ending_version) {
             self.tree.skip_job_pauses();

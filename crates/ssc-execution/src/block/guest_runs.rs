@@ -1,13 +1,15 @@
 //! Runs the guest of one transaction, or adopts the result of a worker.
 
-use ssc_runtime::{End, Entry, Handle, Transaction};
+use ssc_runtime::{End, Entry, Handle};
 use ssc_types::{MethodName, StateError};
 
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
+use crate::block::reuse_check::RunDescription;
 use crate::calls::invocation::SlotState;
 use crate::guest::host::{BlockView, TransactionHost, TransactionState, TreeAccess};
 use crate::guest::log_buffer::LogBuffer;
+use crate::guest::run_cost::GuestRun;
 
 impl BlockContext<'_> {
     /// Runs the transaction of the running task like [`Self::run_guest`], or adopts the result of a worker.
@@ -16,12 +18,18 @@ impl BlockContext<'_> {
         module_id: u64,
         entry: Entry,
         transaction: &mut TransactionState,
-    ) -> Result<Transaction, ExecutionError> {
+    ) -> Result<GuestRun, ExecutionError> {
         let last_old_handle = transaction.slots.last_handle;
-        let (service_states, mut ledgers, _) = self.state.split_for_guest();
-        service_states.activate_service(self.tree, transaction.service.id)?;
-        if let Some(speculation) = service_states.take_speculation() {
+        self.state.service_states.activate_service(self.tree, transaction.service.id)?;
+        if let Some(speculation) = self.state.service_states.take_speculation() {
+            let code = (module_id, entry, self.limits.max_transaction_fuel);
+            let expected = self.output.is_reuse_checked.then(|| self.describe_exact_run(code, transaction)).flatten();
+            let (service_states, mut ledgers, _) = self.state.split_for_guest();
             if let Some(result) = speculation.adopt_result(module_id, entry, transaction, &mut ledgers) {
+                if let Some(expected) = expected {
+                    let adopted = RunDescription::new(&result, transaction, service_states.get_write_log());
+                    assert_eq!(adopted, expected, "a worker and an exact run differ in a task of {}", transaction.name);
+                }
                 self.output.speculation_counts.adopted_count += 1;
                 self.observe_transaction(transaction, last_old_handle);
                 return Ok(result);
@@ -38,7 +46,7 @@ impl BlockContext<'_> {
         entry: Entry,
         fuel_limit: u64,
         transaction: &mut TransactionState,
-    ) -> Result<Transaction, ExecutionError> {
+    ) -> Result<GuestRun, ExecutionError> {
         let last_old_handle = transaction.slots.last_handle;
         let result = self.run_entry(module_id, entry, fuel_limit, transaction)?;
         self.observe_transaction(transaction, last_old_handle);
@@ -51,7 +59,7 @@ impl BlockContext<'_> {
         method: &'a MethodName,
         fuel_limit: u64,
         transaction: &mut TransactionState<'a>,
-    ) -> Result<Transaction, ExecutionError> {
+    ) -> Result<GuestRun, ExecutionError> {
         transaction.requested_method = Some(method);
         self.run_entry(transaction.service.module_id, Entry::Authorize, fuel_limit, transaction)
     }
@@ -71,7 +79,7 @@ impl BlockContext<'_> {
         entry: Entry,
         fuel_limit: u64,
         transaction: &mut TransactionState,
-    ) -> Result<Transaction, ExecutionError> {
+    ) -> Result<GuestRun, ExecutionError> {
         let Self { registry, time, tree, state, modules, .. } = self;
         let timer_time = state.clock.timer_time;
         let (service_states, ledgers, routes) = state.split_for_guest();

@@ -26,8 +26,8 @@ pub fn execute_payloads(
     context.output.replies = Replies::with_capacity(payloads.iter().map(|payload| payload.requests.len()).sum());
     context.state.requests.begin_block(context.limits, context.state.clock);
     context.apply_disk_reports(payloads);
-    let (capacity_bytes, allowance_bytes) = (context.get_disk_capacity_bytes(), context.find_outcome_allowance_bytes());
-    context.state.requests.usage.set_bounds(context.limits, capacity_bytes, allowance_bytes);
+    let (capacity_bytes, allowance) = (context.get_disk_capacity_bytes(), context.find_outcome_allowance());
+    context.state.requests.usage.set_bounds(context.limits, capacity_bytes, allowance);
     // The limits of the previous block are not stored, so they must not affect this one.
     context.state.credits.set_disk_limits(None);
     context.state.call_windows.copy_grants(&mut context.state.credits);

@@ -4,7 +4,7 @@ mod space;
 
 use std::collections::BTreeMap;
 
-use ssc_runtime::{End, Entry, Transaction};
+use ssc_runtime::{End, Entry};
 use ssc_store::count_disk_waits;
 use ssc_types::{CallOutcome, FailureReason, ServiceName, StateWrite};
 
@@ -16,6 +16,7 @@ use crate::calls::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState
 use crate::calls::invocation_table::{InvocationEntry, build_blob_key};
 use crate::calls::verdict::{Verdict, VerdictInput};
 use crate::guest::host::{Effects, Reservation, TransactionState};
+use crate::guest::run_cost::GuestRun;
 use crate::lifecycle::{check_transaction_during_upgrade, save_preimages};
 use crate::requests::idempotency::open_key_store;
 use crate::resources::cost::{DATA_BYTE_FUEL, SLOT_FUEL, SUSPENSION_FUEL};
@@ -110,14 +111,14 @@ impl BlockContext<'_> {
             slots: &mut invocation.slots,
             effects: Effects::default(),
             max_read_count: u64::MAX,
+            max_search_count: u64::MAX,
             skipped_keys: None,
         };
         let (result, wait_count) = count_disk_waits(|| self.run_task_guest(frame.module_id, entry, &mut transaction));
-        let Transaction { fuel_used, end } = result?;
-        self.charge_reads((name, service.id), transaction.effects.storage.read_count, wait_count);
+        let GuestRun { end, cost } = result?;
+        self.charge_run((name, service.id), cost, wait_count);
         let slot_count = transaction.slots.entries.len() as u64;
-        self.charge_fuel(fuel_used + slot_count * SLOT_FUEL + argument.len() as u64 * DATA_BYTE_FUEL);
-        self.charge_fuel(transaction.effects.compute_unmetered_fuel());
+        self.charge_fuel(slot_count * SLOT_FUEL + argument.len() as u64 * DATA_BYTE_FUEL);
 
         // The new module may admit other subscribers.
         transaction.effects.events.revokes_subscriptions |= entry == Entry::PostUpgrade;
@@ -298,7 +299,7 @@ impl BlockContext<'_> {
         match self.check_growth(
             limits,
             service,
-            effects.get_growth_bytes() + event_bytes - effects.storage.purge_bytes,
+            effects.get_limited_growth_bytes() + event_bytes,
             frame.await_count > 0,
         ) {
             Ok(()) => verdict,

@@ -95,7 +95,7 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
             context.state.scheduler.iter_first_tasks(&[index]).take(2).for_each(prefetch_argument);
         }
         prefetch_invocations(context, index, &task);
-        let start_fuel = context.output.statistics.fuel_used;
+        let (start_fuel, write_mark) = (context.output.statistics.fuel_used, context.mark_writes());
         context.output.warm_read_fuel = 0;
         context.charge_fuel(TASK_FUEL);
         match task {
@@ -105,6 +105,7 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
             }
             task => context.run_task(&service, task)?,
         }
+        context.count_writes(write_mark);
         let fuel = context.output.statistics.fuel_used - start_fuel;
         context.output.load_sample.observe_entry(context.time, &service, fuel);
         // The share of a service is one of time.

@@ -235,6 +235,18 @@ impl Slots {
         self.entries.iter().filter(|slot| !slot.is_dropped).map(|slot| slot.state.get_outcome_bytes()).sum()
     }
 
+    /// Returns the size of the requests of the open external calls that earlier transactions have stored.
+    pub fn measure_stored_requests(&self) -> u64 {
+        let sizes = self.entries.iter().filter(|slot| !slot.is_dropped).map(|slot| match &slot.state {
+            SlotState::TimedWait { subject, .. } => match &**subject {
+                WaitSubject::External(call) if call.new_request.is_none() => call.request_bytes.into(),
+                _ => 0,
+            },
+            _ => 0,
+        });
+        sizes.sum()
+    }
+
     /// Returns the handle of the tail call with which the invocation has ended.
     #[inline]
     pub fn get_tail_call(&self) -> Option<Handle> {

@@ -29,10 +29,12 @@ use crate::calls::invocation_table::build_blob_key;
 use crate::calls::timed_waits::TimedWaits;
 use crate::guest::event_effects::EventEffects;
 use crate::guest::log_buffer::LogBuffer;
+use crate::guest::query_cache::QueryLimits;
 use crate::guest::refusals::Refusals;
+use crate::guest::run_cost::{GuestRun, RunCost};
 use crate::guest::storage::{StorageEffects, StorageView};
 use crate::guest::tail_reply::build_tail_reply;
-use crate::resources::cost::{INVALID_SCHEDULE_FUEL, TOMBSTONE_SEARCH_FUEL};
+use crate::resources::cost::TOMBSTONE_SEARCH_FUEL;
 use crate::scheduler::schedule::Schedule;
 use crate::scheduler::task::{CallPayload, InvocationKey, compute_task_bytes};
 use crate::scheduler::timers::{MethodTimer, TimerEffects};
@@ -81,7 +83,7 @@ pub struct Effects {
     pub sequence_count: u64,
     pub refused_call_count: u64,
     /// Whether it has trapped in a search for the first occurrence of a schedule.
-    pub has_invalid_schedule: bool,
+    has_invalid_schedule: bool,
     /// Whether a speculative host has given an answer that cannot be validated.
     pub is_abandoned: bool,
 }
@@ -93,14 +95,13 @@ impl Effects {
         !self.storage.has_writes() && !has_events && self.calls.is_empty() && self.timers.is_empty()
     }
 
-    /// Returns the fuel of host work that the block pays, because the transaction cannot predict it.
-    pub fn compute_unmetered_fuel(&self) -> u64 {
-        u64::from(self.has_invalid_schedule) * INVALID_SCHEDULE_FUEL
-            + u64::from(self.storage.tombstone_search_count) * TOMBSTONE_SEARCH_FUEL
-    }
-
     pub fn get_growth_bytes(&self) -> i64 {
         self.storage.growth_bytes + self.timers.growth_bytes
+    }
+
+    /// Returns the growth that a quota or a full disk can refuse. The record of a purge of events is never refused.
+    pub fn get_limited_growth_bytes(&self) -> i64 {
+        self.get_growth_bytes() - self.storage.purge_bytes
     }
 
     /// Returns the number of timers and sleeps of `service` with those of the transaction.
@@ -123,7 +124,7 @@ impl Effects {
 }
 
 /// What the waits for credit of an invocation reserved for one callee. Calls within it are accepted in any case.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Reservation {
     pub call_count: u64,
     pub bytes: u64,
@@ -146,7 +147,9 @@ pub struct TransactionState<'a> {
     pub effects: Effects,
     /// A get or scan beyond this many reads ends the guest as out of fuel.
     pub max_read_count: u64,
-    /// If present, such a get instead appends its key, and finds no value. The result of the guest is then worthless.
+    /// So does a scan beyond this many searches for a range tombstone.
+    pub max_search_count: u64,
+    /// If present, a get beyond `max_read_count` instead appends its key, and finds no value. The result of the guest is then worthless.
     pub skipped_keys: Option<&'a mut Vec<Key>>,
 }
 
@@ -174,8 +177,15 @@ impl<'a> TransactionState<'a> {
             reservations,
             effects,
             max_read_count: u64::MAX,
+            max_search_count: u64::MAX,
             skipped_keys: None,
         }
+    }
+
+    /// Applies the `limits` of a query, except for the fuel of its guest.
+    pub fn set_query_limits(&mut self, limits: QueryLimits) {
+        self.max_read_count = limits.read_count;
+        self.max_search_count = if limits.is_first_pass { limits.fuel / TOMBSTONE_SEARCH_FUEL } else { u64::MAX };
     }
 }
 
@@ -279,14 +289,16 @@ impl TransactionHost<'_, '_> {
         (runtime, module): (&Runtime, &mut Module),
         entry: Entry,
         fuel_limit: u64,
-    ) -> Result<Transaction, RuntimeError> {
+    ) -> Result<GuestRun, RuntimeError> {
+        self.storage.max_search_count = self.transaction.max_search_count;
         let result = match (entry, self.transaction.slots.get_tail_call()) {
             (Entry::Resume(prefix), Some(handle)) => self.finish_tail_call(prefix, handle),
             _ => runtime.run(module, entry, fuel_limit, self),
         };
         self.transaction.effects.storage = self.storage.finish_transaction();
         self.transaction.requested_method = None;
-        result
+        let (Transaction { fuel_used, end }, effects) = (result?, &self.transaction.effects);
+        Ok(GuestRun { end, cost: RunCost::new(fuel_used, &effects.storage, effects.has_invalid_schedule) })
     }
 
     /// Replies with `prefix` and the outcome of the call `handle`, instead of the guest.

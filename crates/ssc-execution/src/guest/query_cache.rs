@@ -1,7 +1,9 @@
 //! The replies of public queries, kept across blocks until their service writes its storage or changes its module.
 //!
-//! A query that reads only its argument, its name and its storage is a function of those. A hit returns the fuel of the
+//! A query that reads only its argument, its name and its storage is a function of those. A hit returns the cost of the
 //! run too, so the cache changes neither results nor the budget of a block.
+//!
+//! An entry answers only under limits that are at least those of its run. So the cache needs no model of when a run exceeds a limit.
 //!
 //! An insertion costs about as much as a short query. A result is therefore cached only once its query has run twice
 //! without a write in between.
@@ -14,6 +16,7 @@ use quick_cache::Weighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use ssc_types::{Bytes, CallOutcome, Digest, MethodCall, RequestOutcome};
 
+use crate::guest::run_cost::RunCost;
 use crate::state::outcomes::measure_outcome;
 use crate::state::services::Service;
 
@@ -26,13 +29,12 @@ const MAX_SERVICE_COUNT: usize = 100_000;
 const RECENT_QUERY_COUNT: usize = 1 << 15;
 
 /// The result of running a query.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct QueryResult {
     pub outcome: CallOutcome,
     /// The digest of the request outcome.
     pub digest: Digest,
-    pub fuel: u64,
-    pub read_count: u64,
+    pub cost: RunCost,
 }
 
 /// What a query and its hook may each use.
@@ -44,19 +46,30 @@ pub struct QueryLimits {
     pub read_count: u64,
 }
 
+impl QueryLimits {
+    /// Returns whether a query that replies within `other` has the same result within these limits.
+    fn contains_limits(self, other: Self) -> bool {
+        let Self { is_first_pass, fuel, read_count } = other;
+        (is_first_pass || !self.is_first_pass) && fuel <= self.fuel && read_count <= self.read_count
+    }
+}
+
 impl QueryResult {
-    pub fn new(outcome: CallOutcome, fuel: u64, read_count: u64) -> Self {
+    pub fn new(outcome: CallOutcome, cost: RunCost) -> Self {
         // The first clone of a reply would allocate its reference count.
         let outcome = RequestOutcome::Completed(outcome);
         let digest = outcome.compute_digest();
         let RequestOutcome::Completed(outcome) = outcome else { unreachable!("it is completed") };
-        Self { outcome, digest, fuel, read_count }
+        Self { outcome, digest, cost }
     }
 }
 
 struct CachedQuery {
     storage_version: u64,
     module_id: u64,
+    /// The last step of an erasure may write nothing, and changes the cost of each read.
+    is_erasing: bool,
+    limits: QueryLimits,
     result: QueryResult,
 }
 
@@ -96,13 +109,14 @@ impl QueryCache {
     pub fn find_result(&self, call: &MethodCall, service: &Service, limits: QueryLimits) -> Option<QueryResult> {
         let storage_version = *self.storage_versions.get(&service.id)?;
         let cached = self.queries.get(call)?;
-        let is_current = cached.storage_version == storage_version && cached.module_id == service.module_id;
-        let is_within_limits = cached.result.fuel <= limits.fuel && cached.result.read_count <= limits.read_count;
-        (is_current && is_within_limits).then(|| cached.result.clone())
+        let is_current = cached.storage_version == storage_version
+            && cached.module_id == service.module_id
+            && cached.is_erasing == service.is_erasing;
+        (is_current && limits.contains_limits(cached.limits)).then(|| cached.result.clone())
     }
 
-    /// Caches `result`, unless this is its first run or it is a failure, which may depend on the fuel limit.
-    pub fn insert_result(&mut self, call: &MethodCall, service: &Service, result: &QueryResult) {
+    /// Caches the `result` of a run with `limits`, unless this is its first run or it is a failure, which may depend on them.
+    pub fn insert_result(&mut self, call: &MethodCall, service: &Service, limits: QueryLimits, result: &QueryResult) {
         if !matches!(result.outcome, CallOutcome::Replied(_)) {
             return;
         }
@@ -118,8 +132,9 @@ impl QueryCache {
         }
         // The argument may be a slice of a batch, which must not stay in memory.
         let call = MethodCall { argument: Bytes::copy_from_slice(&call.argument), ..call.clone() };
+        let Service { module_id, is_erasing, .. } = *service;
         self.queries
-            .insert(call, CachedQuery { storage_version, module_id: service.module_id, result: result.clone() });
+            .insert(call, CachedQuery { storage_version, module_id, is_erasing, limits, result: result.clone() });
     }
 
     /// Makes the entries of a service stale, because it has written its storage.

@@ -253,6 +253,21 @@ impl ServiceStates {
         values
     }
 
+    /// Returns the log of the active service, with the writes of the transactions that workers have run ahead.
+    pub fn get_write_log(&self) -> &WriteLog {
+        &self.active.log
+    }
+
+    /// Returns a log with the committed writes of the active service that the state tree lacks.
+    pub fn copy_committed_writes(&self) -> WriteLog {
+        let (log, mut copy) = (&self.active.log, WriteLog::default());
+        for index in 0..self.active.committed_count {
+            let (key, value) = (log.get_key(index), log.get_value(index));
+            copy.push_write(copy.find_key(key), key, value.as_deref(), log.get_stored_entry(index));
+        }
+        copy
+    }
+
     /// Commits the writes of the last transaction.
     pub fn commit_writes(&mut self, effects: &StorageEffects) {
         assert_eq!(

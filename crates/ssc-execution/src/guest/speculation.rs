@@ -1,10 +1,11 @@
 //! A speculative transaction: its inputs, its assumptions and its result.
 
-use ssc_runtime::{End, Entry, Method, Transaction};
+use ssc_runtime::{End, Entry, Method};
 use ssc_types::{Bytes, EventIndex, prefetch_value};
 
 use crate::calls::invocation::{Frame, Slots};
 use crate::guest::host::{CallLedgers, Effects, TransactionState};
+use crate::guest::run_cost::{GuestRun, RunCost};
 use crate::guest::storage::StorageEffects;
 use crate::scheduler::task::{InvocationKey, LaneId};
 use crate::state::services::Service;
@@ -62,11 +63,11 @@ pub struct Speculation {
     pub lane_id: LaneId,
     pub module_id: u64,
     pub entry_point: EntryPoint,
-    /// For a request, the fuel and the number of reads with which the hook has admitted it.
-    pub admission_cost: Option<(u64, u64)>,
+    /// For a request, the cost with which the hook has admitted it.
+    pub admission_cost: Option<RunCost>,
     /// `None` if the guest has read none of them.
     pub counters: Option<VisibleCounters>,
-    pub result: Transaction,
+    pub result: GuestRun,
     pub storage: StorageEffects,
     /// Most transactions have no other effect, and each cache line of this record moves between cores.
     pub other_effects: Option<Box<(Effects, Slots)>>,
@@ -77,8 +78,8 @@ impl Speculation {
         self.storage.write_range.start
     }
 
-    /// Returns the fuel and the number of reads of the hook of the module `module_id`, if that has admitted the request of the task.
-    pub fn get_admission_cost(&self, module_id: u64) -> Option<(u64, u64)> {
+    /// Returns the cost of the hook of the module `module_id`, if that has admitted the request of the task.
+    pub fn get_admission_cost(&self, module_id: u64) -> Option<RunCost> {
         self.admission_cost.filter(|_| self.module_id == module_id)
     }
 
@@ -101,7 +102,7 @@ impl Speculation {
         entry: Entry,
         transaction: &mut TransactionState,
         ledgers: &mut CallLedgers,
-    ) -> Option<Transaction> {
+    ) -> Option<GuestRun> {
         if self.module_id != module_id
             || !self.entry_point.matches_transaction(entry, transaction)
             || self.counters.is_some_and(|counters| counters != VisibleCounters::new(&transaction.service))

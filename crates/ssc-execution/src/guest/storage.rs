@@ -60,6 +60,8 @@ pub struct StorageView<'a, State> {
     /// The length of its value and its row, which save a search before a write.
     last_read: Option<(Option<usize>, RowHint)>,
     skipped_count: u64,
+    /// A scan beyond this many searches for a range tombstone ends the guest as out of fuel.
+    pub max_search_count: u64,
 }
 
 impl<'a, State: StateRead> StorageView<'a, State> {
@@ -68,7 +70,15 @@ impl<'a, State: StateRead> StorageView<'a, State> {
     pub fn new(rows: RowReader<'a, State>, log: &'a mut WriteLog) -> Self {
         let write_count = log.get_write_count();
         let effects = StorageEffects { write_range: write_count..write_count, ..StorageEffects::default() };
-        Self { rows, log, effects, last_read_key: Key::new(), last_read: None, skipped_count: 0 }
+        Self {
+            rows,
+            log,
+            effects,
+            last_read_key: Key::new(),
+            last_read: None,
+            skipped_count: 0,
+            max_search_count: u64::MAX,
+        }
     }
 
     /// Ends the transaction, and returns its effects.
@@ -81,6 +91,7 @@ impl<'a, State: StateRead> StorageView<'a, State> {
     #[inline]
     pub fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, StateError> {
         if self.rows.is_erasing && self.find_covering_tombstone(key)?.is_some() {
+            self.effects.read_count += 1;
             return Ok(None);
         }
         self.get_entry(key)

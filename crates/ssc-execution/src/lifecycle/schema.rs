@@ -196,7 +196,7 @@ fn query_schema(context: &mut BlockContext, name: &ServiceName, module_id: u64) 
         let mut slots = Slots::default();
         let mut transaction = TransactionState::new(name, service, &caller, argument, &mut slots);
         let result = context.run_guest(module_id, Entry::Method(method), SCHEMA_QUERY_FUEL, &mut transaction)?;
-        context.charge_fuel(result.fuel_used);
+        context.charge_run((name, service.id), result.cost, 0);
         let is_constant = !transaction.effects.depends_on_block.get() && !transaction.effects.depends_on_service.get();
         first_cause.get_or_insert(match result.end {
             End::Replied { value, .. } if is_constant || !Schema::is_declared(&value) => return Ok(Some(value)),

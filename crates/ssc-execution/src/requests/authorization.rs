@@ -3,7 +3,7 @@
 //! The hook precedes every new update, query and subscription of a client, on the state on which that request runs. Calls of
 //! services, timers, resumptions, resent requests and lookups do not run it.
 
-use ssc_runtime::{DevicePolicy, End};
+use ssc_runtime::{DevicePolicy, End, Entry};
 use ssc_store::count_disk_waits;
 use ssc_types::{
     CallOutcome, Caller, Failure, FailureReason, MethodCall, RejectionReason, RequestOutcome, ServiceName,
@@ -91,21 +91,26 @@ fn run_update_hook(
     call: &MethodCall,
 ) -> Result<Option<CallOutcome>, ExecutionError> {
     context.state.service_states.activate_service(context.tree, service.id)?;
-    let speculation = context.state.service_states.get_speculation();
-    if let Some((fuel, read_count)) =
-        speculation.and_then(|speculation| speculation.get_admission_cost(service.module_id))
-    {
-        context.charge_fuel(fuel);
-        context.charge_reads((&call.service, service.id), read_count, 0);
-        return Ok(None);
-    }
     let mut slots = Slots::default();
     let mut transaction = TransactionState::new(&call.service, service, caller, &call.argument, &mut slots);
+    let speculation = context.state.service_states.get_speculation();
+    if let Some(cost) = speculation.and_then(|speculation| speculation.get_admission_cost(service.module_id)) {
+        transaction.requested_method = Some(&call.method);
+        let code = (service.module_id, Entry::Authorize, context.limits.max_query_fuel);
+        if context.output.is_reuse_checked
+            && let Some(exact) = context.describe_exact_run(code, &transaction)
+        {
+            let expected = (find_refusal(&call.service, &exact.run.end), exact.has_log, exact.run.cost);
+            assert_eq!((None, false, cost), expected, "a worker and an exact run differ in a hook of {}", call.service);
+        }
+        context.charge_run((&call.service, service.id), cost, 0);
+        return Ok(None);
+    }
     let (result, wait_count) =
         count_disk_waits(|| context.run_hook(&call.method, context.limits.max_query_fuel, &mut transaction));
     let result = result?;
     let log_fuel = context.append_read_log(service.id, transaction.effects.log, &result.end)?;
-    context.charge_fuel(result.fuel_used + log_fuel);
-    context.charge_reads((&call.service, service.id), transaction.effects.storage.read_count, wait_count);
+    context.charge_fuel(log_fuel);
+    context.charge_run((&call.service, service.id), result.cost, wait_count);
     Ok(find_refusal(&call.service, &result.end))
 }

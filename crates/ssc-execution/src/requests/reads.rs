@@ -26,6 +26,7 @@ use crate::block::speculation::Speculator;
 use crate::calls::invocation::Slots;
 use crate::guest::host::TransactionState;
 use crate::guest::query_cache::{QueryLimits, QueryResult};
+use crate::guest::run_cost::RunCost;
 use crate::guest::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::lifecycle::run_inspection;
 use crate::requests::authorization::find_refusal;
@@ -352,20 +353,19 @@ fn evaluate_query(
     }
     pass.has_run_deferred_query = !pass.limits.is_first_pass;
     let QueriedService { record, usage } = &mut pass.services[service_index];
-    let Some(QueryResult { outcome, digest, fuel: guest_fuel, read_count }) =
-        run_query(context, (read, call), record.as_ref(), pass.limits)?
+    let Some(QueryResult { outcome, digest, cost }) = run_query(context, (read, call), record.as_ref(), pass.limits)?
     else {
         return Ok(None);
     };
     let (outcome_bytes, short_query_fuel) =
         (measure_outcome(&outcome), context.limits.max_query_fuel / SHORT_QUERY_DIVISOR);
     let data_fuel = call.argument.len() as u64 * DATA_BYTE_FUEL + outcome_bytes * OUTCOME_BYTE_FUEL;
-    let fuel = guest_fuel + TASK_FUEL + data_fuel + context.compute_read_fuel(read_count);
+    let fuel = cost.compute_total_fuel(context.compute_read_fuel(1)) + TASK_FUEL + data_fuel;
     context.output.statistics.query_fuel_used += fuel;
     context.output.load_sample.observe_entry(context.time, &call.service, fuel);
     usage.fuel += fuel;
     usage.reply_bytes += outcome_bytes;
-    usage.long_query_fuel += if !pass.limits.is_first_pass && guest_fuel > short_query_fuel { fuel } else { 0 };
+    usage.long_query_fuel += if !pass.limits.is_first_pass && cost.fuel > short_query_fuel { fuel } else { 0 };
     if pass.limits.is_first_pass
         && matches!(&outcome, CallOutcome::Failed(failure) if failure.reason == FailureReason::OutOfFuel)
     {
@@ -377,7 +377,7 @@ fn evaluate_query(
     Ok(Some((outcome, digest)))
 }
 
-/// Returns the outcome of a query and the fuel of its guest and module, or `None` if it needs a load.
+/// Returns the outcome of a query and the cost of its guest and module, or `None` if it needs a load.
 fn run_query(
     context: &mut BlockContext,
     (read, call): (&mut Read, &MethodCall),
@@ -385,21 +385,37 @@ fn run_query(
     limits: QueryLimits,
 ) -> Result<Option<QueryResult>, ExecutionError> {
     let Some(service) = service else {
-        return Ok(Some(QueryResult::new(reject_missing_service(&call.service), 0, 0)));
+        return Ok(Some(QueryResult::new(reject_missing_service(&call.service), RunCost::default())));
     };
     let load_fuel = match context.state.counters.resident_modules.is_resident(service.module_id) {
         true => 0,
         false if !limits.is_first_pass => context.make_module_resident(service.module_id)?,
         false => return Ok(None),
     };
-    let result = match read.speculation.take() {
-        Some(speculation) => speculation.adopt_result(context, call, service),
-        None => run_resident_query(context, call, &build_caller(read.request), *service, limits)?,
+    let reused = match read.speculation.take() {
+        Some(speculation) => Some(speculation.adopt_result(context, call, service)),
+        None if read.request.authentication.is_some() => None,
+        None => context.state.service_states.queries.find_result(call, service, limits),
     };
-    Ok(Some(QueryResult { fuel: result.fuel + load_fuel, ..result }))
+    let mut result = match reused {
+        Some(result) if !context.output.is_reuse_checked => {
+            context.output.statistics.transaction_count += 1;
+            result
+        }
+        _ => {
+            let result = run_resident_query(context, call, &build_caller(read.request), *service, limits)?;
+            assert!(
+                reused.as_ref().is_none_or(|reused| *reused == result),
+                "a worker or the query cache has {reused:?} for {call:?}, and an exact run {result:?}"
+            );
+            result
+        }
+    };
+    result.cost.fuel += load_fuel;
+    Ok(Some(result))
 }
 
-/// Runs the hook and a query of `service`, unless the query cache has its result.
+/// Runs the hook and a query of `service`.
 fn run_resident_query(
     context: &mut BlockContext,
     call: &MethodCall,
@@ -408,31 +424,25 @@ fn run_resident_query(
     limits: QueryLimits,
 ) -> Result<QueryResult, ExecutionError> {
     let (MethodCall { service: name, method, argument }, is_public) = (call, *caller == Caller::Anonymous);
-    if is_public && let Some(result) = context.state.service_states.queries.find_result(call, &service, limits) {
-        context.output.statistics.transaction_count += 1;
-        return Ok(result);
-    }
     let (_, module) = context.modules.load_module(context.tree, service.module_id)?;
     let (query, has_hook) = (find_query_method(module, call), module.get_device_policy() == DevicePolicy::Hook);
     // The hook and the query share their effects, so the reply is cached only if neither depends on the block.
     let mut slots = Slots::default();
     let mut transaction = TransactionState::new(name, service, caller, argument, &mut slots);
-    transaction.max_read_count = limits.read_count;
+    transaction.set_query_limits(limits);
     let hook = has_hook.then(|| context.run_hook(method, limits.fuel, &mut transaction)).transpose()?;
     let refusal = hook.as_ref().and_then(|hook| find_refusal(name, &hook.end));
-    let mut fuel = hook.as_ref().map_or(0, |hook| hook.fuel_used);
-    let mut read_count = transaction.effects.storage.read_count;
+    let mut cost = hook.as_ref().map(|hook| hook.cost).unwrap_or_default();
     let end = match (hook, query) {
         (Some(hook), _) if refusal.is_some() => hook.end,
         (_, Some(query)) => {
             let result = context.run_guest(service.module_id, Entry::Method(query), limits.fuel, &mut transaction)?;
-            fuel += result.fuel_used;
-            read_count += transaction.effects.storage.read_count;
+            cost = cost + result.cost;
             result.end
         }
         (_, None) => {
             let message = format!("service {name} has no query method {method}");
-            return Ok(QueryResult::new(build_rejection(RejectionReason::NoSuchMethod, message), fuel, read_count));
+            return Ok(QueryResult::new(build_rejection(RejectionReason::NoSuchMethod, message), cost));
         }
     };
     // A replay skips public queries, and a query or hook that runs out of the fuel of the first pass runs again.
@@ -448,9 +458,9 @@ fn run_resident_query(
             build_failure(FailureReason::Trapped, false, "a query must not await".into())
         }
     });
-    let result = QueryResult::new(outcome, fuel, read_count);
+    let result = QueryResult::new(outcome, cost);
     if is_public && !transaction.effects.depends_on_block.get() {
-        context.state.service_states.queries.insert_result(call, &service, &result);
+        context.state.service_states.queries.insert_result(call, &service, limits, &result);
     }
     Ok(result)
 }

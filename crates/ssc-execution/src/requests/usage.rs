@@ -31,6 +31,7 @@ pub struct OutcomeUsage {
 #[derive(Debug, Default)]
 struct Bounds {
     max_bytes: u64,
+    max_anonymous_bytes: u64,
     max_large_bytes: u64,
     max_service_bytes: u64,
     max_lifetime_ms: u64,
@@ -56,11 +57,16 @@ impl OutcomeUsage {
         }
     }
 
-    /// `allowance_bytes` is the size for which the disks have room, if their reserve has run out.
-    pub fn set_bounds(&mut self, limits: &Limits, disk_capacity_bytes: u64, allowance_bytes: Option<u64>) {
+    /// If the reserve of the disks has run out, `allowance` has a size of the outcomes and by how much they may exceed it.
+    pub fn set_bounds(&mut self, limits: &Limits, disk_capacity_bytes: u64, allowance: Option<(u64, u64)>) {
         let storage_bytes = (limits.group_storage_bytes / 2).min(disk_capacity_bytes / 4);
+        let compute_max_bytes = |divisor: u64| {
+            let disk_bytes = allowance.map_or(u64::MAX, |(lowest_bytes, bytes)| lowest_bytes + bytes.div_ceil(divisor));
+            limits.max_outcome_bytes.div_ceil(divisor).min(disk_bytes)
+        };
         self.bounds = Bounds {
-            max_bytes: limits.max_outcome_bytes.min(allowance_bytes.unwrap_or(u64::MAX)),
+            max_bytes: compute_max_bytes(1),
+            max_anonymous_bytes: compute_max_bytes(2),
             max_large_bytes: storage_bytes.max(2 * MIN_SERVICE_SHARE_BYTES).min(limits.max_outcome_bytes / 2),
             max_service_bytes: limits.service_storage_bytes.max(MIN_SERVICE_SHARE_BYTES),
             max_lifetime_ms: limits.max_request_lifetime_ms + limits.outcome_retention_ms,
@@ -74,7 +80,7 @@ impl OutcomeUsage {
 
     /// Returns whether an anonymous update may leave a record.
     pub fn is_below_half(&self) -> bool {
-        self.get_bytes() < self.bounds.max_bytes.div_ceil(2)
+        self.get_bytes() < self.bounds.max_anonymous_bytes
     }
 
     /// Counts a record with an outcome of `outcome_bytes` until `retention_end`.

@@ -92,11 +92,9 @@ impl Replica {
         settings: TreeSettings,
     ) -> Self {
         let tree = StateTree::open(Arc::new(file_system.clone()), settings, &registry.limits).unwrap();
-        Self {
-            executor: Executor::open(registry.clone(), group, tree).unwrap(),
-            file_system,
-            time_quality: TimeQuality::Exact,
-        }
+        let mut executor = Executor::open(registry.clone(), group, tree).unwrap();
+        executor.set_block_checks(true);
+        Self { executor, file_system, time_quality: TimeQuality::Exact }
     }
 
     /// Executes `payload`, or a block that executes nothing.

@@ -1,6 +1,7 @@
 //! Tests with real Wasm services on several executors that exchange real slices.
 
 mod accepted_work;
+mod all_imports;
 mod authorization;
 mod calls;
 mod capacity;
@@ -20,6 +21,7 @@ mod management;
 mod module_loads;
 mod moves;
 mod preload;
+mod program;
 mod query_cache;
 mod random;
 mod read_errors;
@@ -27,6 +29,7 @@ mod record_layouts;
 mod registry;
 mod requests;
 mod rollback;
+mod run_costs;
 mod scheduling;
 mod scrub;
 mod slow_services;

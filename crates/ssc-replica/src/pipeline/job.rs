@@ -79,6 +79,7 @@ impl ExecutionJob {
 
     pub fn set_state_check(&mut self, is_enabled: bool) {
         self.executor.set_state_check(is_enabled);
+        self.executor.set_block_checks(true);
     }
 
     /// Returns whether the block may wait for the load of a module or for the disk.

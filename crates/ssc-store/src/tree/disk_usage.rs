@@ -35,6 +35,17 @@ impl StateTree {
         self.schedule.memtable_bytes
     }
 
+    /// Returns the size of all writes of the newest block, repeated ones included. It applies the submitted write sets.
+    pub fn measure_written_bytes(&mut self) -> u64 {
+        self.get_direct_bytes() + self.write_applier.lock_buffer().written_bytes
+    }
+
+    /// Returns the part of [`Self::measure_written_bytes`] whose keys cannot be in a write set.
+    #[inline]
+    pub fn get_direct_bytes(&mut self) -> u64 {
+        self.write_buffer.get_mut().written_bytes
+    }
+
     /// Returns whether the last checkpoint is named, and has no merge in progress.
     pub fn has_finished_merges(&self) -> bool {
         self.schedule.has_finished_merges

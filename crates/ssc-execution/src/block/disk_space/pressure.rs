@@ -6,9 +6,9 @@
 
 use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
-use ssc_types::StateWrite;
+use ssc_types::{Limits, StateWrite};
 
-use super::DiskLevel;
+use super::{DiskLevel, DiskState};
 use crate::block::context::BlockContext;
 use crate::state::keys::Table;
 
@@ -26,6 +26,32 @@ pub struct DiskPressure {
     is_repaying: bool,
 }
 
+impl DiskState {
+    fn set_pressure(&mut self, tree: &mut StateTree, pressure: DiskPressure) {
+        let key = Table::DiskPressure.build_key(&[]);
+        match std::mem::replace(&mut self.pressure, pressure) {
+            previous if previous == pressure => {}
+            _ if pressure == DiskPressure::default() => tree.delete(&key),
+            _ => tree.put_record(&key, &pressure, false),
+        }
+    }
+
+    pub(super) fn add_debt(&mut self, tree: &mut StateTree, bytes: u64) {
+        self.set_pressure(tree, DiskPressure { debt_bytes: self.pressure.debt_bytes + bytes, ..self.pressure });
+    }
+
+    /// Returns the planned size of a flush.
+    fn compute_flush_bytes(&self, limits: &Limits) -> u64 {
+        let free_bytes = self.capacity_bytes.saturating_sub(self.compute_required_bytes(limits, DiskLevel::Files, 0));
+        self.size_scale.scale_bytes(limits.flush_bytes).max(free_bytes / FLUSH_SPACE_DIVISOR)
+    }
+
+    /// Returns the part of one block in a flush.
+    pub(super) fn compute_block_bytes(&self, limits: &Limits) -> u64 {
+        self.compute_flush_bytes(limits).div_ceil(StateTree::MIN_CHECKPOINT_INTERVAL_BLOCKS)
+    }
+}
+
 impl BlockContext<'_> {
     /// Must precede the writes of a block.
     pub(super) fn update_disk_pressure(&mut self) {
@@ -37,7 +63,7 @@ impl BlockContext<'_> {
         }
         // Without a merge, waiting frees no space.
         if !self.tree.has_finished_merges() {
-            let flush_bytes = self.compute_flush_bytes();
+            let flush_bytes = self.state.disk.compute_flush_bytes(self.limits);
             let divisor = StateTree::MIN_CHECKPOINT_INTERVAL_BLOCKS
                 * REPAYMENT_DIVISORS[usize::from(self.state.disk.exhaustion.is_some())];
             pressure.debt_bytes = previous.debt_bytes.saturating_sub(flush_bytes.div_ceil(divisor));
@@ -46,42 +72,21 @@ impl BlockContext<'_> {
         if pressure.is_repaying {
             self.tree.request_checkpoint();
         }
-        self.set_disk_pressure(pressure);
-    }
-
-    fn set_disk_pressure(&mut self, pressure: DiskPressure) {
-        let key = Table::DiskPressure.build_key(&[]);
-        match std::mem::replace(&mut self.state.disk.pressure, pressure) {
-            previous if previous == pressure => {}
-            _ if pressure == DiskPressure::default() => self.tree.delete(&key),
-            _ => self.tree.put_record(&key, &pressure, false),
-        }
-    }
-
-    /// Returns the planned size of a flush.
-    fn compute_flush_bytes(&self) -> u64 {
-        let disk = &self.state.disk;
-        let free_bytes =
-            disk.capacity_bytes.saturating_sub(disk.compute_required_bytes(self.limits, DiskLevel::Files, 0));
-        disk.size_scale.scale_bytes(self.limits.flush_bytes).max(free_bytes / FLUSH_SPACE_DIVISOR)
+        self.state.disk.set_pressure(self.tree, pressure);
     }
 
     /// Returns the size of the writes after which the open block starts no further task. It is 0 only while a checkpoint is due.
     pub fn compute_write_budget_bytes(&self) -> u64 {
-        let flush_bytes = self.compute_flush_bytes();
-        if self.state.disk.pressure.is_repaying || self.tree.get_unflushed_bytes() >= 2 * flush_bytes {
+        let disk = &self.state.disk;
+        if disk.pressure.is_repaying || self.tree.get_unflushed_bytes() >= 2 * disk.compute_flush_bytes(self.limits) {
             return 0;
         }
-        flush_bytes.div_ceil(StateTree::MIN_CHECKPOINT_INTERVAL_BLOCKS)
+        disk.compute_block_bytes(self.limits)
     }
 
     /// Accounts for `written_bytes` of work that had `budget_bytes`.
     pub fn add_write_debt(&mut self, written_bytes: u64, budget_bytes: u64) {
         let exempt_bytes = if self.has_disk_space(DiskLevel::Reserve, 0) { budget_bytes } else { 0 };
-        let pressure = self.state.disk.pressure;
-        self.set_disk_pressure(DiskPressure {
-            debt_bytes: pressure.debt_bytes + written_bytes.saturating_sub(exempt_bytes),
-            ..pressure
-        });
+        self.state.disk.add_debt(self.tree, written_bytes.saturating_sub(exempt_bytes));
     }
 }

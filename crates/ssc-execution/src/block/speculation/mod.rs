@@ -23,6 +23,7 @@ use lookahead::Lookahead;
 use parking_lot::Mutex;
 use pool::WorkerPool;
 pub use queries::SpeculativeQuery;
+pub use record::is_commit_expected;
 use ssc_store::StateTree;
 use ssc_types::Timestamp;
 use tasks::TurnJob;

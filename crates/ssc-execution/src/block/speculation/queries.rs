@@ -24,7 +24,8 @@ use crate::state::write_log::WriteLog;
 /// limits of the current pass.
 pub struct SpeculativeQuery {
     pub result: QueryResult,
-    pub is_cacheable: bool,
+    /// The limits of its run, if the query cache may keep it.
+    pub cached_limits: Option<QueryLimits>,
 }
 
 /// Without its values, a query may ask for far more keys than it reads and pays for. So the queries of a block run ahead for at
@@ -138,12 +139,11 @@ impl Speculator {
 }
 
 impl SpeculativeQuery {
-    /// Returns the result, and accounts for it like for a run of `call`.
+    /// Returns the result, and offers it to the query cache like that of a run of `call`.
     pub fn adopt_result(self, context: &mut BlockContext, call: &MethodCall, service: &Service) -> QueryResult {
-        context.output.statistics.transaction_count += 1;
         context.output.speculation_counts.adopted_count += 1;
-        if self.is_cacheable {
-            context.state.service_states.queries.insert_result(call, service, &self.result);
+        if let Some(limits) = self.cached_limits {
+            context.state.service_states.queries.insert_result(call, service, limits, &self.result);
         }
         self.result
     }
@@ -162,13 +162,12 @@ impl Worker<'_> {
         let (caller, mut slots) = (build_caller(read.request), Slots::default());
         let is_public = caller == Caller::Anonymous;
         if is_public && let Some(result) = cache.find_result(call, service, limits) {
-            return Some(SpeculativeQuery { result, is_cacheable: false });
+            return Some(SpeculativeQuery { result, cached_limits: None });
         }
         let method = find_query_method(self.modules.find_module(service.module_id)?.1, call)?;
         let mut transaction = TransactionState::new(&call.service, *service, &caller, &call.argument, &mut slots);
-        transaction.max_read_count = limits.read_count;
-        let hook_fuel = self.admit_request((&call.method, limits.fuel), (storage.0, storage.1), &mut transaction)?;
-        let hook_read_count = transaction.effects.storage.read_count;
+        transaction.set_query_limits(limits);
+        let hook_cost = self.admit_request((&call.method, limits.fuel), (storage.0, storage.1), &transaction)?;
         let result =
             self.run_guest((service.module_id, Entry::Method(method), limits.fuel), storage, &mut transaction)?;
         let effects = &transaction.effects;
@@ -183,12 +182,8 @@ impl Worker<'_> {
             _ => return None,
         };
         Some(SpeculativeQuery {
-            result: QueryResult::new(
-                outcome,
-                hook_fuel + result.fuel_used,
-                hook_read_count + effects.storage.read_count,
-            ),
-            is_cacheable: is_public && !effects.depends_on_block.get(),
+            result: QueryResult::new(outcome, hook_cost + result.cost),
+            cached_limits: (is_public && !effects.depends_on_block.get()).then_some(limits),
         })
     }
 }

@@ -1,11 +1,12 @@
 //! Runs the transaction of one task on a worker, and records it as a [`Speculation`].
 
-use ssc_runtime::{DevicePolicy, End, Entry, Transaction};
+use ssc_runtime::{DevicePolicy, End, Entry};
 use ssc_types::{Caller, MethodName, ServiceName, prefetch_value};
 
 use super::Worker;
 use crate::calls::invocation::Slots;
 use crate::guest::host::{TransactionHost, TransactionState};
+use crate::guest::run_cost::{GuestRun, RunCost};
 use crate::guest::speculation::{EntryPoint, Resumption, Speculation, VisibleCounters};
 use crate::guest::storage::StorageView;
 use crate::requests::authorization::find_refusal;
@@ -24,6 +25,15 @@ pub(super) enum Input {
     Resume(Box<Resumption>),
 }
 
+/// Returns whether a transaction with `end` commits, unless it exceeds a limit of the group.
+pub fn is_commit_expected(end: &End, is_resumption: bool) -> bool {
+    match end {
+        End::Replied { is_error, .. } => !is_error || is_resumption,
+        End::Suspended { .. } | End::TailCall { .. } => true,
+        End::Failed { .. } => false,
+    }
+}
+
 impl Worker<'_> {
     /// Runs a guest on a speculative host. Returns `None` if only an exact run can give its result.
     pub(super) fn run_guest(
@@ -31,43 +41,48 @@ impl Worker<'_> {
         (module_id, entry, fuel_limit): (u64, Entry, u64),
         (rows, log): (&mut RowCache, &mut WriteLog),
         transaction: &mut TransactionState,
-    ) -> Option<Transaction> {
+    ) -> Option<GuestRun> {
         let storage = StorageView::new(RowReader::new(&self.block.tree, &transaction.service, rows, self.budget), log);
         let mut host = TransactionHost { block: self.block, storage, ledgers: None, transaction };
         let own_limit = fuel_limit.min(self.max_transaction_fuel);
         let result = host.run_entry(self.modules.find_module(module_id)?, entry, own_limit).ok()?;
-        self.fuel.charge_fuel(result.fuel_used + transaction.effects.storage.read_count * self.read_fuel);
+        self.fuel.charge_fuel(result.cost.compute_total_fuel(self.read_fuel));
         let is_exact = own_limit == fuel_limit || !matches!(result.end, End::Failed { .. });
         (is_exact && !transaction.effects.is_abandoned).then_some(result)
     }
 
-    /// Runs the hook, if the module has one, for a request to `method`. Returns its fuel if it has admitted the request,
-    /// has not logged, and has not depended on the record of the service.
-    pub(super) fn admit_request<'a>(
+    /// Runs the hook, if the module has one, for the request to `method` that `request` will run. Returns its cost if it has
+    /// admitted the request, has not logged, and has not depended on the record of the service.
+    ///
+    /// The hook is a transaction of its own, so none of its effects can be committed with `request`.
+    pub(super) fn admit_request(
         &mut self,
-        (method, fuel_limit): (&'a MethodName, u64),
+        (method, fuel_limit): (&MethodName, u64),
         storage: (&mut RowCache, &mut WriteLog),
-        transaction: &mut TransactionState<'a>,
-    ) -> Option<u64> {
-        let module_id = transaction.service.module_id;
-        if self.modules.find_module(module_id)?.1.get_device_policy() != DevicePolicy::Hook {
-            return Some(0);
+        request: &TransactionState,
+    ) -> Option<RunCost> {
+        let TransactionState { name, service, caller, argument, max_read_count, max_search_count, .. } = *request;
+        if self.modules.find_module(service.module_id)?.1.get_device_policy() != DevicePolicy::Hook {
+            return Some(RunCost::default());
         }
-        transaction.requested_method = Some(method);
-        let result = self.run_guest((module_id, Entry::Authorize, fuel_limit), storage, transaction)?;
-        let is_independent = transaction.effects.log.is_empty() && !transaction.effects.has_read_record.get();
-        (is_independent && find_refusal(transaction.name, &result.end).is_none()).then_some(result.fuel_used)
+        let mut slots = Slots::default();
+        let hook = TransactionState::new(name, service, caller, argument, &mut slots);
+        let mut hook = TransactionState { requested_method: Some(method), max_read_count, max_search_count, ..hook };
+        let result = self.run_guest((service.module_id, Entry::Authorize, fuel_limit), storage, &mut hook)?;
+        request.effects.depends_on_block.set(hook.effects.depends_on_block.get());
+        let is_independent = hook.effects.log.is_empty() && !hook.effects.has_read_record.get();
+        (is_independent && find_refusal(name, &result.end).is_none()).then_some(result.cost)
     }
 
     /// Runs one transaction, and changes `service` and `log` as its commit is expected to. Returns it with an estimate
-    /// of the fuel that the block will charge for its task, without the read fuel.
+    /// of what the block will charge for its task.
     pub(super) fn run_transaction(
         &mut self,
         (name, service): (&ServiceName, &mut Service),
         (rows, log): (&mut RowCache, &mut WriteLog),
         (lane_id, input): (LaneId, Input),
         lent_tasks: &LentTasks,
-    ) -> Option<(Speculation, u64)> {
+    ) -> Option<(Speculation, RunCost)> {
         let task = match &input {
             Input::Lent { lane_index, task_index } => {
                 lent_tasks.get_task(*lane_index, task_index + 1).inspect(|task| prefetch_value(*task));
@@ -105,28 +120,24 @@ impl Worker<'_> {
         let admission_cost = match task {
             Some(Task::Request(request)) => {
                 let hook = (request.operation.get_method()?, self.block.registry.limits.max_query_fuel);
-                Some((self.admit_request(hook, (rows, log), &mut transaction)?, transaction.effects.storage.read_count))
+                Some(self.admit_request(hook, (rows, log), &transaction)?)
             }
             _ => None,
         };
         let code = (module_id, entry, self.block.registry.limits.max_transaction_fuel);
         let result = self.run_guest(code, (rows, log), &mut transaction)?;
 
-        let mut fuel = TASK_FUEL + result.fuel_used + argument.len() as u64 * DATA_BYTE_FUEL;
+        let mut fuel = TASK_FUEL + argument.len() as u64 * DATA_BYTE_FUEL;
         fuel += match &result.end {
             End::Replied { value, .. } => value.len() as u64 * OUTCOME_BYTE_FUEL,
             End::Suspended { .. } | End::TailCall { .. } => SUSPENSION_FUEL,
             End::Failed { .. } => 0,
         };
-        self.fuel.charge_fuel(fuel - result.fuel_used);
+        self.fuel.charge_fuel(fuel);
+        let cost = RunCost { fuel, read_count: 0 } + result.cost + admission_cost.unwrap_or_default();
         let effects = &mut transaction.effects;
         let counters = effects.has_read_record.get().then(|| VisibleCounters::new(service));
-        let is_committed = match result.end {
-            End::Replied { is_error, .. } => !is_error || resumption.is_some(),
-            End::Suspended { .. } | End::TailCall { .. } => true,
-            End::Failed { .. } => false,
-        };
-        if is_committed {
+        if is_commit_expected(&result.end, resumption.is_some()) {
             service.events.next_index += effects.events.values.len() as u64;
             service.timer_count = effects.count_timers(service);
         } else {
@@ -145,6 +156,6 @@ impl Worker<'_> {
         };
         let speculation =
             Speculation { lane_id, module_id, entry_point, admission_cost, counters, result, storage, other_effects };
-        Some((speculation, fuel + admission_cost.map_or(0, |(fuel, _)| fuel)))
+        Some((speculation, cost))
     }
 }

@@ -67,7 +67,8 @@ impl Worker<'_> {
         let method = find_query_method(self.modules.find_module(service.module_id)?.1, call)?;
         let (caller, mut slots, mut keys) = (build_caller(read.request), Slots::default(), Vec::new());
         let mut transaction = TransactionState::new(&call.service, *service, &caller, &call.argument, &mut slots);
-        (transaction.max_read_count, transaction.skipped_keys) = (limits.read_count, Some(&mut keys));
+        transaction.set_query_limits(limits);
+        transaction.skipped_keys = Some(&mut keys);
         let (entry, start_fuel) = ((service.module_id, Entry::Method(method), limits.fuel), self.fuel.own_fuel);
         self.run_guest(entry, (rows, &mut WriteLog::default()), &mut transaction);
         let fuel = self.fuel.own_fuel - start_fuel + keys.len() as u64 * self.read_fuel;

@@ -92,14 +92,13 @@ impl Worker<'_> {
                 break;
             }
             let write_count = state.log.get_write_count();
-            let Some((speculation, fuel)) =
+            let Some((speculation, cost)) =
                 self.run_transaction((&name, &mut service), (&mut state.rows, &mut state.log), input, &turn.tasks)
             else {
                 state.log.truncate_writes(write_count);
                 break;
             };
-            let read_count = speculation.storage.read_count + speculation.admission_cost.map_or(0, |(_, count)| count);
-            turn_fuel += fuel + if turn.is_warm { 0 } else { read_count * self.read_fuel };
+            turn_fuel += cost.compute_total_fuel(if turn.is_warm { 0 } else { self.read_fuel });
             state.speculations.push_back(speculation);
         }
         state.prepare_flush(service.id, self.budget);

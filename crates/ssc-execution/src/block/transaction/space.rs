@@ -78,15 +78,17 @@ impl BlockContext<'_> {
         let suspended_bytes = match verdict {
             Verdict::Discard(_) => return DiskDemand::default(),
             Verdict::Commit(_) => 0,
-            // Each untaken response has been counted at its arrival.
-            Verdict::Suspend { bytes, .. } => bytes - slots.measure_untaken_outcomes(),
+            // Each untaken response has been counted at its arrival, and each request by the transaction that made it.
+            Verdict::Suspend { bytes, .. } => {
+                bytes - slots.measure_untaken_outcomes() - slots.measure_stored_requests()
+            }
         };
         let event_bytes =
             self.compute_event_usage(service, &effects.events).compute_growth_bytes(&service.events.usage);
         let call_sizes = effects.calls.iter().map(|call| u64::from(compute_task_bytes(call.payload.argument.len())));
         let timer_sizes = effects.timers.iter_new_timers().map(MethodTimer::measure_size);
         DiskDemand {
-            growth_bytes: effects.get_growth_bytes() + event_bytes,
+            growth_bytes: effects.get_limited_growth_bytes() + event_bytes,
             written_bytes: effects.storage.written_bytes + timer_sizes.sum::<u64>(),
             key_bytes: effects.storage.key_bytes,
             retained_bytes: suspended_bytes + call_sizes.sum::<u64>(),

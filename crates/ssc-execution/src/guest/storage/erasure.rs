@@ -5,7 +5,7 @@
 use std::ops::ControlFlow;
 
 use ssc_runtime::HostError;
-use ssc_types::{Bytes, Direction, EventIndex, ScanVisitor, StateError, StateRead, codec};
+use ssc_types::{Bytes, Direction, EventIndex, FailureReason, ScanVisitor, StateError, StateRead, codec};
 
 use super::StorageView;
 use crate::resources::cost::ENTRY_OVERHEAD_BYTES;
@@ -20,6 +20,8 @@ const EAGER_BYTES: usize = 64 << 10;
 const _: () = assert!(EAGER_ROW_COUNT * ENTRY_OVERHEAD_BYTES > 3 * RESERVED_PREFIX.len() + 2 * ENTRY_OVERHEAD_BYTES);
 /// Passing a tombstone without a row counts like skipping this many deleted entries.
 const TOMBSTONE_SKIP_COUNT: u64 = 32;
+/// The same for a tombstone after a row, whose fuel covers only a small part of the search.
+const ROW_TOMBSTONE_SKIP_COUNT: u64 = 8;
 
 /// The first rows of a range.
 #[derive(Default)]
@@ -125,8 +127,13 @@ impl<State: StateRead> StorageView<'_, State> {
                     },
                 )?;
             }
-            self.skipped_count += if !has_row && start < end { TOMBSTONE_SKIP_COUNT } else { 0 };
+            if start < end && flow.is_continue() {
+                self.skipped_count += if has_row { ROW_TOMBSTONE_SKIP_COUNT } else { TOMBSTONE_SKIP_COUNT };
+            }
             self.check_skipped_count()?;
+            if u64::from(self.effects.tombstone_search_count) > self.max_search_count {
+                return Err(HostError::Trap(FailureReason::OutOfFuel, String::new()));
+            }
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! No workload makes the state outgrow small disks, and none makes a group drop an accepted call.
 
+mod counting;
 mod deletions;
 mod isolation;
 mod random;

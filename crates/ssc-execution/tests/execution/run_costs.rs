@@ -1,0 +1,70 @@
+//! The host work of a guest is charged and bounded in every context.
+
+use ssc_types::*;
+
+use crate::harness::*;
+use crate::program::Operand::*;
+use crate::program::*;
+use crate::threads::compare_variants;
+
+const TOMBSTONE_COUNT: u64 = 6_000;
+/// Half of the fuel of passing all tombstones. The blocks of a test erase fewer than the other half.
+const MIN_SCAN_FUEL: u64 = TOMBSTONE_COUNT * 1_500;
+
+fn build_scan() -> Instruction {
+    Instruction::new("storage_scan", ["".into(), "".into(), Number(60_000), Number(0), Buffer])
+}
+
+/// Returns a cluster and a service with a hook and [`TOMBSTONE_COUNT`] range tombstones. With `keeps_rows`, a row follows each.
+fn create_tombstones(keeps_rows: bool) -> (Cluster, String) {
+    let mut cluster = Cluster::new(1, build_limits());
+    let [_, service] = cluster.deploy_program_services();
+    let put_rows = |length| Instruction::new("storage_put", [Counter(length), Filler(0)]);
+    cluster.run_program(&service, &[put_rows(2).with_repetitions(TOMBSTONE_COUNT)]);
+    let program = [
+        Instruction::new("storage_delete_range", ["".into(), "".into()]),
+        put_rows(3).with_repetitions(TOMBSTONE_COUNT),
+        Instruction::new("storage_delete", [Counter(3)]).with_repetitions(if keeps_rows { 1 } else { TOMBSTONE_COUNT }),
+    ];
+    cluster.run_program(&service, &program);
+    (cluster, service)
+}
+
+#[test]
+fn queries_hooks_and_subscriptions_pay_for_the_tombstones_that_they_pass() {
+    let (mut cluster, service) = create_tombstones(false);
+    let [in_hook, in_method] = [encode_programs(&[build_scan()], &[]), encode_programs(&[], &[build_scan()])];
+    let authorization = build_program_call(&service, AUTHORIZATION_METHOD, in_method.clone());
+    for action in [
+        Action::Query(build_program_call(&service, "read", in_method.clone())),
+        Action::Query(build_program_call(&service, "read", in_hook.clone())),
+        Action::Subscribe(SubscriptionRequest { authorization, start_index: None }),
+        Action::Update(build_program_call(&service, "run", in_method)),
+        Action::Update(build_program_call(&service, "run", in_hook)),
+    ] {
+        let id = cluster.submit_action(GroupId(0), Some(USER), action);
+        cluster.wait_for_outcome(id);
+        let statistics = cluster.groups[0].statistics;
+        assert!(statistics.fuel_used + statistics.query_fuel_used > MIN_SCAN_FUEL, "{statistics:?}");
+    }
+    compare_variants(&cluster);
+}
+
+#[test]
+fn first_pass_defers_a_query_that_passes_many_tombstones() {
+    let (mut cluster, service) = create_tombstones(false);
+    let [long_id, short_id] = [&[build_scan()][..], &[]].map(|program| {
+        let call = build_program_call(&service, "read", encode_programs(&[], program));
+        cluster.submit_action(GroupId(0), None, Action::Query(call))
+    });
+    [long_id, short_id].into_iter().for_each(|id| assert_replied(&cluster.wait_for_outcome(id)));
+    assert!(cluster.answered_ids.ends_with(&[short_id, long_id]));
+}
+
+#[test]
+fn transaction_passes_a_bounded_number_of_tombstones_between_rows() {
+    let (mut cluster, service) = create_tombstones(true);
+    cluster.run_program(&service, &[build_scan().with_repetitions(10)]);
+    let id = cluster.submit_program(&service, &[build_scan().with_repetitions(20)]);
+    assert_eq!(expect_failure(&cluster.wait_for_outcome(id)), (FailureReason::LimitExceeded, false));
+}
