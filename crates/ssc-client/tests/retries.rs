@@ -532,3 +532,26 @@ async fn backup_command_has_no_timeout_while_its_answer_arrives() {
     let answer = client.run_backup_command(ReplicaId { group: GroupId(0), member: 0 }, command).await.unwrap();
     assert_eq!(answer.len(), BACKUP_PART_BYTES);
 }
+
+#[tokio::test]
+async fn member_that_answers_only_small_requests_stops_getting_large_ones() {
+    let fixture = Fixture::new(4, ClientSettings { min_attempt_timeout: Duration::from_secs(2), ..build_settings() });
+    fixture.group.lock_script().behaviours[1] = Behaviour::StallLargeRequests;
+    let large_call = build_call("dev/echo", "echo", &"x".repeat(MIN_PACED_REQUEST_BYTES)).unwrap();
+    let (mut counts, mut round_count) = ([0; 2], 0);
+    while round_count < 100 {
+        round_count += counts[1];
+        let large_update = fixture.client.update(&fixture.key, large_call.clone());
+        let send_small_updates = async {
+            loop {
+                fixture.assert_echo(1).await;
+            }
+        };
+        tokio::select! { result = large_update => drop(result.unwrap()), () = send_small_updates => {} }
+        for (_, request) in fixture.take_attempts().iter().filter(|(member, _)| *member == 1) {
+            counts[usize::from(request.measure_queued_bytes() >= MIN_PACED_REQUEST_BYTES)] += 1;
+        }
+        assert!(counts[1] <= 1, "the member has got {counts:?} small and large requests");
+    }
+    assert!(counts[0] > 0);
+}

@@ -13,6 +13,8 @@ pub const MAX_MODULE_BYTES: usize = 3 << 20;
 pub const MAX_REQUEST_BYTES: usize = MAX_MODULE_BYTES + 1024;
 /// The maximum size of any message on a connection.
 pub const MAX_FRAME_BYTES: usize = 8 << 20;
+/// Requests from this size on travel in paced batches of their own, which smaller requests overtake.
+pub const MIN_PACED_REQUEST_BYTES: usize = 8 << 10;
 
 const _: () = assert!(MAX_PAYLOAD_BYTES < MAX_REQUEST_BYTES && 2 * MAX_REQUEST_BYTES < MAX_FRAME_BYTES);
 

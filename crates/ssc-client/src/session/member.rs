@@ -23,6 +23,8 @@ const STANDBY_DURATION: Duration = Duration::from_secs(2);
 /// operation. That needs this many first attempts since its last report or probe, which bounds the share of copies.
 const STANDBY_PROBE_ATTEMPT_COUNT: u32 = 32;
 const MAX_STANDBY_PROBE_BYTES: usize = 4 << 10;
+/// How long a replica gets no large requests after one has timed out there. No probe ends that, because only a large one could.
+const LARGE_REQUEST_PENALTY: Duration = Duration::from_secs(60);
 /// The number of consecutive slow messages after which a replica is suspected. One may hold only awaited calls.
 const MAX_SLOW_MESSAGE_COUNT: u32 = 3;
 /// A connection with more unsent bytes gets no further requests, which keeps its queue below the transport's limits.
@@ -39,6 +41,8 @@ pub(super) struct Attempt {
     pub(super) id: RequestId,
     pub(super) nonce: Nonce,
     pub(super) send_time: Instant,
+    /// Whether the replica paces the request to its peers, while smaller ones pass.
+    pub(super) is_large: bool,
 }
 
 pub(super) struct Member {
@@ -55,6 +59,8 @@ pub(super) struct Member {
     /// Whether the last connection failed because of a wrong cluster file, key or version.
     pub(super) has_mismatch: bool,
     pub(super) last_reply_time: Option<Instant>,
+    pub(super) last_large_reply_time: Option<Instant>,
+    large_request_penalty_end: Instant,
     /// The start of the last dial.
     pub(super) dial_time: Instant,
     pub(super) redial_time: Instant,
@@ -87,6 +93,8 @@ impl Member {
             backup_progress: None,
             has_mismatch: false,
             last_reply_time: None,
+            last_large_reply_time: None,
+            large_request_penalty_end: now,
             dial_time: now,
             redial_time: now,
             failure_count: 0,
@@ -135,6 +143,14 @@ impl Member {
 
     pub(super) fn record_standby(&mut self, now: Instant) {
         (self.standby_until, self.bypassing_attempt_count) = (now + STANDBY_DURATION, 0);
+    }
+
+    pub(super) fn is_slow_for_large_requests(&self, now: Instant) -> bool {
+        now < self.large_request_penalty_end
+    }
+
+    pub(super) fn record_large_request_timeout(&mut self, now: Instant) {
+        self.large_request_penalty_end = now + LARGE_REQUEST_PENALTY;
     }
 
     pub(super) fn is_suspected(&self) -> bool {

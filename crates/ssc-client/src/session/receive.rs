@@ -152,6 +152,9 @@ impl Session {
             let single_proof = single_proofs.next();
             // A block may hold several leaves for one request, and a faulty replica may give them the same tag.
             let Some(attempt) = self.members[member].attempts.remove(&reply.tag) else { continue };
+            if attempt.is_large {
+                self.members[member].last_large_reply_time = Some(now);
+            }
             let Some(is_newest) = self.close_attempt(member, reply.tag, &attempt) else { continue };
             let id = attempt.operation;
             match reply.outcome {

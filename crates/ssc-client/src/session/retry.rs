@@ -14,11 +14,13 @@
 //! A member that is silent, slow or lies is suspected. It gets only probes, which are copies of requests that another
 //! member gets too, so that no operation waits for it. A timely certified reply ends the suspicion. A member on standby
 //! gets probes too, until it replies without reporting that.
+//!
+//! Small requests overtake large ones on the links of a member, so only replies to large requests show that it carries those.
 
 use std::time::{Duration, Instant};
 
 use ssc_transport::{Endpoint, Priority, compute_backoff};
-use ssc_types::{ClientMessage, FLOW_INDEX_SHIFT};
+use ssc_types::{ClientMessage, FLOW_INDEX_SHIFT, MIN_PACED_REQUEST_BYTES};
 
 use super::member::{Attempt, Member};
 use super::restart::MAX_RESTART_BACKOFF_COUNT;
@@ -60,10 +62,27 @@ impl Session {
     /// Returns the members that have recently declined all requests, or those for the service of operation `id`.
     fn collect_decliners(&self, now: Instant, id: OperationId) -> MemberSet {
         let service = self.operations[&id].get_service();
-        let is_declining = |member: &Member| {
+        self.collect_members(|member| {
             member.is_declining(now) || service.is_some_and(|service| member.is_declining_service(now, service))
-        };
-        self.members.iter().rev().fold(0, |set, member| set << 1 | MemberSet::from(is_declining(member)))
+        })
+    }
+
+    fn collect_members(&self, is_included: impl Fn(&Member) -> bool) -> MemberSet {
+        self.members.iter().rev().fold(0, |set, member| set << 1 | MemberSet::from(is_included(member)))
+    }
+
+    fn is_request_large(&self, id: OperationId) -> bool {
+        self.operations[&id].submission.request.get_payload_bytes() >= MIN_PACED_REQUEST_BYTES
+    }
+
+    /// Like [`Self::find_healthy_member`]. For a large request, the members at which one has timed out come last.
+    fn choose_member(&self, now: Instant, endpoint: &Endpoint, id: OperationId, excluded: MemberSet) -> Option<usize> {
+        let member = self.find_healthy_member(now, endpoint, excluded)?;
+        if !self.members[member].is_slow_for_large_requests(now) || !self.is_request_large(id) {
+            return Some(member);
+        }
+        let slow_members = self.collect_members(|member| member.is_slow_for_large_requests(now));
+        self.find_healthy_member(now, endpoint, excluded | slow_members).or(Some(member))
     }
 
     /// Sends operation `id`, defers it or fails it. Returns false if it must wait for a member.
@@ -75,7 +94,7 @@ impl Session {
         // While f + 1 members decline, a suspected one would only hold the request.
         let decliners = self.collect_decliners(now, id);
         let is_confirmed = decliners.count_ones() >= self.get_witness_count();
-        let member = match self.find_healthy_member(now, endpoint, decliners) {
+        let member = match self.choose_member(now, endpoint, id, decliners) {
             None if is_confirmed && self.fails_fast(now) => {
                 self.finish_as_unavailable(id);
                 return true;
@@ -113,6 +132,7 @@ impl Session {
 
     /// Sends operation `id` to `member`, and returns the size of the message.
     fn send_attempt(&mut self, now: Instant, endpoint: &mut Endpoint, id: OperationId, member: usize) -> usize {
+        let is_large = self.is_request_large(id);
         let operation = self.operations.get_mut(&id).expect("only an operation in progress is sent");
         let submission = &mut operation.submission;
         if let Some(signer) = submission.signer.as_deref().filter(|_| operation.attempt_count > 0) {
@@ -123,7 +143,8 @@ impl Session {
         let tag = u64::from(submission.request.flow) << FLOW_INDEX_SHIFT | target.next_tag;
         let request = submission.request.get_request();
         target.next_tag += 1;
-        let attempt = Attempt { operation: id, id: submission.request.get_id(), nonce: request.nonce, send_time: now };
+        let attempt =
+            Attempt { operation: id, id: submission.request.get_id(), nonce: request.nonce, send_time: now, is_large };
         target.attempts.insert(tag, attempt);
         let message = ClientMessage::encode_submit(tag, request);
         let size = message.len();
@@ -227,15 +248,21 @@ impl Session {
         member: usize,
         send_time: Instant,
     ) {
-        let is_silent = self.members[member].last_reply_time.is_none_or(|time| time <= send_time);
-        let operation = self.get_operation(id);
-        operation.timeout_count += 1;
+        let is_silent_since = |reply_time: Option<Instant>| reply_time.is_none_or(|time| time <= send_time);
+        let is_silent = is_silent_since(self.members[member].last_reply_time);
+        let is_link_slow = self.is_request_large(id) && is_silent_since(self.members[member].last_large_reply_time);
+        self.get_operation(id).timeout_count += 1;
         if is_silent {
             self.members[member].record_suspicion(now);
+        }
+        if is_link_slow {
+            self.members[member].record_large_request_timeout(now);
+        }
+        if is_silent || is_link_slow {
             if self.try_immediate_attempt(now, endpoint, id) {
                 return;
             }
-        } else if operation.timeout_count == 1 {
+        } else if self.operations[&id].timeout_count == 1 {
             return self.set_attempt_timer(now, id);
         }
         self.enqueue_operation(now, id);
@@ -243,7 +270,7 @@ impl Session {
 
     fn try_immediate_attempt(&mut self, now: Instant, endpoint: &mut Endpoint, id: OperationId) -> bool {
         let excluded = self.operations[&id].tried_members | self.collect_decliners(now, id);
-        let member = self.find_healthy_member(now, endpoint, excluded);
+        let member = self.choose_member(now, endpoint, id, excluded);
         member.map(|member| self.send_attempt(now, endpoint, id, member)).is_some()
     }
 

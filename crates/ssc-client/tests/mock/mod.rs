@@ -20,6 +20,8 @@ pub enum Behaviour {
     Forge(fn(&mut CertifiedReplies)),
     Decline(DeclineReason),
     Stall,
+    /// Echoes only requests below [`MIN_PACED_REQUEST_BYTES`].
+    StallLargeRequests,
     /// Echoes after this delay.
     Delay(Duration),
     Close,
@@ -177,7 +179,8 @@ impl Server {
         }));
         let is_standby = matches!(behaviour, Behaviour::Standby);
         let (outcome, forge) = match behaviour {
-            Behaviour::Echo | Behaviour::Standby => (echo, None),
+            Behaviour::StallLargeRequests if request.measure_queued_bytes() >= MIN_PACED_REQUEST_BYTES => return,
+            Behaviour::Echo | Behaviour::Standby | Behaviour::StallLargeRequests => (echo, None),
             Behaviour::Certify(outcome) => (outcome, None),
             Behaviour::Forge(forge) => (echo, Some(forge)),
             Behaviour::Decline(reason) => {

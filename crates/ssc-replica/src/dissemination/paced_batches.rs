@@ -16,8 +16,6 @@ use ssc_types::{Bytes, MemberIndex, MonotonicTime};
 use super::batch::{Batch, BatchReference, FULL_BATCH_BYTES, MAX_BATCH_BYTES};
 use super::send_window::{PartAcknowledgement, PartStamp, SendWindow};
 
-/// Requests from this size on travel in paced batches of their own.
-pub(crate) const MIN_PACED_REQUEST_BYTES: usize = 8 << 10;
 /// The least sum of the windows of all peers. It takes 20 ms at 5 Mbit/s.
 const MIN_TOTAL_WINDOW_BYTES: usize = 12 << 10;
 /// A batch of up to this size leaves at once on an empty link, whatever the window.
@@ -120,6 +118,8 @@ pub(crate) struct PacedBatches<T> {
     last_part_time: MonotonicTime,
     /// Set once a quorum is due to get the last part.
     quorum_time: Option<MonotonicTime>,
+    /// When the unacknowledged parts were last so many that they could cause a queue.
+    queue_time: MonotonicTime,
     round_duration: Duration,
 }
 
@@ -134,6 +134,7 @@ impl<T> PacedBatches<T> {
             start_time: Duration::ZERO,
             last_part_time: Duration::ZERO,
             quorum_time: None,
+            queue_time: Duration::ZERO,
             round_duration: Duration::ZERO,
         }
     }
@@ -235,12 +236,24 @@ impl<T> PacedBatches<T> {
                 send_part(peer, part);
             }
         }
+        self.observe_queues(now);
         if ready_count < peers.len() && self.get_deadline() > Some(now) {
             return None;
         }
         let recipients = self.send_last_parts(now, peers, &encoded, send_part);
         (self.phase, self.start_time, self.last_part_time, self.quorum_time) = (Phase::Starting, now, now, None);
         self.queue.pop_front().map(|(_, context)| (context, recipients))
+    }
+
+    /// Records whether more than the smallest windows is unacknowledged. The bytes to a silent peer have left the shared links.
+    fn observe_queues(&mut self, now: MonotonicTime) {
+        let is_active =
+            |link: &&Link| link.last_acknowledgement_time.is_some_and(|time| now < time + PROGRESS_INTERVAL);
+        let bytes: usize =
+            self.links.values().filter(is_active).map(|link| link.window.get_unacknowledged_bytes()).sum();
+        if bytes > MIN_TOTAL_WINDOW_BYTES.max(self.links.len() * MIN_PART_BYTES) {
+            self.queue_time = now;
+        }
     }
 
     /// Returns the peers that get the rest of `encoded`. The others get an empty part, which discards their incomplete batch.
@@ -269,9 +282,10 @@ impl<T> PacedBatches<T> {
 
     pub fn handle_acknowledgement(&mut self, now: MonotonicTime, peer: MemberIndex, message: PartAcknowledgement) {
         let is_peer_sending = self.is_receiving(now, peer);
+        self.observe_queues(now);
         if let Some(link) = self.links.get_mut(&peer) {
             link.last_acknowledgement_time = Some(now);
-            link.window.handle_acknowledgement(now, message, self.round_duration, is_peer_sending);
+            link.window.handle_acknowledgement(now, message, self.round_duration, is_peer_sending, self.queue_time);
         }
     }
 
@@ -379,6 +393,41 @@ mod tests {
         for stall_ms in [90, 40, 120, 60, 0].repeat(20) {
             peers.distance = distance + Duration::from_millis(stall_ms);
             assert_eq!(peers.count_round_trips(), 0);
+        }
+    }
+
+    /// Returns how long a batch of 1 MiB takes to 6 peers, over ordered links whose delays `draw_delay_ms` gives.
+    fn measure_transfer(mut draw_delay_ms: impl FnMut() -> u64) -> Duration {
+        let (mut origin, receiver, peers) = (PacedBatches::new(), PacedBatches::<()>::new(), [1, 2, 3, 4, 5, 6]);
+        let (mut now, mut arrival_times, mut acknowledgements) = (Duration::ZERO, [[Duration::ZERO; 2]; 7], Vec::new());
+        origin.push_batch(now, vec![7; 1 << 20].into(), ());
+        loop {
+            let send_part = |peer: MemberIndex, part| {
+                let [forward_time, reverse_time] = &mut arrival_times[usize::from(peer)];
+                *forward_time = (now + Duration::from_millis(draw_delay_ms())).max(*forward_time);
+                *reverse_time = (*forward_time + Duration::from_millis(draw_delay_ms())).max(*reverse_time);
+                acknowledgements.push((*reverse_time, peer, receiver.build_acknowledgement(*forward_time, &part)));
+            };
+            if origin.send_parts(now, &peers, 5, send_part).is_some() {
+                return now;
+            }
+            now += Duration::from_millis(1);
+            for (_, peer, message) in acknowledgements.extract_if(.., |(time, ..)| *time <= now) {
+                origin.handle_acknowledgement(now, peer, message);
+            }
+        }
+    }
+
+    #[test]
+    fn jitter_does_not_limit_the_window() {
+        use rand::{Rng, SeedableRng};
+        for (min_ms, max_ms) in [(1, 20), (30, 50), (20, 60), (20, 80), (1, 60), (1, 120), (20, 200), (100, 300)] {
+            for seed in 0..20 {
+                let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+                let duration = measure_transfer(|| random.random_range(min_ms..=max_ms));
+                let round_trip_count = duration.as_millis() as u64 / (2 * max_ms);
+                assert!(round_trip_count <= 30, "{min_ms} to {max_ms} ms, seed {seed}: {round_trip_count} round trips");
+            }
         }
     }
 

@@ -3,6 +3,9 @@
 //! As in LEDBAT (RFC 6817), the window follows the *queue delay*: the one-way delay of a part beyond the *base delay* of an empty
 //! link. Each round trip scales it by the square root of the ratio of the target to that delay. That holds for any rate and distance, and for
 //! any number of connections that share a link. The wait for a busy event loop does not count, so CPU load shrinks no window.
+//!
+//! The smallest windows cause a queue below the target. So any longer delay of their parts is *noise*, such as jitter or a longer route,
+//! and does not count either.
 
 use std::time::Duration;
 
@@ -10,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use ssc_types::MonotonicTime;
 
 const TARGET_QUEUE_DELAY_US: f64 = 25_000.0;
+/// The noise is this multiple of its longest sample, because a part of a large window also waits for the delayed ones before it.
+const NOISE_FACTOR: f64 = 2.0;
 /// The bounds of the factor of one round trip.
 const MIN_FACTOR: f64 = 0.5;
 const MAX_FACTOR: f64 = 4.0;
@@ -55,6 +60,8 @@ pub(super) struct SendWindow {
     peak_unacknowledged_bytes: usize,
     /// Toward the peer and from it. They include the offset between the two clocks.
     base_delays_us: [Option<i128>; 2],
+    /// The same for the longest delays of parts that have met no queue of paced batches.
+    noisy_delays_us: [Option<i128>; 2],
     /// The start of the current run of acknowledgements whose queue delay exceeds the target.
     late_time: Option<MonotonicTime>,
     /// The position of the part that replaces the base delays.
@@ -95,13 +102,15 @@ impl SendWindow {
         stamp
     }
 
-    /// `round_duration` is that of the own event loop. If `is_peer_sending`, the link from the peer may not be empty.
+    /// `round_duration` is that of the own event loop. If `is_peer_sending`, the link from the peer may not be empty. The parts that
+    /// have left after `queue_time` were too few to cause a queue.
     pub fn handle_acknowledgement(
         &mut self,
         now: MonotonicTime,
         acknowledgement: PartAcknowledgement,
         round_duration: Duration,
         is_peer_sending: bool,
+        queue_time: MonotonicTime,
     ) {
         let PartAcknowledgement { stamp, arrival_time_us, round_duration_us } = acknowledgement;
         if stamp.end_position <= self.acknowledged_position || stamp.end_position > self.sent_position {
@@ -109,15 +118,22 @@ impl SendWindow {
         }
         let size = stamp.end_position - std::mem::replace(&mut self.acknowledged_position, stamp.end_position);
         if stamp.end_position == self.probe_position {
-            self.base_delays_us = [None, self.base_delays_us[1].filter(|_| is_peer_sending)];
+            for delays_us in [&mut self.base_delays_us, &mut self.noisy_delays_us] {
+                *delays_us = [None, delays_us[1].filter(|_| is_peer_sending)];
+            }
         }
         let busy_us = i128::from(round_duration_us) + round_duration.as_micros() as i128;
         let times_us = [stamp.send_time_us, arrival_time_us, now.as_micros() as u64].map(i128::from);
+        let (is_link_empty, mut excess_us) = ([times_us[0] > queue_time.as_micros() as i128, !is_peer_sending], 0);
         let [queue_delay_us, reverse_queue_delay_us] = [0, 1].map(|direction| {
-            let (delay_us, base_us) =
-                (times_us[direction + 1] - times_us[direction], &mut self.base_delays_us[direction]);
-            (delay_us - *base_us.insert(base_us.unwrap_or(delay_us).min(delay_us)) - busy_us).max(1) as f64
+            let delay_us = times_us[direction + 1] - times_us[direction];
+            let (base_us, noisy_us) = (&mut self.base_delays_us[direction], &mut self.noisy_delays_us[direction]);
+            let base_us = *base_us.insert(base_us.unwrap_or(delay_us).min(delay_us));
+            *noisy_us = (*noisy_us).max(is_link_empty[direction].then_some(delay_us - busy_us));
+            excess_us += noisy_us.map_or(0, |noisy_us| (noisy_us - base_us).max(0));
+            (delay_us - base_us - busy_us).max(1) as f64
         });
+        let queue_delay_us = queue_delay_us - NOISE_FACTOR * (excess_us as f64 - TARGET_QUEUE_DELAY_US).max(0.0);
         let (max_factor, min_late_duration) = match self.size_bytes < MIN_FAST_WINDOW_BYTES {
             true => (2.0, MIN_LATE_DURATION),
             false => (MAX_FACTOR, MIN_FAST_LATE_DURATION),
@@ -128,7 +144,7 @@ impl SendWindow {
             true => (queue_delay_us, MIN_FACTOR),
             false => (queue_delay_us + reverse_queue_delay_us, 1.0),
         };
-        let gain = (TARGET_QUEUE_DELAY_US / delay_us).sqrt().clamp(min_factor, max_factor) - 1.0;
+        let gain = (TARGET_QUEUE_DELAY_US / delay_us.max(1.0)).sqrt().clamp(min_factor, max_factor) - 1.0;
         // Only a window that is in use grows.
         let max_bytes = self.size_bytes.max(max_factor * self.peak_unacknowledged_bytes as f64).min(MAX_WINDOW_BYTES);
         self.size_bytes = (self.size_bytes + gain * size as f64).clamp(0.0, max_bytes);

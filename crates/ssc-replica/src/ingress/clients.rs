@@ -2,10 +2,9 @@
 
 use std::collections::VecDeque;
 
-use ssc_types::{DeclineReason, FLOW_INDEX_SHIFT, FlowIndex, MonotonicTime, Request};
+use ssc_types::{DeclineReason, FLOW_INDEX_SHIFT, FlowIndex, MIN_PACED_REQUEST_BYTES, MonotonicTime, Request};
 
 use crate::config::ReplicaSettings;
-use crate::dissemination::paced_batches::MIN_PACED_REQUEST_BYTES;
 use crate::ingress::admission::Admission;
 use crate::ingress::held_deployments::HeldDeployments;
 use crate::ingress::request_queue::{FlowId, RequestQueue};

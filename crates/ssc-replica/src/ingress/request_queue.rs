@@ -8,10 +8,9 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use ssc_types::{FlowIndex, MonotonicTime, Request, RequestId, ServiceName};
+use ssc_types::{FlowIndex, MIN_PACED_REQUEST_BYTES, MonotonicTime, Request, RequestId, ServiceName};
 
 use crate::dissemination::batch::estimate_cost_us;
-use crate::dissemination::paced_batches::MIN_PACED_REQUEST_BYTES;
 use crate::ingress::client_sink::ClientId;
 use crate::ingress::waiters::Waiter;
 

@@ -6,13 +6,14 @@ use std::time::Duration;
 use rand::Rng;
 use ssc_execution::{Payload, validate_request};
 use ssc_messaging::Slice;
-use ssc_types::{Action, ClientMessage, DeclineReason, MonotonicTime, Now, Request, ServerMessage};
+use ssc_types::{
+    Action, ClientMessage, DeclineReason, MIN_PACED_REQUEST_BYTES, MonotonicTime, Now, Request, ServerMessage,
+};
 
 use super::Replica;
 use crate::action::Work;
 use crate::dissemination::batch::{Batch, FULL_BATCH_BYTES, limit_request_cost_us};
 use crate::dissemination::message::PeerMessage;
-use crate::dissemination::paced_batches::MIN_PACED_REQUEST_BYTES;
 use crate::ingress::client_sink::ClientId;
 use crate::ingress::client_sink::ClientSink;
 use crate::ingress::clients::{RETRY_AFTER_MS, get_shedding_reason};

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ssc_types::{DeclineReason, MemberIndex, Now};
+use ssc_types::{DeclineReason, MIN_PACED_REQUEST_BYTES, MemberIndex, Now};
 
 use super::Replica;
 use crate::dissemination::message::PeerMessage;
-use crate::dissemination::paced_batches::{BatchPart, MIN_PACED_REQUEST_BYTES};
+use crate::dissemination::paced_batches::BatchPart;
 use crate::error::PeerError;
 use crate::log::block_log::BlockKey;
 use crate::pipeline::block_window::Fetch;
