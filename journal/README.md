@@ -15,6 +15,7 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [admission](admission.md) | An admission window that follows measured delays |
 | [node-event-loop](node-event-loop.md) | One event loop owns the sockets and the replica |
 | [pipeline](pipeline.md) | Execution is a job that starts after the vote, on its own thread if there is a core |
+| [returning-members](returning-members.md) | A sync instead of a long replay, and idle time for a member that was absent |
 | [time](time.md) | Separate times for blocks, timers and retention |
 
 | Execution and streams | Decision |

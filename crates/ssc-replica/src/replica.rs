@@ -21,6 +21,7 @@ mod peers;
 mod progress;
 mod queues;
 mod registry;
+mod returning;
 mod scrub;
 mod share_recovery;
 mod start_checkpoint;
@@ -61,6 +62,7 @@ use crate::pipeline::Pipeline;
 use crate::pipeline::block_window::BlockWindow;
 use crate::pipeline::write_throttle::WriteThrottle;
 use crate::sync::catch_up::CatchUp;
+use crate::sync::idle_time::IdleTime;
 use crate::sync::serve_budget::ServeBudget;
 pub use balancing::ControllerStatus;
 use syncing::State;
@@ -104,6 +106,7 @@ pub struct Replica {
     consensus: Consensus,
     window: BlockWindow,
     catch_up: CatchUp,
+    idle_time: IdleTime,
 
     log: BlockLog,
     log_writer: LogWriter,
@@ -217,6 +220,7 @@ impl Replica {
             consensus,
             window: BlockWindow::default(),
             catch_up: CatchUp::default(),
+            idle_time: IdleTime::default(),
             log,
             log_writer: LogWriter::default(),
             scrub: None,

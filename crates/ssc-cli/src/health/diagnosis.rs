@@ -230,8 +230,8 @@ fn diagnose_replica(group: &GroupReport, report: &ReplicaReport) -> Vec<(Severit
             if let Some(rates) = status.sync.and_then(|sync| sync.insufficient_rates) =>
         {
             predicates.push(format!(
-                "cannot finish its {}: it stores {:.1} MB/s, and each member writes {:.1} MB/s. Give it a faster disk \
-                 or link, or reduce the writes",
+                "cannot finish its {}: it stores {:.1} MB/s, and each member writes {:.1} MB/s. Give it a faster disk, \
+                 link or processor, or reduce the load",
                 if status.phase == ReplicaPhase::Syncing { "state sync" } else { "catch-up" },
                 rates.own_bytes_per_s as f64 / 1e6,
                 rates.group_bytes_per_s as f64 / 1e6

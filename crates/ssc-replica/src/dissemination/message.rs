@@ -151,6 +151,8 @@ pub enum PeerMessage {
         /// The share.
         share: Box<ssc_crypto::CoinShare>,
     },
+    /// The sender replays the blocks that it has missed, and has applied this height.
+    CatchingUp(Height),
 }
 
 impl PeerMessage {

@@ -251,6 +251,10 @@ impl BlockLog {
         self.find_certified_key(height).is_some_and(|key| self.has_batches(key))
     }
 
+    pub fn can_replay_blocks(&self, mut heights: std::ops::RangeInclusive<Height>) -> bool {
+        heights.all(|height| self.can_replay_block(height))
+    }
+
     /// Returns the last of the consecutive heights from `first_height` on at which a block has its batches. It need not be
     /// certified, because no block counts as such while the checkpoint is unreadable.
     pub fn find_last_stored_height(&self, first_height: Height) -> Option<Height> {

@@ -101,7 +101,8 @@ impl Replica {
         PeerMessage::Load(self.load_balancer.build_report(pause, is_disk_slow, pair_count))
     }
 
-    pub(super) fn handle_load_report(&mut self, member: MemberIndex, report: LoadReport) {
+    pub(super) fn handle_load_report(&mut self, now: Now, member: MemberIndex, report: LoadReport) {
+        self.idle_time.observe_report(now.monotonic, member);
         if member == self.consensus.get_status().leader {
             self.pacer.set_pause(Duration::from_micros(report.pause_us.into()));
             self.leader_streams.follow_leader(report.carried_pair_count);
@@ -127,7 +128,10 @@ impl Replica {
         if self.load_balancer.measure_disk_wait(now.monotonic) && leader == self.config.id.member {
             self.pacer.update_pause();
         }
-        self.outbox.broadcast(&self.build_load_report());
+        // A member that fetches its state misses blocks, so its peers must take it for absent.
+        if self.state.get_pipeline().is_some() {
+            self.outbox.broadcast(&self.build_load_report());
+        }
     }
 
     /// Reports a lag at once, and tells the exchange who is on standby. A slow member resigns before its first proposal.

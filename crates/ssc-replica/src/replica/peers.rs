@@ -37,6 +37,7 @@ impl Replica {
     pub(super) fn add_member_connection(&mut self, now: Now, peer: ReplicaId) {
         self.exchange.handle_peer_connected(now, peer);
         self.outbox.set_connected(peer.member, true);
+        self.idle_time.observe_connection(now.monotonic, peer.member);
         self.send_start_checkpoint(peer.member);
         if let Some(vote) = self.log.peer_votes.find_vote(self.get_epoch(), peer.member) {
             self.consensus.record_peer_vote(peer.member, vote);
@@ -161,7 +162,8 @@ impl Replica {
             PeerMessage::Trimmed { height } => self.handle_trimmed(now, member, height),
             PeerMessage::SyncRequest(request) => self.serve_sync_request(now, member, request),
             PeerMessage::SyncResponse(response) => self.handle_sync_response(now, member, response),
-            PeerMessage::Load(report) => self.handle_load_report(member, report),
+            PeerMessage::Load(report) => self.handle_load_report(now, member, report),
+            PeerMessage::CatchingUp(height) => self.handle_catch_up_report(now, member, height),
             // Any other member would be as slow with that batch, so its delay must end no view.
             PeerMessage::SendTime(_) if self.paced_batches.is_receiving(now.monotonic, member) => {}
             PeerMessage::SendTime(time_us) => self.load_balancer.observe_arrival(now.monotonic, member, time_us),

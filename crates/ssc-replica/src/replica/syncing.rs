@@ -268,7 +268,8 @@ impl Replica {
                 }
                 newest.height > applied_height
                     && ((!can_replay && self.catch_up.is_sync_needed(now.monotonic, fault_tolerance))
-                        || self.log.is_trimmed(applied_height + 1))
+                        || self.log.is_trimmed(applied_height + 1)
+                        || self.is_sync_faster(newest))
             }
         };
         if is_sync_needed {
@@ -280,7 +281,7 @@ impl Replica {
     /// A replay of an older log would publish a checkpoint, and thereby delete the fetched files.
     pub(super) fn resume_sync(&mut self, now: Now, checkpoint_height: Height) -> Result<(), ReplicaError> {
         if let Some(target) = read_sync_target(self.file_system.clone())?
-            && !(checkpoint_height + 1..=target.height).all(|height| self.log.can_replay_block(height))
+            && !self.log.can_replay_blocks(checkpoint_height + 1..=target.height)
         {
             self.start_sync(now, target);
             self.catch_up.is_sync_unconfirmed = true;
@@ -295,6 +296,7 @@ impl Replica {
         sync.set_replayable_height(self.log.find_last_stored_height(target.height));
         (self.state, self.catch_up.is_sync_unconfirmed) = (State::Syncing(Box::new(sync)), false);
         self.catch_up.checkpoint_retry_time = now.monotonic + MANIFEST_TIMEOUT;
+        (self.catch_up.replay_meter, self.catch_up.last_sync_height) = (None, target.height);
     }
 
     fn run_sync(&mut self, now: Now) -> Result<(), ReplicaError> {

@@ -7,6 +7,7 @@ mod forks;
 mod key_generation;
 mod module_loads;
 mod recovery;
+mod returning;
 mod slow_disks;
 mod slow_links;
 mod speculation;
@@ -49,6 +50,10 @@ struct Group {
     stalled_disk: Option<(usize, Vec<Job>)>,
     /// If set, it collects all jobs of member 3.
     held_jobs: Option<Vec<Job>>,
+    /// By member, how long the execution of a block takes.
+    execution_durations: [Duration; 4],
+    /// Those executions, each with its end and its member.
+    running_executions: Vec<(MonotonicTime, usize, Job)>,
     request_count: u128,
     client_messages: Vec<(ClientId, ServerMessage)>,
 }
@@ -83,6 +88,8 @@ impl Group {
             verification_counts: [0; 4],
             stalled_disk: None,
             held_jobs: None,
+            execution_durations: [Duration::ZERO; 4],
+            running_executions: Vec::new(),
             request_count: 0,
             client_messages: Vec::new(),
         };
@@ -116,6 +123,9 @@ impl Group {
     fn run_step(&mut self) {
         self.time += STEP_DURATION;
         let now = self.get_now();
+        for (_, index, job) in self.running_executions.extract_if(.., |(end_time, ..)| *end_time <= now.monotonic) {
+            self.replicas[index].handle_job_result(now, job.run());
+        }
         for index in 0..self.replicas.len() {
             self.replicas[index].advance(now).unwrap();
             while let Some(action) = self.replicas[index].poll_action() {
@@ -138,6 +148,11 @@ impl Group {
                         jobs.push(job);
                     }
                     (Action::RunJob(job), _) if let (3, Some(jobs)) = (index, &mut self.held_jobs) => jobs.push(job),
+                    (Action::RunJob(job), _)
+                        if job.get_lane() == JobLane::Execution && !self.execution_durations[index].is_zero() =>
+                    {
+                        self.running_executions.push((self.time + self.execution_durations[index], index, job));
+                    }
                     (Action::RunJob(job), _) => {
                         self.execution_counts[index] += usize::from(job.get_lane() == JobLane::Execution);
                         self.verification_counts[index] += usize::from(job.get_lane() == JobLane::Verification);
@@ -297,6 +312,7 @@ fn verification_does_not_wait_for_the_batch_of_a_member_on_standby() {
         replica.handle_peer_message(now, build_id(0), codec::encode(&PeerMessage::Batch(batch.encoded))).unwrap();
         replica.set_cpu_contention(0.1);
         replica.handle_load_report(
+            now,
             2,
             crate::LoadReport { is_slow: is_standby, link_delays_us: vec![0; 4], ..Default::default() },
         );

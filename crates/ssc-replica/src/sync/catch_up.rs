@@ -5,12 +5,14 @@
 
 mod lag_monitor;
 mod latency;
+mod replay_meter;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use lag_monitor::{LagMonitor, LagSample};
 use latency::ResponseLatency;
+use replay_meter::ReplayMeter;
 use ssc_store::SizeScale;
 use ssc_types::{Height, MemberIndex, MonotonicTime};
 
@@ -69,6 +71,12 @@ pub(crate) struct CatchUp {
     /// The part of the latency of batches that remains at the minimum limit, such as the round trip of a long link.
     base_latency: Duration,
     pub lag_monitor: LagMonitor,
+    /// Present while the replica replays the blocks that it has missed.
+    pub replay_meter: Option<ReplayMeter>,
+    /// When it may next tell its peers so.
+    pub next_report_time: MonotonicTime,
+    /// The first target of the last sync. If no peer has that checkpoint, a replay follows.
+    pub last_sync_height: Height,
 }
 
 impl CatchUp {

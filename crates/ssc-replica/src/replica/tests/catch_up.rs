@@ -8,8 +8,8 @@ use ssc_types::{Bytes, ReplicaPhase};
 
 use super::*;
 
-const LAGGING_MEMBER: usize = 3;
-const ISOLATE_MEMBER: MessageFilter = |from, to, _| from == LAGGING_MEMBER || to == LAGGING_MEMBER;
+pub(super) const LAGGING_MEMBER: usize = 3;
+pub(super) const ISOLATE_MEMBER: MessageFilter = |from, to, _| from == LAGGING_MEMBER || to == LAGGING_MEMBER;
 
 /// The inbound link of the lagging member, which all its peers share.
 struct Link {
@@ -47,13 +47,13 @@ impl Link {
 
 /// One query of `argument_bytes` per `interval`.
 #[derive(Clone, Copy, Debug)]
-struct Load {
-    interval: Duration,
-    argument_bytes: usize,
+pub(super) struct Load {
+    pub interval: Duration,
+    pub argument_bytes: usize,
 }
 
 impl Group {
-    fn run_load_step(&mut self, load: Load) {
+    pub(super) fn run_load_step(&mut self, load: Load) {
         if self.time.as_micros().is_multiple_of(load.interval.as_micros()) {
             let (now, request) = (self.get_now(), self.build_query(load.argument_bytes));
             self.replicas[1].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag: 0, request });
@@ -69,7 +69,7 @@ impl Group {
     }
 
     /// Opens the lagging member again on its data directory.
-    fn restart_lagging_member(&mut self) {
+    pub(super) fn restart_lagging_member(&mut self) {
         let (now, replica) = (self.get_now(), &self.replicas[LAGGING_MEMBER]);
         let (config, disk) = (replica.config.clone(), replica.file_system.clone());
         let random_source = RandomSource::from_seed(self.replicas[LAGGING_MEMBER].random.random());

@@ -1,0 +1,58 @@
+//! A member returns to a group that executes all the time.
+
+use super::catch_up::{ISOLATE_MEMBER, LAGGING_MEMBER, Load};
+use super::*;
+
+const BLOCK_DURATION: Duration = Duration::from_millis(50);
+const LOAD: Load = Load { interval: Duration::from_millis(10), argument_bytes: 0 };
+
+impl Group {
+    /// Returns the number of blocks.
+    fn run_load(&mut self, duration: Duration) -> Height {
+        let (end_time, height) = (self.time + duration, self.get_height(0));
+        while self.time < end_time {
+            self.run_load_step(LOAD);
+        }
+        self.get_height(0) - height
+    }
+}
+
+#[test]
+fn a_member_catches_up_with_a_saturated_group_by_the_faster_of_replay_and_sync() {
+    // Without a checkpoint, the member replays all blocks, and gains a third of the time.
+    for (flush_log_bytes, absence, timeout, expects_sync) in [
+        (32 << 20, Duration::ZERO, 15 * SECOND, false),
+        (32 << 20, 5 * SECOND, 30 * SECOND, false),
+        (32 << 10, 30 * SECOND, 15 * SECOND, true),
+    ] {
+        let mut group = Group::start_with_limits(Limits { flush_log_bytes, ..Limits::default() });
+        group.execution_durations = [BLOCK_DURATION; 4];
+        let block_count = group.run_load(4 * SECOND);
+        group.is_dropped = ISOLATE_MEMBER;
+        group.run_load(absence);
+        group.is_dropped = |_, _, _| false;
+        group.running_executions.retain(|(_, member, _)| *member != LAGGING_MEMBER);
+        group.restart_lagging_member();
+        group.run_load(timeout);
+        let (heights, replica) =
+            ([LAGGING_MEMBER, 0].map(|index| group.get_height(index)), &group.replicas[LAGGING_MEMBER]);
+        assert!(replica.availability.is_serving && heights[0] + 5 >= heights[1], "{absence:?}: heights {heights:?}");
+        assert_eq!(replica.counters.synced_bytes > 0, expects_sync);
+        assert!(group.run_load(4 * SECOND) + 2 >= block_count, "the group still idles");
+        assert_eq!(group.replicas[0].consensus.get_status().view, 0);
+    }
+}
+
+#[test]
+fn a_member_that_is_only_slower_gets_no_idle_time() {
+    let block_counts = [BLOCK_DURATION, BLOCK_DURATION * 5 / 4].map(|duration| {
+        let mut group = Group::start();
+        // The credit of the first connections expires.
+        group.run_until(6 * SECOND, |_| false);
+        group.execution_durations = [BLOCK_DURATION, BLOCK_DURATION, BLOCK_DURATION, duration];
+        let block_count = group.run_load(15 * SECOND);
+        assert_eq!(group.replicas[LAGGING_MEMBER].is_catching_up(), duration > BLOCK_DURATION);
+        block_count
+    });
+    assert!(block_counts[1] + 3 >= block_counts[0], "{block_counts:?}");
+}

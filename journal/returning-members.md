@@ -1,0 +1,34 @@
+# A member that returns to a saturated group
+
+## Problem
+
+Members execute at the same speed. With full blocks, one that had been away for 30 s gained 20 of 667 blocks in 40 s, and the next crash stopped its group for
+30 s ([pressure-1](bugs/pressure-1-returning-member-keeps-its-lag.md)). A sync started only when the log was trimmed, which depends on bytes.
+
+## Options
+
+The figures are from the in-process test, with blocks of 50 ms.
+
+| Option | Result |
+|---|---|
+| Only a sync by cost | A checkpoint is up to two intervals old, and that lag stays. After a restart without any absence, the member was 80 blocks behind 15 s later |
+| Only idle time | It takes three times the absence. After 30 s away and 15 s back, the member was at height 361 of 842 |
+| Idle time for any member that lags | Not built: the group would follow its slowest host, which a fleet always has |
+| The leader delays its proposals | Not built: its followers would have to excuse that wait, and a faulty leader would leave none. Execution already waits for the disk, and extends the timeouts meanwhile |
+| **Both, with idle time that a member earns by its absence** | Chosen |
+
+**The sync.** After 2 s of replay, the member projects the rest from its mean execution time, and compares that with a transfer of all its tables at 100 MB/s.
+A wrong choice costs only time. The past time counts too, so a replay that hardly gains ends in a sync. A member whose log has all blocks replays them, because after a
+restart of all members nobody has the checkpoint.
+
+**The idle time.** A member that catches up says so with its height. While its lag keeps reaching new minima, each peer waits for half of the execution time after each block, out of a credit.
+That is twice the execution time during the member's silence. The first version had no more, and the test showed that a restart replays blocks from before the absence. So each connection adds 5 s.
+
+## Cost
+
+A saturated group loses a third of its throughput while a member catches up. A faulty member can cause that again and again, by reconnecting and reporting a falling lag. A group that
+executes for less than two thirds of its time loses no throughput.
+
+## Not shown
+
+Blocks that are limited by bytes or by disk reads, and a state of many gigabytes. The idle time follows the execution time, which includes reads but not the wait for a checkpoint.
