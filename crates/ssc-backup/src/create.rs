@@ -17,7 +17,7 @@ use crate::index::{GroupIndex, GroupKeys, Index, find_empty_header};
 use crate::log_copy::LogCopy;
 use crate::pin_release::maintain_pins;
 use crate::source::{BrokenStreams, GroupSource, SourceFailure};
-use crate::store::build_file_name;
+use crate::store::{StoredFile, build_file_name};
 use crate::{Backup, BackupStore, ClusterAccess, Progress};
 
 /// The number of tables of all groups that are in memory.
@@ -44,7 +44,7 @@ pub(crate) struct Destination<'a> {
     pub file_permits: Semaphore,
     progress: &'a Progress,
     /// The files that the store listed at the start, except those that are known to be damaged.
-    listed_files: RefCell<BTreeMap<Digest, u64>>,
+    listed_files: RefCell<BTreeMap<Digest, StoredFile>>,
     /// The files that this command has written or verified. A backup uses no other.
     intact_files: RefCell<BTreeSet<Digest>>,
 }

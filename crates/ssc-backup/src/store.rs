@@ -14,6 +14,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{FutureExt, TryStreamExt};
@@ -42,6 +43,13 @@ pub struct BackupStore {
     runtime: Option<Handle>,
     /// The deletions of files that have started and not succeeded. The store may still execute them.
     open_deletion_count: Arc<AtomicUsize>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct StoredFile {
+    pub length: u64,
+    /// By the clock of the store.
+    pub modification_time: SystemTime,
 }
 
 pub(crate) fn build_file_name(digest: Digest) -> String {
@@ -173,10 +181,12 @@ impl BackupStore {
         objects.map_err(|error| self.describe_error("list", prefix, error))
     }
 
-    /// Returns the length of each file.
-    pub(crate) async fn list_files(&self) -> Result<BTreeMap<Digest, u64>> {
-        let objects = self.list_objects("files").await?.into_iter();
-        Ok(objects.filter_map(|object| Some((object.location.filename()?.parse().ok()?, object.size))).collect())
+    pub(crate) async fn list_files(&self) -> Result<BTreeMap<Digest, StoredFile>> {
+        let build_entry = |object: ObjectMeta| {
+            let file = StoredFile { length: object.size, modification_time: object.last_modified.into() };
+            Some((object.location.filename()?.parse().ok()?, file))
+        };
+        Ok(self.list_objects("files").await?.into_iter().filter_map(build_entry).collect())
     }
 
     /// Deletes what interrupted writes have left in a directory. `object_store` names those files `NAME#N`, and hides them.

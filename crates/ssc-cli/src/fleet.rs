@@ -117,6 +117,13 @@ fn load_plan(path: &Path, origin: Option<Registry>) -> Result<ClusterPlan> {
 /// Prints the replicas of each host of the inventory at `path`, and returns the same as JSON.
 fn print_placement(path: &Path, origin: Option<Registry>, printer: Printer) -> Result<Vec<Value>> {
     let inventory = Inventory { origin, ..Inventory::load_file(path)? };
+    let old_namespaces = inventory.origin.iter().flat_map(|origin| origin.namespaces.keys());
+    for namespace in old_namespaces.filter(|namespace| !inventory.namespaces.contains(namespace)) {
+        print_diagnostic(format_args!(
+            "warning: the inventory does not list the namespace {namespace:?} of the backup. Its services run, but it has no \
+             owner, controller or worker until `ssc registry set-namespace` names its keys"
+        ));
+    }
     Ok(print_hosts(&inventory, inventory.place_replicas().with_context(|| path.display().to_string())?, printer))
 }
 

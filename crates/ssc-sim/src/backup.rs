@@ -218,8 +218,8 @@ impl Simulation {
         let origin = backup.backup.build_origin();
         let group_sizes = Vec::from_iter(origin.groups.iter().rev().map(|group| group.members.len()));
         let (fresh, keys) = deal_cluster(&group_sizes, |replica| replica.to_string(), self.random.draw_bytes());
-        self.scenario.registry =
-            Arc::new(origin.build_restored_genesis(Registry { operators: origin.operators.clone(), ..fresh }));
+        let fresh = Registry { operators: origin.operators.clone(), namespaces: origin.namespaces.clone(), ..fresh };
+        self.scenario.registry = Arc::new(origin.build_restored_genesis(fresh));
         self.processes = self.scenario.create_processes(&mut self.random, keys);
         self.operator = Operator::new(self.scenario.registry.clone().into());
         (self.replica_checker, self.network) = (ReplicaChecker::new(group_sizes.len()), Default::default());

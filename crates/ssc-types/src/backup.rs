@@ -85,7 +85,7 @@ impl Registry {
     }
 
     /// Returns the genesis with the ID, the members and the privileged keys of `fresh`, and all else from this registry of a
-    /// backup. Both have the same number of groups. A namespace that both list gets the owners in `fresh`.
+    /// backup. Both have the same number of groups. A namespace that `fresh` does not list has no owner.
     pub fn build_restored_genesis(&self, fresh: Self) -> Self {
         let Self { cluster, operators, monitors, backup_keys, namespaces, groups, .. } = fresh;
         let groups = self.groups.iter().zip(groups);
@@ -98,7 +98,6 @@ impl Registry {
                 ..Group::new(key, members)
             },
         });
-        let namespaces = self.namespaces.clone().into_iter().chain(namespaces).collect();
         let (groups, update_digest) = (groups.collect(), Digest::default());
         // All groups of a backup that are not retired have one version, which may not be activated yet.
         let activated_version = self.groups.iter().filter_map(|group| group.protocol_version).max();

@@ -182,8 +182,15 @@ async fn run_prune(store: &StoreArguments, kept_count: NonZeroUsize, printer: Pr
     let (store, progress) = (store.open_store(false)?, Progress::default());
     let report = run_locked(&store, LockKind::Prune, &progress, prune_backups(&store, kept_count, &progress)).await?;
     let ids = Vec::from_iter(report.deleted_backups.iter().map(BackupId::to_string));
+    if report.unlisted_bytes > 0 {
+        print_diagnostic(format_args!(
+            "warning: kept {} of recent files that no listed backup uses; a backup was interrupted, or the store does not list \
+             its index",
+            format_size(report.unlisted_bytes)
+        ));
+    }
     printer.print_result(
-        &json!({ "deleted_backups": ids, "deleted_bytes": report.deleted_bytes }),
+        &json!({ "deleted_backups": ids, "deleted_bytes": report.deleted_bytes, "unlisted_bytes": report.unlisted_bytes }),
         format_args!("deleted {} backups and {}", ids.len(), format_size(report.deleted_bytes)),
     );
     Ok(ExitStatus::Success)

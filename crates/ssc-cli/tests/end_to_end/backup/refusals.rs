@@ -286,3 +286,56 @@ fn prune_deletes_nothing_without_an_index() {
     cluster.run_line("backup prune --keep 14 --store store").assert_error(1, "lists no index");
     assert_eq!(list_files(&cluster), files);
 }
+
+#[test]
+fn prune_keeps_the_files_of_a_backup_whose_index_is_not_listed() {
+    let cluster = start_cluster(&[1]);
+    let (counter, day) = (cluster.deploy("counter", 0, COUNTER_MODULE), std::time::Duration::from_hours(24));
+    let set_age = |path: &std::path::Path, day_count: u32| {
+        fs::File::open(path).unwrap().set_modified(std::time::SystemTime::now() - day_count * day).unwrap()
+    };
+    let get_index_path = |id: &str| get_store_path(&cluster, &format!("backups/{id}"));
+    let mut old_files = Vec::new();
+    let ids = [30, 20, 10].map(|day_count| {
+        counter.call("add", json!([1]));
+        let (id, files) = (create_backup(&cluster), list_files(&cluster));
+        files.iter().filter(|path| !old_files.contains(*path)).for_each(|path| set_age(path, day_count));
+        set_age(&get_index_path(&id), day_count);
+        old_files = files;
+        id
+    });
+    // The last case deletes the first backup.
+    for (hidden_index, kept_count) in [(0, 3), (1, 3), (2, 3), (1, 2), (2, 2), (2, 1)] {
+        let id = &ids[hidden_index];
+        fs::rename(get_index_path(id), cluster.get_path("hidden")).unwrap();
+        let report = cluster.run_line(&format!("backup prune --keep {kept_count} --store store")).parse_json(0);
+        fs::rename(cluster.get_path("hidden"), get_index_path(id)).unwrap();
+        cluster.run_line(&format!("backup verify {id} --store store")).parse_json(0);
+        assert_ne!(report["unlisted_bytes"], 0, "{report}");
+    }
+
+    let [old_path, recent_path] =
+        ["0", "1"].map(|digit| get_store_path(&cluster, &format!("files/{}", digit.repeat(64))));
+    for (path, day_count) in [(&old_path, 12), (&recent_path, 10)] {
+        fs::write(path, "orphan").unwrap();
+        set_age(path, day_count);
+    }
+    let report = cluster.run_line("backup prune --keep 1 --store store").parse_json(0);
+    assert_eq!((&report["deleted_backups"], &report["unlisted_bytes"]), (&json!([ids[1]]), &json!(6)));
+    assert_eq!([old_path.exists(), recent_path.exists()], [false, true]);
+    cluster.run_line("backup verify --store store").parse_json(0);
+}
+
+#[test]
+fn restored_cluster_has_only_the_owners_of_its_inventory() {
+    let (cluster, target) = (start_cluster(&[1]), Cluster::prepare());
+    cluster.run_line(&format!("registry set-namespace shop {}", cluster.load_key().get_public_key())).parse_json(0);
+    let line = build_restore_line(&cluster, &create_backup(&cluster));
+    fs::write(target.get_path("inventory.toml"), "groups = 1\nreplicas_per_group = 1\n[[host]]\nname = 'h0'\n")
+        .unwrap();
+    let output =
+        target.run_line(&line.replace("backup restore", "cluster deal inventory.toml --output-dir .ssc --restore"));
+    output.assert_error(0, "does not list the namespace \"shop\"");
+    let owners = Vec::from_iter(target.load_registry().namespaces.into_values().flatten());
+    assert!(owners.iter().all(|key| *key == target.load_key().get_public_key()) && !owners.is_empty(), "{owners:?}");
+}
