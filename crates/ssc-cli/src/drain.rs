@@ -16,8 +16,8 @@ use ssc_cluster::HostDirectory;
 use ssc_node::parse_replica_id;
 use ssc_types::{AdminCommand, AdminReply, DrainStep, GroupId, ReplicaId, ReplicaPhase};
 
-use crate::group_status::{fetch_group_statuses, list_clock_outliers};
 use crate::output::{ExitStatus, Printer, print_diagnostic};
+use crate::voters::RemainingMembers;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The delay between two checks of the quorums is random, so that concurrent commands do not keep colliding.
@@ -135,44 +135,25 @@ impl Targets {
 
     async fn find_quorum_loss(&self) -> Option<String> {
         let clients_by_group = BTreeMap::from_iter(self.clients.iter().map(|(id, client)| (id.group, client)));
-        for (group, client) in clients_by_group {
-            if let Some(cause) = self.find_group_quorum_loss(group, client).await {
-                return Some(cause);
-            }
-        }
-        None
+        let checks = clients_by_group.into_iter().map(|(group, client)| self.find_group_quorum_loss(group, client));
+        futures_util::future::join_all(checks).await.into_iter().flatten().next()
     }
 
-    async fn find_group_quorum_loss(&self, group: GroupId, client: &Client) -> Option<String> {
-        let quorum_size = client.get_current_registry().groups[group.to_index()].get_quorum_size();
-        let mut statuses = fetch_group_statuses(client, group).await;
-        statuses.retain(|id, _| !self.clients.contains_key(id));
-        let serving = statuses.iter().filter_map(|(id, status)| Some((id.member, status.as_ref()?)));
-        let serving = serving.filter(|(_, status)| status.phase == ReplicaPhase::Serving);
-        let clocks_ms = Vec::from_iter(serving.map(|(member, status)| (member, status.time.0 as i64)));
-        let outliers = list_clock_outliers(&clocks_ms);
-        let is_serving = |member| clocks_ms.iter().any(|entry| entry.0 == member) && !outliers.contains(&member);
-        let serving_count = statuses.keys().filter(|id| is_serving(id.member)).count();
-        let defects = Vec::from_iter(statuses.iter().filter_map(|(id, status)| match status {
-            None => Some(format!("; {id} is unreachable")),
-            Some(_) if outliers.contains(&id.member) => {
-                Some(format!("; {id} has a clock that differs too much from the others for it to vote"))
+    async fn find_group_quorum_loss(&self, id: GroupId, client: &Client) -> Option<String> {
+        let registry = client.get_current_registry();
+        let group = &registry.groups[id.to_index()];
+        let next_epoch = (group.next_members.as_ref()).and_then(|next_members| {
+            RemainingMembers::from_next_epoch(id, group, next_members, &group.excused_members)
+        });
+        let epochs =
+            [("", Some(RemainingMembers::from_current_epoch(id, group))), ("after its pending handover, ", next_epoch)];
+        for (prefix, mut remaining) in epochs.into_iter().filter_map(|(prefix, remaining)| Some((prefix, remaining?))) {
+            remaining.members.retain(|&member| !self.clients.contains_key(&ReplicaId { group: id, member }));
+            if let Some(loss) = remaining.find_quorum_loss(client).await {
+                return Some(format!("{prefix}{loss}"));
             }
-            Some(status) if !is_serving(id.member) => Some(format!("; {id} has phase {}", status.phase)),
-            Some(status) => {
-                let peer_count = status.connected_peers.iter().filter(|member| is_serving(**member)).count();
-                (serving_count >= quorum_size && peer_count + 1 < quorum_size)
-                    .then(|| format!("; {id} is connected to {peer_count} of the others"))
-            }
-        }));
-        let connected_count = statuses.len() - defects.len();
-        let remainder = if serving_count < quorum_size {
-            serving_count.to_string()
-        } else {
-            format!("{serving_count}, of which {connected_count} have connections for a quorum")
-        };
-        (connected_count < quorum_size).then(|| {
-            format!("group {group} needs {quorum_size} serving members and would keep {remainder}{}", defects.concat())
-        })
+        }
+        let has_changed = client.get_current_registry().groups[id.to_index()] != *group;
+        if has_changed { Box::pin(self.find_group_quorum_loss(id, client)).await } else { None }
     }
 }

@@ -72,6 +72,8 @@ pub struct ReplicaReport {
     pub address: String,
     pub status: Option<ReplicaStatus>,
     pub details: Option<Box<ReplicaDetails>>,
+    /// Needs a key.
+    pub key_file: Option<ssc_types::KeyFileStatus>,
     /// Why `status`, or with a key `details`, is missing.
     pub error: Option<String>,
     /// Whether it has refused the connection at its client limit.
@@ -165,6 +167,9 @@ async fn fetch_report(
             let convert = |duration_ms: u64| i64::try_from(duration_ms).unwrap_or(i64::MAX);
             let ahead_ms = convert(status.time.get_ms_since(SystemTime::now().into()));
             report.clock_offset_ms = ahead_ms - convert(start_time.get_ms_since(status.time));
+            if report.details.is_some() {
+                report.key_file = crate::group_status::fetch_key_file_status(&client, &status).await;
+            }
             report.status = Some(status);
         }
         Ok(Err(ClientError::Unreachable { cause, .. })) => report.error = Some(cause),

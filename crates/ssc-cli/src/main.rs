@@ -36,6 +36,7 @@ mod subscribe;
 mod trace;
 mod typescript;
 mod vendor;
+mod voters;
 mod worker;
 
 use std::process::ExitCode;

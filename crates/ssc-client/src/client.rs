@@ -202,6 +202,15 @@ impl Client {
         }
     }
 
+    /// Returns the height of the last vote that `replica` has sent. It needs protocol version 5 or later.
+    pub async fn get_voted_height(&self, replica: ReplicaId) -> Result<ssc_types::Height, ClientError> {
+        match self.ask_replica(replica, ClientMessage::GetVotedHeight).await? {
+            ServerMessage::Admin(Ok(AdminReply::VotedHeight(height))) => Ok(height),
+            ServerMessage::Admin(Err(error)) => Err(ClientError::Admin { replica, error }),
+            _ => Err(build_mismatch_error(replica)),
+        }
+    }
+
     /// Returns the load, the queues and the streams of `replica`. This needs [`ClientSettings::admin_key`].
     pub async fn get_details(&self, replica: ReplicaId) -> Result<ReplicaDetails, ClientError> {
         match self.run_admin_command(replica, AdminCommand::GetDetails).await? {

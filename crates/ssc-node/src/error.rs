@@ -37,8 +37,9 @@ pub enum NodeError {
     /// The replica must not continue.
     #[error("the replica stopped: {0}")]
     Replica(ReplicaError),
-    /// A write needs more space than the disk has. A running process waits for space instead of ending.
-    #[error("the disk is full, and the replica waits for space: {0}")]
+    /// A write needs more space than the disk has, or the data directory has become read-only. A running process waits instead
+    /// of ending.
+    #[error("the disk is full or read-only, and the replica waits until it can write: {0}")]
     DiskFull(String),
     /// The group runs this later protocol version, whose binary takes over the process.
     #[error("the group runs protocol version {0}")]
@@ -65,7 +66,7 @@ impl NodeError {
     /// Returns [`Self::DiskFull`] if that is the cause of `error`, and otherwise the result of `convert`.
     pub(crate) fn from_replica(error: ReplicaError, convert: impl FnOnce(ReplicaError) -> Self) -> Self {
         match &error {
-            ReplicaError::Store(StoreError::Io { cause, .. }) if is_out_of_space(cause) => {
+            ReplicaError::Store(StoreError::Io { cause, .. }) if is_write_refused(cause) => {
                 Self::DiskFull(error.to_string())
             }
             &ReplicaError::OtherVersion { group_version, build_version } if group_version > build_version => {
@@ -84,4 +85,10 @@ impl NodeError {
 /// Returns whether `error` is caused by a full file system, a quota or the limit of the file size.
 pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge)
+}
+
+/// Returns whether `error` lasts until an operator frees space or restores write access.
+pub(crate) fn is_write_refused(error: &io::Error) -> bool {
+    is_out_of_space(error)
+        || matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem)
 }

@@ -157,14 +157,14 @@ impl EventLoop {
             }
             Err(NodeError::Replica(error @ ReplicaError::AbandonedHistory(height))) => {
                 tracing::error!("{error}");
-                let (data_path, node) = (self.data_path.clone(), self.halt_replica(ReplicaPhase::Starting).0);
+                let (data_path, node) = (self.data_path.clone(), self.halt_replica(ReplicaPhase::Starting));
                 crate::data_directory::archive_abandoned_history(&data_path, height)
                     .map_err(|cause| NodeError::from_system("archive the abandoned history", cause))?;
                 Ok(Some(node))
             }
             Err(error @ NodeError::DiskFull(_)) => {
                 tracing::error!("{error}");
-                Ok(Some(self.halt_replica(ReplicaPhase::DiskFull).0))
+                Ok(Some(self.halt_replica(ReplicaPhase::DiskFull)))
             }
             Err(error) if !matches!(error, NodeError::LaterVersion(_)) => Err(error),
             result => {
@@ -187,12 +187,12 @@ impl EventLoop {
     }
 
     /// Ends the replica and its connections, and releases its data directory.
-    fn halt_replica(mut self, phase: ReplicaPhase) -> (HaltedNode, RegistryFollower) {
+    fn halt_replica(mut self, phase: ReplicaPhase) -> HaltedNode {
         let status = ReplicaStatus { phase, ..self.replica.get_status(self.clock.read_time()) };
         self.endpoint.close_all_connections();
         drop((self.replica, self.key_file));
         self.lanes.stop(|_| true);
-        (HaltedNode { endpoint: self.endpoint, details_requests: self.details_requests, status }, self.follower)
+        HaltedNode { endpoint: self.endpoint, follower: self.follower, details_requests: self.details_requests, status }
     }
 
     fn run_round(&mut self) -> Result<(), NodeError> {
@@ -390,6 +390,7 @@ impl EventLoop {
         let mut reply = self.replica.handle_admin_command(now, self.endpoint.get_proved_key(connection), command)?;
         match &mut reply {
             AdminReply::Details(details) => self.complete_details(details),
+            AdminReply::KeyFileStatus(status) => *status = self.key_file.probe_status(),
             _ => self.has_input = true,
         }
         Ok(reply)

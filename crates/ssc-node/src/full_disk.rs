@@ -79,12 +79,12 @@ impl SpaceWaiter {
         let delay = recent_wait.map_or(MIN_RETRY_DELAY, |(delay, _)| MAX_RETRY_DELAY.min(2 * delay));
         let (start_time, initial_bytes) = (Instant::now(), measure_available_bytes(data_path).unwrap_or(0));
         let mut poll_time = start_time;
-        node.serve_until(data_path, |_| {
+        node.serve_until(data_path, || {
             let has_more_space = poll_time.elapsed() >= POLL_INTERVAL && {
                 poll_time = Instant::now();
                 measure_available_bytes(data_path) >= Some(initial_bytes.saturating_add(MIN_FREED_BYTES))
             };
-            Ok(has_more_space || start_time.elapsed() >= delay || is_stopping.load(Ordering::Relaxed))
+            has_more_space || start_time.elapsed() >= delay || is_stopping.load(Ordering::Relaxed)
         })?;
         self.previous_wait = Some((delay, Instant::now()));
         Ok(())

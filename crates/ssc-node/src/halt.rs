@@ -9,9 +9,11 @@ use ssc_types::{AdminError, ClientMessage, DeclineReason, ReplicaDetails, Replic
 use crate::NodeError;
 use crate::monitoring::DetailsRequests;
 use crate::process::measure_process;
+use crate::registry::RegistryFollower;
 
 pub(crate) struct HaltedNode {
     pub endpoint: Endpoint,
+    pub follower: RegistryFollower,
     /// The requests of the monitoring server, if there is one.
     pub details_requests: Option<DetailsRequests>,
     /// The last status of the replica, with the phase that names the cause.
@@ -19,15 +21,15 @@ pub(crate) struct HaltedNode {
 }
 
 impl HaltedNode {
-    /// Reports the status, and refuses peers and requests, until `is_finished` returns true.
+    /// Reports the status, and refuses peers and requests, until `is_finished` returns true. Fails once the member has left its group.
     pub(crate) fn serve_until(
         &mut self,
         data_path: &Path,
-        mut is_finished: impl FnMut(&mut Endpoint) -> Result<bool, NodeError>,
+        mut is_finished: impl FnMut() -> bool,
     ) -> Result<(), NodeError> {
-        let Self { endpoint, details_requests, status } = self;
+        let Self { endpoint, follower, details_requests, status } = self;
         (status.connected_peers, status.sync) = (Vec::new(), None);
-        while !is_finished(endpoint)? {
+        while follower.follow_without_replica(endpoint).map(|()| !is_finished())? {
             endpoint.wait(None).map_err(|cause| NodeError::from_system("poll the sockets", cause))?;
             status.time = SystemTime::now().into();
             while let Some(Event { connection, remote, kind }) = endpoint.poll_event() {
@@ -53,7 +55,7 @@ fn answer_client(message: &[u8], status: &ReplicaStatus) -> Option<ServerMessage
     Some(match codec::decode(message).ok()? {
         ClientMessage::Submit { tag, .. } => ServerMessage::Declined { tag, reason: DeclineReason::Unavailable },
         ClientMessage::GetStatus => ServerMessage::Status(Box::new(status.clone())),
-        ClientMessage::Admin(_) | ClientMessage::Backup(_) => {
+        ClientMessage::Admin(_) | ClientMessage::Backup(_) | ClientMessage::GetVotedHeight => {
             ServerMessage::Admin(Err(AdminError::Failed(format!("it has halted in phase {}", status.phase))))
         }
     })

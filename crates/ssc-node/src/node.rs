@@ -27,7 +27,7 @@ use crate::memory::size_caches;
 use crate::monitoring::{BearerToken, DetailsRequests, start_monitoring_server};
 use crate::partition::start_partition_listener;
 use crate::process::STACK_BYTES;
-use crate::registry::{RegistryFollower, check_retirement, find_replica_genesis, load_replica_history};
+use crate::registry::{RegistryFollower, check_retirement, find_replica_genesis, restore_replica_history};
 use crate::release::{self, Releases, TrialRunner};
 use crate::resource_limits::{DescriptorBudget, raise_address_space_limit};
 use crate::threads::ThreadBudget;
@@ -147,8 +147,8 @@ impl NodeArguments {
 
 fn load_config(arguments: &NodeArguments, id: ReplicaId) -> Result<(ReplicaConfig, RegistryHistory), NodeError> {
     let key_path = arguments.get_key_path(id);
-    let (_, history) = load_replica_history(&arguments.cluster, &key_path)?;
-    check_retirement(&history, id, &key_path)?;
+    let history = restore_replica_history(&arguments.cluster, &key_path)?;
+    check_retirement(&history, id, &key_path, &arguments.get_data_path(id))?;
     let registry = find_replica_genesis(&history, &arguments.cluster, id)?;
     let keys = load_replica_keys(&registry, &arguments.cluster, id, &key_path)?;
     let mut settings = ReplicaSettings::default();
@@ -193,7 +193,7 @@ fn run_replica(
     let (mut space_waiter, mut details_requests, mut is_listening) = (SpaceWaiter::default(), None, false);
     let mut history = history.clone();
     loop {
-        let replica = match open_replica(arguments, config.clone(), &history, &data_path, clock, is_stopping) {
+        let replica = match open_replica(arguments, config.clone(), &history, clock, is_listening, is_stopping) {
             Ok((mut replica, key_file)) => {
                 replica.merge_history(clock.read_time(), &history);
                 history = replica.get_history().clone();
@@ -201,12 +201,17 @@ fn run_replica(
             }
             Err(error @ NodeError::DiskFull(_)) => {
                 tracing::error!("{error}");
+                // As in an open replica, a handover in the key file may be the only record that lists this member.
+                if let Some(mut key_history) = config.keys.restore_history(config.registry.clone(), id) {
+                    key_history.merge(&history);
+                    history = key_history;
+                }
                 None
             }
             Err(error) => return Err(error),
         };
         endpoint.merge_history(&history);
-        let follower = RegistryFollower::new(id, key, &key_path, &history);
+        let follower = RegistryFollower::new(id, key, &key_path, &data_path, &history);
         // Until now a dial is refused at once, instead of waiting in the backlog while the log is read.
         if !std::mem::replace(&mut is_listening, true) {
             details_requests = start_listeners(arguments, config, &follower, &mut endpoint)?;
@@ -221,7 +226,12 @@ fn run_replica(
                 None => return Ok(()),
             }
         } else {
-            HaltedNode { endpoint, details_requests, status: build_unopened_status(id, history.get_registry()) }
+            HaltedNode {
+                endpoint,
+                follower,
+                details_requests,
+                status: build_unopened_status(id, history.get_registry()),
+            }
         };
         if node.status.phase == ssc_types::ReplicaPhase::DiskFull {
             space_waiter.wait_for_space(&mut node, &data_path, is_stopping)?;
@@ -238,10 +248,11 @@ fn open_replica(
     arguments: &NodeArguments,
     mut config: ReplicaConfig,
     history: &RegistryHistory,
-    data_path: &Path,
     clock: Clock,
+    is_reopening: bool,
     is_stopping: &AtomicBool,
 ) -> Result<(Replica, KeyFile), NodeError> {
+    let data_path = &arguments.get_data_path(config.id);
     let convert_error = |error| {
         if is_out_of_space(&error) { NodeError::DiskFull(error.to_string()) } else { NodeError::DataDirectory(error) }
     };
@@ -255,12 +266,14 @@ fn open_replica(
     config.keys =
         load_replica_keys(&config.registry, &arguments.cluster, config.id, &arguments.get_key_path(config.id))?;
     let file_system = Arc::new(file_system);
-    let mut key_file = KeyFile::open(arguments.get_key_path(config.id), file_system.clone(), &mut config.keys)?;
+    let mut key_file = KeyFile::open(arguments.get_key_path(config.id), file_system.clone(), &mut config.keys);
     if release::adopt_upgrade(&mut config, history)? {
         key_file.save_keys(&config.keys)?;
     }
     claim_data_directory(data_path, &file_system).map_err(convert_error)?;
-    check_data_directory(data_path, &*file_system)?;
+    // Only at the start is a read-only directory a mistake of the setup.
+    check_data_directory(data_path, &*file_system)
+        .map_err(|error| if is_reopening { NodeError::DiskFull(error.to_string()) } else { error.into() })?;
     let file_system: Arc<dyn ssc_store::FileSystem> = match arguments.read_latency_us {
         Some(latency_us) => {
             Arc::new(ssc_store::SlowReadFileSystem::new(file_system, Duration::from_micros(latency_us.into())))
@@ -277,7 +290,24 @@ fn open_replica(
             .map_err(|cause| NodeError::from_system("ask whether the group serves", cause))?
     {
         config.settings.log.may_erase_unreadable_pages = true;
-        result = open_with_config(config);
+        result = open_with_config(config.clone());
+    }
+    if let Err(ReplicaError::StaleKeyFile(_, epoch)) = result {
+        let mut history = history.clone();
+        let has_epoch = |history: &RegistryHistory| history.get_registry().get_scope(config.id.group).epoch >= epoch;
+        if !has_epoch(&history) {
+            release::fetch_records(&mut history)
+                .map_err(|cause| NodeError::from_system("fetch the registry", cause))?;
+        }
+        if has_epoch(&history) {
+            tracing::warn!(
+                epoch,
+                "the key file is older than the data directory, and gets the handovers of the registry"
+            );
+            config.keys.adopt_handovers(&history, config.id.group);
+            key_file.save_keys(&config.keys)?;
+            result = open_with_config(config);
+        }
     }
     result
         .map(|replica| (replica, key_file))

@@ -17,7 +17,7 @@ use ssc_types::{MAX_GROUP_SIZE, Member, Now, PublicKey, Registry, ReplicaId};
 
 use crate::NodeError;
 use crate::host_layout::create_directory;
-use crate::key_file::replace_key_file;
+use crate::key_file::erase_secrets;
 use crate::peers::Peers;
 
 /// The longest interval between two probes, by which a replica without connections finds the records that it lacks.
@@ -28,6 +28,35 @@ pub fn load_replica_history(
     cluster_path: &Path,
     key_path: &Path,
 ) -> Result<(Arc<Registry>, RegistryHistory), FileError> {
+    let (genesis, mut history) = load_cluster_history(cluster_path)?;
+    merge_history_file(&build_history_path(key_path), &mut history)?;
+    Ok((genesis, history))
+}
+
+/// Like [`load_replica_history`], but replaces a damaged history file of `key_path` with the records of the cluster.
+pub(crate) fn restore_replica_history(cluster_path: &Path, key_path: &Path) -> Result<RegistryHistory, NodeError> {
+    let ((_, mut history), path) = (load_cluster_history(cluster_path)?, build_history_path(key_path));
+    if let Err(FileError { cause, .. }) = merge_history_file(&path, &mut history) {
+        tracing::warn!(cause, "{} is unusable, so the replica fetches the registry", path.display());
+        let record_count = history.get_records().len();
+        crate::release::fetch_records(&mut history)
+            .map_err(|cause| NodeError::from_system("fetch the registry", cause))?;
+        // Without an answer, the next start asks again.
+        if history.get_records().len() > record_count {
+            store_history(key_path, &history);
+        }
+    }
+    Ok(history)
+}
+
+/// The records are in the replicated state and on all peers too, so the replica can run without this copy.
+fn store_history(key_path: &Path, history: &RegistryHistory) {
+    if let Err(error) = save_history(&build_history_path(key_path), history) {
+        tracing::error!("{error}");
+    }
+}
+
+fn load_cluster_history(cluster_path: &Path) -> Result<(Arc<Registry>, RegistryHistory), FileError> {
     let genesis = Arc::new(load_registry(cluster_path)?);
     if !genesis.is_genesis() {
         let cause = "this is an exported registry; a replica needs the cluster file with which the cluster was created";
@@ -38,7 +67,6 @@ pub fn load_replica_history(
     if let Err(error) = merge_history_file(&build_history_path(cluster_path), &mut history) {
         tracing::warn!("skipping {error}");
     }
-    merge_history_file(&build_history_path(key_path), &mut history)?;
     Ok((genesis, history))
 }
 
@@ -65,6 +93,7 @@ pub(crate) struct RegistryFollower {
     id: ReplicaId,
     key: PublicKey,
     key_path: PathBuf,
+    data_path: PathBuf,
     /// The registry of the replica when the three were last made equal.
     registry: Arc<Registry>,
     next_probe_time: Instant,
@@ -85,7 +114,13 @@ enum Listing {
 
 impl RegistryFollower {
     /// `history` is the one that the replica has after its history file was read.
-    pub(crate) fn new(id: ReplicaId, key: PublicKey, key_path: &Path, history: &RegistryHistory) -> Self {
+    pub(crate) fn new(
+        id: ReplicaId,
+        key: PublicKey,
+        key_path: &Path,
+        data_path: &Path,
+        history: &RegistryHistory,
+    ) -> Self {
         let registry = history.get_registry().clone();
         let own_entry =
             find_own_entry(&registry, id, key).cloned().or_else(|| withdrawal::find_candidate(history, id, key));
@@ -94,6 +129,7 @@ impl RegistryFollower {
             id,
             key,
             key_path: key_path.into(),
+            data_path: data_path.into(),
             registry,
             next_probe_time,
             own_address,
@@ -146,10 +182,7 @@ impl RegistryFollower {
         }
         self.registry = history.get_registry().clone();
         endpoint.merge_history(history);
-        // The records are in the replicated state and on all peers too, so the replica can run without this copy.
-        if let Err(error) = save_history(&build_history_path(&self.key_path), history) {
-            tracing::error!("{error}");
-        }
+        store_history(&self.key_path, history);
         // Each replica that learns a record passes it to two more, beside those to which it is connected.
         endpoint.probe_registry(self.id);
         self.next_probe_time = Instant::now();
@@ -192,7 +225,7 @@ impl RegistryFollower {
     /// A faulty leader may have given the handover to this member alone, which then erased its share. So it keeps
     /// dialing until f + 1 members, of which one is honest, have the handover.
     pub(crate) fn check_membership(&mut self, endpoint: &Endpoint, replica: &Replica) -> Result<(), NodeError> {
-        check_retirement(endpoint.get_history(), self.id, &self.key_path)?;
+        check_retirement(endpoint.get_history(), self.id, &self.key_path, &self.data_path)?;
         let group = &self.registry.groups[self.id.group.to_index()];
         let is_stop_due = match &mut self.listing {
             Listing::Withdrawing(receiver @ None) => {
@@ -207,50 +240,77 @@ impl RegistryFollower {
                     && (group.epoch == 0 || endpoint.count_informed_members(group) > group.get_fault_tolerance())
             }
         };
-        if is_stop_due { Err(self.build_unlisted_error()) } else { Ok(()) }
+        if is_stop_due { Err(self.leave_group(replica.get_history())) } else { Ok(()) }
     }
 
-    /// Follows the records of `endpoint` for a replica that has halted for good. Once the registry does not list its key,
-    /// erases its share and fails.
+    /// Follows the records of `endpoint` for a replica that has halted. Once the registry does not list its key, erases its
+    /// share and fails.
     pub(crate) fn follow_without_replica(&mut self, endpoint: &mut Endpoint) -> Result<(), NodeError> {
-        check_retirement(endpoint.get_history(), self.id, &self.key_path)?;
-        if endpoint.take_history_change() {
+        check_retirement(endpoint.get_history(), self.id, &self.key_path, &self.data_path)?;
+        match &mut self.listing {
+            Listing::Withdrawing(receiver @ None) => {
+                *receiver = Some(withdrawal::watch_withdrawal(endpoint.get_history(), self.id)?)
+            }
+            Listing::Withdrawing(Some(receiver)) if let Ok(history) = receiver.try_recv() => {
+                endpoint.merge_history(&history);
+                self.listing = Listing::Withdrawn;
+            }
+            _ => {}
+        }
+        if endpoint.take_history_change() || matches!(self.listing, Listing::Withdrawn) {
             self.adopt_history(&endpoint.get_history().clone(), endpoint);
         }
         self.start_due_probe(Instant::now(), endpoint);
-        if !matches!(self.listing, Listing::Unlisted) {
-            return Ok(());
+        match self.listing {
+            Listing::Listed | Listing::Withdrawing(_) => Ok(()),
+            Listing::Withdrawn | Listing::Unlisted => Err(self.leave_group(endpoint.get_history())),
         }
-        let handovers = Vec::from_iter(endpoint.get_history().iter_handovers(self.id.group).cloned());
-        let keys: MemberKeys = load_secret_file(&self.key_path)?;
-        if handovers.len() > keys.handovers.len() {
-            replace_key_file(&self.key_path, &MemberKeys { handovers, ..MemberKeys::from_identity(keys.identity) })?;
-        }
-        Err(self.build_unlisted_error())
     }
 
-    fn build_unlisted_error(&self) -> NodeError {
+    /// Erases the secrets of a member that a handover has removed, and returns the error with which the process ends.
+    fn leave_group(&self, history: &RegistryHistory) -> NodeError {
         let remedy = match self.listing {
             Listing::Withdrawn => "its replacement was cancelled or overridden; `ssc node join` waits for another one",
             _ => {
                 "it was replaced or dropped by a resize, so delete this file; or it is new, so start it with `ssc node join`"
             }
         };
-        let cause = format_args!("the registry has no replica {} with this key: {remedy}", self.id);
-        FileError::new(&self.key_path, cause).into()
+        let handovers = Vec::from_iter(history.iter_handovers(self.id.group).cloned());
+        // A key file that knows as much has no secret of an ended epoch, but may have one that `history` cannot explain yet.
+        let result = load_secret_file(&self.key_path).and_then(|keys: MemberKeys| {
+            match handovers.len() > keys.handovers.len() {
+                true => erase_secrets(&self.key_path, &self.data_path, handovers),
+                false => Ok(()),
+            }
+        });
+        build_exit_error(
+            &self.key_path,
+            format!("the registry has no replica {} with this key: {remedy}", self.id),
+            result,
+        )
     }
 }
 
-/// If `history` retires the group of `id`, stores it, erases the key share in `key_path` and fails.
-pub(crate) fn check_retirement(history: &RegistryHistory, id: ReplicaId, key_path: &Path) -> Result<(), NodeError> {
+fn build_exit_error(key_path: &Path, mut cause: String, erasure_result: Result<(), FileError>) -> NodeError {
+    if let Err(error) = erasure_result {
+        cause += &format!(". The file keeps its key share, because the replica cannot erase it: {}", error.cause);
+    }
+    FileError::new(key_path, cause).into()
+}
+
+/// If `history` retires the group of `id`, stores it, erases the key share and fails.
+pub(crate) fn check_retirement(
+    history: &RegistryHistory,
+    id: ReplicaId,
+    key_path: &Path,
+    data_path: &Path,
+) -> Result<(), NodeError> {
     if !history.get_registry().is_retired(id.group) {
         return Ok(());
     }
-    save_history(&build_history_path(key_path), history)?;
-    let MemberKeys { identity, handovers, .. } = load_secret_file(key_path)?;
-    replace_key_file(key_path, &MemberKeys { handovers, ..MemberKeys::from_identity(identity) })?;
-    let cause = format_args!("group {} is retired; delete this file and the data directory of replica {id}", id.group);
-    Err(FileError::new(key_path, cause).into())
+    store_history(key_path, history);
+    let cause = format!("group {} is retired; delete this file and the data directory of replica {id}", id.group);
+    Err(build_exit_error(key_path, cause, erase_secrets(key_path, data_path, Vec::new())))
 }
 
 /// Returns the entry of `key` as the member or the next member `id`.

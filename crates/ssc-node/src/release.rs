@@ -93,7 +93,7 @@ pub(crate) fn find_key_version(keys: &MemberKeys, ReplicaConfig { registry, id, 
     registry.get_group_version(id.group) + upgrades.count() as u32
 }
 
-fn fetch_records(history: &mut RegistryHistory) -> io::Result<()> {
+pub(crate) fn fetch_records(history: &mut RegistryHistory) -> io::Result<()> {
     let settings = ClientSettings { max_thread_count: 1, ..Default::default() };
     let client = Client::new(history.get_registry().clone(), settings).map_err(io::Error::other)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(client.fetch_registry());

@@ -19,10 +19,10 @@ pub enum ReplicaError {
     /// The registry does not list the replica with the given keys.
     #[error("the registry does not list replica {0} with the keys of its key file")]
     NotAMember(ReplicaId),
-    /// The key file lacks a handover that the log reflects.
+    /// The key file lacks a handover that the log reflects. The driver adds it from the registry, and opens the replica again.
     #[error(
-        "the key file is from epoch {0}, but the data directory is from epoch {1}; restore the newest key file or, if \
-         2f + 1 other members serve, start with an empty data directory"
+        "the key file is from epoch {0}, but the data directory is from epoch {1}, and no reachable replica has the handovers \
+         between them; start the other members, or restore the newest key file"
     )]
     StaleKeyFile(ssc_types::Epoch, ssc_types::Epoch),
     /// The key file shows that the group runs another protocol version than the binary.

@@ -177,6 +177,19 @@ impl Replica {
         if let Some(safety) = recovered.safety.as_ref().filter(|safety| safety.epoch > consensus_config.scope.epoch) {
             return Err(ReplicaError::StaleKeyFile(consensus_config.scope.epoch, safety.epoch));
         }
+        let certified_height =
+            recovered.highest_certificate.as_ref().map_or(0, |certificate| certificate.header.height);
+        let certified_height = certified_height.max(recovered.root.height).max(checkpoint.height);
+        if config.keys.may_outdate_log(&consensus_config.group, certified_height) {
+            // Consensus completes the initial record only if it is unchanged or missing.
+            recovered.safety.take_if(|safety| *safety == ssc_consensus::SafetyRecord::create_initial());
+            if let Some(safety) = recovered.safety.as_mut().filter(|safety| !safety.is_recovering) {
+                tracing::warn!(
+                    "the key file lacks its share or is newer than the log; the replica rejoins before it votes"
+                );
+                safety.is_recovering = true;
+            }
+        }
         let membership = epochs::Membership::new(random_source.derive_source());
         let peer_count = usize::from(JOINING_MEMBER_OFFSET) + ssc_types::MAX_GROUP_SIZE;
         let mut consensus = Consensus::new(

@@ -298,7 +298,15 @@ impl Simulation {
                 process.outdated_key_file.get_or_insert_with(|| process.config.keys.clone());
                 process.has_used_key_fallback = true;
                 match fallback.save_keys(&keys) {
-                    Ok(()) => process.has_damaged_key_fallback = false,
+                    Ok(()) => {
+                        process.has_damaged_key_fallback = false;
+                        // Every second process can overwrite the file that it cannot replace.
+                        if let Some(old_keys) = process.outdated_key_file.as_mut().filter(|_| index.is_multiple_of(2))
+                            && let Some(erased_keys) = old_keys.remove_ended_secrets(&keys)
+                        {
+                            *old_keys = erased_keys;
+                        }
+                    }
                     Err(_) => loses_power = true,
                 }
             }

@@ -325,11 +325,16 @@ impl Simulation {
             self.archive_history(index);
             return self.start_process(index);
         }
-        // The only copy of the newest keys is damaged, so the operator empties the data directory, as the error says.
-        if process.has_damaged_key_fallback && matches!(error, ReplicaError::StaleKeyFile(..)) {
-            process.disk.restore_snapshot(&MemorySnapshot::default());
-            process.has_damaged_key_fallback = false;
-            self.replica_checker.record_disk_loss(process.config.id, process.get_epoch() + 1);
+        // The only copy of the newest keys is damaged, so the node fetches the handovers.
+        if let (true, &ReplicaError::StaleKeyFile(_, epoch)) = (process.has_damaged_key_fallback, error) {
+            let (group, mut history) = (process.config.id.group, process.history.clone());
+            history.merge(&self.operator.history);
+            if history.get_registry().get_scope(group).epoch >= epoch {
+                process.config.keys.adopt_handovers(&history, group);
+                process.has_damaged_key_fallback = false;
+                let epoch = process.get_epoch();
+                process.adversary.iter_mut().for_each(|adversary| adversary.scope.epoch = epoch);
+            }
             self.count_occurrence("damaged_key_fallback");
             self.queue.schedule_after(Duration::from_millis(20), Event::Repair(Repair::Restart(index)));
             return Ok(());

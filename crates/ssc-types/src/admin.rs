@@ -54,6 +54,8 @@ pub enum AdminCommand {
         /// The height of that checkpoint.
         height: crate::Height,
     },
+    /// Asks for [`AdminReply::KeyFileStatus`]. A replica of protocol version 4 closes the connection.
+    GetKeyFileStatus,
 }
 
 /// What an [`AdminCommand::Drain`] does. A replica drains while it has a holder.
@@ -71,7 +73,7 @@ impl AdminCommand {
     /// Returns the lowest role that may send this command.
     pub fn get_required_role(&self) -> AdminRole {
         match self {
-            Self::GetDetails | Self::GetRecoveryStatus => AdminRole::Developer,
+            Self::GetDetails | Self::GetRecoveryStatus | Self::GetKeyFileStatus => AdminRole::Developer,
             Self::Scrub { .. }
             | Self::SetDraining(_)
             | Self::ForceRejoin { .. }
@@ -97,6 +99,21 @@ pub enum AdminReply {
     RecoveryStatus(RecoveryStatus),
     /// The result of [`AdminCommand::TryNextRelease`].
     Trial(crate::TrialStatus),
+    /// The height of the last block for which the process has sent a vote, or 0.
+    VotedHeight(crate::Height),
+    /// The result of [`AdminCommand::GetKeyFileStatus`].
+    KeyFileStatus(KeyFileStatus),
+}
+
+/// What a replica can do with its key file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyFileStatus {
+    /// Whether it cannot replace the file, so that a key generation waits for it.
+    pub is_irreplaceable: bool,
+    /// Whether it cannot overwrite the file either, so that it could not erase its share.
+    pub is_unerasable: bool,
+    /// Whether the file may hold a secret of an ended epoch.
+    pub has_ended_secrets: bool,
 }
 
 /// What the restart of a halted group must know about a member beside its phase.

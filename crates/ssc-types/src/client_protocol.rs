@@ -35,6 +35,8 @@ pub enum ClientMessage {
     Admin(AdminCommand),
     /// Reads data, if the connection has proved a key that may create backups. The answer is [`ServerMessage::Admin`].
     Backup(crate::BackupCommand),
+    /// Asks for [`crate::AdminReply::VotedHeight`], which needs no key. A replica of protocol version 4 closes the connection.
+    GetVotedHeight,
 }
 
 impl ClientMessage {

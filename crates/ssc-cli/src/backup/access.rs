@@ -2,13 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use ssc_backup::ClusterAccess;
-use ssc_client::{Client, ClientSettings, PreparedRequest, RegistryHistory, SigningKey};
-use ssc_types::{
-    Action, BackupCommand, BrokenStream, Bytes, Digest, GroupId, HeaderSummary, Inspection, MonotonicTime, Nonce,
-    ReplicaId, RequestReference, Timestamp,
-};
+use ssc_client::{Client, ClientSettings, RegistryHistory, SigningKey};
+use ssc_types::{BackupCommand, BrokenStream, Bytes, GroupId, HeaderSummary, Inspection, MonotonicTime, ReplicaId};
 use tokio::time::Instant;
 
 use crate::cluster::ClusterArguments;
@@ -52,14 +49,7 @@ impl ClusterAccess for ClientAccess {
     }
 
     async fn certify_new_block(&self, group: GroupId) -> Result<HeaderSummary> {
-        // An expired lookup needs neither a service nor room for a record, and its certified refusal covers its nonce.
-        let (nonce, expiry, key) = (Nonce(rand::random()), Timestamp(0), SigningKey::generate());
-        let action = Action::Lookup(RequestReference { nonce, expiry, action_digest: Digest::default() });
-        let cluster = self.public_client.get_registry().cluster;
-        let request = PreparedRequest::new(cluster, group, Some(&key), action, nonce, expiry);
-        let replies = tokio::time::timeout(BLOCK_TIMEOUT, self.public_client.relay(request)).await;
-        let replies = replies.ok().with_context(|| format!("no reply arrived within {BLOCK_TIMEOUT:?}"))??;
-        Ok(replies.header)
+        crate::group_status::certify_new_block(&self.public_client, group, BLOCK_TIMEOUT).await
     }
 
     async fn list_broken_streams(&self, replica: ReplicaId) -> Result<Vec<BrokenStream>> {

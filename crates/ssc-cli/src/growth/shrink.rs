@@ -14,7 +14,7 @@ use ssc_types::{GroupId, Inspection, Registry, RegistryChange, Retirement, Retir
 
 use super::POLL_INTERVAL;
 use super::slot_moves::{RateArguments, complete_slot_moves, wait_for_unfinished_moves};
-use crate::group_status::fetch_group_statuses;
+use crate::group_status::{fetch_group_statuses, list_key_file_owners};
 use crate::output::{ExitStatus, Printer, print_diagnostic};
 use crate::registry::{UpdateOptions, find_group};
 
@@ -274,6 +274,15 @@ impl Shrink {
                     _ => {}
                 }
             }
+        }
+        // The members exit at the retirement, so this is the last time at which they can report their key files.
+        let replicas = list_key_file_owners(&self.client, group, |file| file.is_unerasable).await;
+        let cause =
+            format!("the replicas {} cannot write their key files to erase their key shares", replicas.join(", "));
+        if replicas.len() > registry.groups[group.to_index()].get_fault_tolerance() {
+            return Ok(Err(format!("group {group} must stay, because {cause}; make those files writable")));
+        } else if !replicas.is_empty() {
+            print_diagnostic(format_args!("warning: {cause}; delete those files after the retirement"));
         }
         // Each peer has ended its moves to the closed group, so that cannot get a name after this check.
         if !has_started {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use serde::Serialize;
-use ssc_types::{GroupId, Limits, ReplicaPhase, ReplicaStatus};
+use ssc_types::{GroupId, KeyFileStatus, Limits, ReplicaPhase, ReplicaStatus};
 
 use super::{GroupReport, ReplicaReport, StreamReport, list_broken_pairs};
 
@@ -222,7 +222,8 @@ fn diagnose_replica(group: &GroupReport, report: &ReplicaReport) -> Vec<(Severit
             return vec![(Severity::Critical, message)];
         }
         ReplicaPhase::DiskFull => {
-            let message = format!("replica {replica} has a full disk, and resumes by itself when space is free");
+            let message =
+                format!("replica {replica} has a full or read-only disk, and resumes by itself when it can write");
             return vec![(Severity::Warning, message)];
         }
         ReplicaPhase::Starting => predicates.push("has started and waits for the state of 2f peers".into()),
@@ -258,6 +259,15 @@ fn diagnose_replica(group: &GroupReport, report: &ReplicaReport) -> Vec<(Severit
     if clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS {
         let offset_s = *clock_offset_ms as f64 / 1e3;
         predicates.push(format!("has a clock that differs by {offset_s:+.1} s from the clock of this host"));
+    }
+    match report.key_file.unwrap_or_default() {
+        KeyFileStatus { has_ended_secrets: true, .. } => predicates
+            .push("cannot write its key file, which keeps the key share of an ended epoch. Make it writable".into()),
+        KeyFileStatus { is_irreplaceable: true, .. } => predicates.push(
+            "cannot replace its key file, so a handover would wait for it. Make the directory of that file writable"
+                .into(),
+        ),
+        _ => {}
     }
     // A large disk can be mostly full and still have far more space than the replica needs.
     if let Some(ssc_types::ReplicaDetails { process, disk_required_bytes, .. }) = details.as_deref()

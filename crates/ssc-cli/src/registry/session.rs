@@ -8,7 +8,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use futures_util::future::join_all;
 use serde_json::json;
 use ssc_client::{Client, ClientSettings, SigningKey, build_history_path, save_history};
 use ssc_types::{
@@ -18,10 +19,13 @@ use ssc_types::{
 use tokio::task::JoinSet;
 
 use crate::cluster::ClusterArguments;
+use crate::group_status::{certify_new_block, list_key_file_owners};
 use crate::output::{ExitStatus, Printer, print_diagnostic};
+use crate::voters::{QuorumLoss, RemainingMembers};
 
 /// A replica that takes longer to answer counts as down.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -122,39 +126,61 @@ impl Session {
     /// Refuses a resize or an excusal if the members that vote now would leave the next epoch without a quorum.
     ///
     /// A member that is down or recovering at the handover cannot vote until a quorum of the next epoch certifies its rejoin.
-    pub fn check_handovers(&self, update: &RegistryUpdate) -> Result<()> {
-        let registry = self.get_registry();
-        for change in update.changes.iter().filter_map(RegistryChange::find_member_change) {
-            let (id, excused_members) = (change.group, &change.excused_members);
-            let Some(group) = registry.get_group(id).filter(|group| group.epoch == change.epoch) else { continue };
-            let Some(next_members) = change.build_next_members(&group.members) else { continue };
-            if excused_members.is_empty() && next_members.len() == group.members.len() {
-                continue;
-            }
-            let find_cause = |member| {
-                let replica = ReplicaId { group: id, member };
-                match self.statuses.get(&replica).map(|status| status.phase) {
-                    _ if excused_members.contains(&member) => Some(format!("replica {replica} is excused")),
-                    Some(phase) if phase.counts_for_quorum() => None,
-                    Some(phase) => Some(format!("replica {replica} is in the phase {phase}")),
-                    None => Some(format!("replica {replica} does not answer")),
-                }
-            };
-            let staying_members =
-                (0..).take(next_members.len()).filter(|index| group.is_staying(*index, &next_members));
-            let causes = Vec::from_iter(staying_members.filter_map(find_cause));
-            let (member_count, fault_tolerance) =
-                (next_members.len(), ssc_types::compute_fault_tolerance(next_members.len()));
+    pub async fn check_handovers(&self, update: &RegistryUpdate) -> Result<()> {
+        self.list_quorum_losses(update).await.first().map_or(Ok(()), |loss| {
+            bail!("the handover would cost the quorum: {loss}; start, repair or replace such a member first")
+        })
+    }
+
+    /// Like [`Self::check_handovers`], for an update that is signed. Its keys sign no other one, not even a replacement, so it must
+    /// pass while members are down. The handover then waits for them.
+    pub async fn check_signed_handovers(&self, update: &RegistryUpdate) -> Result<()> {
+        for loss in self.list_quorum_losses(update).await {
             ensure!(
-                causes.len() <= fault_tolerance,
-                "the handover would cost group {id} its quorum: {} of {member_count} members would vote, and it needs {}, \
-                 because {}; start or replace such a member first",
-                member_count - causes.len(),
-                member_count - fault_tolerance,
-                causes.join(", ")
+                loss.ends_with_outage(),
+                "the handover would cost the quorum: {loss}; repair such a member, or stop it so that the handover waits for it"
             );
+            print_diagnostic(format_args!(
+                "warning: {loss}. The handover waits for the unreachable members, until `ssc registry cancel-replacement` ends it"
+            ));
         }
         Ok(())
+    }
+
+    async fn list_quorum_losses(&self, update: &RegistryUpdate) -> Vec<QuorumLoss> {
+        let registry = self.get_registry();
+        let find_loss = async |change: MemberChange| {
+            let group = registry.get_group(change.group).filter(|group| group.epoch == change.epoch)?;
+            let next_members = change.build_next_members(&group.members)?;
+            let remaining =
+                RemainingMembers::from_next_epoch(change.group, group, &next_members, &change.excused_members)?;
+            remaining.find_quorum_loss(&self.client).await
+        };
+        let changes = update.changes.iter().filter_map(RegistryChange::find_member_change);
+        join_all(changes.map(find_loss)).await.into_iter().flatten().collect()
+    }
+
+    /// Returns why the new epochs of `goals` are not proved to work. Their members report the phase `serving` before their first vote.
+    async fn find_block_wait_reason(&self, goals: &[HandoverGoal]) -> Option<String> {
+        let checks = goals.iter().map(async |HandoverGoal { group, epoch, .. }| {
+            let result = certify_new_block(&self.client, *group, BLOCK_TIMEOUT).await;
+            (!result.is_ok_and(|header| header.epoch >= *epoch))
+                .then(|| format!("group {group} has handed over, but has certified no block in epoch {epoch}"))
+        });
+        join_all(checks).await.into_iter().flatten().next()
+    }
+
+    /// Warns of the members of the groups of `goals` that have not erased their old shares, and returns them.
+    async fn report_ended_secrets(&self, goals: &[HandoverGoal]) -> Vec<String> {
+        let requests =
+            goals.iter().map(|goal| list_key_file_owners(&self.client, goal.group, |file| file.has_ended_secrets));
+        let replicas = join_all(requests).await.concat();
+        for replica in &replicas {
+            print_diagnostic(format_args!(
+                "warning: replica {replica} cannot write its key file, which keeps the key share of an ended epoch; make it writable"
+            ));
+        }
+        replicas
     }
 
     /// Returns why the handover of `goal` is not complete, or an error if it will not happen.
@@ -187,7 +213,7 @@ impl Session {
                 if awaited.is_empty() { awaited } else { format!(", and its key generation waits for{awaited}") };
             return Ok(Some(format!("group {id} has not handed over{detail}")));
         }
-        let is_serving = |status: &ReplicaStatus| status.epoch >= goal.epoch && status.phase == ReplicaPhase::Serving;
+        let is_serving = |status: &ReplicaStatus| status.epoch >= goal.epoch && status.phase.counts_for_quorum();
         let mut replicas = goal.members.iter().map(|(member, _)| ReplicaId { group: id, member: *member });
         if let Some(replica) = replicas.find(|replica| !self.statuses.get(replica).is_some_and(is_serving)) {
             return Ok(Some(format!("group {id} has handed over, but replica {replica} is not serving yet")));
@@ -237,6 +263,9 @@ impl Session {
                     wait_reason = wait_reason.or(self.find_handover_wait_reason(goal)?);
                 }
                 wait_reason = wait_reason.or(self.find_cancellation_wait_reason(version)?);
+                if wait_reason.is_none() {
+                    wait_reason = self.find_block_wait_reason(goals).await;
+                }
                 if wait_reason != last_wait_reason {
                     wait_reason.iter().for_each(|wait_reason| print_diagnostic(format_args!("waiting: {wait_reason}")));
                     last_wait_reason.clone_from(&wait_reason);
@@ -264,7 +293,11 @@ impl Session {
                 epochs.iter().for_each(|(group, epoch)| {
                     printer.print_text(format_args!("group {group} serves in epoch {epoch}"))
                 });
-                printer.print_json(&json!({ "version": version, "pending_groups": pending, "epochs": epochs }));
+                let mut report = json!({ "version": version, "pending_groups": pending, "epochs": epochs });
+                if let replicas @ [_, ..] = &self.report_ended_secrets(goals).await[..] {
+                    report["replicas_with_ended_shares"] = json!(replicas);
+                }
+                printer.print_json(&report);
                 return Ok(ExitStatus::Success);
             }
             self.poll_statuses().await?;

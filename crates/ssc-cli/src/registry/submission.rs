@@ -54,7 +54,7 @@ impl SubmitOptions {
         if let Some(signed) = signed {
             let update = signed.update.clone();
             if history.add_record(RegistryRecord::Update(signed))? {
-                session.check_handovers(&update)?;
+                session.check_signed_handovers(&update).await?;
                 session.client.merge_history(&history);
             }
             ensure!(
@@ -170,7 +170,7 @@ impl UpdateOptions {
         let max_bytes = MAX_RECORD_BYTES - 2 - 96 * registry.operators.keys.len();
         let size = codec::compute_encoded_size(&signed.update);
         ensure!(size <= max_bytes, "the update has {size} bytes; the limit is {max_bytes} bytes, so split the change");
-        session.check_handovers(&signed.update)?;
+        session.check_handovers(&signed.update).await?;
         if self.dry_run {
             describe_update(&signed.update).iter().for_each(|line| printer.print_text(line));
             printer.print_json(&json!({ "update": signed.update }));

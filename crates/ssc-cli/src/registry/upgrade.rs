@@ -53,7 +53,7 @@ pub async fn run_upgrade(arguments: UpgradeArguments, printer: Printer) -> Resul
         let release = arguments.try_release(&session.client, &history, &groups).await?;
         // No refusal may come after the first group has changed.
         let (changes, _) = arguments.plan_upgrades(&registry, &groups, &release)?;
-        session.check_handovers(&ssc_types::RegistryUpdate::new(&registry, changes))?;
+        session.check_handovers(&ssc_types::RegistryUpdate::new(&registry, changes)).await?;
         let names = Vec::from_iter(groups.iter().map(GroupId::to_string)).join(", ");
         printer.print_text(format_args!("groups to upgrade to {release}: {names}"));
         if options.dry_run {

@@ -33,19 +33,94 @@ pub fn start_replica(cluster: &Cluster) -> Process {
     process
 }
 
+fn spawn_with_mount(cluster: &Cluster, mount_script: &str, member: u8) -> Process {
+    let script = format!(r#"{mount_script}; exec "$0" node run --cluster .ssc/cluster.toml --replica 0.{member}"#);
+    let mut command = build_command("unshare", &cluster.get_path(""));
+    Process::spawn(command.args(["--map-root-user", "--mount", "sh", "-ec", &script, SSC]).stderr(Stdio::piped()))
+}
+
+fn build_bind_script(path: &str, option: &str) -> String {
+    format!("mount --bind {path} {path}; mount -o remount,bind,{option} {path}")
+}
+
 #[test]
-fn replica_refuses_at_its_start_the_files_that_it_could_not_write_later() {
+fn replica_needs_a_writable_data_directory_and_reports_an_irreplaceable_key_file() {
     let cluster = create_cluster();
-    for (path, option, expected_text) in [
-        (".ssc/keys", "ro", "cannot replace the key file: Read-only"),
-        (".ssc/keys/0.0.key", "rw", "cannot replace the key file: Device or resource busy"),
-        (".ssc/data", "ro", "0.0: the replica needs write access"),
-    ] {
-        let script =
-            format!(r#"mount --bind {path} {path}; mount -o remount,bind,{option} {path}; exec "$0" {RUN_LINE}"#);
-        let node = Process::spawn(build_isolated_command(&cluster, &script).stderr(Stdio::piped()));
-        node.wait_for_exit().assert_error(1, expected_text);
+    for (path, option, is_unerasable) in [(".ssc/keys", "ro", true), (".ssc/keys/0.0.key", "rw", false)] {
+        let node = spawn_with_mount(&cluster, &build_bind_script(path, option), 0);
+        wait_until("the replica serves", || cluster.run_line("status").exit_code == Some(0));
+        let report = cluster.run_line("status").parse_json(0);
+        assert!(report["problems"].to_string().contains("replica 0.0 cannot replace its key file"), "{report}");
+        assert_eq!(report["groups"][0]["replicas"][0]["key_file"]["is_unerasable"], is_unerasable);
+        node.stop(Signal::TERM).assert_error(0, "cannot replace the key file");
     }
+    let node = spawn_with_mount(&cluster, &build_bind_script(".ssc/data", "ro"), 0);
+    node.wait_for_exit().assert_error(1, "0.0: the replica needs write access");
+}
+
+#[test]
+fn replica_waits_while_its_data_directory_is_read_only() {
+    let cluster = Cluster::prepare();
+    cluster.create_directory(&[1], ssc_types::Limits { flush_log_bytes: 8192, ..Default::default() });
+    // Without capabilities, the modes apply to root too.
+    let mut command = build_command("unshare", &cluster.get_path(""));
+    let _node = Process::spawn(command.args(["--user", SSC]).args(RUN_LINE.split(' ')).stderr(Stdio::null()));
+    wait_until("the replica serves", || cluster.run_line("status").exit_code == Some(0));
+    let counter = cluster.deploy("counter", 0, COUNTER_MODULE);
+    let set_mode =
+        |mode| fs::set_permissions(cluster.get_path(".ssc/data/0.0"), fs::Permissions::from_mode(mode)).unwrap();
+    set_mode(0o500);
+    wait_until("the replica halts", || {
+        cluster.run(&["call", &counter.name, "add", &json!(["x".repeat(10_000)]).to_string(), "--timeout-s=1"]);
+        cluster.fetch_statuses(0)[0]["phase"] == "disk_full"
+    });
+    set_mode(0o700);
+    wait_until("the replica serves again", || cluster.run_line("status").exit_code == Some(0));
+    assert_eq!(counter.call("add", json!([1])), 1);
+}
+
+#[test]
+fn dropped_members_with_full_disks_erase_their_shares_and_exit() {
+    let cluster = Cluster::start(1, 7);
+    cluster.kill_replicas(5..7);
+    let shrink_disk = |member| format!("mount -t tmpfs -o size=512k ssc .ssc/data/0.{member}");
+    let scripts = [shrink_disk(5), format!("{}; {}", shrink_disk(6), build_bind_script(".ssc/keys/0.6.key", "rw"))];
+    let nodes = [5, 6].map(|member| spawn_with_mount(&cluster, &scripts[usize::from(member - 5)], member));
+    wait_until("two members have full disks", || {
+        let phases = Vec::from_iter(cluster.fetch_statuses(0).into_iter().map(|mut status| status["phase"].take()));
+        phases[..5] == ["serving"; 5] && phases[5..] == ["disk_full"; 2]
+    });
+    cluster.run_line("cluster resize 0 4").parse_json(0);
+    for (member, node) in (5..).zip(nodes) {
+        node.wait_for_exit().assert_error(1, "dropped by a resize");
+        let text = fs::read_to_string(cluster.get_path(&format!(".ssc/keys/0.{member}.key"))).unwrap();
+        assert!(!text.contains("secret"), "member {member} has its share");
+    }
+}
+
+#[test]
+fn member_with_damaged_copies_of_its_handover_starts_without_an_operator() {
+    let cluster = Cluster::start(1, 4);
+    let (key_path, counter) = (cluster.get_path(".ssc/keys/0.3.key"), cluster.deploy("counter", 0, COUNTER_MODULE));
+    let old_keys = fs::read(&key_path).unwrap();
+    cluster.run_line("registry rotate-key 0").parse_json(0);
+    let wait_for_members = || {
+        wait_until("all members serve in epoch 1", || {
+            cluster.fetch_statuses(0).iter().all(|status| status["phase"] == "serving" && status["epoch"] == 1)
+        })
+    };
+    wait_for_members();
+    cluster.kill_replicas(3..4);
+    fs::write(&key_path, old_keys).unwrap();
+    let _ = fs::remove_file(cluster.get_path(".ssc/cluster.toml.history"));
+    for path in [".ssc/keys/0.3.key.history", ".ssc/data/0.3/fallback-keys"] {
+        fs::write(cluster.get_path(path), "damaged").unwrap();
+    }
+    let _node = cluster.spawn_node("restarted", "run --cluster .ssc/cluster.toml --replica 0.3");
+    wait_for_members();
+    cluster.kill_replicas(0..1);
+    assert_eq!(counter.call("add", json!([1])), 1);
+    assert!(!cluster.get_path(".ssc/data/0.3/fallback-keys").exists());
 }
 
 #[test]
@@ -91,7 +166,9 @@ fn group_serves_and_restarts_if_its_key_files_fail_after_the_last_confirmation()
         (0..4).for_each(allow_one_write);
         wait_until(&format!("all members {phase}"), || files.iter().all(|file| file.metadata().unwrap().nlink() == 0));
     }
-    rotation.wait_for_exit().parse_json(0);
+    let report = rotation.wait_for_exit().parse_json(0);
+    assert!(report["replicas_with_ended_shares"].as_array().is_some_and(|replicas| replicas.len() >= 3), "{report}");
+    assert!(cluster.run_line("status").stdout.contains("keeps the key share of an ended epoch"));
     assert_eq!(counter.call("add", json!([1])), 1);
     let has_handover = |path| fs::read_to_string(path).unwrap().contains("handovers");
     wait_until("all members use the fallback", || fallback_paths.iter().all(|path| path.exists()));

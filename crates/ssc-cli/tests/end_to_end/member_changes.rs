@@ -163,7 +163,7 @@ fn an_excusal_unblocks_a_replacement_unless_it_would_cost_the_quorum() {
     run("--accept-key-loss-risk --excuse 0.1 --excuse 0.2").assert_error(1, "at most f = 1 members of group 0");
     run("--accept-key-loss-risk --excuse 0.3").assert_error(1, "replica 0.3 cannot be excused");
     run("--accept-key-loss-risk --excuse 1.0").assert_error(1, "does not change group 1");
-    run("--accept-key-loss-risk --excuse 0.1").assert_error(1, "replica 0.1 is excused, replica 0.2 does not answer");
+    run("--accept-key-loss-risk --excuse 0.1").assert_error(1, "0.1 is excused; 0.2 is unreachable");
     let update = run("--accept-key-loss-risk --excuse 0.2 --dry-run").parse_json(0)["update"].take();
     assert_eq!(update["changes"][0]["change_members"]["excused_members"], json!([2]));
     assert_eq!(cluster.run_line("registry show").parse_json(0)["registry"]["version"], 1);
@@ -258,7 +258,7 @@ fn a_resize_is_refused_if_it_would_cost_the_quorum_or_the_last_block() {
     assert_eq!(run("0 7").parse_json(0)["version"], 1);
 
     [1, 2].into_iter().for_each(|index| group.kill_member(index));
-    run("0 4").assert_error(1, "2 of 4 members would vote, and it needs 3, because replica 0.1 does not answer");
+    run("0 4").assert_error(1, "needs 3 serving members and would keep 2; 0.1 is unreachable");
     group.restart_member(1);
     group.wait_for_members([1]);
     run("0 4 --timeout-s 1").assert_error(6, "repeat the command");
@@ -267,4 +267,56 @@ fn a_resize_is_refused_if_it_would_cost_the_quorum_or_the_last_block() {
     group.restart_member(2);
     group.wait_for_members(0..4);
     group.wait_for_dropped_members(4);
+}
+
+#[test]
+fn a_resize_counts_neither_a_drained_member_nor_one_with_a_wrong_clock() {
+    let mut cluster = Cluster::start(1, 7);
+    crate::clock::install_clock_offset(&mut cluster, -600);
+    cluster.kill_replicas(2..3);
+    let mut command = cluster.build_command();
+    command.args("node run --cluster .ssc/cluster.toml --replica 0.2".split(' ')).stderr(Stdio::null());
+    let wrong_node = Process::spawn(command.envs(cluster.dev_environment.clone()));
+    wait_until("all members serve", || cluster.fetch_statuses(0).iter().all(|status| status["phase"] == "serving"));
+    cluster.run_line("cluster resize 0 4 --propose resize.toml --operator-key .ssc/operator.key").parse_json(0);
+    let drain = |options: &str| cluster.run_line(&format!("node drain --cluster .ssc/cluster.toml {options}"));
+    drain("--replica 0.3").parse_json(0);
+    for line in ["cluster resize 0 4", "registry submit resize.toml"] {
+        let output = cluster.run_line(line);
+        output.assert_error(1, "would keep 2; 0.2 has");
+        output.assert_error(1, "; 0.3 has phase draining");
+    }
+    drain("--replica 0.3 --cancel").parse_json(0);
+
+    // A signed proposal passes while members are down, so that the next version can cancel it.
+    drop(wrong_node);
+    cluster.kill_replicas(1..2);
+    cluster.run_line("cluster resize 0 4").assert_error(1, "0.1 is unreachable; 0.2 is unreachable");
+    cluster.run_line("registry submit resize.toml --timeout-s 1").assert_error(6, "waits for the unreachable members");
+    let _nodes = [cluster.spawn_node("restarted", "run --cluster .ssc/cluster.toml --replica 0.1")];
+    wait_until("member 1 serves", || cluster.fetch_statuses(0)[1]["phase"] == "serving");
+    drain("--replica 0.3 --timeout-s 0").assert_error(1, "after its pending handover, group 0 needs 3 serving members");
+    cluster.run_line("registry cancel-replacement 0").parse_json(0);
+    drain("--replica 0.3").parse_json(0);
+}
+
+#[test]
+fn a_new_member_with_a_wrong_clock_delays_its_handover() {
+    let mut cluster = Cluster::start(1, 4);
+    crate::clock::install_clock_offset(&mut cluster, -60);
+    let (_reservation, addresses) = cluster.reserve_addresses();
+    let machine = start_machine(&cluster, "new", "0.3", &addresses[0]);
+    machine.process.stop(Signal::KILL);
+    let join_line = format!("join --cluster new/cluster.toml --replica 0.3 --address {}", addresses[0]);
+    let (mut command, log_path) = (cluster.build_command(), cluster.get_path("wrong-clock.log"));
+    command.arg("node").args(join_line.split(' ')).stderr(std::fs::File::create(&log_path).unwrap());
+    let wrong_node = Process::spawn(command.envs(cluster.dev_environment.clone()));
+    let replace = |options: &str| cluster.run_line(&format!("node replace {} {options}", machine.member));
+    wait_until("the member reports its clock", || {
+        replace("--timeout-s 1").assert_error(6, "repeat the command");
+        std::fs::read_to_string(&log_path).unwrap().contains("agrees with the clock of this host")
+    });
+    drop(wrong_node);
+    let _node = cluster.spawn_node("right-clock", &join_line);
+    assert_eq!(replace("--timeout-s 120").parse_json(0)["epochs"], json!({"0": 1}));
 }

@@ -10,7 +10,6 @@ use ssc_replica::ReplicaError;
 
 use crate::NodeError;
 use crate::halt::HaltedNode;
-use crate::registry::RegistryFollower;
 
 const RECORD_FILE: &str = "diverged";
 
@@ -27,13 +26,11 @@ pub(crate) fn record_divergence(data_path: &Path, error: &ReplicaError) {
 
 /// Reports the divergence until `is_stopping` is set, or until the member is replaced.
 pub(crate) fn serve_diverged(
-    (mut node, mut follower): (HaltedNode, RegistryFollower),
+    mut node: HaltedNode,
     data_path: &Path,
     is_stopping: &AtomicBool,
 ) -> Result<(), NodeError> {
     let path = data_path.join(RECORD_FILE);
     tracing::error!("the replica has diverged, and stays halted while {} exists", path.display());
-    node.serve_until(data_path, |endpoint| {
-        follower.follow_without_replica(endpoint).map(|()| is_stopping.load(Ordering::Relaxed))
-    })
+    node.serve_until(data_path, || is_stopping.load(Ordering::Relaxed))
 }

@@ -26,6 +26,11 @@ impl Approvals {
         self.0.values().filter(|(approved, _)| approved == command).count() >= operators.threshold.into()
     }
 
+    /// Ends the approvals of `command`, which then needs a threshold of new ones.
+    pub fn withdraw_approvals(&mut self, command: &AdminCommand) {
+        self.0.retain(|_, (approved, _)| approved != command);
+    }
+
     pub fn clear_approvals(&mut self) {
         self.0.clear();
     }

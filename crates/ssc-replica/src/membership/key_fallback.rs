@@ -1,8 +1,9 @@
 //! The copy of the keys in the data directory, which exists while the key file cannot be replaced.
 //!
 //! **Invariant:** after [`KeyFallback::save_keys`], each content that a power loss can leave in the key file decrypts the
-//! copy, and no other content does. So the data directory alone reveals no secret, and the copy never overrides a later
-//! key file.
+//! copy, also once its ended secrets are erased, and no other content does. So the data directory alone reveals no secret, and
+//! the copy never overrides a later key file. Nothing depends on the copy alone: the peers have its handovers, and the share
+//! follows from the key file or from the peers.
 
 use std::io;
 use std::sync::Arc;
@@ -19,9 +20,8 @@ const TEMPORARY_NAME: &str = "fallback-keys.tmp";
 /// Makes an [`crate::Action::SaveKeys`] durable if the driver cannot replace the key file.
 pub struct KeyFallback {
     file_system: Arc<dyn FileSystem>,
-    /// The encoded keys that the key file may hold after a power loss. A write can fail after its rename.
-    key_file_candidates: Vec<Bytes>,
-    unsaved_keys: Option<MemberKeys>,
+    /// The keys that the key file may hold after a power loss. A write can fail after its rename.
+    key_file_candidates: Vec<MemberKeys>,
     /// Whether the data directory may hold a copy.
     has_file: bool,
 }
@@ -33,9 +33,12 @@ fn encode_keys(keys: &MemberKeys) -> Bytes {
 }
 
 impl KeyFallback {
+    /// The name of the copy in the data directory.
+    pub const FILE_NAME: &str = FILE_NAME;
+
     /// Creates the fallback of a key file that holds `keys`.
     pub fn new(file_system: Arc<dyn FileSystem>, keys: &MemberKeys) -> Self {
-        Self { file_system, key_file_candidates: vec![encode_keys(keys)], unsaved_keys: None, has_file: false }
+        Self { file_system, key_file_candidates: vec![keys.clone()], has_file: false }
     }
 
     /// Returns the keys that supersede the key file, if the data directory has any. Call it before [`crate::Replica::open`].
@@ -51,27 +54,21 @@ impl KeyFallback {
         self.file_system.sync_directory()?;
         let mut content = vec![0; file.get_length()? as usize];
         file.read_at(0, &mut content)?;
-        // A damaged copy leaves an outdated key file, which `Replica::open` handles.
+        // A damaged copy leaves an outdated key file, which `Replica::open` reports.
         let ciphertexts: Vec<Bytes> = codec::decode(&Bytes::from(content)).unwrap_or_default();
-        let key = WrappingKey::from_secret(&self.key_file_candidates[0]);
-        if let Some(plaintext) = ciphertexts.iter().find_map(|ciphertext| key.unwrap_secret(ciphertext)) {
-            let (identity, group_share, pending_secret, handovers) =
-                codec::decode(&Bytes::from(plaintext)).map_err(io::Error::other)?;
-            self.unsaved_keys = Some(MemberKeys { identity, group_share, pending_secret, handovers });
-        }
-        Ok(self.unsaved_keys.clone())
-    }
-
-    /// Returns the keys that only the data directory holds. The driver retries writing them to the key file.
-    pub fn get_unsaved_keys(&self) -> Option<&MemberKeys> {
-        self.unsaved_keys.as_ref()
+        let key = WrappingKey::from_secret(&encode_keys(&self.key_file_candidates[0]));
+        let Some(plaintext) = ciphertexts.iter().find_map(|ciphertext| key.unwrap_secret(ciphertext)) else {
+            return Ok(None);
+        };
+        let (identity, group_share, pending_secret, handovers) =
+            codec::decode(&Bytes::from(plaintext)).map_err(io::Error::other)?;
+        Ok(Some(MemberKeys { identity, group_share, pending_secret, handovers }))
     }
 
     /// Records an attempt to write `keys` to the key file. A successful one deletes the copy.
     pub fn record_key_file_write(&mut self, keys: &MemberKeys, is_saved: bool) {
         if is_saved {
             self.key_file_candidates.clear();
-            self.unsaved_keys = None;
             if std::mem::take(&mut self.has_file) {
                 let _ = self.file_system.remove_file(TEMPORARY_NAME);
                 // A copy that remains cannot override the new key file.
@@ -79,17 +76,19 @@ impl KeyFallback {
             }
         }
         let candidate = encode_keys(keys);
-        if !self.key_file_candidates.contains(&candidate) {
-            self.key_file_candidates.push(candidate);
+        if !self.key_file_candidates.iter().any(|known| encode_keys(known) == candidate) {
+            self.key_file_candidates.push(keys.clone());
         }
     }
 
     /// Durably and atomically stores `keys`, after [`Self::record_key_file_write`] has recorded their failed write.
     pub fn save_keys(&mut self, keys: &MemberKeys) -> io::Result<()> {
         let plaintext = encode_keys(keys);
-        let wrapping_keys = self.key_file_candidates.iter().map(|candidate| WrappingKey::from_secret(candidate));
+        let erased = Vec::from_iter(self.key_file_candidates.iter().filter_map(|old| old.remove_ended_secrets(keys)));
+        let candidates = self.key_file_candidates.iter().chain(&erased);
+        let wrapping_keys = candidates.map(|candidate| WrappingKey::from_secret(&encode_keys(candidate)));
         let ciphertexts = Vec::from_iter(wrapping_keys.map(|key| Bytes::from(key.wrap_secret(&plaintext))));
-        (self.unsaved_keys, self.has_file) = (Some(keys.clone()), true);
+        self.has_file = true;
         let file = self.file_system.create_file(TEMPORARY_NAME)?;
         file.write_at(0, &codec::encode(&ciphertexts))?;
         file.sync()?;

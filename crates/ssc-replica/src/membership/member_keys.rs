@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use ssc_crypto::{GroupKeyShare, KeyGenerationSecret, RegistryHistory, ReplicaKeys, SigningKey};
-use ssc_types::{Certificate, Epoch, Height, MAX_GROUP_SIZE, ReplicaId};
+use ssc_types::{Certificate, Epoch, Group, Height, MAX_GROUP_SIZE, ReplicaId};
 
 /// The secrets of a replica, and the epoch to which they belong. Its `Debug` output holds no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +43,29 @@ impl MemberKeys {
     pub fn adopt_handovers(&mut self, history: &RegistryHistory, group: ssc_types::GroupId) {
         self.pending_secret.take_if(|pending| pending.epoch < history.get_registry().get_scope(group).epoch);
         (self.group_share, self.handovers) = (None, history.iter_handovers(group).cloned().collect());
+    }
+
+    /// Returns these keys without the secrets of the epochs before that of `later_keys`, or `None` if they have none.
+    pub fn remove_ended_secrets(&self, later_keys: &Self) -> Option<Self> {
+        let (mut keys, last_handover) = (self.clone(), later_keys.handovers.last()?);
+        let share = keys.group_share.take_if(|_| self.handovers.len() < later_keys.handovers.len());
+        let secret = keys.pending_secret.take_if(|pending| pending.epoch <= last_handover.header.epoch);
+        (share.is_some() || secret.is_some()).then_some(keys)
+    }
+
+    /// Returns whether their member may have signed what a log that ends at `certified_height` has forgotten (M4). `group` is
+    /// that of their epoch.
+    ///
+    /// The keys then lack a handover that only the data directory has held. A share is erased in place only after such a
+    /// handover, and a secret is stored only after the block that has started its attempt.
+    pub(crate) fn may_outdate_log(&self, group: &Group, certified_height: Height) -> bool {
+        let (pending, key) = (self.pending_secret.as_ref(), self.identity.get_public_key());
+        let lacks_share = self.group_share.is_none()
+            && pending.is_none_or(|pending| pending.epoch != group.epoch)
+            && group.members.iter().any(|member| member.key == key);
+        lacks_share
+            || pending
+                .is_some_and(|pending| pending.epoch > group.epoch && pending.start_height > Some(certified_height))
     }
 
     /// Returns the header with which the group has handed over to its current protocol version, if it has.

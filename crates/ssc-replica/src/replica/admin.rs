@@ -31,19 +31,23 @@ impl Replica {
                 is_forced: self.consensus.is_forced(),
                 unconfirmed_checkpoint_count: self.count_unconfirmed_start_checkpoints() as u64,
             })),
+            // The driver owns the key file, and completes the reply.
+            AdminCommand::GetKeyFileStatus => Ok(AdminReply::KeyFileStatus(Default::default())),
             AdminCommand::TryNextRelease { trial_id } => Ok(self.poll_commanded_trial(trial_id)),
             AdminCommand::Scrub { height } => Ok(AdminReply::Progress { is_finished: self.poll_scrub(height) }),
             AdminCommand::SetDraining(false) => {
+                self.approvals.withdraw_approvals(&AdminCommand::SetDraining(true));
                 self.set_draining(now, false);
                 Ok(AdminReply::Progress { is_finished: false })
             }
             AdminCommand::SetDraining(true) => {
-                if !self.availability.is_draining() && !is_own_key {
+                // One operator may poll a drain that the threshold has started. The hold of a host's command is no such drain.
+                if !is_own_key && !self.availability.drain_holders.contains(&None) {
                     if !self.approvals.add_approval(now.monotonic, &registry.operators, identity.key, &command) {
                         return Ok(AdminReply::Progress { is_finished: false });
                     }
+                    self.approvals.withdraw_approvals(&command);
                     self.check_remaining_quorum()?;
-                    self.approvals.clear_approvals();
                 }
                 self.set_draining(now, true);
                 Ok(AdminReply::Progress { is_finished: self.is_ready_to_stop() })

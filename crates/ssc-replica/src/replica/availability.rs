@@ -23,6 +23,8 @@ pub(super) struct Availability {
     pub drain_holders: BTreeSet<Option<u64>>,
     /// When a block was last applied, or there was last no work.
     pub last_progress_time: MonotonicTime,
+    /// The height of the last vote that has left the replica. Unlike the phase, it shows that the replica can vote.
+    pub voted_height: Height,
 }
 
 impl Availability {
@@ -33,6 +35,7 @@ impl Availability {
             drain_deadline: None,
             drain_holders: BTreeSet::new(),
             last_progress_time: now,
+            voted_height: 0,
         }
     }
 

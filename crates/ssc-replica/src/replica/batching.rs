@@ -34,6 +34,10 @@ impl Replica {
             ClientMessage::GetStatus => {
                 return self.outbox.send_client(client, &ServerMessage::Status(Box::new(self.get_status(now))));
             }
+            ClientMessage::GetVotedHeight => {
+                let reply = ssc_types::AdminReply::VotedHeight(self.availability.voted_height);
+                return self.outbox.send_client(client, &ServerMessage::Admin(Ok(reply)));
+            }
             ClientMessage::Backup(command) => return self.handle_backup_command(now, client, None, command),
             ClientMessage::Admin(command) => {
                 let result = self.handle_admin_command(now, None, command);

@@ -26,8 +26,10 @@ const CHECK_COST_BYTES: usize = 1 << 20;
 
 pub(super) struct Participation {
     pub secret_source: RandomSource,
-    /// The end of the log when this process first owed a message.
-    log_position: Option<LogPosition>,
+    /// The start height of the attempt, and the end of the log when this process first owed a message of it.
+    log_position: Option<(Height, LogPosition)>,
+    /// Whether the log of the process says that its clock delays the key generation.
+    has_reported_clock: bool,
     /// The attempt and the phase of `message`.
     step: Option<(Height, KeyGenerationPhase)>,
     message: Option<KeyGenerationMessage>,
@@ -41,6 +43,7 @@ impl Participation {
         Self {
             secret_source,
             log_position: None,
+            has_reported_clock: false,
             step: None,
             message: None,
             has_saved_keys: false,
@@ -86,10 +89,14 @@ impl Replica {
             self.membership.participation.log_position = None;
             return;
         }
-        // A replica that held a share and no durable safety record would be recovering after a power loss.
-        if self.log.log.get_synced_end()
-            < *self.membership.participation.log_position.get_or_insert(self.log.log.get_end())
-        {
+        // A replica that held a share and no durable safety record would be recovering after a power loss. So would one whose
+        // log lacks the start of the attempt that its key file names.
+        let position = &mut self.membership.participation.log_position;
+        position.take_if(|(start_height, _)| *start_height != attempt.start_height);
+        if self.log.log.get_synced_end() < position.get_or_insert((attempt.start_height, self.log.log.get_end())).1 {
+            return self.log_writer.request_write(now.monotonic);
+        }
+        if !self.has_own_key(&self.get_newest_group().members) && !self.check_own_clock(now) {
             return;
         }
         let step = Some((attempt.start_height, attempt.transcript.get_phase()));
@@ -111,6 +118,20 @@ impl Replica {
         } else {
             self.outbox.broadcast(&PeerMessage::KeyGeneration(Box::new(message)));
         }
+    }
+
+    /// Returns whether the clock of this joining member would let it vote for the newest block. Nobody else can check that
+    /// before the handover, which may need its vote. In an idle group, the next heartbeat decides.
+    fn check_own_clock(&mut self, now: Now) -> bool {
+        let difference_ms = self.get_status(now).get_block_wall_time().0.abs_diff(now.wall.0);
+        let is_close = Duration::from_millis(difference_ms) <= self.config.settings.consensus.max_clock_skew;
+        if !is_close && !std::mem::replace(&mut self.membership.participation.has_reported_clock, true) {
+            tracing::warn!(
+                difference_ms,
+                "the key generation waits for a block whose time agrees with the clock of this host"
+            );
+        }
+        is_close
     }
 
     /// Handles the result of an [`Action::TrySaveKeys`]. Call it before the next [`Self::advance`].

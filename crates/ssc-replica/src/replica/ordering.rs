@@ -88,6 +88,9 @@ impl Replica {
     }
 
     fn send_consensus_message(&mut self, now: Now, recipient: Recipient, message: Message) {
+        if let Message::Vote { vote, .. } = &message {
+            self.availability.voted_height = vote.block.rank.height;
+        }
         match recipient {
             Recipient::Member(member) if member == self.config.id.member => {
                 self.consensus.handle_message(now, member, message).expect("own consensus messages are valid");

@@ -451,8 +451,60 @@ fn remote_drain_needs_a_threshold_of_operators_and_a_remaining_quorum() {
     assert!(group.run_until(5 * SECOND, |group| group.replicas[3].load_balancer.is_standby(2, 0)));
     let error = send_drain(&mut group, 3, OPERATOR_KEYS[1]).unwrap_err();
     assert!(error.contains("needs 3 serving members and would keep 2"), "{error}");
+    assert_eq!(send_drain(&mut group, 3, OPERATOR_KEYS[1]), Ok(false), "the refusal has ended the approvals");
     let own_key = group.replicas[3].config.get_group().members[3].key;
     assert_eq!(send_drain(&mut group, 3, own_key), Ok(true));
+}
+
+#[test]
+fn a_member_with_a_stalled_disk_serves_but_reports_no_vote() {
+    let mut group = Group::start();
+    group.commit_blocks(2, 0);
+    let start_height = group.get_height(0);
+    group.stalled_disk = Some((3, Vec::new()));
+    group.commit_blocks(2, 0);
+    let (now, client) = (group.get_now(), ClientId(99));
+    assert_eq!(group.replicas[3].get_status(now).phase, ssc_types::ReplicaPhase::Serving);
+    for index in 0..4 {
+        group.replicas[index].handle_client_message(now, client, ClientMessage::GetVotedHeight);
+        group.run_step();
+        let answer = group.client_messages.iter().rfind(|(recipient, _)| *recipient == client).unwrap();
+        let ServerMessage::Admin(Ok(ssc_types::AdminReply::VotedHeight(height))) = answer.1 else {
+            panic!("{answer:?}")
+        };
+        assert_eq!(height > start_height, index != 3, "member {index}");
+    }
+}
+
+#[test]
+fn operators_below_the_threshold_start_and_prolong_no_drain() {
+    use ssc_types::{AdminCommand, DrainStep};
+
+    let mut group = Group::start();
+    let (now, replica) = (group.get_now(), &mut group.replicas[2]);
+    let own_key = replica.config.keys.identity.get_public_key();
+    let build_step = |step| (own_key, AdminCommand::Drain { holder: 1, step });
+    let commands = [
+        build_step(DrainStep::Hold),
+        build_step(DrainStep::Release),
+        (OPERATOR_KEYS[0], AdminCommand::SetDraining(false)),
+        (OPERATOR_KEYS[0], AdminCommand::SetDraining(true)),
+        (OPERATOR_KEYS[1], AdminCommand::SetDraining(true)),
+    ];
+    for sequence in 0..commands.len().pow(5) {
+        let indices = [0, 1, 2, 3, 4].map(|position| sequence / commands.len().pow(position) % commands.len());
+        let (mut is_held, mut approvals) = (false, [false; 2]);
+        for index in [2].into_iter().chain(indices) {
+            match index {
+                0 | 1 => is_held = index == 0,
+                2 => (is_held, approvals) = (false, [false; 2]),
+                _ => approvals[index - 3] = true,
+            }
+            let (key, command) = commands[index].clone();
+            replica.handle_admin_command(now, Some(key), command).unwrap();
+            assert_eq!(replica.availability.is_draining(), is_held || approvals == [true; 2], "{indices:?}");
+        }
+    }
 }
 
 #[test]

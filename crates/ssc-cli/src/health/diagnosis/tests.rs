@@ -44,6 +44,7 @@ fn diagnose_cluster(change: impl Fn(u8, &mut ReplicaDetails)) -> Vec<String> {
             address: "a:1".into(),
             status,
             details: Some(details.into()),
+            key_file: None,
             error: None,
             is_at_client_limit: false,
             clock_offset_ms,

@@ -141,6 +141,24 @@ fn a_disk_from_an_earlier_epoch_recovers_without_a_proof_from_a_peer() {
 }
 
 #[test]
+fn a_key_file_without_its_handover_exposes_an_older_disk() {
+    // Only `fallback-keys` has held the handover, and it is gone with the rollback.
+    let (mut group, backups) = rotate_key_with_backups();
+    let confirmed_keys = &backups[2].0;
+    let erased_keys = &confirmed_keys.remove_ended_secrets(&backups[3].0).unwrap();
+    for (keys, disk_index, expected) in
+        [(confirmed_keys, 0, true), (confirmed_keys, 1, true), (erased_keys, 2, true), (confirmed_keys, 2, false)]
+    {
+        let disk = MemoryFileSystem::new();
+        disk.restore_snapshot(&backups[disk_index].1);
+        group.restart_target(keys, &disk).unwrap();
+        let (now, history) = (group.get_now(), group.replicas[0].get_history().clone());
+        group.replicas[TARGET].merge_history(now, &history);
+        assert_eq!(group.wait_for_target_phase() == ReplicaPhase::Recovering, expected, "disk {disk_index}");
+    }
+}
+
+#[test]
 fn key_fallback_supersedes_exactly_the_possible_key_files() {
     let keys = rotate_key_with_backups().1.map(|(keys, _)| keys);
     let disk = Arc::new(MemoryFileSystem::new());
@@ -156,7 +174,7 @@ fn key_fallback_supersedes_exactly_the_possible_key_files() {
         }
     }
     fallback.record_key_file_write(&keys[4], true);
-    assert!(fallback.get_unsaved_keys().is_none() && load_keys(&keys[2]).is_none());
+    assert!(load_keys(&keys[2]).is_none());
 }
 
 #[test]
