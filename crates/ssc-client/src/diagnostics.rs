@@ -17,6 +17,6 @@ impl Client {
         let reply = self.run_read(Some(key), group, Action::Diagnose(query)).await?;
         let outcome = codec::decode(reply.get_reply()?)
             .map_err(|error| ClientError::Internal(format!("the reply of group {group} has another type: {error}")))?;
-        Ok(CertifiedOutcome { outcome, group, height: reply.height, time: reply.time })
+        Ok(CertifiedOutcome { outcome, group: reply.group, height: reply.height, time: reply.time })
     }
 }
