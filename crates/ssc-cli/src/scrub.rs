@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use indicatif::HumanBytes;
 use serde_json::json;
 use ssc_client::{Client, ClientSettings, SigningKey};
-use ssc_types::{AdminCommand, AdminReply, GroupId, ReplicaId, ScrubPhase};
+use ssc_types::{AdminCommand, AdminReply, Epoch, GroupId, PROTOCOL_VERSION, ReplicaId, ScrubPhase};
 
 use crate::cluster::ClusterArguments;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
@@ -25,7 +25,7 @@ pub struct ScrubArguments {
     /// The key file of one operator [default: operator.key beside the cluster file]
     #[arg(long, value_name = "FILE")]
     operator_key: Option<PathBuf>,
-    /// Only this group [default: all]
+    /// Only this group, without the services that are moving to it [default: all]
     #[arg(long, value_name = "INDEX")]
     group: Option<u16>,
     /// Wait for the previous scrub of each group instead of starting a new one
@@ -36,12 +36,35 @@ pub struct ScrubArguments {
     timeout_s: u32,
 }
 
-/// Advances the scrub of `group`, which `is_new` until the group has started it. Returns what remains to be done.
-async fn poll_group(client: &Client, key: &SigningKey, group: GroupId, is_new: &mut bool) -> Result<Option<String>> {
-    let phase = client.poll_scrub(key, group, *is_new).await?;
-    *is_new = false;
+/// The scrub of one group.
+#[derive(Default)]
+struct GroupScrub {
+    is_started: bool,
+    /// Whether it omits the services that are moving to the group.
+    is_hosted_only: bool,
+    /// The sources of the moves that it omits.
+    omitted_sources: Vec<GroupId>,
+    /// The epoch whose members have all finished it.
+    finished_epoch: Option<Epoch>,
+}
+
+/// Starts or advances the `scrub` of `group`. Returns what remains to be done.
+async fn poll_group(
+    client: &Client,
+    key: &SigningKey,
+    group: GroupId,
+    scrub: &mut GroupScrub,
+) -> Result<Option<String>> {
+    if scrub.is_hosted_only && !scrub.is_started {
+        scrub.omitted_sources = client.start_hosted_scrub(key, group).await?;
+        scrub.is_started = true;
+    }
+    let phase = client.poll_scrub(key, group, !scrub.is_started).await?;
+    scrub.is_started = true;
     let height = match phase {
-        ScrubPhase::Erasing => return Ok(Some("it is deleting removed rows and services, or waits for a move".into())),
+        ScrubPhase::Erasing => {
+            return Ok(Some("it is deleting removed rows and services, or waits for an earlier move".into()));
+        }
         ScrubPhase::Merging { remaining_bytes: None, .. } => return Ok(Some("it is starting its merge".into())),
         ScrubPhase::Merging { remaining_bytes: Some(bytes), .. } => {
             return Ok(Some(format!("{} remain to merge", HumanBytes(bytes))));
@@ -49,16 +72,18 @@ async fn poll_group(client: &Client, key: &SigningKey, group: GroupId, is_new: &
         ScrubPhase::Merged(height) => height,
     };
     let registry = client.fetch_registry().await;
-    let member_count = registry.get_group(group).map_or(0, |group| group.members.len());
+    let (epoch, member_count) = registry.get_group(group).map_or((0, 0), |group| (group.epoch, group.members.len()));
     let causes = join_all((0..member_count as u8).map(async |member| {
         let replica = ReplicaId { group, member };
         match client.run_admin_command(replica, AdminCommand::Scrub { height }).await {
             Ok(AdminReply::Progress { is_finished: true }) => None,
             Ok(_) => Some(format!("replica {replica} still has old files")),
-            Err(error) => Some(format!("replica {replica} does not answer: {error}")),
+            Err(error) => Some(format!("replica {replica} has not finished: {error}")),
         }
     }));
-    Ok(causes.await.into_iter().flatten().reduce(|causes, cause| format!("{causes}, and {cause}")))
+    let cause = causes.await.into_iter().flatten().reduce(|causes, cause| format!("{causes}, and {cause}"));
+    scrub.finished_epoch = cause.is_none().then_some(epoch);
+    Ok(cause)
 }
 
 pub async fn run_scrub(arguments: ScrubArguments, printer: Printer) -> Result<ExitStatus> {
@@ -72,21 +97,32 @@ pub async fn run_scrub(arguments: ScrubArguments, printer: Printer) -> Result<Ex
         groups.retain(|group| group.0 == index);
         ensure!(!groups.is_empty(), "the cluster has no group {index}");
     }
-    let mut unfinished = BTreeMap::from_iter(groups.iter().map(|group| (*group, !arguments.resume)));
+    let mut scrubs = BTreeMap::from_iter(groups.iter().map(|&group| {
+        let is_hosted_only = arguments.group.is_some() && registry.get_group_version(group) >= PROTOCOL_VERSION;
+        (group, GroupScrub { is_started: arguments.resume, is_hosted_only, ..GroupScrub::default() })
+    }));
     let (start_time, mut progress_time) = (Instant::now(), Instant::now());
     loop {
-        let polls = unfinished.iter_mut().map(async |(group, is_new)| {
-            let cause = poll_group(&client, &key, *group, is_new).await.unwrap_or_else(|error| Some(error.to_string()));
+        // A retired group has no members, and a new member may have followed its group since before the scrub.
+        let registry = client.get_current_registry();
+        scrubs.retain(|group, _| !registry.is_retired(*group));
+        let unfinished = scrubs
+            .iter_mut()
+            .filter(|(group, scrub)| scrub.finished_epoch < registry.get_group(**group).map(|group| group.epoch));
+        let polls = Vec::from_iter(unfinished.map(async |(group, scrub)| {
+            let cause = poll_group(&client, &key, *group, scrub).await.unwrap_or_else(|error| Some(error.to_string()));
             Some((*group, format!("group {group}: {}", cause?)))
-        });
-        let causes = BTreeMap::from_iter(join_all(polls).await.into_iter().flatten());
-        unfinished.retain(|group, _| causes.contains_key(group));
-        if causes.is_empty() {
+        }));
+        if polls.is_empty() {
             break;
+        }
+        let causes = BTreeMap::from_iter(join_all(polls).await.into_iter().flatten());
+        if causes.is_empty() {
+            continue;
         }
         let text = Vec::from_iter(causes.into_values()).join("\n");
         if start_time.elapsed().as_secs() >= arguments.timeout_s.into() {
-            let is_started = unfinished.values().all(|is_new| !is_new);
+            let is_started = scrubs.values().all(|scrub| scrub.is_started);
             let remedy = if is_started { "continue it with --resume" } else { "repeat the command" };
             bail!("the scrub is unfinished after {} s; {remedy}\n{text}", arguments.timeout_s);
         }
@@ -96,7 +132,17 @@ pub async fn run_scrub(arguments: ScrubArguments, printer: Printer) -> Result<Ex
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+    let omitted_sources = Vec::from_iter(scrubs.into_values().flat_map(|scrub| scrub.omitted_sources));
+    let mut result = json!({ "groups": groups });
+    if !omitted_sources.is_empty() {
+        result["omitted_move_sources"] = json!(omitted_sources);
+    }
+    for source in omitted_sources {
+        print_diagnostic(format_args!(
+            "the scrub omits the copy of an unfinished move from group {source}; repeat it after that move, or without --group"
+        ));
+    }
     let text = format!("scrubbed {} groups in {:.1} s", groups.len(), start_time.elapsed().as_secs_f64());
-    printer.print_result(&json!({ "groups": groups }), &text);
+    printer.print_result(&result, &text);
     Ok(ExitStatus::Success)
 }

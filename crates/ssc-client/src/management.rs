@@ -47,6 +47,11 @@ impl Client {
         Ok(self.run_action(key, group, Action::Scrub { is_new }).await?.decode_reply()?)
     }
 
+    /// Starts a scrub of `group` that omits the services that are moving there, and returns the sources of those moves.
+    pub async fn start_hosted_scrub(&self, key: &SigningKey, group: GroupId) -> Result<Vec<GroupId>, ManagementError> {
+        Ok(self.run_action(key, group, Action::StartHostedScrub).await?.decode_reply()?)
+    }
+
     /// Runs `command` on `service` at most once.
     pub async fn manage_service(
         &self,

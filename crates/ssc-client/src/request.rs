@@ -132,6 +132,7 @@ impl PreparedRequest {
             | Action::Inspect(_)
             | Action::PinModule { .. }
             | Action::Scrub { .. }
+            | Action::StartHostedScrub
             | Action::PermitMove(_)
             | Action::StartMove(_) => 0,
         }

@@ -23,6 +23,7 @@ pub(crate) mod record_formats;
 mod responses;
 mod reuse_check;
 mod scheduled_timers;
+mod scrub;
 pub(crate) mod service_log;
 pub(crate) mod speculation;
 pub(crate) mod stream_repair;

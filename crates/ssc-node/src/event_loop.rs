@@ -387,10 +387,12 @@ impl EventLoop {
         if *count > MAX_ADMIN_COMMAND_COUNT {
             return Err(AdminError::Failed(format!("more than {MAX_ADMIN_COMMAND_COUNT} commands arrived at once")));
         }
+        let is_scrub = matches!(command, AdminCommand::Scrub { .. });
         let mut reply = self.replica.handle_admin_command(now, self.endpoint.get_proved_key(connection), command)?;
         match &mut reply {
             AdminReply::Details(details) => self.complete_details(details),
             AdminReply::KeyFileStatus(status) => *status = self.key_file.probe_status(),
+            AdminReply::Progress { is_finished: true } if is_scrub => crate::scrub::check_file_copies(&self.data_path)?,
             _ => self.has_input = true,
         }
         Ok(reply)

@@ -29,6 +29,7 @@ mod registry;
 mod release;
 mod replay;
 mod resource_limits;
+mod scrub;
 mod snapshot_detector;
 mod threads;
 mod unreadable_log;

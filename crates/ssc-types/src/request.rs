@@ -113,6 +113,9 @@ pub enum Action {
         /// Whether it replaces the last scrub of the group.
         is_new: bool,
     },
+    /// Starts a [`Self::Scrub`] that omits the copies of services that other groups are moving here, and so does not depend on
+    /// those groups. The reply lists them. Protocol version 4 lacks it.
+    StartHostedScrub,
 }
 
 impl Action {
@@ -146,6 +149,7 @@ impl Action {
             | Self::UploadNamespaceModule { .. }
             | Self::PinModule { .. }
             | Self::Scrub { .. }
+            | Self::StartHostedScrub
             | Self::PermitMove(_)
             | Self::StartMove(_) => None,
         }

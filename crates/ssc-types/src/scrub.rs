@@ -7,7 +7,7 @@ use crate::Height;
 /// The reply to [`crate::Action::Scrub`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScrubPhase {
-    /// The group deletes the entries of range deletions, purges and deleted services, or waits for the end of a move.
+    /// The group deletes the entries of range deletions, purges, deleted services and ended exports, or waits for an earlier move.
     Erasing,
     /// The group merges all its tables.
     Merging {

@@ -40,3 +40,19 @@ fn deleted_bytes_leave_every_file_and_live_ones_stay() {
     cluster.run(&["cluster", "scrub", "--group", "2"]).assert_error(1, "no group 2");
     cluster.run(&["cluster", "scrub", "--timeout-s", "0"]).assert_error(1, "continue it with --resume");
 }
+
+#[test]
+fn scrub_neither_deletes_nor_ignores_copies_of_the_files_of_a_replica() {
+    let cluster = Cluster::start(1, 1);
+    let scrub = |timeout_s| cluster.run(&["cluster", "scrub", "--group", "0", "--json", "--timeout-s", timeout_s]);
+    assert_eq!(scrub("600").parse_json(0), json!({ "groups": [0] }));
+    for name in ["abandoned-1", "trial"] {
+        let path = cluster.get_path(".ssc/data/0.0").join(name);
+        std::fs::create_dir(&path).unwrap();
+        std::fs::write(path.join("log-0000000000000001"), "deleted row").unwrap();
+        let resume = || cluster.run(&["cluster", "scrub", "--resume", "--timeout-s", "0"]);
+        resume().assert_error(1, &format!("{name} has earlier files"));
+        std::fs::remove_dir_all(&path).unwrap();
+        assert_eq!(cluster.run(&["cluster", "scrub", "--resume", "--json"]).parse_json(0), json!({ "groups": [0] }));
+    }
+}

@@ -1,13 +1,15 @@
 //! Deletes dead rows and purged events in bounded steps; see [`crate::state::erasure`]. The services take turns.
 
-use ssc_types::{ServiceName, StateError, StateWrite};
+use std::collections::BTreeSet;
+
+use ssc_types::{ServiceName, StateError, StateRead, StateWrite};
 
 use crate::block::context::BlockContext;
-use crate::guest::storage::{StorageEffects, StorageView};
+use crate::guest::storage::{StorageEffects, StorageView, compute_entry_bytes};
 use crate::lifecycle::reclaim::{ENTRY_COST_BYTES, STAGE_BUDGET_BYTES, read_page};
 use crate::lifecycle::save_preimages;
-use crate::state::erasure::PurgedEvents;
-use crate::state::keys::{Key, Table, decode_record, join_key, read_record, scan_records};
+use crate::state::erasure::{PurgedEvents, RESERVED_PREFIX};
+use crate::state::keys::{Key, Table, build_storage_prefix, decode_record, join_key, read_record, scan_records};
 use crate::state::ring_usage::RingUsage;
 use crate::state::services::Service;
 
@@ -37,6 +39,66 @@ impl BlockContext<'_> {
         }
         self.state.services.has_erasing_services = last_name.is_some();
         Ok(())
+    }
+
+    /// Erases more dead entries of `name` than the tasks of this block can have added, and must follow them. So calling it in
+    /// each block leaves the service without one at the end of some block, however much it keeps removing.
+    pub fn drain_dead_entries(&mut self, name: &ServiceName) -> Result<(), StateError> {
+        let mut budget_bytes = self.compute_drain_budget_bytes(name)?;
+        self.erase_within_budget(name, &mut budget_bytes).map(drop)
+    }
+
+    /// As [`Self::drain_dead_entries`], for each service after `last_name` with an ID up to `last_service_id` in turn. It advances
+    /// `last_name` past those without a dead entry, and returns whether none remains.
+    pub fn drain_erasing_services(
+        &mut self,
+        last_service_id: u64,
+        last_name: &mut Option<ServiceName>,
+    ) -> Result<bool, StateError> {
+        let mut remaining_bytes = None;
+        while let Some(name) = self.find_erasing_service(last_name.as_ref())? {
+            let mut budget_bytes = remaining_bytes.map_or_else(|| self.compute_drain_budget_bytes(&name), Ok)?;
+            let service = self.state.services.find_service(self.tree, &name)?;
+            let is_awaited = service.is_some_and(|service| service.id <= last_service_id);
+            if budget_bytes == 0 || (is_awaited && !self.erase_within_budget(&name, &mut budget_bytes)?) {
+                return Ok(false);
+            }
+            (*last_name, remaining_bytes) = (Some(name), Some(budget_bytes.saturating_sub(STEP_COST_BYTES)));
+        }
+        Ok(true)
+    }
+
+    /// Returns the usual budget of a block, plus what it takes to erase the rows and events that this block has stored for `name`.
+    fn compute_drain_budget_bytes(&mut self, name: &ServiceName) -> Result<u64, StateError> {
+        if self.compute_write_budget_bytes() == 0 {
+            return Ok(0);
+        }
+        let service = self.state.services.find_service(self.tree, name)?.filter(|service| service.is_erasing);
+        let Some(service) = service else { return Ok(STAGE_BUDGET_BYTES) };
+        let (prefixes, mut keys) =
+            ([build_storage_prefix(service.id), Table::Event.build_key(&[service.id])], BTreeSet::new());
+        self.tree.visit_written_keys(|key| {
+            keys.extend(prefixes.iter().any(|prefix| key.starts_with(prefix)).then(|| Key::from_slice(key)))
+        });
+        keys.iter().try_fold(STAGE_BUDGET_BYTES, |budget_bytes, key| {
+            let is_tombstone = key[prefixes[0].len().min(key.len())..].starts_with(&RESERVED_PREFIX);
+            let cost_bytes = if is_tombstone { STEP_COST_BYTES } else { ENTRY_COST_BYTES };
+            let entry_bytes = self.tree.get(key)?.map(|value| compute_entry_bytes(key, &value) + cost_bytes);
+            Ok(budget_bytes + entry_bytes.unwrap_or(0))
+        })
+    }
+
+    /// Returns whether `name` has no dead entry.
+    fn erase_within_budget(&mut self, name: &ServiceName, budget_bytes: &mut u64) -> Result<bool, StateError> {
+        while let Some(service) =
+            self.state.services.find_service(self.tree, name)?.filter(|service| service.is_erasing)
+        {
+            if *budget_bytes == 0 {
+                return Ok(false);
+            }
+            self.erase_service_entries(name, service, budget_bytes)?;
+        }
+        Ok(true)
     }
 
     fn find_erasing_service(&self, last_name: Option<&ServiceName>) -> Result<Option<ServiceName>, StateError> {

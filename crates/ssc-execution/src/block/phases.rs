@@ -8,7 +8,7 @@ use crate::block::stream_repair::repair_streams;
 use crate::block::waves::run_tasks;
 use crate::lifecycle::reclaim::reclaim_deleted_services;
 use crate::lifecycle::reclaim_unused;
-use crate::moves::{advance_moves, answer_move_peers, mirror_writes};
+use crate::moves::{advance_moves, answer_move_peers, drain_next_members, mirror_writes};
 use crate::requests::Replies;
 use crate::requests::diagnostics::answer_diagnostic_queries;
 use crate::requests::reads::{answer_reads, plan_reads};
@@ -45,11 +45,6 @@ pub fn execute_payloads(
     reclaim_deleted_services(context)?;
     reclaim_unused(context)?;
     context.erase_dead_entries()?;
-    // Until a move ends, its stream and both of its groups may have rows that the host has deleted.
-    let is_erasing = context.state.services.has_erasing_services
-        || context.state.counters.deleted_service_count > 0
-        || context.state.moves.has_unfinished_batch();
-    context.state.scrub.advance_scrub(context.tree, is_erasing, context.state.clock.timer_time);
     context.grant_all_credits()?;
     context.expire_credit_waits()?;
     context.queue_deferred_resumptions()?;
@@ -61,6 +56,8 @@ pub fn execute_payloads(
     context.answer_worker_polls()?;
     context.assign_coin(input.epoch)?;
     context.state.service_states.flush_writes(context.tree)?;
+    drain_next_members(context)?;
+    context.advance_scrub()?;
     context.write_error_reports()?;
     context.state.requests.write_changes(context.tree)?;
     let read_plan = plan_reads(context, admission.reads)?;

@@ -41,7 +41,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
     }
     visit_enumerations!(
         ssc_types::Caller, ssc_types::RejectionReason, ssc_types::FailureReason, CallOutcome, ssc_types::Refusal,
-        ssc_types::RegistryChange, ssc_types::MovePhase, ssc_types::ScrubPhase, ssc_types::StreamFault, ssc_types::KeyBinding, ssc_crypto::KeyGenerationPhase,
+        ssc_types::RegistryChange, ssc_types::MovePhase, ssc_types::ScrubPhase, crate::resources::scrub::ScrubStep, ssc_types::StreamFault, ssc_types::KeyBinding, ssc_crypto::KeyGenerationPhase,
         task::Origin, task::Operation, task::LaneId, Task, shortcut::Shortcut, calls::timed_waits::WaitSubject, SlotState, idempotency::KeyState, requests::delegated_updates::Readers,
         moves::holds::HoldKind, moves::copy::CopiedTable, moves::messages::SourceMessage, moves::messages::DestinationMessage,
     );
@@ -90,6 +90,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         SegmentDeadline => Single, (Timestamp, ServiceName);
         Erasure => Single, ServiceName;
         Scrub => Single, crate::resources::scrub::Scrub;
+        ScrubStep => Single, crate::resources::scrub::ScrubStep;
         StartShare => Single, i64;
         MethodTimer => Prefix, (ssc_types::MethodName, Bytes);
         Storage => Prefix, ();

@@ -2,6 +2,7 @@
 //!
 //! The first write to a key after the snapshot saves the earlier value, its *preimage*. A page is the current state
 //! with the preimages laid over it. Preimages expire with the snapshot, so an abandoned export needs no cleanup.
+//! Only a scrub deletes them earlier.
 
 use std::collections::BTreeMap;
 
@@ -14,9 +15,11 @@ use ssc_types::{
 use super::access::read_metadata;
 use super::deployment_checks::read_module_code;
 use super::module_store::read_module_digest;
+use super::reclaim::{STAGE_BUDGET_BYTES, read_page};
 use super::{CommandResult, SUCCESS, build_command_error, build_reply, require_service};
 use crate::block::context::BlockContext;
 use crate::block::disk_space::DiskLevel;
+use crate::guest::storage::compute_entry_bytes;
 use crate::requests::idempotency::{KeyStore, open_key_store};
 use crate::resources::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::scheduler::timers::MethodTimer;
@@ -169,6 +172,49 @@ pub fn save_preimages(
     Ok(())
 }
 
+/// Deletes those in one page of preimages from the key `cursor` on that no export can read, and returns the next key below
+/// the snapshot `end_snapshot_id`.
+pub fn erase_unused_preimages(
+    context: &mut BlockContext,
+    cursor: &[u8],
+    end_snapshot_id: u64,
+) -> Result<Option<Key>, StateError> {
+    let write_budget_bytes = context.compute_write_budget_bytes();
+    let mut budget_bytes = if write_budget_bytes == 0 { 0 } else { STAGE_BUDGET_BYTES };
+    let page = read_page(context, cursor, &Table::Preimage.build_key(&[end_snapshot_id]), &mut budget_bytes)?;
+    let mut tombstone_bytes = 0;
+    for entries in page.entries.chunk_by(|left, right| read_key_number(&left.0, 0) == read_key_number(&right.0, 0)) {
+        let id = read_key_number(&entries[0].0, 0);
+        let prefix_length = build_preimage_key(id, &[]).len();
+        let keys = entries.iter().map(|(key, _)| Key::from_slice(&key[prefix_length..])).collect();
+        for key in select_unread_keys(context, id, keys)? {
+            let preimage_key = build_preimage_key(id, &key);
+            tombstone_bytes += compute_entry_bytes(&preimage_key, &[]);
+            context.tree.delete(&preimage_key);
+        }
+    }
+    context.add_write_debt(tombstone_bytes, write_budget_bytes);
+    Ok(page.next_key)
+}
+
+/// Returns all `keys` if the snapshot `id` has ended, and otherwise those of rows and events that were dead at its time.
+fn select_unread_keys(context: &mut BlockContext, id: u64, keys: Vec<Key>) -> Result<Vec<Key>, StateError> {
+    let Some(head) = read_record::<ServiceHead>(context.tree, &build_head_key(id))? else { return Ok(keys) };
+    let service = context.state.services.find_service(context.tree, &head.provenance.source)?;
+    let Some(service) = service.filter(|service| service.snapshot_id == id) else { return Ok(keys) };
+    let row_keys = build_storage_prefix(service.id)..build_storage_key(service.id, &RESERVED_PREFIX);
+    let rows = keys.iter().filter(|key| row_keys.contains(key)).map(|key| (key.clone(), Some(Bytes::new())));
+    let mut rows = Entries::from_iter(rows);
+    remove_dead_rows(context, &service, &mut rows)?;
+    let (ring_length, first_index) = (context.limits.max_retained_event_count, read_purged_end(context, &service)?);
+    let is_purged = |key: &Key| {
+        let distance = head.next_event_index.checked_sub(1 + read_key_number(key, 1));
+        distance.is_some_and(|distance| head.next_event_index - 1 - distance % ring_length < first_index)
+    };
+    let is_dead = |key: &Key| rows.get(key) == Some(&None) || (key[0] == Table::Event as u8 && is_purged(key));
+    Ok(keys.into_iter().filter(is_dead).collect())
+}
+
 /// Returns the page that starts at `cursor`, a key of the state tree, and the number of entries that it visited.
 pub fn read_snapshot(
     context: &mut BlockContext,
@@ -229,10 +275,7 @@ fn read_event_page(
     entries: &mut Vec<StateEntry>,
 ) -> Result<Option<Key>, StateError> {
     let mut end_index = head.next_event_index;
-    let purge_key = build_storage_key(service.id, &build_purge_key());
-    let purged_events =
-        read_snapshot_value(context, service, &purge_key)?.map(|value| decode_record(&purge_key, &value));
-    let first_index = purged_events.transpose()?.map_or(0, |events: PurgedEvents| events.end);
+    let first_index = read_purged_end(context, service)?;
     let start_index = end_index.saturating_sub(context.limits.max_retained_event_count).max(first_index);
     match cursor.last_chunk() {
         Some(index) => end_index = end_index.min(EventIndex::from_be_bytes(*index)),
@@ -249,6 +292,14 @@ fn read_event_page(
         entries.push(StateEntry::Event { index, event: decode_record(&key, &value)? });
     }
     Ok(None)
+}
+
+/// Returns the end of the events that were purged and not erased at the time of the snapshot of `service`.
+fn read_purged_end(context: &BlockContext, service: &Service) -> Result<EventIndex, StateError> {
+    let purge_key = build_storage_key(service.id, &build_purge_key());
+    let purged_events =
+        read_snapshot_value(context, service, &purge_key)?.map(|value| decode_record(&purge_key, &value));
+    Ok(purged_events.transpose()?.map_or(0, |events: PurgedEvents| events.end))
 }
 
 /// Returns the value that `key` had at the time of the snapshot of `service`.

@@ -2,6 +2,8 @@
 //!
 //! Aborting takes precedence over all storage, so that a large service does not delay the callers of another.
 
+use std::ops::RangeInclusive;
+
 use ssc_types::{Bytes, StateError, StateRead, StateWrite, Timestamp, codec};
 
 use crate::block::abort::abort_invocation;
@@ -47,6 +49,19 @@ pub fn restart_reclaiming(context: &mut BlockContext, service_id: u64) -> Result
     }
     start_reclaiming(context, &Service { id: service_id, ..Service::default() });
     Ok(())
+}
+
+/// Returns whether the removal of a service with one of `service_ids` is unfinished.
+pub fn has_deleted_service(context: &BlockContext, service_ids: RangeInclusive<u64>) -> Result<bool, StateError> {
+    let mut is_found = false;
+    for table in [Table::AbortingService, Table::ErasingService] {
+        let [start, end] = [*service_ids.start(), service_ids.end() + 1].map(|id| table.build_key(&[id]));
+        scan_records(context.tree, &start, &end, |_, _| {
+            is_found = true;
+            Ok(false)
+        })?;
+    }
+    Ok(is_found)
 }
 
 pub fn reclaim_deleted_services(context: &mut BlockContext) -> Result<(), StateError> {

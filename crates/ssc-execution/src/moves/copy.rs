@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, GroupId, StateError, StateRead, Timestamp};
 
+use super::deleted_data::awaits_erasure;
 use super::key_expiry::compute_lifetime_ms;
 use super::messages::SourceMessage;
 use super::source::{
@@ -162,6 +163,12 @@ fn send_module(context: &mut BlockContext, outgoing: &mut OutgoingMove, module_i
 fn send_page(context: &mut BlockContext, outgoing: &mut OutgoingMove, max_bytes: u64) -> Result<u64, StateError> {
     let (batch, mut entries, mut used_bytes) = (&mut outgoing.batch, Vec::new(), 0);
     'members: while let Some(&Member { id, .. }) = batch.members.get(batch.copied_count) {
+        if awaits_erasure(context, outgoing.status.id, batch)? {
+            if entries.is_empty() {
+                return Ok(0);
+            }
+            break;
+        }
         let cursor = std::mem::take(&mut batch.cursor);
         for table in CopiedTable::ALL {
             let start = table.build_prefix(id).max(cursor.clone());

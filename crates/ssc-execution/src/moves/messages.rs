@@ -30,9 +30,10 @@ use crate::state::keys::{Table, decode_record, scan_records};
 const HAS_EARLIER_FRAGMENT: u8 = 1;
 const HAS_LATER_FRAGMENT: u8 = 2;
 
-/// The first bytes of [`MoveMessage::Source`], [`MoveMessage::Retransmission`] and [`SourceMessage::Handoff`].
+/// The first bytes of [`MoveMessage::Source`], [`MoveMessage::Retransmission`], [`SourceMessage::Entries`] and [`SourceMessage::Handoff`].
 const SOURCE_TAG: u8 = 4;
 const RETRANSMISSION_TAG: u8 = 6;
+const ENTRIES_TAG: u8 = 2;
 const HANDOFF_TAG: u8 = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -151,11 +152,23 @@ pub fn has_move_message_space(context: &BlockContext, peer: GroupId, message: &[
 
 /// Returns whether `first_fragment` starts the encoding of a [`SourceMessage::Handoff`].
 fn is_handoff(first_fragment: &[u8]) -> bool {
-    matches!(postcard::take_from_bytes::<(u8, u64, u8)>(first_fragment), Ok(((SOURCE_TAG, _, HANDOFF_TAG), _)))
-        || matches!(
-            postcard::take_from_bytes::<(u8, [u64; 3], u8)>(first_fragment),
-            Ok(((RETRANSMISSION_TAG, _, HANDOFF_TAG), _))
-        )
+    read_source_tag(first_fragment) == Some(HANDOFF_TAG)
+}
+
+/// Returns the tag of the [`SourceMessage`] whose encoding `first_fragment` starts.
+fn read_source_tag(first_fragment: &[u8]) -> Option<u8> {
+    match first_fragment.split_first()? {
+        (&SOURCE_TAG, rest) => Some(postcard::take_from_bytes::<(u64, u8)>(rest).ok()?.0.1),
+        (&RETRANSMISSION_TAG, rest) => Some(postcard::take_from_bytes::<([u64; 3], u8)>(rest).ok()?.0.1),
+        _ => None,
+    }
+}
+
+/// Returns whether the stream `message` can be a part of a page or of a handoff.
+pub(super) fn may_hold_state(message: &[u8]) -> bool {
+    let [kind, flags, fragment @ ..] = message else { return false };
+    *kind == MessageKind::Move as u8
+        && (flags & HAS_EARLIER_FRAGMENT != 0 || matches!(read_source_tag(fragment), Some(ENTRIES_TAG | HANDOFF_TAG)))
 }
 
 /// Handles a stream message that starts with [`MessageKind::Move`]. A malformed one changes nothing.

@@ -10,6 +10,7 @@
 
 mod conditions;
 pub mod copy;
+mod deleted_data;
 mod destination;
 mod ended_calls;
 mod former_states;
@@ -39,6 +40,7 @@ use ssc_store::StateTree;
 use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, StateError, Timestamp};
 
 pub use self::copy::mirror_writes;
+pub use self::deleted_data::{drain_next_members, has_outgoing_copy, list_streams_with_copies};
 use self::destination::{IncomingBatch, answer_sources, discard_batches};
 pub use self::ended_calls::record_ended_call;
 use self::holds::Hold;
@@ -193,6 +195,11 @@ impl Moves {
 
     pub fn has_incoming_batch(&self) -> bool {
         !self.incoming.is_empty()
+    }
+
+    /// Returns the source and the ID of each batch whose entries this group may have staged, in that order.
+    pub fn list_accepted_batches(&self) -> Vec<(GroupId, u64)> {
+        self.incoming.iter().filter(|(_, batch)| batch.is_accepted()).map(|(key, _)| *key).collect()
     }
 
     pub fn has_unfinished_batch(&self) -> bool {

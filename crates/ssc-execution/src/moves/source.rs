@@ -13,6 +13,7 @@ use super::orders::RETENTION_MS;
 
 use super::conditions::{build_conditions_key, measure_batch_keys, write_sent_conditions};
 use super::copy::copy_page;
+use super::deleted_data::{build_acceptance_key, record_acceptance};
 use super::former_states::add_former_members;
 use super::handoff::{find_last_handoff_hash, hand_off_batch};
 use super::holds::{find_unfinished_hold, repeat_fences};
@@ -172,6 +173,7 @@ pub(super) fn store_move(context: &mut BlockContext, outgoing: OutgoingMove) {
         context.tree.delete(&Table::MoveMembers.build_key(&[id]));
         context.tree.delete(&build_reservation_key(id));
         context.tree.delete(&build_conditions_key(id));
+        context.tree.delete(&build_acceptance_key(id));
         let expiry = context.state.clock.served_time.add_ms(RETENTION_MS);
         let status = ssc_types::codec::encode(&outgoing.status);
         return context.tree.put_expiring(&Table::EndedMove.build_key(&[id]), status, expiry);
@@ -386,6 +388,9 @@ pub(super) fn handle_destination_message(
     let (batch, time) = (&mut outgoing.batch, context.state.clock.timer_time);
     match (message, batch.stage) {
         (DestinationMessage::Receipt(Receipt { bytes, handoff_delay_ms }), Stage::Offered | Stage::Copying) => {
+            if batch.stage == Stage::Offered {
+                record_acceptance(context, outgoing.status.id);
+            }
             (batch.stage, batch.confirmed_bytes) = (Stage::Copying, bytes);
             if let Some(delay_ms) = handoff_delay_ms {
                 batch.min_handoff_time = time.add_ms(delay_ms.into());

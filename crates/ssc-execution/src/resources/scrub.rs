@@ -1,12 +1,12 @@
-//! The ordered part of a scrub: a [full merge](ssc_store::FullMergeStep), and the checkpoints that advance it.
+//! The ordered part of a scrub: its [steps](ScrubStep), a [full merge](ssc_store::FullMergeStep), and the checkpoints that advance it.
 //!
 //! After the merge, each poll causes further checkpoints, past which the replicas trim their logs.
 
 use serde::{Deserialize, Serialize};
 use ssc_store::{FullMergeStep, StateTree};
-use ssc_types::{ScrubPhase, StateError, StateWrite, Timestamp};
+use ssc_types::{GroupId, ScrubPhase, ServiceName, StateError, StateWrite, Timestamp};
 
-use crate::state::keys::{Table, read_record};
+use crate::state::keys::{Key, Table, read_record};
 
 /// One step of a merge writes at least one table, so the default limits give 13 MB/s.
 const CHECKPOINT_INTERVAL_MS: u64 = 1250;
@@ -23,38 +23,92 @@ pub struct Scrub {
     checkpoint_time: Timestamp,
 }
 
+/// What the phase [`ScrubPhase::Erasing`] awaits, in this order. `block/scrub.rs` has the rule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScrubStep {
+    /// The outgoing batches below `end_batch_id`, and the incoming ones by their source and ID.
+    Batches {
+        end_batch_id: u64,
+        incoming_batches: Vec<(GroupId, u64)>,
+    },
+    /// The services up to `last_service_id` whose names follow `last_name`.
+    DeadEntries {
+        last_service_id: u64,
+        last_name: Option<ServiceName>,
+    },
+    DeletedServices {
+        last_service_id: u64,
+    },
+    /// The preimages from the key `cursor` on, of the snapshots below `end_snapshot_id`.
+    Preimages {
+        end_snapshot_id: u64,
+        cursor: Key,
+    },
+    /// The messages to each group up to a timer time.
+    Streams(Vec<(GroupId, Timestamp)>),
+}
+
 #[derive(Debug)]
-pub struct ScrubState(Option<Scrub>);
+pub struct ScrubState {
+    scrub: Option<Scrub>,
+    step: Option<ScrubStep>,
+}
 
 impl ScrubState {
     pub fn load(tree: &StateTree) -> Result<Self, StateError> {
-        read_record(tree, &Table::Scrub.build_key(&[])).map(Self)
+        let scrub = read_record(tree, &Table::Scrub.build_key(&[]))?;
+        Ok(Self { scrub, step: read_record(tree, &Table::ScrubStep.build_key(&[]))? })
     }
 
     fn store_scrub(&mut self, tree: &mut StateTree, scrub: Scrub) {
-        if self.0.replace(scrub) != Some(scrub) {
+        if self.scrub.replace(scrub) != Some(scrub) {
             tree.put_record(&Table::Scrub.build_key(&[]), &scrub, false);
         }
     }
 
-    /// Returns the phase of the last scrub, after starting a new one if `is_new` or if there is none.
-    pub fn poll_scrub(&mut self, tree: &mut StateTree, is_new: bool, time: Timestamp) -> ScrubPhase {
-        let phase = self.0.filter(|_| !is_new).map_or(ScrubPhase::Erasing, |scrub| scrub.phase);
-        let checkpoint_time = self.0.map_or(time, |scrub| scrub.checkpoint_time);
-        self.store_scrub(tree, Scrub { phase, poll_time: time, checkpoint_time });
-        phase
+    pub fn get_step(&self) -> Option<&ScrubStep> {
+        self.step.as_ref()
+    }
+
+    /// Returns whether protocol version 4, which had no steps, has left a scrub in the phase [`ScrubPhase::Erasing`].
+    pub fn lacks_step(&self) -> bool {
+        self.step.is_none() && self.scrub.is_some_and(|scrub| scrub.phase == ScrubPhase::Erasing)
+    }
+
+    /// With `None`, [`Self::advance_merge`] must follow in the same block.
+    pub fn store_step(&mut self, tree: &mut StateTree, step: Option<ScrubStep>) {
+        let key = Table::ScrubStep.build_key(&[]);
+        match &step {
+            _ if step == self.step => {}
+            Some(step) => tree.put_record(&key, step, false),
+            None => tree.delete(&key),
+        }
+        self.step = step;
+    }
+
+    pub fn start_scrub(&mut self, tree: &mut StateTree, first_step: ScrubStep, time: Timestamp) {
+        let checkpoint_time = self.scrub.map_or(time, |scrub| scrub.checkpoint_time);
+        self.store_scrub(tree, Scrub { phase: ScrubPhase::Erasing, poll_time: time, checkpoint_time });
+        self.store_step(tree, Some(first_step));
+    }
+
+    /// Returns the phase of the last scrub, if there is one.
+    pub fn poll_scrub(&mut self, tree: &mut StateTree, time: Timestamp) -> Option<ScrubPhase> {
+        let scrub = Scrub { poll_time: time, ..self.scrub? };
+        self.store_scrub(tree, scrub);
+        Some(scrub.phase)
     }
 
     fn find_active_scrub(&self, time: Timestamp) -> Option<Scrub> {
-        self.0.filter(|scrub| {
+        self.scrub.filter(|scrub| {
             !matches!(scrub.phase, ScrubPhase::Merged(_)) || time < scrub.poll_time.add_ms(POLL_LIFETIME_MS)
         })
     }
 
-    /// Must run in each executing block. `is_erasing` tells whether dead entries are still stored.
-    pub fn advance_scrub(&mut self, tree: &mut StateTree, is_erasing: bool, time: Timestamp) {
+    /// Must run in each executing block. The merge starts after the last step.
+    pub fn advance_merge(&mut self, tree: &mut StateTree, time: Timestamp) {
         let Some(mut scrub) = self.find_active_scrub(time) else { return };
-        if scrub.phase == ScrubPhase::Erasing && !is_erasing {
+        if scrub.phase == ScrubPhase::Erasing && self.step.is_none() {
             scrub.phase = ScrubPhase::Merging { start_height: tree.get_height(), remaining_bytes: None };
         }
         if let ScrubPhase::Merging { start_height, remaining_bytes } = &mut scrub.phase {
@@ -81,6 +135,7 @@ impl ScrubState {
 
     /// Returns the time of the next block that it needs after one at `time`.
     pub fn get_next_work_time(&self, time: Timestamp) -> Option<Timestamp> {
-        self.find_active_scrub(time).map(|_| time.add_ms(BLOCK_INTERVAL_MS))
+        let has_work = matches!(self.step, Some(ScrubStep::DeadEntries { .. } | ScrubStep::Preimages { .. }));
+        self.find_active_scrub(time).map(|_| if has_work { time } else { time.add_ms(BLOCK_INTERVAL_MS) })
     }
 }

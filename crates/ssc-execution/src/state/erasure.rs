@@ -1,7 +1,7 @@
 //! The records of a pending erasure: range tombstones, and a purge of events.
 //!
 //! They are entries of the service's own storage, after [`RESERVED_PREFIX`], which is longer than any key of a guest. So
-//! transactions, snapshots, moves, backups and deletions carry them like rows.
+//! transactions, snapshots, moves, backups and deletions carry them like rows. A move first erases the earlier ones.
 //!
 //! **Invariants:** tombstones are disjoint, and none ends within another. They may be empty. A stored row within one is *dead*: no reader returns it, and it only waits for
 //! its deletion. Without [`Service::is_erasing`](super::services::Service::is_erasing), a service has none of these records.

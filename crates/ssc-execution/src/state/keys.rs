@@ -94,6 +94,8 @@ pub enum Table {
     Erasure = 0x3d,
     /// Nothing → the last scrub of the group.
     Scrub = 0x85,
+    /// Nothing → what that scrub awaits before its merge.
+    ScrubStep = 0x8b,
     /// Name → the balance of fuel between the resumptions and the other lanes of its queue, unless it is 0.
     StartShare = 0x3e,
     /// Service ID, due time, sequence → the method and the argument of a timer that has not started.
@@ -155,7 +157,7 @@ pub enum Table {
     /// Move ID → an unfinished move out of this group.
     OutgoingMove = 0x48,
     /// Move ID → the services of its current batch. Move ID, 0 → its last reservation for a handoff. Move ID, 1 → its last
-    /// conditions.
+    /// conditions. Move ID, 2 → the last service ID at the acceptance of that batch.
     MoveMembers = 0x49,
     /// Move ID → its last status.
     EndedMove = 0x4a,

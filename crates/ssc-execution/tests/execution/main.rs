@@ -32,6 +32,7 @@ mod rollback;
 mod run_costs;
 mod scheduling;
 mod scrub;
+mod scrub_random;
 mod slow_services;
 mod tail_calls;
 mod threads;

@@ -10,10 +10,10 @@ use super::scheduled_timers::JOB_SERVICE;
 use super::*;
 use crate::events::request_grant;
 
-type Rows = Vec<(u32, u32)>;
+pub type Rows = Vec<(u32, u32)>;
 
 #[derive(Clone, Copy, Debug, serde::Serialize)]
-enum Step {
+pub enum Step {
     Fill(u32, u32, u32, u32),
     Remove(u32),
     RemoveRange(u32, u32),
@@ -42,17 +42,17 @@ fn apply_step(model: &mut BTreeMap<u32, u32>, step: Step) -> Rows {
     Vec::new()
 }
 
-fn change_rows(cluster: &mut Cluster, service: &str, steps: &[Step]) -> Rows {
+pub fn change_rows(cluster: &mut Cluster, service: &str, steps: &[Step]) -> Rows {
     cluster.call_update::<Result<Rows, Rows>>(service, "change_rows", (steps, true)).unwrap()
 }
 
-fn fill_rows(cluster: &mut Cluster, service: &str, count: u32) {
+pub fn fill_rows(cluster: &mut Cluster, service: &str, count: u32) {
     for start in (0..count).step_by(5000) {
         change_rows(cluster, service, &[Step::Fill(start, count.min(start + 5000), 1, 0)]);
     }
 }
 
-fn decode_rows(pages: &[Bytes]) -> Rows {
+pub fn decode_rows(pages: &[Bytes]) -> Rows {
     let decode_row = |entry| {
         let StateEntry::Value { key, value } = entry else { return None };
         let key = key.strip_prefix(b"rows\0").expect("the export has only rows");

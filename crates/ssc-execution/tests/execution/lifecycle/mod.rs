@@ -2,11 +2,11 @@
 
 pub mod continuation;
 mod deployment_checks;
-mod erasure;
+pub mod erasure;
 mod error_reports;
 pub mod export;
 mod named_timers;
-mod scheduled_timers;
+pub mod scheduled_timers;
 mod upgrades;
 
 use serde::de::DeserializeOwned;
