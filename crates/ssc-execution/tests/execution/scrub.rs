@@ -209,6 +209,21 @@ fn scrub_waits_for_the_pages_of_a_cancelled_move() {
 }
 
 #[test]
+fn scrub_waits_for_the_removal_of_a_large_batch_that_its_source_retains() {
+    let (mut cluster, service) = create_marked_service(200_000);
+    cluster.start_move(GroupId(0), build_order(build_scope(&service), 1));
+    cluster.wait_for_handoff(&service);
+    cluster.stalled_stream = Some((GroupId(1), GroupId(0)));
+    cluster.run_rounds(2);
+    change_rows(&mut cluster, &service, &[Step::RemoveRange(0, u32::MAX)]);
+    poll_scrub(&mut cluster, true);
+    cluster.run_rounds(200);
+    cluster.stalled_stream = None;
+    wait_for_scrub(&mut cluster, 0);
+    assert_eq!(count_marked_files(&cluster, 0), 0);
+}
+
+#[test]
 fn only_a_scrub_of_hosted_services_ends_while_the_source_of_a_move_is_down() {
     let (mut cluster, service) = create_marked_service(20_000);
     start_slow_move(&mut cluster, &service);
