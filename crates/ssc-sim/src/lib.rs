@@ -32,6 +32,7 @@ mod process;
 mod random;
 mod resize;
 mod scenario;
+mod scrub;
 mod shrink;
 mod simulation;
 mod timed_waits;
@@ -150,6 +151,16 @@ pub fn run_resize_seed(seed: u64) -> SeedReport {
         (scenario.membership_change_count, scenario.resize_probability, scenario.outage_group) = (4, 0.8, None);
         scenario.excusal_probability = 0.5 * (seed % 2) as f64;
         if seed % 4 == 2 { simulation.run_backup_scenario() } else { simulation.run_scenario() }
+    })
+}
+
+/// Scrubs all groups under the faults, moves and exports of `seed`. Some seeds also add or upgrade groups meanwhile.
+pub fn run_scrub_seed(seed: u64) -> SeedReport {
+    run_simulation(seed, |simulation| {
+        let scenario = &mut simulation.scenario;
+        (scenario.has_scrub, scenario.outage_group) = (true, None);
+        (scenario.growth_count, scenario.has_upgrade) = (usize::from(seed % 4 == 1), seed % 4 == 2);
+        simulation.run_scenario()
     })
 }
 

@@ -23,9 +23,9 @@ const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 /// Sets the rows from `start` to `end` to `value`, or removes them as a range if that is 0.
 #[derive(Clone, Copy, Debug)]
 pub struct RowChange {
-    value: u32,
-    start: u32,
-    end: u32,
+    pub value: u32,
+    pub start: u32,
+    pub end: u32,
 }
 
 /// A timer that cancels itself in its last run. A quarter of its runs trap, and the others sleep.
@@ -87,7 +87,7 @@ impl LocalStep {
 }
 
 impl Simulation {
-    fn schedule_local_step(&mut self, delay: Duration, service: ServiceIndex, intent: LocalIntent) -> LocalStep {
+    pub fn schedule_local_step(&mut self, delay: Duration, service: ServiceIndex, intent: LocalIntent) -> LocalStep {
         let step = LocalStep { id: self.workload.create_invocation(service).id, service, intent };
         self.schedule_operation(delay, Operation::LocalStep(step.clone()));
         step

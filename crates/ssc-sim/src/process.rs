@@ -228,7 +228,7 @@ impl Process {
 }
 
 impl Simulation {
-    fn read_clocks(&self, index: ProcessIndex) -> Now {
+    pub fn read_clocks(&self, index: ProcessIndex) -> Now {
         let process = &self.processes[index];
         let offset_ms = process.clock_offset_ms + process.adversary.as_ref().map_or(0, Adversary::get_clock_offset_ms);
         let wall = Timestamp(self.queue.get_wall_time().0.saturating_add_signed(offset_ms));

@@ -53,6 +53,8 @@ pub struct Scenario {
     pub excusal_probability: f64,
     /// Whether the operator upgrades all groups, starting in the fault phase.
     pub has_upgrade: bool,
+    /// Whether the operator scrubs all groups, starting in the fault phase.
+    pub has_scrub: bool,
     /// The probability that such a change resizes the group.
     pub resize_probability: f64,
     /// The probability of a fault at each step of a key generation or a handover.
@@ -100,6 +102,7 @@ impl Scenario {
             membership_change_count: random.draw_item(&[0, 0, 0, 1, 2, 4]),
             excusal_probability: 0.0,
             has_upgrade: false,
+            has_scrub: false,
             resize_probability: 0.0,
             membership_fault_probability: random.draw_item(&[0.0, 0.05, 0.25]),
             network_delay: random.draw_duration_us(100, 30_000),

@@ -110,6 +110,10 @@ impl Simulation {
         self.wait_for_operations("the transfers after the faults")?;
         self.wait_for_convergence()?;
         self.recovery_duration = self.queue.get_time() - repair_time;
+        if self.scenario.has_scrub {
+            self.check_scrub()?;
+            self.wait_for_convergence()?;
+        }
         self.check_timed_waits()?;
         self.check_recurring_timers()?;
         self.check_stream_delay()?;
@@ -220,6 +224,9 @@ impl Simulation {
         self.schedule_workload();
         self.schedule_membership_changes();
         self.schedule_upgrades();
+        if self.scenario.has_scrub {
+            self.schedule_scrub();
+        }
         self.queue.schedule_after(self.random.draw_up_to(self.scenario.mean_fault_interval), Event::InjectFault);
         self.run_for(self.scenario.fault_phase_duration)
     }

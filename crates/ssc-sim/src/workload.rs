@@ -15,6 +15,7 @@ use crate::guest::{
 use crate::local_steps::{LocalStep, RecurringTimer};
 use crate::random::Random;
 use crate::scenario::Scenario;
+use crate::scrub::ScrubPlan;
 use crate::simulation::Simulation;
 use crate::timed_waits::{ExternalWorld, WaitStep};
 
@@ -73,12 +74,17 @@ pub enum Operation {
     DeviceStep(DeviceStep),
     WaitStep(WaitStep),
     LocalStep(LocalStep),
+    /// Starts or polls the scrub of a group.
+    Scrub {
+        group: GroupId,
+        is_new: bool,
+    },
 }
 
 impl Operation {
     pub fn get_group(&self, scenario: &Scenario) -> GroupId {
         match *self {
-            Self::UploadModule { group, .. } => group,
+            Self::UploadModule { group, .. } | Self::Scrub { group, .. } => group,
             Self::MoveStep(ref step) => step.group,
             Self::ExportStep(ref step) => scenario.registry.route_service(&step.service),
             Self::Update { invocation: Invocation { service, .. }, .. }
@@ -167,6 +173,7 @@ impl Operation {
             Self::StartExport { service, allows_incomplete } => {
                 build_command(service, Command::StartExport { allows_incomplete })
             }
+            Self::Scrub { is_new, .. } => Action::Scrub { is_new },
             Self::ExportStep(ref step) => step.action.clone(),
             Self::MoveStep(ref step) => step.action.clone(),
             Self::DeviceStep(step) => step.build_action(scenario),
@@ -188,6 +195,7 @@ pub struct Workload {
     pub external_world: ExternalWorld,
     pub recurring_timers: Vec<(LocalStep, RecurringTimer)>,
     pub forgeries: Forgeries,
+    pub scrub: ScrubPlan,
 }
 
 impl Workload {
@@ -318,6 +326,7 @@ impl Simulation {
                 None => self.count_occurrence("export_refused"),
             },
             Operation::MoveStep(step) => self.continue_move(step, &record),
+            Operation::LocalStep(step) => self.continue_scrub(step, &record),
             Operation::WaitStep(step) => self.continue_wait_step(step, &record),
             // An added group has only the modules of the services that have moved to it.
             Operation::ExportStep(_) if record.is_rejected_for(ssc_types::RejectionReason::NoSuchModule) => {

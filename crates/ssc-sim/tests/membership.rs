@@ -70,3 +70,8 @@ fn groups_are_retired() {
         &["retirement_under_faults", "followed_retirement", "growth_after_retirement", "repeated_shrink"],
     );
 }
+
+#[test]
+fn scrub_removes_a_marker_from_all_disks_beside_moves_exports_and_handovers() {
+    check_seed_range("0..12", ssc_sim::run_scrub_seed, &["scrub_beside_move", "scrub_beside_export"]);
+}

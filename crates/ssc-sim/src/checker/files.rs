@@ -33,3 +33,11 @@ pub fn check_state_files(replica: ReplicaId, disk: &impl FileSystem) -> Result<(
     }
     Ok(())
 }
+
+/// Returns the name of a file on `disk` that contains `bytes`.
+pub fn find_file_with_bytes(disk: &impl FileSystem, bytes: &[u8]) -> Option<String> {
+    disk.list_files().expect("the disk faults have ended").into_iter().find(|name| {
+        let data = read_file(disk, name).expect("the disk faults have ended");
+        data.windows(bytes.len()).any(|window| window == bytes)
+    })
+}
