@@ -161,6 +161,22 @@ async fn all_operations_complete_with_f_stalling_members() {
 }
 
 #[tokio::test]
+async fn wait_of_a_worker_is_answered_without_a_timeout_although_f_members_hang() {
+    let fixture = Fixture::new(7, build_settings());
+    let mut members = BTreeSet::new();
+    while members.len() < 7 {
+        fixture.spawn_updates(500).join_all().await;
+        members.extend(fixture.take_attempts().into_iter().map(|(member, _)| member));
+    }
+    fixture.group.lock_script().next_behaviours.extend([Behaviour::Stall, Behaviour::Stall]);
+    let (service, endpoint) = ("dev/echo".parse().unwrap(), "cards".parse().unwrap());
+    let request = WorkerRequest { service, endpoint, command: WorkerCommand::WaitForCalls(5000) };
+    fixture.client.run_worker_request(&fixture.key, request).await.unwrap();
+    let waits = fixture.take_attempts().into_iter().filter(|(_, request)| matches!(request.action, Action::Worker(_)));
+    assert!(waits.count() <= 3);
+}
+
+#[tokio::test]
 async fn silent_or_slow_member_gets_only_copies_until_it_recovers() {
     let cases = [
         (Behaviour::Stall, Duration::from_millis(300)),

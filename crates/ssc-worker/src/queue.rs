@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use crate::Endpoint;
 use crate::metrics::{EndpointMetrics, WorkerMetrics};
 
-/// How long one request waits for calls. A replica that hangs delays the next call by about this time.
+/// How long one request waits for calls, at f + 1 members.
 pub const WAIT_DURATION: Duration = Duration::from_secs(5);
 const ERROR_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);

@@ -83,6 +83,17 @@ fn count_waits(cluster: &Cluster, service: &Service) -> Value {
 }
 
 #[test]
+fn invocations_of_a_moved_service_name_its_host() {
+    let cluster = Cluster::start(2, 1);
+    let service = cluster.deploy("external", 0, MODULE);
+    let _fetch = start_fetch(&cluster, &service, "/a", 100_000);
+    wait_until("the call is open", || count_waits(&cluster, &service) == 1);
+    cluster.run(&["service", "move", &service.name, "--group=1", "--json"]).parse_json(0);
+    let list = cluster.run(&["invocation", "list", &service.name, "--json"]).parse_json(0);
+    assert_eq!(list["invocations"][0]["group"], 1, "{list}");
+}
+
+#[test]
 fn dev_serves_the_calls_of_a_service_that_is_deployed_later() {
     let (mut cluster, server) = (Cluster::prepare(), EchoServer::start(true));
     cluster.run(&["dev", "--worker=worker.toml"]).assert_error(1, "cannot load the worker configuration worker.toml");

@@ -20,7 +20,7 @@
 use std::time::{Duration, Instant};
 
 use ssc_transport::{Endpoint, Priority, compute_backoff};
-use ssc_types::{ClientMessage, FLOW_INDEX_SHIFT, MIN_PACED_REQUEST_BYTES};
+use ssc_types::{Action, ClientMessage, FLOW_INDEX_SHIFT, MIN_PACED_REQUEST_BYTES, WorkerCommand};
 
 use super::member::{Attempt, Member};
 use super::restart::MAX_RESTART_BACKOFF_COUNT;
@@ -109,6 +109,7 @@ impl Session {
         if let Some(member) = member {
             self.rotation.member = member;
             self.send_probe(now, endpoint, id, member);
+            self.send_wait_copies(now, endpoint, id, member);
             self.rotation.sent_bytes += self.send_attempt(now, endpoint, id, member);
             return true;
         }
@@ -126,6 +127,21 @@ impl Session {
         let payload_bytes = self.operations[&id].submission.request.get_payload_bytes();
         let mut others = (0..self.members.len()).filter(|index| *index != chosen_member);
         if let Some(member) = others.find(|index| self.members[*index].poll_probe(now, endpoint, payload_bytes)) {
+            self.send_attempt(now, endpoint, id, member);
+        }
+    }
+
+    /// Sends operation `id` to f members beside `chosen_member` if it waits for external calls. Its member is rightly silent for
+    /// that time, so no timeout can tell that it hangs.
+    fn send_wait_copies(&mut self, now: Instant, endpoint: &mut Endpoint, id: OperationId, chosen_member: usize) {
+        let action = &self.operations[&id].submission.request.get_request().action;
+        if !matches!(action, Action::Worker(request) if matches!(request.command, WorkerCommand::WaitForCalls(_))) {
+            return;
+        }
+        while let excluded = self.operations[&id].tried_members | 1 << chosen_member
+            && excluded.count_ones() < self.get_witness_count()
+            && let Some(member) = self.find_member(now, endpoint, |index| excluded & 1 << index == 0)
+        {
             self.send_attempt(now, endpoint, id, member);
         }
     }
