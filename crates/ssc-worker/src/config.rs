@@ -55,8 +55,8 @@ struct HeaderConfig {
 
 /// Reads the configuration file at `path`, and the secrets that it names. Paths in it are relative to its directory.
 pub fn load_endpoints(path: &Path) -> Result<Vec<Endpoint>> {
-    let config: ConfigFile =
-        load_toml_file(path).map_err(remove_quoted_value).context("cannot load the worker configuration")?;
+    let config: ConfigFile = load_toml_file(path)
+        .map_err(|error| anyhow!("cannot load the worker configuration {}", remove_quoted_value(error)))?;
     let read_endpoints = || {
         ensure!(!config.endpoints.is_empty(), "it has no endpoint");
         let directory = path.parent().unwrap_or(Path::new(""));
