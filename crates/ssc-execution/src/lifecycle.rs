@@ -4,6 +4,7 @@
 //! when it runs.
 
 mod access;
+mod argument_check;
 mod arrival;
 mod deployment;
 mod deployment_checks;
@@ -18,7 +19,9 @@ pub mod retention;
 pub(crate) mod reused_indices;
 mod schema;
 mod slot_usage;
+mod type_cache;
 mod upgrade;
+mod withdrawn_modules;
 pub mod workers;
 
 use serde::{Deserialize, Serialize};
@@ -29,6 +32,7 @@ use ssc_types::{
 
 pub use self::access::is_manager;
 use self::access::{find_grantor, find_owner_key, is_valid_controller, read_metadata};
+pub use self::argument_check::check_task_argument;
 pub use self::arrival::{delay_during_arrival, withdraw_during_arrival};
 use self::deployment::{Deployment, create_service, deploy_service, upgrade_service};
 use self::export::{finish_export, start_export};
@@ -43,6 +47,7 @@ pub use self::moving::{
     read_moved_schemas, store_moved_module, store_moved_schema,
 };
 pub use self::retention::reclaim_unused;
+pub use self::type_cache::TypeCache;
 pub use self::upgrade::{
     PendingUpgrade, PendingUpgrades, check_timer_during_upgrade, check_transaction_during_upgrade,
     run_task_during_upgrade,
@@ -85,6 +90,13 @@ pub struct Metadata {
 }
 
 impl Metadata {
+    /// Returns the modules to which `service` holds a reference.
+    fn list_module_ids(&self, service: &Service) -> Vec<u64> {
+        let withdrawn_modules = schema::InterfaceHistory::decode(&self.formats).unwrap_or_default().withdrawn_modules;
+        let withdrawn_ids = withdrawn_modules.iter().map(|module| module.module_id);
+        [service.module_id].into_iter().chain(self.previous_module_id).chain(withdrawn_ids).collect()
+    }
+
     /// Returns what the records of the service count against the capacity.
     fn measure_records(&self) -> i64 {
         measure_records(&self.formats) + (self.controllers.len() as u64 * CONTROLLER_BYTES) as i64
@@ -334,9 +346,8 @@ fn delete_service(context: &mut BlockContext, name: &ServiceName) -> CommandResu
 pub fn remove_service(context: &mut BlockContext, name: &ServiceName, service: &Service) -> Result<(), StateError> {
     let metadata = read_metadata(context.tree, service.id)?;
     context.add_group_bytes(-metadata.measure_records());
-    let Metadata { controllers, previous_module_id, .. } = metadata;
-    index_controllers(context, name, &controllers, false);
-    for module_id in [service.module_id].into_iter().chain(previous_module_id) {
+    index_controllers(context, name, &metadata.controllers, false);
+    for module_id in metadata.list_module_ids(service) {
         release_module(context, module_id)?;
     }
     context.tree.delete(&Table::Metadata.build_key(&[service.id]));
@@ -377,6 +388,7 @@ fn index_controllers(context: &mut BlockContext, name: &ServiceName, controllers
 /// Replaces metadata whose records counted `old_bytes`.
 fn write_metadata(context: &mut BlockContext, service: &Service, metadata: &Metadata, old_bytes: i64) {
     context.add_group_bytes(metadata.measure_records() - old_bytes);
+    context.state.types.remove_service(service.id);
     let value = codec::encode(metadata);
     context.charge_fuel(value.len() as u64 * DATA_BYTE_FUEL);
     context.tree.put(&Table::Metadata.build_key(&[service.id]), value);

@@ -15,6 +15,7 @@ use ssc_messaging::{Credits, Grant};
 use ssc_store::StateTree;
 use ssc_types::{GroupId, StateError, StateWrite, codec};
 
+use crate::block::call_fences::confirm_call_fences;
 use crate::block::context::BlockContext;
 use crate::calls::message_kind::MessageKind;
 use crate::moves::may_host_names;
@@ -144,9 +145,13 @@ fn send_grant(context: &mut BlockContext, peer: GroupId, window_bytes: u64) {
 
 /// Handles the `encoding` that follows [`MessageKind::Window`]. A malformed message changes nothing.
 #[cold]
-pub fn induct_window_message(context: &mut BlockContext, peer: GroupId, encoding: &[u8]) {
-    let Some(&previous) = context.state.call_windows.0.get(peer.to_index()) else { return };
-    match codec::decode(encoding) {
+pub fn induct_window_message(context: &mut BlockContext, peer: GroupId, encoding: &[u8]) -> Result<(), StateError> {
+    let Some(&previous) = context.state.call_windows.0.get(peer.to_index()) else { return Ok(()) };
+    let message = codec::decode(encoding);
+    if let Ok(WindowMessage::Confirmation { grant_id }) = message {
+        confirm_call_fences(context, peer, grant_id)?;
+    }
+    match message {
         Ok(WindowMessage::Grant { grant_id, window_bytes }) => {
             if window_bytes < previous.usable_bytes {
                 exempt_excess_calls(context, peer, window_bytes);
@@ -164,6 +169,7 @@ pub fn induct_window_message(context: &mut BlockContext, peer: GroupId, encoding
         }
         Ok(WindowMessage::Confirmation { .. }) | Err(_) => {}
     }
+    Ok(())
 }
 
 /// Exempts the calls that were sent to `peer`, if they exceed what it reserves for a window of `window_bytes`.
@@ -252,7 +258,7 @@ fn compute_next_window(window_bytes: u64, max_bytes: u64, full_bytes: u64) -> u6
     }
 }
 
-/// Sends the grants that the capacity or a move has changed. It follows the redirects of its block.
+/// Sends the grants that the capacity or a move has changed, or that a fence needs. It follows the redirects of its block.
 pub fn send_grants(context: &mut BlockContext) {
     let (own_group, credits) = (context.group, &context.state.credits);
     let own_bytes = compute_next_window(
@@ -267,9 +273,11 @@ pub fn send_grants(context: &mut BlockContext) {
         moves.iter_destinations().map(|destination| windows[destination.to_index()].received_bytes);
     let (window_bytes, may_grow) = (destination_windows.fold(own_bytes, u64::min), !moves.has_open_offer());
     for (peer, _) in context.registry.iter_active_groups().filter(|(peer, _)| *peer != own_group) {
-        let granted_bytes = context.state.call_windows.0[peer.to_index()].granted_bytes;
+        let PeerWindows { granted_bytes, grant_id, .. } = context.state.call_windows.0[peer.to_index()];
         if window_bytes < granted_bytes || (may_grow && window_bytes > granted_bytes) {
             send_grant(context, peer, window_bytes);
+        } else if grant_id < context.state.call_fences.get_last_sequence(peer) {
+            send_grant(context, peer, granted_bytes);
         }
     }
 }

@@ -44,6 +44,8 @@ pub struct BlockOutput {
     pub started_timer_bytes: u64,
     /// The sequence of the timer that has started last.
     pub started_timer_sequence: u64,
+    /// The block time at which the request that has started last was accepted.
+    pub request_accepted_time: Timestamp,
     /// The run of a scheduled timer, until its invocation takes it.
     pub started_timer_run: Option<Box<crate::calls::invocation::TimerRun>>,
     /// The names of the signals that the running transaction has committed.

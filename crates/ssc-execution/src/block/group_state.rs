@@ -13,6 +13,7 @@ use ssc_types::{
 };
 
 pub use self::open_calls::OpenCalls;
+use crate::block::call_fences::CallFences;
 use crate::block::call_windows::CallWindows;
 use crate::block::disk_space::DiskState;
 use crate::calls::call_deadlines::CallDeadlines;
@@ -25,7 +26,7 @@ use crate::calls::worker_polls::WorkerPolls;
 use crate::guest::host::CallLedgers;
 use crate::guest::modules::ResidentModules;
 use crate::guest::service_state::ServiceStates;
-use crate::lifecycle::PendingUpgrades;
+use crate::lifecycle::{PendingUpgrades, TypeCache};
 use crate::resources::reported_costs::ReportedCosts;
 use crate::resources::scrub::ScrubState;
 use crate::resources::work_limits::EarlierLimits;
@@ -94,6 +95,7 @@ pub struct GroupState {
     pub services: ServiceTable,
     pub scheduler: Scheduler,
     pub upgrades: PendingUpgrades,
+    pub types: TypeCache,
     pub invocations: InvocationTable,
     pub credits: Credits,
     pub waiters: CreditWaiters,
@@ -104,6 +106,7 @@ pub struct GroupState {
     pub outbox: Outbox,
     pub shortcut_targets: ShortcutTargets,
     pub call_windows: CallWindows,
+    pub call_fences: CallFences,
     pub call_deadlines: CallDeadlines,
     pub moves: crate::moves::Moves,
     /// All that guests write. The other fields are the ledgers of the group.
@@ -145,6 +148,7 @@ impl GroupState {
             services: ServiceTable::load(tree)?,
             scheduler: Scheduler::load(tree)?,
             upgrades: PendingUpgrades::load(tree)?,
+            types: TypeCache::default(),
             invocations,
             credits,
             waiters,
@@ -158,6 +162,7 @@ impl GroupState {
             outbox: Outbox::new(registry.groups.len()),
             shortcut_targets: ShortcutTargets::load(tree)?,
             call_windows: CallWindows::load(tree, registry.groups.len())?,
+            call_fences: CallFences::load(tree)?,
             call_deadlines: CallDeadlines::load(tree)?,
             moves: crate::moves::Moves::load(registry, tree)?,
         })
@@ -184,6 +189,7 @@ impl GroupState {
         self.shortcut_targets.finish_block(tree);
         self.services.finish_block(tree);
         self.upgrades.finish_block(tree);
+        self.types = TypeCache::default();
         self.clock.write_record(tree);
         self.timer_jumps.write_record(tree);
         tree.put_record(&Table::Counters.build_key(&[]), &(self.protocol_version, &self.counters), false);
@@ -306,13 +312,13 @@ impl DescribeState for GroupState {
             GroupState = self,
             loaded: [
                 protocol_version, frozen, key_generations, counters, earlier_limits, clock, timer_jumps, scrub, waiters,
-                draws, worker_polls, call_windows, call_deadlines
+                draws, worker_polls, call_windows, call_fences, call_deadlines
             ],
             nested: [
                 disk, costs, requests, services, scheduler, upgrades, invocations, timed_waits, shortcut_targets, moves
             ],
             custom: [history, credits, streams],
-            local: [outbox, service_states, #[cfg(feature = "injection")] injections],
+            local: [outbox, types, service_states, #[cfg(feature = "injection")] injections],
         );
         description.add_value("GroupState.history", (history.get_registry(), history.get_records().len()));
         description.add_value("GroupState.credits", credits.describe_usage());

@@ -3,6 +3,7 @@
 use ssc_messaging::{Slice, SliceError};
 use ssc_types::{Bytes, RejectionReason, ServiceName, StateError};
 
+use crate::block::call_fences::{is_call_fenced, reject_earlier_argument};
 use crate::block::call_windows::induct_window_message;
 use crate::block::context::BlockContext;
 use crate::calls::message_kind::MessageKind;
@@ -48,7 +49,7 @@ impl BlockContext<'_> {
                 }
                 MessageKind::Move => induct_move_message(self, source, &message)?,
                 MessageKind::RoutePage => route_pages.induct_page(self, slice, message_index, &message),
-                MessageKind::Window => induct_window_message(self, source, &message[1..]),
+                MessageKind::Window => induct_window_message(self, source, &message[1..])?,
             }
             message_count += 1;
         }
@@ -90,7 +91,7 @@ impl BlockContext<'_> {
         Ok(())
     }
 
-    /// Queues or forwards `call` and returns its size, or rejects it and returns 0 if its source cannot have sent it.
+    /// Queues or forwards `call` and returns its size, or rejects it and returns 0 if its source cannot have sent it or it precedes a fence.
     #[inline]
     fn induct_call(
         &mut self,
@@ -107,6 +108,10 @@ impl BlockContext<'_> {
                 self.send_response(call.origin, build_rejection(RejectionReason::InvalidRequest, message))?;
                 return Ok(0);
             }
+        }
+        if is_call_fenced(self, source, &callee, &call.payload.method)? {
+            self.send_response(call.origin, reject_earlier_argument(&callee, &call.payload.method))?;
+            return Ok(0);
         }
         let bytes = compute_task_bytes(call.payload.argument.len());
         if self.state.moves.may_divert_calls() {

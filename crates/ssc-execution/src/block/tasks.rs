@@ -9,7 +9,9 @@ use crate::block::error_reports::ErrorKind;
 use crate::block::queued_calls::reject_late_call;
 use crate::block::transaction::Step;
 use crate::calls::invocation::Frame;
-use crate::lifecycle::{Instruction, delay_during_arrival, run_instruction, withdraw_during_arrival};
+use crate::lifecycle::{
+    Instruction, check_task_argument, delay_during_arrival, run_instruction, withdraw_during_arrival,
+};
 use crate::requests::authorization::{Decision, authorize_update};
 use crate::requests::idempotency::run_keyed_update;
 use crate::scheduler::task::{Operation, Origin, QueuedCall, QueuedRequest, RequestOrigin, Task};
@@ -22,6 +24,7 @@ impl BlockContext<'_> {
             Task::Call(call) => self.start_call(name, call),
             Task::Timer(service_id, key) => self.start_timer(name, service_id, key),
             Task::Request(QueuedRequest { origin, caller, accepted_time, operation, argument }) => {
+                self.output.request_accepted_time = accepted_time;
                 let instruction = match operation {
                     Operation::Update(method) => {
                         return self.start_update(
@@ -115,8 +118,15 @@ impl BlockContext<'_> {
         let Some(service) = self.state.services.find_service(self.tree, name)? else {
             return Ok(self.send_outcome(origin, reject_missing_service(name))?);
         };
-        self.charge_module_load(service.module_id)?;
-        let (_, module) = self.modules.load_module(self.tree, service.module_id)?;
+        let mut module_id = service.module_id;
+        if service.checks_arguments {
+            match check_task_argument(self, (name, &service), (origin, &caller), (method, argument))? {
+                Ok(selected_id) => module_id = selected_id,
+                Err(rejection) => return Ok(self.send_outcome(origin, rejection)?),
+            }
+        }
+        self.charge_module_load(module_id)?;
+        let (_, module) = self.modules.load_module(self.tree, module_id)?;
         let Some(method) = module.find_method(method.as_str()) else {
             let message = format!("service {name} has no method {method}");
             if origin == Origin::Timer {
@@ -124,7 +134,7 @@ impl BlockContext<'_> {
             }
             return Ok(self.send_outcome(origin, build_rejection(RejectionReason::NoSuchMethod, message))?);
         };
-        let frame = Frame { origin, caller, module_id: service.module_id, depth, await_count: 0 };
+        let frame = Frame { origin, caller, module_id, depth, await_count: 0 };
         self.start_invocation(Step { name, service, frame, entry: Entry::Method(method), argument }).map(drop)
     }
 }

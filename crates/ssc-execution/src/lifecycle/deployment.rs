@@ -13,6 +13,7 @@ use super::{
     CommandResult, Controller, Metadata, SUCCESS, allocate_service, build_command_error, check_controllers,
     fail_storage_full, index_controllers, require_free_name, require_service, write_metadata,
 };
+use crate::block::call_fences::start_call_fence;
 use crate::block::context::BlockContext;
 use crate::block::transaction::Step;
 use crate::calls::invocation::Frame;
@@ -89,13 +90,15 @@ pub(super) fn upgrade_service(
     }
     let module_id = require_usable_module(context, &upgrade.module, &deployment.caller, name.get_namespace())?;
     let mut metadata = read_metadata(context.tree, service.id)?;
-    let old_bytes = metadata.measure_records();
+    let (old_bytes, old_module_ids) = (metadata.measure_records(), metadata.list_module_ids(&service));
     let command = UpgradeCommand { deployment: &deployment, upgrade, service, module_id };
     let command_digest = command.compute_digest();
+    let (mut new_service, mut reinterpreted_methods) = (Service { module_id, ..service }, None);
     if module_id == service.module_id {
         check_deployment_argument(context, &deployment, module_id, Entry::PostUpgrade, &upgrade.argument)?;
-    } else if let Some(formats) = prepare_upgrade(context, command, &metadata.formats)? {
-        metadata.formats = formats;
+    } else if let Some(upgrade) = prepare_upgrade(context, command, &metadata.formats)? {
+        (metadata.formats, new_service.checks_arguments) = (upgrade.formats, upgrade.checks_arguments);
+        reinterpreted_methods = Some(upgrade.reinterpreted_methods);
     } else {
         requeue_command(context, &deployment);
         return Ok(());
@@ -106,24 +109,15 @@ pub(super) fn upgrade_service(
     if module_id == service.module_id && EMPTY_ARGUMENTS.contains(&&upgrade.argument[..]) {
         context.charge_fuel(DEPLOYMENT_FUEL);
         context.send_outcome(deployment.origin, SUCCESS)?;
-    } else if !run_deployment(
-        context,
-        deployment,
-        Service { module_id, ..service },
-        Entry::PostUpgrade,
-        &upgrade.argument,
-    )? {
+    } else if !run_deployment(context, deployment, new_service, Entry::PostUpgrade, &upgrade.argument)? {
         return Ok(());
     }
-    if module_id != service.module_id {
-        acquire_module(context, module_id)?;
+    if let Some(methods) = reinterpreted_methods {
+        start_call_fence(context, name, methods)?;
         grant_module(context, module_id, name.get_namespace());
-        if let Some(older_module_id) = metadata.previous_module_id.replace(service.module_id) {
-            release_module(context, older_module_id)?;
-        }
-        if let Some(undone_module_id) = metadata.previous_module_id.take_if(|_| is_undo) {
-            release_module(context, undone_module_id)?;
-        }
+        metadata.previous_module_id = Some(service.module_id).filter(|_| !is_undo);
+        metadata.list_module_ids(&new_service).into_iter().try_for_each(|id| acquire_module(context, id))?;
+        old_module_ids.into_iter().try_for_each(|id| release_module(context, id))?;
     }
     metadata.deployed_time = context.time;
     write_metadata(context, &service, &metadata, old_bytes);

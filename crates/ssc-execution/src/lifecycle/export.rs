@@ -16,6 +16,7 @@ use super::access::read_metadata;
 use super::deployment_checks::read_module_code;
 use super::module_store::read_module_digest;
 use super::reclaim::{STAGE_BUDGET_BYTES, read_page};
+use super::withdrawn_modules::find_withdrawn_timer;
 use super::{CommandResult, SUCCESS, build_command_error, build_reply, require_service};
 use crate::block::context::BlockContext;
 use crate::block::disk_space::DiskLevel;
@@ -114,6 +115,8 @@ fn require_complete_snapshot(context: &mut BlockContext, name: &ServiceName, ser
         "suspended invocations; pause it until they end".to_owned()
     } else if let call_count @ 1.. = context.state.scheduler.get_call_count(name) {
         format!("{call_count} queued calls; let them run, and pause its callers if more keep coming")
+    } else if let Some(method) = find_withdrawn_timer(context, service)? {
+        format!("a timer for `{method}` that needs a withdrawn module; let it run")
     } else if open_key_store(context).has_unassigned_keys(name, service.id)? {
         "idempotency keys from before the migration; wait until they expire".to_owned()
     } else {

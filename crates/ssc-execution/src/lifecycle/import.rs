@@ -14,11 +14,13 @@ use super::module_access::{grant_module, require_usable_module};
 use super::module_store::{acquire_module, release_module};
 use super::retention::{Retained, Retention, is_reclaim_due, schedule_reclaim};
 use super::schema::{StorageFormats, load_schema, read_service_type};
+use super::upgrade::{PreparedUpgrade, prepare_import};
 use super::workers::{read_workers, write_workers};
 use super::{
     CommandError, CommandResult, Metadata, SUCCESS, allocate_service, build_command_error, build_reply, delete_service,
     fail_storage_full, index_controllers, measure_records, require_free_name, require_no_work, write_metadata,
 };
+use crate::block::call_fences::start_call_fence;
 use crate::block::context::BlockContext;
 use crate::guest::storage::compute_entry_bytes;
 use crate::lifecycle::reclaim::start_reclaiming;
@@ -268,9 +270,11 @@ pub(super) fn finish_import(
     }
     let ambiguous_indices = context.compute_imported_indices(name, &import.service)?;
     let (mut controllers, mut workers) = (Vec::new(), Vec::new());
-    if replacement != Replacement::Forbidden
-        && let Some(replaced) = context.state.services.find_service(context.tree, name)?
-    {
+    let replaced =
+        context.state.services.find_service(context.tree, name)?.filter(|_| replacement != Replacement::Forbidden);
+    let PreparedUpgrade { formats, reinterpreted_methods, checks_arguments, .. } =
+        prepare_import(context, (name, replaced), import.service.module_id, &import.plan.formats)?;
+    if let Some(replaced) = replaced {
         if replacement == Replacement::Checked {
             require_same_service(context, name, &replaced, &import)?;
             require_no_work(context, name)?;
@@ -285,12 +289,13 @@ pub(super) fn finish_import(
     require_free_name(context, name)?;
     close_import(context, name, &import);
     context.write_ambiguous_indices(name, ambiguous_indices);
-    let service = Service { timer_count: import.timers.len() as u64, ..import.service };
+    let service = Service { timer_count: import.timers.len() as u64, checks_arguments, ..import.service };
+    start_call_fence(context, name, reinterpreted_methods)?;
     context.state.services.set_service(name, Some(service));
     context.state.scheduler.set_paused(name, is_paused);
     // Replicas may still hold the leases of an earlier service of this name.
     context.output.events.revoke_leases(name, &service);
-    let (formats, deployed_time, import_checksum) = (import.plan.formats, context.time, Some(*checksum));
+    let (deployed_time, import_checksum) = (context.time, Some(*checksum));
     write_workers(context, service.id, &workers)?;
     index_controllers(context, name, &controllers, true);
     write_metadata(

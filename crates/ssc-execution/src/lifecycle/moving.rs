@@ -10,10 +10,11 @@ use super::module_access::grant_module;
 use super::module_store::{
     ModuleRecord, acquire_module, build_removed_pin_key, change_module, read_module_record, upload_module,
 };
+use super::withdrawn_modules::renumber_withdrawn_modules;
 use super::workers::{Worker, read_workers, write_workers};
 use super::{Metadata, index_controllers, write_metadata};
 use crate::block::context::BlockContext;
-use crate::state::keys::{Table, decode_record, read_key_number, read_record, scan_records};
+use crate::state::keys::{Table, build_record_error, decode_record, read_key_number, read_record, scan_records};
 use crate::state::services::Service;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -36,7 +37,7 @@ pub struct MovedRecords {
 impl MovedRecords {
     /// Iterates over the modules to which `service` holds a reference.
     pub fn iter_module_ids(&self, service: &Service) -> impl Iterator<Item = u64> + use<> {
-        [service.module_id].into_iter().chain(self.metadata.previous_module_id)
+        self.metadata.list_module_ids(service).into_iter()
     }
 }
 
@@ -122,6 +123,10 @@ pub fn install_moved_records(
     module_ids: &BTreeMap<u64, u64>,
 ) -> Result<(), StateError> {
     records.metadata.previous_module_id = records.metadata.previous_module_id.map(|id| module_ids[&id]);
+    if service.checks_arguments {
+        records.metadata.formats = renumber_withdrawn_modules(&records.metadata.formats, module_ids)
+            .map_err(|cause| build_record_error(&Table::Metadata.build_key(&[service.id]), cause))?;
+    }
     records.iter_module_ids(service).try_for_each(|id| acquire_module(context, id))?;
     records.iter_module_ids(service).for_each(|id| grant_module(context, id, name.get_namespace()));
     index_controllers(context, name, &records.metadata.controllers, true);

@@ -1,15 +1,16 @@
 //! What the group records about the types of a module and about the stored data of a service.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use ssc_runtime::{End, Entry, MethodKind};
 use ssc_types::{
-    Bytes, Caller, Digest, FieldFormat, RejectionReason, ServiceName, StateError, StateRead, StateWrite, codec,
+    Bytes, Caller, Digest, FieldFormat, RejectionReason, ServiceName, StateError, StateRead, StateWrite, Timestamp,
+    codec,
 };
 use ssc_value::cbor;
-use ssc_value::schema::{KeyLayout, SCHEMA_METHOD, Schema};
+use ssc_value::schema::{KeyLayout, SCHEMA_METHOD, Schema, Type, TypeHistory};
 
 use super::{CommandError, CommandResult, build_command_error};
 use crate::block::context::BlockContext;
@@ -38,7 +39,8 @@ pub struct ModuleSchema {
     pub declared: Option<Schema>,
 }
 
-/// The members that the slots of a service may hold, in its storage or in a suspended invocation.
+/// The members without a recorded type that the slots of a service may hold, in its storage or in a suspended invocation. They
+/// come from a value that was no struct or enum, or protocol version 4 has recorded them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HiddenMembers {
     /// The digest of the type of each name, or `None` if that type is unknown or not unique.
@@ -53,6 +55,45 @@ pub struct StorageFormats {
     /// It includes each removed field that may have keys.
     pub key_layouts: KeyLayouts,
     pub hidden_members: HiddenMembers,
+    /// The type of each hidden field, and of each field whose slots may hold a member, by prefix.
+    pub stored_types: TypeHistory,
+    pub interface: InterfaceHistory,
+}
+
+/// What the earlier modules of a service have accepted and emitted beyond the deployed one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InterfaceHistory {
+    /// The parameters of each removed method, and of each method with a withdrawn member.
+    pub parameters: TypeHistory,
+    /// The types of retained events, by name.
+    pub events: TypeHistory,
+    /// The block time of an upgrade at which requests were queued, and the methods that it has reinterpreted.
+    pub last_reinterpretation: Option<(Timestamp, BTreeSet<String>)>,
+    /// An import has none.
+    pub withdrawn_modules: Vec<WithdrawnModule>,
+}
+
+/// A [withdrawn module](super::withdrawn_modules), to which its service holds a reference.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WithdrawnModule {
+    /// It has a fixed size, so that the formats also fit after a move.
+    #[serde(with = "postcard::fixint::le")]
+    pub module_id: u64,
+    /// The methods whose arguments the deployed module may not read whole.
+    pub methods: BTreeSet<String>,
+}
+
+/// The [`FieldFormat`] with the empty prefix. Protocol version 4 reads only `types` and `is_incomplete`.
+#[derive(Default, Serialize, Deserialize)]
+struct EncodedHistory {
+    types: BTreeMap<String, Option<Digest>>,
+    /// It is also set if `stored_types` has a hidden member, so that protocol version 4 scans for that.
+    is_incomplete: bool,
+    /// [`HiddenMembers::is_incomplete`] and [`StorageFormats::stored_types`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    stored_types: Option<Bytes>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    interface: Option<Bytes>,
 }
 
 /// A [`KeyLayout`] within a [`FieldFormat`], and within the schema of an undeclared module.
@@ -84,8 +125,13 @@ impl From<Schema> for ModuleSchema {
 }
 
 impl ModuleSchema {
+    /// Returns the schema that has the signatures of its methods.
+    pub fn get_interface(&self) -> Option<&Schema> {
+        self.declared.as_ref()
+    }
+
     /// Returns the declared type of the values of the field `prefix`.
-    pub fn find_value_type(&self, prefix: &str) -> Option<ssc_value::schema::Type<'_>> {
+    pub fn find_value_type(&self, prefix: &str) -> Option<Type<'_>> {
         let schema = self.declared.as_ref()?;
         let index = schema.storage_fields.binary_search_by_key(&prefix, |field| &field.prefix).ok()?;
         Some(schema.get_type(schema.storage_fields[index].node))
@@ -107,29 +153,54 @@ impl HiddenMembers {
         self.types.is_empty() && !self.is_incomplete
     }
 
-    pub fn insert_member(&mut self, name: &str, type_digest: Option<Digest>) {
-        if let Some(recorded) = self.types.get_mut(name) {
-            recorded.take_if(|recorded| Some(*recorded) != type_digest);
-        } else if self.types.len() < MAX_HIDDEN_NAME_COUNT && name.len() <= MAX_NAME_BYTES {
-            self.types.insert(name.into(), type_digest);
+    pub fn insert_member(&mut self, name: &str) {
+        if self.types.contains_key(name) || (self.types.len() < MAX_HIDDEN_NAME_COUNT && name.len() <= MAX_NAME_BYTES) {
+            self.types.insert(name.into(), None);
         } else {
             self.is_incomplete = true;
         }
     }
 }
 
+impl EncodedHistory {
+    fn decode(FieldFormat { prefix, schema }: &FieldFormat) -> Option<Self> {
+        prefix.is_empty().then(|| cbor::decode(schema).ok())?
+    }
+}
+
+fn decode_history<T: serde::de::DeserializeOwned>(bytes: Option<Bytes>) -> Result<Option<T>, String> {
+    bytes.map(|bytes| codec::decode(&bytes)).transpose().map_err(|_| "a recorded type is malformed".into())
+}
+
+impl InterfaceHistory {
+    /// Like [`StorageFormats::decode`], for only this part.
+    pub fn decode(formats: &[FieldFormat]) -> Result<Self, String> {
+        let encoded = formats.iter().rev().find_map(EncodedHistory::decode).unwrap_or_default();
+        decode_history(encoded.interface).map(Option::unwrap_or_default)
+    }
+
+    /// Returns whether a task can be rejected, or run on another module, because of it.
+    pub fn restricts_arguments(&self) -> bool {
+        self.parameters.has_hidden_members()
+            || self.last_reinterpretation.is_some()
+            || !self.withdrawn_modules.is_empty()
+    }
+}
+
 impl StorageFormats {
-    /// The entry with the empty prefix has the hidden members.
     pub fn decode(formats: &[FieldFormat]) -> Result<Self, String> {
         check_size(formats)?;
         let (mut decoded, describe_error) = (Self::default(), |_| "a storage format is malformed");
-        for FieldFormat { prefix, schema } in formats {
+        decoded.interface = InterfaceHistory::decode(formats)?;
+        for format @ FieldFormat { prefix, schema } in formats {
             if prefix.len() > MAX_NAME_BYTES {
                 return Err(format!("the prefix of a storage field exceeds {MAX_NAME_BYTES} bytes"));
-            } else if prefix.is_empty()
-                && let Ok(hidden_members) = cbor::decode(schema)
+            } else if let Some(EncodedHistory { types, is_incomplete, stored_types, .. }) =
+                EncodedHistory::decode(format)
             {
-                decoded.hidden_members = hidden_members;
+                let (is_incomplete, stored_types) =
+                    decode_history(stored_types)?.unwrap_or((is_incomplete, TypeHistory::default()));
+                (decoded.hidden_members, decoded.stored_types) = (HiddenMembers { types, is_incomplete }, stored_types);
             } else {
                 let layout = cbor::decode::<EncodedKeyLayout>(schema).map_err(describe_error)?;
                 decoded.key_layouts.insert(prefix.clone(), layout.into());
@@ -144,8 +215,15 @@ impl StorageFormats {
             schema: cbor::encode(&EncodedKeyLayout { key_layout: parts, key_names: names }).into(),
         };
         let mut formats = Vec::from_iter(self.key_layouts.into_iter().map(encode_layout));
-        if !self.hidden_members.is_empty() {
-            formats.push(FieldFormat { prefix: String::new(), schema: cbor::encode(&self.hidden_members).into() });
+        let (HiddenMembers { types, is_incomplete }, stored_types) = (self.hidden_members, self.stored_types);
+        let history = EncodedHistory {
+            types,
+            is_incomplete: is_incomplete || stored_types.has_hidden_members(),
+            stored_types: (!stored_types.is_empty()).then(|| codec::encode(&(is_incomplete, &stored_types))),
+            interface: (self.interface != InterfaceHistory::default()).then(|| codec::encode(&self.interface)),
+        };
+        if !history.types.is_empty() || is_incomplete || history.stored_types.is_some() || history.interface.is_some() {
+            formats.push(FieldFormat { prefix: String::new(), schema: cbor::encode(&history).into() });
         }
         check_size(&formats).map(|()| formats)
     }
@@ -153,14 +231,14 @@ impl StorageFormats {
 
 impl From<KeyLayouts> for StorageFormats {
     fn from(key_layouts: KeyLayouts) -> Self {
-        Self { key_layouts, hidden_members: HiddenMembers::default() }
+        Self { key_layouts, ..Self::default() }
     }
 }
 
 /// Returns whether a field of `layouts` has some keys of the field `prefix`, but encodes them differently than `layout`.
 pub fn has_other_keys(layouts: &KeyLayouts, prefix: &str, layout: &KeyLayout) -> bool {
     let contains_names = |left: &KeyLayout, right: &KeyLayout| {
-        std::collections::BTreeSet::from_iter(&left.names).is_superset(&right.names.iter().collect())
+        BTreeSet::from_iter(&left.names).is_superset(&right.names.iter().collect())
     };
     let previous = layouts.range::<str, _>((Bound::Unbounded, Bound::Excluded(prefix))).next_back();
     let next = layouts.range::<str, _>((Bound::Excluded(prefix), Bound::Unbounded)).next();

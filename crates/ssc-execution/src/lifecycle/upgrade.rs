@@ -2,6 +2,8 @@
 //! invocations that cannot run beside the new module. None of that runs guest code or fails an invocation.
 
 mod checks;
+mod hidden_types;
+mod interface;
 mod pending;
 mod plan;
 mod scan;
@@ -13,9 +15,10 @@ use ssc_types::{
     CallOutcome, DEFAULT_DRAIN_TIMEOUT_MS, Digest, Domain, FieldFormat, MethodName, RejectionReason, ServiceName,
     Upgrade,
 };
-use ssc_value::schema::StepBudget;
+use ssc_value::schema::{Mismatch, StepBudget};
 
 use self::checks::ModulePair;
+use self::interface::{plan_interface, propagate_parameters};
 pub use self::pending::{
     PendingUpgrade, PendingUpgrades, check_timer_during_upgrade, check_transaction_during_upgrade,
     discard_pending_upgrade, end_pending_upgrade, run_task_during_upgrade,
@@ -23,9 +26,12 @@ pub use self::pending::{
 pub(super) use self::plan::{LiveModule, ModuleChange, UpgradePlan};
 use self::plan::{ScanFindings, plan_upgrade};
 use self::scan::{Scan, ScanFuel, build_field_range};
+use super::access::read_metadata;
+use super::argument_check::record_queued_requests;
 use super::deployment::Deployment;
 use super::deployment_checks::{check_upgrade_options, list_methods, read_module_code};
-use super::schema::{ModuleSchema, StorageFormats, load_schema};
+use super::schema::{InterfaceHistory, ModuleSchema, StorageFormats, WithdrawnModule, load_schema};
+use super::withdrawn_modules::load_withdrawn_schemas;
 use super::{CommandError, CommandResult, SUCCESS, acquire_module, build_command_error};
 use crate::block::context::BlockContext;
 use crate::resources::cost::{SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL, SUSPENSION_FUEL};
@@ -56,13 +62,61 @@ impl UpgradeCommand<'_> {
     }
 }
 
-/// Runs one step of `command`. Returns the new formats of the service if its module can be replaced now. Otherwise the upgrade is
+/// The records of a service once its module is replaced.
+pub(super) struct PreparedUpgrade {
+    pub formats: Vec<FieldFormat>,
+    pub reinterpreted_methods: BTreeSet<String>,
+    /// See [`Service::checks_arguments`].
+    pub checks_arguments: bool,
+}
+
+impl PreparedUpgrade {
+    /// `previous` is the history of the replaced module.
+    fn new(
+        context: &BlockContext,
+        (name, previous): (&ServiceName, &InterfaceHistory),
+        mut formats: StorageFormats,
+        withdrawn_modules: Vec<WithdrawnModule>,
+        reinterpreted_methods: BTreeSet<String>,
+    ) -> CommandResult<Self> {
+        record_queued_requests(context, name, (previous, &mut formats.interface), &reinterpreted_methods);
+        formats.interface.withdrawn_modules = withdrawn_modules;
+        let checks_arguments = formats.interface.restricts_arguments();
+        Ok(Self { formats: formats.encode().map_err(refuse_schema)?, reinterpreted_methods, checks_arguments })
+    }
+}
+
+/// Returns the records of the service that an import with `module_id` and `formats` creates, in place of the service `replaced`.
+pub(super) fn prepare_import(
+    context: &mut BlockContext,
+    (name, replaced): (&ServiceName, Option<Service>),
+    module_id: u64,
+    formats: &[FieldFormat],
+) -> CommandResult<PreparedUpgrade> {
+    let mut formats = StorageFormats::decode(formats).map_err(refuse_schema)?;
+    let (mut previous, mut reinterpreted_methods) = Default::default();
+    if let Some(replaced) = replaced
+        && let Some(old) = load_schema(context, name, replaced.module_id)?.get_interface()
+        && let Some(new) = &load_schema(context, name, module_id)?.declared
+    {
+        previous =
+            InterfaceHistory::decode(&read_metadata(context.tree, replaced.id)?.formats).map_err(refuse_schema)?;
+        (reinterpreted_methods, formats.interface.parameters) = run_schema_check(context, |budget| {
+            let plan = plan_interface((old, &previous), new, false, budget)?;
+            let earlier = [(new, &plan.history.parameters), (new, &formats.interface.parameters)];
+            Ok((plan.reinterpreted_methods, propagate_parameters(&earlier, new, budget)?))
+        })?;
+    }
+    PreparedUpgrade::new(context, (name, &previous), formats, Vec::new(), reinterpreted_methods)
+}
+
+/// Runs one step of `command`. Returns the new records of the service if its module can be replaced now. Otherwise the upgrade is
 /// pending, and the caller must queue the command again.
 pub(super) fn prepare_upgrade(
     context: &mut BlockContext,
     command: UpgradeCommand,
     formats: &[FieldFormat],
-) -> CommandResult<Option<Vec<FieldFormat>>> {
+) -> CommandResult<Option<PreparedUpgrade>> {
     let (name, command_digest) = (command.deployment.name, command.compute_digest());
     let earlier = context.state.upgrades.take_upgrade(name, command_digest);
     let is_first_step = earlier.is_none();
@@ -114,8 +168,16 @@ fn refuse_schema(cause: impl ToString) -> CommandError {
 }
 
 fn compute_plan(context: &mut BlockContext, change: ModuleChange) -> CommandResult<UpgradePlan> {
+    run_schema_check(context, |budget| plan_upgrade(change, budget))
+}
+
+/// Runs and charges `check`, whose error is an exceeded budget.
+fn run_schema_check<T>(
+    context: &mut BlockContext,
+    check: impl FnOnce(&mut StepBudget) -> Result<T, Mismatch>,
+) -> CommandResult<T> {
     let mut budget = StepBudget::default();
-    let result = plan_upgrade(change, &mut budget);
+    let result = check(&mut budget);
     context.charge_fuel(budget.get_step_count() * SCHEMA_STEP_FUEL);
     result.map_err(|mismatch| refuse_schema(format_args!("the schema of the module {}", mismatch.problem)))
 }
@@ -126,7 +188,7 @@ fn run_step(
     formats: &[FieldFormat],
     pending: &mut PendingUpgrade,
     is_first_step: bool,
-) -> CommandResult<Option<Vec<FieldFormat>>> {
+) -> CommandResult<Option<PreparedUpgrade>> {
     let UpgradeCommand { deployment: &Deployment { name, is_forced, is_undo, .. }, upgrade, service, .. } = command;
     let (module_ids, live_modules) = load_live_modules(context, name, &service)?;
     let (deployed, new) = (&live_modules[0].schema, &load_schema(context, name, command.module_id)?);
@@ -144,6 +206,7 @@ fn run_step(
         new,
         formats: &formats,
         nonempty_prefixes: &nonempty_prefixes,
+        has_retained_events: service.events.usage.get_bytes() > 0,
         unchecked_fields: &upgrade.unchecked_fields,
         is_forced,
         is_undo,
@@ -153,13 +216,18 @@ fn run_step(
     if is_first_step {
         let plan = plan.insert(compute_plan(context, change)?);
         check_upgrade_options(context, command, change, plan, true)?;
-        let checks_arguments =
-            new.declared.is_some() && (deployed.declared.is_none() || !plan.interface_changes.is_empty());
-        let methods = if checks_arguments { list_methods(context, service.module_id)? } else { BTreeSet::new() };
+        let mut methods = BTreeSet::new();
+        if new.declared.is_some() && (deployed.declared.is_none() || !plan.interface_changes.is_empty()) {
+            methods = list_methods(context, service.module_id)?;
+        }
+        let withdrawn_modules = &formats.interface.withdrawn_modules;
+        let names = withdrawn_modules.iter().flat_map(|module| &module.methods).chain(&plan.reinterpreted_methods);
+        methods.extend(names.filter_map(|name| name.parse::<MethodName>().ok()));
         pending.scan = Scan::new(plan.field_scans.clone(), Vec::from_iter(methods), is_forced || is_undo);
     }
     pending.awaited_module_ids.clear();
-    if !advance_scan(context, name, ModulePair { deployed, new }, pending)? {
+    let withdrawn = &load_withdrawn_schemas(context, service.id)?;
+    if !advance_scan(context, name, ModulePair { deployed, new, formats: &formats, withdrawn }, pending)? {
         return Ok(None);
     }
     let plan = match plan.filter(|_| !pending.scan.findings.has_unknown_member) {
@@ -175,7 +243,13 @@ fn run_step(
     let causes =
         causes.filter_map(|((id, module), cause)| Some((*id, cause.as_ref().filter(|_| module.is_suspended)?)));
     let (awaited_ids, causes): (Vec<_>, Vec<_>) = causes.unzip();
-    let Some(cause) = causes.first() else { return plan.formats.encode().map(Some).map_err(refuse_schema) };
+    let Some(cause) = causes.first() else {
+        let modules = module_ids.into_iter().zip(plan.withdrawn_methods).zip(&live_modules);
+        let modules = modules.filter(|((_, methods), module)| module.is_suspended && !methods.is_empty());
+        let modules = modules.map(|((module_id, methods), _)| WithdrawnModule { module_id, methods }).collect();
+        let service = (name, &formats.interface);
+        return PreparedUpgrade::new(context, service, plan.formats, modules, plan.reinterpreted_methods).map(Some);
+    };
 
     let (timer_time, timeout_ms) =
         (context.state.clock.timer_time, upgrade.drain_timeout_ms.unwrap_or(DEFAULT_DRAIN_TIMEOUT_MS));
@@ -204,7 +278,8 @@ fn advance_scan(
 ) -> CommandResult<bool> {
     let mut fuel = ScanFuel { used_fuel: 0, max_fuel: context.limits.max_block_fuel.div_ceil(SCAN_FUEL_DIVISOR) };
     let open_cursors = || context.state.scheduler.open_call_cursors(name);
-    let is_complete = pending.scan.run_step(context.tree, modules, pending.service_id, open_cursors, &mut fuel)?;
+    let is_complete =
+        pending.scan.run_step(context.tree, modules, (name, pending.service_id), open_cursors, &mut fuel)?;
     context.charge_fuel(fuel.used_fuel);
     // The scan does not gain on the queue. Without further starts, the credits bound that.
     if !is_complete && pending.scan.checked_call_count > 2 * context.state.scheduler.get_call_count(name) {
@@ -222,11 +297,14 @@ fn load_live_modules(
     let suspended_ids = BTreeSet::from_iter(context.state.invocations.iter_suspended_modules(service.id));
     let earlier_ids = suspended_ids.iter().copied().filter(|id| *id != service.module_id);
     let load_module = |id| {
-        let can_set_timers = !suspended_ids.is_empty()
-            && ssc_runtime::iter_import_names(&read_module_code(context, id)?)
-                .any(|name| matches!(name, "set_timer" | "set_named_timer" | "set_scheduled_timer"));
+        let code = if suspended_ids.is_empty() { None } else { Some(read_module_code(context, id)?) };
+        let has_import = |names: &[&str]| {
+            code.iter().flat_map(|code| ssc_runtime::iter_import_names(code)).any(|name| names.contains(&name))
+        };
+        let (can_set_timers, can_call) =
+            (has_import(&["set_timer", "set_named_timer", "set_scheduled_timer"]), has_import(&["call"]));
         let schema = load_schema(context, name, id)?;
-        Ok((id, LiveModule { schema, is_suspended: suspended_ids.contains(&id), can_set_timers }))
+        Ok((id, LiveModule { schema, is_suspended: suspended_ids.contains(&id), can_set_timers, can_call }))
     };
     [service.module_id].into_iter().chain(earlier_ids).map(load_module).collect()
 }

@@ -136,6 +136,8 @@ pub enum Table {
     DeletedEventBytes = 0x58,
     /// Name → the progress of an upgrade that takes several blocks.
     PendingUpgrade = 0x5a,
+    /// Nothing → the fences that each group has yet to confirm. Name → its methods with a fence. It is empty without such a group.
+    CallFence = 0x5f,
     /// First name hash → group. It is empty until a route has changed.
     Route = 0x60,
     /// Sequence → calls that wait for a fence.

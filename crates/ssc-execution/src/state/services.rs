@@ -30,9 +30,11 @@ pub struct Service {
     pub snapshot_id: u64,
     /// Whether its storage may have the records of an [erasure](crate::state::erasure).
     pub is_erasing: bool,
+    /// Whether its tasks may have arguments for an earlier module, which the deployed one must not get.
+    pub checks_arguments: bool,
 }
 
-/// The highest bit of `snapshot_id` is [`Service::is_erasing`].
+/// The highest bits of `snapshot_id` are [`Service::is_erasing`] and [`Service::checks_arguments`].
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Service")]
 struct EncodedService {
@@ -48,7 +50,8 @@ struct EncodedService {
 impl From<Service> for EncodedService {
     fn from(service: Service) -> Self {
         let Service { id, module_id, storage_bytes, timer_count, one_way_failure_count, events, .. } = service;
-        let snapshot_id = service.snapshot_id | u64::from(service.is_erasing) << 63;
+        let snapshot_id =
+            service.snapshot_id | u64::from(service.is_erasing) << 63 | u64::from(service.checks_arguments) << 62;
         Self { id, module_id, storage_bytes, timer_count, one_way_failure_count, events, snapshot_id }
     }
 }
@@ -56,8 +59,19 @@ impl From<Service> for EncodedService {
 impl From<EncodedService> for Service {
     fn from(encoded: EncodedService) -> Self {
         let EncodedService { id, module_id, storage_bytes, timer_count, one_way_failure_count, events, .. } = encoded;
-        let (snapshot_id, is_erasing) = (encoded.snapshot_id & (u64::MAX >> 1), encoded.snapshot_id >> 63 == 1);
-        Self { id, module_id, storage_bytes, timer_count, one_way_failure_count, events, snapshot_id, is_erasing }
+        let snapshot_id = encoded.snapshot_id & (u64::MAX >> 2);
+        let [is_erasing, checks_arguments] = [63, 62].map(|bit| encoded.snapshot_id >> bit & 1 == 1);
+        Self {
+            id,
+            module_id,
+            storage_bytes,
+            timer_count,
+            one_way_failure_count,
+            events,
+            snapshot_id,
+            is_erasing,
+            checks_arguments,
+        }
     }
 }
 

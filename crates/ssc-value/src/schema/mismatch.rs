@@ -27,6 +27,15 @@ impl Mismatch {
         format!("`{root}{}` {}", self.path, self.problem)
     }
 
+    /// States that the value has a member which the deployed module lacks.
+    pub(super) fn blame_earlier_module(mut self) -> Self {
+        const NOTE: &str = " (an earlier module has declared that member: keep its declaration, or use another name)";
+        if !self.problem.ends_with(NOTE) {
+            self.problem.push_str(NOTE);
+        }
+        self
+    }
+
     pub(super) fn prepend_segment(mut self, segment: impl fmt::Display) -> Self {
         if self.path.len() < MAX_PATH_BYTES {
             self.path.insert_str(0, &segment.to_string());

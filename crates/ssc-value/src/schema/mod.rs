@@ -6,6 +6,7 @@
 
 mod comparison;
 mod decoder;
+mod history;
 mod mismatch;
 mod validation;
 mod value_check;
@@ -13,10 +14,17 @@ mod writer;
 
 use std::collections::BTreeMap;
 
-pub use comparison::{Comparison, Member, Usage, compare_parameters, compare_types, is_subtype};
+pub use comparison::{
+    Comparison, Member, Usage, compare_parameters, compare_recorded_parameters, compare_types, is_subtype,
+};
 pub use decoder::{MAX_SCHEMA_BYTES, SchemaError};
+pub use history::{TypeGraph, TypeHistory};
 pub use mismatch::{Mismatch, StepBudget};
-pub use value_check::{UnknownMembers, ValueSource, check_argument, check_retyped_value, check_value};
+use serde::{Deserialize, Serialize};
+pub use value_check::{
+    UnknownMembers, ValueSource, check_argument, check_recorded_argument, check_retyped_value, check_value,
+    find_withdrawn_member,
+};
 pub use writer::{DescribeType, SchemaWriter, TypeTag};
 
 /// The query that returns the encoded [`Schema`] of a module.
@@ -40,6 +48,27 @@ pub struct Schema {
     pub exported_types: Vec<NodeIndex>,
     /// All types. Each struct, enum and newtype of the source has exactly one node.
     pub nodes: Vec<Node>,
+    /// The members that earlier versions of each struct or enum have had. Only a [`TypeHistory`] has any.
+    pub hidden_members: BTreeMap<NodeIndex, Vec<HiddenMember>>,
+}
+
+/// A field, a parameter or a variant that values of a type can have, although that type lacks it. Its name need not be unique.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HiddenMember {
+    /// The encoded name.
+    pub name: String,
+    /// Its type, unless it is a unit variant.
+    pub content: Option<NodeIndex>,
+    /// See [`Field::default`].
+    pub default: Option<Vec<u8>>,
+    /// Its index in an `array` struct or among parameters.
+    pub index: Option<usize>,
+}
+
+impl HiddenMember {
+    fn build_field(&self) -> Option<Field> {
+        Some(Field { name: self.name.clone(), node: self.content?, default: self.default.clone() })
+    }
 }
 
 /// A `Cell`, `Map` or `Log`.
@@ -98,7 +127,7 @@ pub struct Method {
 }
 
 /// A type.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Node {
     /// Null.
     Unit,
@@ -139,7 +168,7 @@ pub enum Node {
 }
 
 /// The encoding of a [`Struct`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StructLayout {
     /// A map by field name.
     Closed = 0,
@@ -150,7 +179,7 @@ pub enum StructLayout {
 }
 
 /// A struct, or the content of a variant with named fields.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Struct {
     /// The identifier in the source, which need not be unique. It is empty for the content of a variant.
     pub name: String,
@@ -161,7 +190,7 @@ pub struct Struct {
 }
 
 /// A field of a struct, or a parameter.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Field {
     /// The encoded name.
     pub name: String,
@@ -172,7 +201,7 @@ pub struct Field {
 }
 
 /// An externally tagged enum.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Enum {
     /// The identifier in the source, which need not be unique.
     pub name: String,
@@ -183,7 +212,7 @@ pub struct Enum {
 }
 
 /// A variant of an [`Enum`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Variant {
     /// The encoded name.
     pub name: String,
@@ -231,6 +260,13 @@ impl<'a> Type<'a> {
         &self.schema.nodes[self.index]
     }
 
+    /// Returns its hidden members with `name`.
+    fn find_hidden_members(self, name: &[u8], budget: &mut StepBudget) -> Result<Vec<&'a HiddenMember>, Mismatch> {
+        let members = self.schema.get_hidden_members(self.index);
+        budget.take_steps(members.len())?;
+        Ok(members.iter().filter(|member| member.name.as_bytes() == name).collect())
+    }
+
     fn unwrap_options(mut self) -> Self {
         while let Node::Option(content) = self.get_node() {
             self = self.schema.get_type(*content);
@@ -273,6 +309,10 @@ impl Schema {
     /// Returns the type at `index`.
     pub fn get_type(&self, index: NodeIndex) -> Type<'_> {
         Type { schema: self, index: self.resolve_index(index) }
+    }
+
+    fn get_hidden_members(&self, index: NodeIndex) -> &[HiddenMember] {
+        self.hidden_members.get(&index).map_or(&[], Vec::as_slice)
     }
 
     /// Returns whether `field` may be absent.

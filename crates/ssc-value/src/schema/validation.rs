@@ -26,7 +26,7 @@ impl Schema {
         }
     }
 
-    fn validate_wrappers(&self) -> Result<(), SchemaError> {
+    pub(super) fn validate_wrappers(&self) -> Result<(), SchemaError> {
         let find_content = |index: &usize| match self.nodes[*index] {
             Node::Option(content) | Node::Newtype(_, content) => Some(content),
             _ => None,

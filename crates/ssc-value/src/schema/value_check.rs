@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::mismatch::{Mismatch, StepBudget, describe_node, format_name};
-use super::{Enum, Field, Node, NodeIndex, Schema, StructLayout, Type};
+use super::{Enum, Field, HiddenMember, Node, NodeIndex, Schema, StructLayout, Type};
 use crate::cbor::{Head, MAX_DEPTH, Reader};
 
 const NULL_BYTE: u8 = 0xf6;
@@ -64,13 +64,39 @@ pub fn check_argument(
     source: ValueSource,
     budget: &mut StepBudget,
 ) -> Result<(), Mismatch> {
-    let bytes = if matches!(bytes, [] | [NULL_BYTE]) { &[0x80] } else { bytes };
-    let layout = if bytes[0] >> 5 == 5 { StructLayout::Closed } else { StructLayout::Array };
-    let mut checker = Checker { is_argument: true, ..Checker::new(bytes, source, budget) };
-    let head = checker.read_head()?;
-    let replaced = replaced.map(|(schema, fields)| Record { schema, layout, fields });
-    checker.check_record(head, Record { schema, layout, fields: parameters }, replaced)?;
+    let replaced = replaced.map(|(schema, fields)| Record::from_parameters(schema, fields));
+    let mut checker = Checker::new(normalize_argument(bytes), source, budget);
+    checker.check_parameters(Record::from_parameters(schema, parameters), replaced)?;
     checker.finish_check().map(drop)
+}
+
+/// Like [`check_argument`] from [`ValueSource::Closed`], for `replaced` parameters in a [`TypeHistory`](super::TypeHistory).
+pub fn check_recorded_argument(
+    (schema, parameters): (&Schema, &[Field]),
+    replaced: Type,
+    bytes: &[u8],
+    budget: &mut StepBudget,
+) -> Result<(), Mismatch> {
+    let mut checker = Checker::new(normalize_argument(bytes), ValueSource::Closed, budget);
+    checker.check_parameters(Record::from_parameters(schema, parameters), Record::from_type(replaced))
+}
+
+/// Returns where the argument `bytes` has a hidden member of `parameters`, which is a type of a [`TypeHistory`](super::TypeHistory).
+/// A field does not count if it has its default. The error is an exceeded `budget`.
+pub fn find_withdrawn_member(
+    parameters: Type,
+    bytes: &[u8],
+    budget: &mut StepBudget,
+) -> Result<Option<Mismatch>, Mismatch> {
+    let Some(record) = Record::from_type(parameters) else { return Ok(None) };
+    let mut checker = Checker::new(normalize_argument(bytes), ValueSource::Service, budget);
+    // After any other mismatch, the module does not decode the argument.
+    let mismatch = checker.check_parameters(record, None).err().filter(|_| checker.has_withdrawn_member);
+    budget.take_steps(0).map(|()| mismatch)
+}
+
+fn normalize_argument(bytes: &[u8]) -> &[u8] {
+    if matches!(bytes, [] | [NULL_BYTE]) { &[0x80] } else { bytes }
 }
 
 /// Returns a canonical form of the stored value `bytes`. Those of two values are equal if and only if the values are.
@@ -84,12 +110,30 @@ struct Record<'s> {
     schema: &'s Schema,
     layout: StructLayout,
     fields: &'s [Field],
+    hidden_members: &'s [HiddenMember],
 }
 
 impl<'s> Record<'s> {
+    fn from_parameters(schema: &'s Schema, fields: &'s [Field]) -> Self {
+        Self { schema, layout: StructLayout::Array, fields, hidden_members: &[] }
+    }
+
+    /// Returns the hidden fields with `name`.
+    fn list_hidden_fields(self, name: &[u8], budget: &mut StepBudget) -> Result<Vec<Field>, Mismatch> {
+        budget.take_steps(self.hidden_members.len())?;
+        let members = self.hidden_members.iter().filter(|member| member.name.as_bytes() == name);
+        Ok(members.filter_map(HiddenMember::build_field).collect())
+    }
+
     fn from_type(value_type: Type<'s>) -> Option<Self> {
         let Node::Struct(definition) = value_type.get_node() else { return None };
-        Some(Self { schema: value_type.schema, layout: definition.layout, fields: &definition.fields })
+        let (schema, layout) = (value_type.schema, definition.layout);
+        Some(Self {
+            schema,
+            layout,
+            fields: &definition.fields,
+            hidden_members: schema.get_hidden_members(value_type.index),
+        })
     }
 }
 
@@ -138,6 +182,8 @@ struct Checker<'a, 'b> {
     /// The canonical form of the current set element or map key.
     canonical: Option<Vec<u8>>,
     unknown_members: UnknownMembers<'a>,
+    /// Whether the check has failed on a hidden member of the type that reads the value.
+    has_withdrawn_member: bool,
 }
 
 impl<'a, 'b> Checker<'a, 'b> {
@@ -152,7 +198,31 @@ impl<'a, 'b> Checker<'a, 'b> {
             is_argument: false,
             canonical: None,
             unknown_members: BTreeMap::new(),
+            has_withdrawn_member: false,
         }
+    }
+
+    /// Checks an array, or a map by name.
+    fn check_parameters(&mut self, record: Record, replaced: Option<Record>) -> Result<(), Mismatch> {
+        self.is_argument = true;
+        let head = self.read_head()?;
+        let layout = if let Head::Map(_) = head { StructLayout::Closed } else { StructLayout::Array };
+        self.check_record(head, Record { layout, ..record }, replaced.map(|replaced| Record { layout, ..replaced }))
+    }
+
+    fn refuse_withdrawn_member(&mut self, name: impl AsRef<[u8]>) -> Mismatch {
+        self.has_withdrawn_member = true;
+        Mismatch::new(format!("has `{}`", format_name(name)))
+    }
+
+    /// Checks the next item, without consuming it, for each of `hidden_types` that may have written it.
+    fn check_hidden_types(&mut self, value_type: Type, hidden_types: &[Type]) -> Result<(), Mismatch> {
+        for hidden_type in hidden_types {
+            let (reader, canonical) = (self.reader.clone(), self.canonical.take());
+            self.check_item(value_type, Some(*hidden_type)).map_err(Mismatch::blame_earlier_module)?;
+            (self.reader, self.canonical) = (reader, canonical);
+        }
+        Ok(())
     }
 
     fn finish_check(self) -> Result<UnknownMembers<'a>, Mismatch> {
@@ -253,17 +323,16 @@ impl<'a, 'b> Checker<'a, 'b> {
                 let types = [key, value].map(|node| value_type.schema.get_type(node));
                 self.check_nested(|checker| checker.check_entries(count, types, replaced))
             }
-            (Node::Struct(definition), head) => {
-                let record =
-                    Record { schema: value_type.schema, layout: definition.layout, fields: &definition.fields };
+            (Node::Struct(_), head) => {
+                let record = Record::from_type(value_type).expect("the type is a struct");
                 self.check_record(head, record, replaced.and_then(Record::from_type))
             }
             (Node::Enum(definition), Head::Text(name)) => {
-                self.check_variant(value_type.schema, definition, replaced, name, false)
+                self.check_variant(value_type, definition, replaced, name, false)
             }
             (Node::Enum(definition), Head::Map(Some(1))) => self.check_nested(|checker| {
                 let name = checker.read_member_name()?;
-                checker.check_variant(value_type.schema, definition, replaced, name, true)
+                checker.check_variant(value_type, definition, replaced, name, true)
             }),
             (_, head) if self.check_scalar(node, replaced, head)? => Ok(()),
             (_, head) => Err(Mismatch::new(format!("is {}; expected {}", describe_head(head), describe_node(node)))),
@@ -418,17 +487,21 @@ impl<'a, 'b> Checker<'a, 'b> {
         replaced: Option<Record<'s>>,
         index: usize,
     ) -> Result<Option<(&'s Field, Type<'s>)>, Mismatch> {
-        let Some(Record { schema, fields, .. }) = replaced else { return Ok(None) };
+        let Some(Record { schema, fields, hidden_members, .. }) = replaced else { return Ok(None) };
         let name = &record.fields[index].name;
         let field = match record.layout {
             StructLayout::Array => fields.get(index),
             _ => self.find_field(fields, name.as_bytes(), index)?.map(|index| &fields[index]),
         };
-        match field {
-            Some(field) if field.name != *name => {
-                Err(Mismatch::new(format!("has the index of the field `{}`", format_name(&field.name))))
-            }
-            _ => Ok(field.map(|field| (field, schema.get_type(field.node)))),
+        // A stored array has null for each hidden member.
+        let hidden_members =
+            if self.is_argument && record.layout == StructLayout::Array { hidden_members } else { &[] };
+        self.budget.take_steps(hidden_members.len())?;
+        let hidden_names =
+            hidden_members.iter().filter(|member| member.index == Some(index)).map(|member| &member.name);
+        match field.iter().map(|field| &field.name).chain(hidden_names).find(|other| *other != name) {
+            Some(other) => Err(Mismatch::new(format!("has the index of the field `{}`", format_name(other)))),
+            None => Ok(field.map(|field| (field, schema.get_type(field.node)))),
         }
     }
 
@@ -455,8 +528,9 @@ impl<'a, 'b> Checker<'a, 'b> {
                 let Some(index) = index else {
                     checker.budget.take_steps(1)?;
                     if !is_null {
-                        checker.check_unknown_field(record, replaced, name)?;
+                        checker.check_unknown_field(record, replaced, name, next_index)?;
                     }
+                    next_index += usize::from(is_array);
                     continue;
                 };
                 next_index = index + 1;
@@ -476,7 +550,14 @@ impl<'a, 'b> Checker<'a, 'b> {
 
     fn check_field(&mut self, record: Record, replaced: Option<Record>, index: usize) -> Result<Vec<u8>, Mismatch> {
         let replaced_type = self.find_replaced_field(record, replaced, index)?.map(|(_, field_type)| field_type);
-        self.check_part(record.schema.get_type(record.fields[index].node), replaced_type, false)
+        let field_type = record.schema.get_type(record.fields[index].node);
+        let Some(replaced) = replaced.filter(|_| replaced_type.is_none()) else {
+            return self.check_part(field_type, replaced_type, false);
+        };
+        let fields = replaced.list_hidden_fields(record.fields[index].name.as_bytes(), self.budget)?;
+        let hidden_types = Vec::from_iter(fields.iter().map(|field| replaced.schema.get_type(field.node)));
+        self.check_hidden_types(field_type, &hidden_types)?;
+        self.check_part(field_type, hidden_types.first().copied(), false)
     }
 
     fn check_absent_field(&mut self, record: Record, replaced: Option<Record>, index: usize) -> Result<(), Mismatch> {
@@ -490,6 +571,16 @@ impl<'a, 'b> Checker<'a, 'b> {
         {
             return Err(Mismatch::new("is absent, and its default changes"));
         }
+        if let Some(replaced) = replaced {
+            for hidden in replaced.list_hidden_fields(field.name.as_bytes(), self.budget)? {
+                let hidden_type = replaced.schema.get_type(hidden.node);
+                if replaced.schema.is_optional(&hidden)
+                    && !has_same_default((&hidden, hidden_type), (field, field_type), self.budget)?
+                {
+                    return Err(Mismatch::new("is absent, and its default changes").blame_earlier_module());
+                }
+            }
+        }
         let canonical = match field.default.as_ref().filter(|_| self.canonical.is_some()) {
             Some(default) => {
                 let checker = Checker::new(default, ValueSource::UndeclaredStorage, self.budget);
@@ -500,24 +591,37 @@ impl<'a, 'b> Checker<'a, 'b> {
         self.append_canonical(&canonical)
     }
 
+    /// Checks the value of the field `name`, or of the element `index` of an array, which `record` lacks. It is not null.
     fn check_unknown_field(
         &mut self,
         record: Record,
         replaced: Option<Record>,
         name: &'a [u8],
+        index: usize,
     ) -> Result<(), Mismatch> {
-        let was_unknown = match replaced {
-            Some(replaced) => self.find_field(replaced.fields, name, 0)?.is_none(),
-            None => false,
+        if record.layout == StructLayout::Array {
+            return Err(match record.hidden_members.iter().find(|member| member.index == Some(index)) {
+                Some(member) => self.refuse_withdrawn_member(&member.name),
+                None => Mismatch::new(format!("has more than {} elements", record.fields.len())),
+            });
+        }
+        let replaced_field = match replaced {
+            Some(replaced) => self.find_field(replaced.fields, name, 0)?.map(|index| &replaced.fields[index]),
+            None => None,
         };
-        let is_parameter = self.is_argument && self.depth == 1;
+        let (was_unknown, is_parameter) =
+            (replaced.is_some() && replaced_field.is_none(), self.is_argument && self.depth == 1);
+        // No item starts with another one. Skipping a default loses nothing.
+        let value = self.get_remainder();
+        let is_default = |field: &Field| field.default.as_ref().is_some_and(|default| value.starts_with(default));
+        if self.source == ValueSource::Service && !record.list_hidden_fields(name, self.budget)?.iter().all(is_default)
+        {
+            return Err(self.refuse_withdrawn_member(name));
+        }
         match (record.layout, self.source) {
-            (StructLayout::Array, _) => {
-                return Err(Mismatch::new(format!("has more than {} elements", record.fields.len())));
-            }
             (StructLayout::Open, ValueSource::Storage) => self.record_unknown_member(name, was_unknown)?,
             (_, ValueSource::Service) if !is_parameter => {}
-            (_, ValueSource::Closed) if !is_parameter && was_unknown => {}
+            (_, ValueSource::Closed) if !is_parameter && (was_unknown || replaced_field.is_some_and(is_default)) => {}
             _ => return Err(Mismatch::new(format!("has the unknown field `{}`", format_name(name)))),
         }
         self.skip_item()
@@ -530,12 +634,18 @@ impl<'a, 'b> Checker<'a, 'b> {
 
     fn check_variant(
         &mut self,
-        schema: &Schema,
+        value_type: Type,
         definition: &Enum,
         replaced: Option<Type>,
         name: &'a [u8],
         has_content: bool,
     ) -> Result<(), Mismatch> {
+        let (schema, mut hidden_types) = (value_type.schema, Vec::new());
+        if let Some(replaced) = replaced {
+            let contents =
+                replaced.find_hidden_members(name, self.budget)?.into_iter().filter_map(|member| member.content);
+            hidden_types.extend(contents.map(|content| replaced.schema.get_type(content)));
+        }
         let replaced = replaced.and_then(|replaced| match replaced.get_node() {
             Node::Enum(definition) => Some((replaced.schema, definition)),
             _ => None,
@@ -544,6 +654,9 @@ impl<'a, 'b> Checker<'a, 'b> {
         let replaced_variant = replaced.map(|(schema, definition)| (schema, definition.find_variant(name)));
         self.append_canonical(name)?;
         let Some(variant) = definition.find_variant(name) else {
+            if self.source == ValueSource::Service && !value_type.find_hidden_members(name, self.budget)?.is_empty() {
+                return Err(self.refuse_withdrawn_member(name));
+            }
             let was_unknown = matches!(replaced_variant, Some((_, None)));
             let is_accepted = definition.slot_name.as_ref().is_some_and(|slot_name| match self.source {
                 ValueSource::UndeclaredStorage => slot_name.as_bytes() == name && !has_content,
@@ -560,7 +673,9 @@ impl<'a, 'b> Checker<'a, 'b> {
         };
         let replaced = replaced_variant.and_then(|(schema, variant)| Some(schema.get_type(variant?.content?)));
         let result = match variant.content {
-            Some(content) if has_content => self.check_item(schema.get_type(content), replaced),
+            Some(content) if has_content => self
+                .check_hidden_types(schema.get_type(content), &hidden_types)
+                .and_then(|()| self.check_item(schema.get_type(content), replaced.or(hidden_types.first().copied()))),
             Some(_) => Err(Mismatch::new("has no content")),
             None if !has_content || self.reader.skip_byte(NULL_BYTE) => Ok(()),
             None => Err(Mismatch::new("has content; expected a unit variant")),

@@ -1,10 +1,16 @@
 //! The checks of one storage entry and of one pending argument. The scan and the concurrent transactions share them.
 
-use ssc_types::{CallOutcome, MethodName, RejectionReason};
-use ssc_value::schema::{KeyLayout, LOG_KEY_LAYOUT, StepBudget, ValueSource, check_argument, check_retyped_value};
+use std::sync::Arc;
 
-use super::plan::{FieldScan, ScanFindings, describe_hidden_member};
-use crate::lifecycle::schema::{ModuleSchema, format_field_name};
+use ssc_types::{CallOutcome, MethodName, RejectionReason};
+use ssc_value::schema::{
+    KeyLayout, LOG_KEY_LAYOUT, StepBudget, ValueSource, check_recorded_argument, check_retyped_value,
+};
+
+use super::interface::find_reinterpretation;
+use super::plan::{Check, FieldScan, ScanFindings, describe_hidden_member};
+use crate::lifecycle::schema::{ModuleSchema, StorageFormats, format_field_name};
+use crate::lifecycle::withdrawn_modules::{accepts_argument, check_whole_argument, select_withdrawn_module};
 use crate::state::outcomes::build_rejection;
 
 const MAX_PRINTED_KEY_BYTES: usize = 64;
@@ -22,11 +28,13 @@ fn format_key(key: &[u8], layout: &KeyLayout) -> String {
     }
 }
 
-/// The two modules of an upgrade.
+/// The two modules of an upgrade, and what the service remembers of earlier ones.
 #[derive(Clone, Copy)]
 pub struct ModulePair<'a> {
     pub deployed: &'a ModuleSchema,
     pub new: &'a ModuleSchema,
+    pub formats: &'a StorageFormats,
+    pub withdrawn: &'a [Arc<ModuleSchema>],
 }
 
 impl ModulePair<'_> {
@@ -58,8 +66,10 @@ impl ModulePair<'_> {
         let Some(value_type) = self.new.find_value_type(prefix).filter(|_| !is_log_length) else { return Ok(()) };
         let source =
             if self.deployed.declared.is_some() { ValueSource::Storage } else { ValueSource::UndeclaredStorage };
-        let members = check_retyped_value(value_type, self.deployed.find_value_type(prefix), value, source, budget)
-            .map_err(|mismatch| match key {
+        let written = self.formats.stored_types.find_type(prefix).filter(|_| Check::WrittenType.is_enabled());
+        let members =
+            check_retyped_value(value_type, written.or(self.deployed.find_value_type(prefix)), value, source, budget)
+                .map_err(|mismatch| match key {
                 [] => refuse(mismatch.to_string()),
                 key => refuse(format!("at the key {}, {mismatch}", format_key(key, &self.new.key_layouts[prefix]))),
             })?;
@@ -77,22 +87,22 @@ impl ModulePair<'_> {
                         format!("{objection}; to deploy anyway, use `ssc deploy --force`"),
                     ));
                 }
-                findings.untyped.insert_member(&name, None);
+                findings.untyped.insert_member(&name);
             }
         }
         Ok(())
     }
 
-    /// Checks the `argument` of a timer or a call, which `kind` names. It passes if the deployed module cannot run it either.
-    /// `deployed_methods` is sorted.
+    /// Checks the argument of a timer or a call, which `kind` names and which `is_own` if the service has sent it. It passes if it
+    /// cannot run before the upgrade, and does not run as another one afterwards. `checked_methods` is sorted.
     pub fn check_pending_argument(
         self,
-        deployed_methods: &[MethodName],
-        kind: &str,
-        (method, argument): (&MethodName, &[u8]),
+        checked_methods: &[MethodName],
+        (kind, is_own): (&str, bool),
+        work @ (method, argument): (&MethodName, &[u8]),
         budget: &mut StepBudget,
     ) -> CheckResult {
-        let Some(new) = self.new.declared.as_ref().filter(|_| deployed_methods.binary_search(method).is_ok()) else {
+        let Some(new) = self.new.declared.as_ref().filter(|_| checked_methods.binary_search(method).is_ok()) else {
             return Ok(());
         };
         let refuse = |cause: String| {
@@ -102,15 +112,25 @@ impl ModulePair<'_> {
             build_rejection(RejectionReason::Conflict, message)
         };
         let describe = |mismatch: ssc_value::schema::Mismatch| refuse(mismatch.describe_at("argument"));
-        budget.take_steps(deployed_methods.len() + new.methods.len()).map_err(describe)?;
-        let deployed = self.deployed.declared.as_ref();
-        let replaced = deployed.and_then(|schema| Some((schema, &*schema.find_method(method.as_str())?.parameters)));
-        if replaced.is_some_and(|(schema, fields)| {
-            check_argument(schema, fields, None, argument, ValueSource::Service, budget).is_err()
-        }) {
-            return budget.take_steps(0).map_err(describe);
+        let withdrawn_index = is_own.then(|| select_withdrawn_module(self.deployed, self.withdrawn, work, budget));
+        let old = withdrawn_index.flatten().map_or(self.deployed, |index| &self.withdrawn[index]).get_interface();
+        if let Some(old) = old
+            && !accepts_argument(old, work, budget).map_err(describe)?
+        {
+            let Some(new_method) = new.find_method(method.as_str()) else { return Ok(()) };
+            let mismatch = match accepts_argument(new, work, budget).map_err(describe)? {
+                true => find_reinterpretation((old, &self.formats.interface), (new, new_method), budget)
+                    .map_err(describe)?,
+                false => None,
+            };
+            return mismatch.map_or(Ok(()), |mismatch| Err(describe(mismatch)));
         }
-        let method = new.find_method(method.as_str()).ok_or_else(|| refuse("the module has no such method".into()))?;
-        check_argument(new, &method.parameters, replaced, argument, ValueSource::Closed, budget).map_err(describe)
+        check_whole_argument(old, new, work, budget).map_err(refuse)?;
+        let Some((recorded, new_method)) =
+            self.formats.interface.parameters.find_type(method.as_str()).zip(new.find_method(method.as_str()))
+        else {
+            return Ok(());
+        };
+        check_recorded_argument((new, &new_method.parameters), recorded, argument, budget).map_err(describe)
     }
 }

@@ -3,7 +3,6 @@
 //! A service has a [`PendingUpgrade`] exactly while its queue has a task in [`LaneId::Upgrade`]. That task is the command itself,
 //! which runs again in each block. So it is authorized, counted, diagnosed and moved like any queued task.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +16,8 @@ use crate::calls::invocation_table::InvocationTable;
 use crate::guest::host::TransactionState;
 use crate::guest::storage::StorageEffects;
 use crate::lifecycle::release_module;
-use crate::lifecycle::schema::{ModuleSchema, read_schema};
+use crate::lifecycle::type_cache::{load_cached_formats, load_cached_schema};
+use crate::lifecycle::withdrawn_modules::load_withdrawn_schemas;
 use crate::moves::parse_service_key;
 use crate::resources::cost::{DATA_BYTE_FUEL, TASK_FUEL};
 use crate::scheduler::task::{LaneId, Task};
@@ -59,8 +59,6 @@ impl PendingUpgrade {
 pub struct PendingUpgrades {
     upgrades: BTreeMap<ServiceName, PendingUpgrade>,
     changed_names: BTreeSet<ServiceName>,
-    /// The schemas that the transactions of this block have needed, by module ID.
-    schemas: BTreeMap<u64, ModuleSchema>,
 }
 
 impl PendingUpgrades {
@@ -103,7 +101,6 @@ impl PendingUpgrades {
     }
 
     pub fn finish_block(&mut self, state: &mut impl StateWrite) {
-        self.schemas.clear();
         for name in std::mem::take(&mut self.changed_names) {
             let key = Table::PendingUpgrade.build_name_key(&name);
             match self.upgrades.get(&name) {
@@ -160,7 +157,7 @@ pub fn run_task_during_upgrade(
 }
 
 fn select_held_lane(context: &mut BlockContext, name: &ServiceName, task: &Task) -> Result<Option<LaneId>, StateError> {
-    let (scheduler, PendingUpgrades { upgrades, changed_names, .. }) =
+    let (scheduler, PendingUpgrades { upgrades, changed_names }) =
         (&context.state.scheduler, &mut context.state.upgrades);
     let upgrade = upgrades.get_mut(name).expect("the service has a pending upgrade");
     Ok(match task {
@@ -219,22 +216,17 @@ fn check_effects<'a>(
     storage: Option<&StorageEffects>,
     timers: impl Iterator<Item = &'a MethodTimer>,
 ) -> Result<(), StateError> {
-    let PendingUpgrades { upgrades, changed_names, schemas } = &mut context.state.upgrades;
-    let Some(upgrade) = upgrades.get_mut(name).filter(|upgrade| upgrade.scan.checks_transactions()) else {
-        return Ok(());
-    };
-    let module_ids = [service.module_id, upgrade.module_id];
-    for id in module_ids {
-        if let Entry::Vacant(entry) = schemas.entry(id) {
-            let (schema, fuel) = read_schema(context.tree, id)?;
-            entry.insert(schema);
-            context.output.statistics.fuel_used += fuel;
-        }
-    }
-    let [deployed, new] = module_ids.map(|id| &schemas[&id]);
+    let upgrade = context.state.upgrades.upgrades.get(name).filter(|upgrade| upgrade.scan.checks_transactions());
+    let Some(new_module_id) = upgrade.map(|upgrade| upgrade.module_id) else { return Ok(()) };
+    let (deployed, new) =
+        (&load_cached_schema(context, service.module_id)?, &load_cached_schema(context, new_module_id)?);
+    let (formats, withdrawn) =
+        (&load_cached_formats(context, service.id)?, &load_withdrawn_schemas(context, service.id)?);
     let writes = storage.map(|storage| context.state.service_states.copy_written_values(storage)).unwrap_or_default();
     let writes = writes.iter().map(|(key, value)| (&key[..], &value[..]));
-    let fuel = upgrade.scan.check_transaction(ModulePair { deployed, new }, writes, timers);
+    let PendingUpgrades { upgrades, changed_names } = &mut context.state.upgrades;
+    let scan = &mut upgrades.get_mut(name).expect("the upgrade is pending").scan;
+    let fuel = scan.check_transaction(ModulePair { deployed, new, formats, withdrawn }, writes, timers);
     changed_names.insert(name.clone());
     context.charge_fuel(fuel);
     Ok(())
@@ -246,7 +238,6 @@ impl DescribeState for PendingUpgrades {
             description,
             PendingUpgrades = self,
             loaded: [upgrades, changed_names],
-            local: [schemas],
         );
         Ok(())
     }

@@ -6,7 +6,7 @@
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{Bytes, CallOutcome, Direction, MethodName, StateError, StateRead};
+use ssc_types::{Bytes, CallOutcome, Direction, MethodName, ServiceName, StateError, StateRead};
 use ssc_value::schema::StepBudget;
 
 use super::checks::{CheckResult, ModulePair};
@@ -22,7 +22,7 @@ use crate::state::keys::{Key, Table, build_storage_key, build_storage_prefix, jo
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Scan {
     fields: Vec<FieldScan>,
-    /// The sorted methods of the deployed module, or none if no argument needs a check.
+    /// The sorted methods whose pending arguments can change, or none if no argument needs a check.
     methods: Vec<MethodName>,
     may_hide: bool,
     /// The index of the current field. The timers follow the last one.
@@ -88,7 +88,7 @@ impl Scan {
         &mut self,
         state: &impl StateRead,
         modules: ModulePair,
-        service_id: u64,
+        (name, service_id): (&ServiceName, u64),
         open_cursors: impl FnOnce() -> Vec<LaneCursor>,
         fuel: &mut ScanFuel,
     ) -> Result<bool, StateError> {
@@ -101,7 +101,7 @@ impl Scan {
         }
         Ok(self.refusal.is_some()
             || self.methods.is_empty()
-            || self.check_calls(state, modules, open_cursors(), fuel)?)
+            || self.check_calls(state, modules, name, open_cursors(), fuel)?)
     }
 
     fn check_range(
@@ -163,6 +163,7 @@ impl Scan {
         &mut self,
         state: &impl StateRead,
         modules: ModulePair,
+        name: &ServiceName,
         cursors: Vec<LaneCursor>,
         fuel: &mut ScanFuel,
     ) -> Result<bool, StateError> {
@@ -177,7 +178,12 @@ impl Scan {
                 self.checked_call_count += 1;
                 let payload = (&call.payload.method, &call.payload.argument[..]);
                 self.refusal = fuel.run_check(payload.1.len(), |budget| {
-                    modules.check_pending_argument(&self.methods, "queued call", payload, budget)
+                    modules.check_pending_argument(
+                        &self.methods,
+                        ("queued call", call.caller == *name),
+                        payload,
+                        budget,
+                    )
                 });
             }
             is_complete &= cursor.is_at_end();
@@ -211,5 +217,5 @@ fn check_timer(
     timer: &MethodTimer,
     budget: &mut StepBudget,
 ) -> CheckResult {
-    modules.check_pending_argument(methods, "pending timer", (&timer.method, &timer.argument), budget)
+    modules.check_pending_argument(methods, ("pending timer", true), (&timer.method, &timer.argument), budget)
 }

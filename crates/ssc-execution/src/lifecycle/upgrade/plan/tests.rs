@@ -1,14 +1,16 @@
 //! Random histories of upgrades, undos, writes and moves of slots, against the invariant of the plan.
 
 mod generation;
+mod messages;
 
 use std::cell::Cell;
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use ssc_value::schema::{ValueSource, check_value, is_subtype};
+use ssc_value::schema::{NodeIndex, Schema, ValueSource, check_value, is_subtype};
 
 use self::generation::*;
+use self::messages::run_message_history;
 use super::*;
 use crate::lifecycle::upgrade::checks::ModulePair;
 
@@ -60,6 +62,7 @@ impl History {
                 new,
                 formats,
                 nonempty_prefixes,
+                has_retained_events: false,
                 unchecked_fields: &[],
                 is_forced: true,
                 is_undo: false,
@@ -69,8 +72,10 @@ impl History {
         };
         for field in compute_plan(&self.live_modules, &findings).field_scans {
             let Some(value) = self.storage.get(&field.prefix).map(Item::encode) else { continue };
-            let (modules, entry) =
-                (ModulePair { deployed: &self.live_modules[0].schema, new }, (field.prefix.as_bytes(), &*value));
+            let (modules, entry) = (
+                ModulePair { deployed: &self.live_modules[0].schema, new, formats, withdrawn: &[] },
+                (field.prefix.as_bytes(), &*value),
+            );
             if modules.check_entry(&field, entry, true, &mut findings, &mut StepBudget::default()).is_err() {
                 counts.refused_by_scan += 1;
                 return;
@@ -88,7 +93,7 @@ impl History {
         }
         counts.drained += u64::from(has_drained);
         counts.immediate_beside_suspended += u64::from(!has_drained && self.live_modules[0].is_suspended);
-        counts.with_hidden_members += u64::from(!plan.formats.hidden_members.is_empty());
+        counts.with_hidden_members += u64::from(plan.formats.stored_types.has_hidden_members());
         self.formats = StorageFormats::decode(&plan.formats.encode().unwrap()).unwrap();
         self.live_modules.insert(0, LiveModule { schema: new.clone(), ..LiveModule::default() });
         self.continuations.insert(0, Vec::new());
@@ -105,7 +110,7 @@ impl History {
         let mut parts = Vec::new();
         for field in &schema.storage_fields {
             let Some(value) = self.storage.get_mut(&field.prefix) else { continue };
-            visit_parts(schema, field.node, value, "", &mut |_, node, part| parts.push((node, part.clone())));
+            visit_parts(schema, field.node, value, &mut |node, part| parts.push((node, part.clone())));
         }
         if random.random_bool(0.3) {
             self.continuations[index].extend(parts);
@@ -120,7 +125,7 @@ impl History {
         }
         let value =
             self.storage.entry(field.prefix.clone()).or_insert_with(|| generate_item(random, schema, field.node));
-        visit_parts(schema, field.node, value, "", &mut |_, node, part| {
+        visit_parts(schema, field.node, value, &mut |node, part| {
             let source = parts.iter().filter(|(other, _)| *other == node).choose(random);
             match (random.random_range(0..4), source) {
                 (0, Some((_, source))) => *part = source.clone(),
@@ -150,22 +155,16 @@ impl History {
         Ok(())
     }
 
-    /// Checks that all live modules decode each value, and agree on the defaults of its absent fields.
+    /// Checks that all live modules decode each value, and read it as every earlier reader has.
     fn check_invariant(&mut self) -> std::result::Result<(), String> {
         self.check_possible_moves()?;
-        let mut defaults = BTreeMap::<String, BTreeSet<_>>::new();
         for schema in self.live_modules.iter().map(get_schema) {
             for field in &schema.storage_fields {
                 let Some(value) = self.storage.get_mut(&field.prefix) else { continue };
-                for (path, default) in list_applied_defaults(schema, field, value) {
-                    defaults.entry(path).or_default().insert(default);
-                }
+                confirm_meaning(schema, field.node, value)?;
             }
         }
-        defaults
-            .into_iter()
-            .find(|(_, defaults)| defaults.len() > 1)
-            .map_or(Ok(()), |entry| Err(format!("defaults {entry:?}")))
+        Ok(())
     }
 }
 
@@ -213,10 +212,13 @@ fn run_versions(
     Ok(())
 }
 
+fn read_history_count() -> u64 {
+    std::env::var("SSC_UPGRADE_HISTORY_COUNT").map_or(HISTORY_COUNT, |count| count.parse().unwrap())
+}
+
 #[test]
 fn every_live_module_decodes_every_stored_value() {
-    let history_count =
-        std::env::var("SSC_UPGRADE_HISTORY_COUNT").map_or(HISTORY_COUNT, |count| count.parse().unwrap());
+    let history_count = read_history_count();
     let mut counts = Counts::default();
     (0..history_count).for_each(|seed| assert_eq!(run_history(seed, &mut counts), Ok(()), "seed {seed}"));
     for seed in 0..history_count / 2 {
@@ -244,14 +246,19 @@ fn invariant_needs_each_check() {
         StoredConflict,
         SuspendedWriter,
         SuspendedReader,
-        SplitType,
         SuspendedConflict,
-        RetypedSlot,
+        WrittenType,
+        OwnCall,
+        WithdrawnModule,
     ] {
         DISABLED_CHECK.set(Some(check));
-        let seed = (0..20 * HISTORY_COUNT).find(|seed| run_history(*seed, &mut Counts::default()).is_err());
-        println!("{check:?}: the first violation has the seed {seed:?}");
-        assert!(seed.is_some(), "no history needs {check:?}");
+        let violation = (0..20 * HISTORY_COUNT).find_map(|seed| {
+            let result =
+                run_history(seed, &mut Counts::default()).and(run_message_history(seed, &mut Default::default()));
+            Some((seed, result.err()?))
+        });
+        println!("{check:?}: the first violation is {violation:?}");
+        assert!(violation.is_some(), "no history needs {check:?}");
     }
 }
 

@@ -18,6 +18,20 @@ fn signature_changes_without_an_option_exactly_if_no_caller_can_notice() {
         ("act(a: enum {A, B, *}): unit", "act(a: enum {A, *}): unit", Some("the variant `B`")),
         ("act(): u8", "act(): u16", Some("`reply` is written as u16")),
         ("act(): enum {A}", "act(): enum {A, B}", Some("the variant `B`")),
+        ("act(): {debt: u8 = 0}", "act(): {amount_due: u8 = 0}", Some("`reply` lacks `debt`")),
+        ("act(): list {a: u8, b: ?u8}", "act(): list {a: u8}", Some("`reply` lacks `b`")),
+        ("act(): enum {A, B, *}", "act(): enum {A, *}", None),
+        ("act(): enum {A, B, *}", "act(): enum {A, C, *}", Some("lacks the variant `B`, and has `C`")),
+        ("act(): enum {Unknown: u8, *Other}", "act(): enum {*}", Some("has the slot `Unknown`")),
+        ("event: {a: u8}", "event: {b: ?u8, a: u8}, event: u8", None),
+        ("event: u8, event: enum {A, *}", "event: enum {A, B, *}, event: u8", None),
+        (
+            "event: array {a: u8, b: u8}",
+            "event: array {b: u8, a: u8}",
+            Some("subscribers to `Struct`, `event` has `a` at"),
+        ),
+        ("event: {a: ?u8}", "event: {b: ?u8}", Some("`event` lacks `a`")),
+        ("event: {a: u8}", "event: u8", Some("lacks the event type `Struct`")),
         ("act(): set {a: u8}", "act(): set {a: u8, b: u8}", Some("has `b`")),
     ];
     for (old, new, expected) in cases {

@@ -1,4 +1,5 @@
-//! A guest with any schema, whose methods `run` and `run_async` interpret a script. Its other updates do nothing.
+//! A guest with any schema, whose methods `run` and `run_async` interpret a script. The update `trace` traces its first
+//! parameter, and the other ones do nothing.
 
 use serde_json::{Value, json};
 use ssc_types::Bytes;
@@ -18,6 +19,7 @@ pub enum Operation {
     Sleep(u32),
     /// Appends this number and the version of the module to the trace of the service.
     Trace(u32),
+    EmitEvent(Value),
 }
 
 /// A method and its argument.
@@ -27,6 +29,11 @@ pub struct Invocation(pub &'static str, pub Bytes);
 /// Returns an invocation of the method `act`.
 pub fn build_act(argument: Value) -> Invocation {
     Invocation("act", encode_cbor(&argument))
+}
+
+/// Returns an invocation of the method `trace`. The first element of `argument` is a number below 24.
+pub fn build_trace(argument: Value) -> Invocation {
+    Invocation("trace", encode_cbor(&argument))
 }
 
 /// Returns an invocation of `run`, or of `run_async` if one of `operations` suspends.
@@ -51,6 +58,7 @@ pub fn build_script(operations: impl IntoIterator<Item = Operation>) -> Invocati
             }
             Operation::Sleep(duration_ms) => (5, Vec::new(), Some(duration_ms)),
             Operation::Trace(number) => (6, Vec::new(), Some(number)),
+            Operation::EmitEvent(value) => (7, vec![encode_cbor(&value)], None),
         };
         script.extend(opcode.to_le_bytes());
         spans.into_iter().for_each(|span| script.extend((span.len() as u32).to_le_bytes().into_iter().chain(span)));
@@ -60,9 +68,13 @@ pub fn build_script(operations: impl IntoIterator<Item = Operation>) -> Invocati
 }
 
 /// Returns the module `version` with `declarations`. If those start with `undeclared`, it has the schema of an earlier SDK.
+/// If they contain `without_timers`, it imports no function that sets one.
 pub fn build_guest(declarations: &str, version: u32) -> &'static [u8] {
     let methods = "run(script: bytes): unit, run_async(script: bytes): unit";
-    let schema = parse_schema(&format!("{methods} {}", declarations.trim_start_matches("undeclared")));
+    let schema = parse_schema(&format!(
+        "{methods} {}",
+        declarations.trim_start_matches("undeclared").replace("without_timers", "")
+    ));
     let encoded = match declarations.starts_with("undeclared") {
         false => schema.encode().into(),
         true => {
@@ -73,10 +85,21 @@ pub fn build_guest(declarations: &str, version: u32) -> &'static [u8] {
         }
     };
     let exports = schema.methods[2..].iter().map(|method| format!(r#"(export "ssc_update_{}")"#, method.name));
+    let (trace_export, exports): (Vec<_>, Vec<_>) = exports.partition(|export| export.contains("_trace"));
     let text = include_str!("guest.wat")
         .replace("SCHEMA_BYTES", &String::from_iter(encoded.iter().map(|byte| format!("\\{byte:02x}"))))
         .replace("SCHEMA_LENGTH", &encoded.len().to_string())
         .replace("FURTHER_EXPORTS", &String::from_iter(exports))
+        .replace("TRACE_EXPORT", &trace_export.concat())
         .replace("VERSION", &version.to_string());
+    let text = match declarations.contains("without_timers") {
+        true => text
+            .replace(r#"(import "ssc" "set_timer" (func $set_timer (param i32 i32 i32 i32 i64) (result i32)))"#, "")
+            .replace(
+                "(func $read_number",
+                "(func $set_timer (param i32 i32 i32 i32 i64) (result i32) unreachable) (func $read_number",
+            ),
+        false => text,
+    };
     wat::parse_str(text).unwrap().leak()
 }

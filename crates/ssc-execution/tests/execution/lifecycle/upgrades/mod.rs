@@ -2,7 +2,9 @@
 
 mod arguments;
 mod drains;
+mod earlier_arguments;
 mod guest;
+mod hidden_data;
 mod notation;
 mod random;
 mod rules;
@@ -12,7 +14,7 @@ mod undeclared;
 use serde_json::{Value, json};
 
 use self::guest::Operation::{self, *};
-use self::guest::{Invocation, build_act, build_guest, build_script};
+use self::guest::{Invocation, build_act, build_guest, build_script, build_trace};
 use super::deployment_checks::assert_conflict;
 use super::*;
 
@@ -67,6 +69,24 @@ impl Fixture {
         self.run_command(Command::Upgrade(upgrade))
     }
 
+    /// Returns to the first module.
+    fn run_undo(&mut self) -> RequestOutcome {
+        self.run_command(Command::Undo { upgrade: Upgrade::new(self.first_module, Bytes::new()), is_forced: false })
+    }
+
+    /// Imports `pages`, and returns the first outcome that is no reply, or else the last one.
+    fn run_import(&mut self, (snapshot, pages): &(SnapshotDescription, Vec<Bytes>)) -> RequestOutcome {
+        let plan = export::build_plan(snapshot, pages, true);
+        let commands = (0..pages.len()).map(|index| export::build_page(&plan, pages, index));
+        for command in [Command::StartImport(plan.clone())].into_iter().chain(commands) {
+            match self.run_command(command) {
+                RequestOutcome::Completed(CallOutcome::Replied(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        self.run_command(export::build_finish(&plan))
+    }
+
     /// Submits `upgrade`, and asserts that it is pending after its first block.
     #[track_caller]
     fn start_upgrade(&mut self, upgrade: &Upgrade) -> RequestId {
@@ -77,7 +97,10 @@ impl Fixture {
     }
 
     fn submit_script_to(&mut self, service: &str, operations: impl IntoIterator<Item = Operation>) -> RequestId {
-        let Invocation(method, argument) = build_script(operations);
+        self.submit_invocation(service, build_script(operations))
+    }
+
+    fn submit_invocation(&mut self, service: &str, Invocation(method, argument): Invocation) -> RequestId {
         let action = Action::Update(MethodCall { argument, ..build_call(service, method, ()) });
         self.cluster.submit_action(self.cluster.route_name(service), Some(USER), action)
     }
@@ -126,11 +149,12 @@ impl Fixture {
         self.cluster.time = self.cluster.time.add_ms(HOUR_MS.into());
     }
 
-    /// Also checks that no record of a pending upgrade remains.
+    /// Also checks that no record of a pending upgrade or a fence remains.
     fn finish_test(mut self) {
         self.skip_hour();
         self.cluster.drain_work();
         assert_eq!([0, 1].map(|group| self.cluster.count_keys(group, 0x5a..0x5b)), [0, 0]);
+        assert_eq!([0, 1].map(|group| self.cluster.count_keys(group, 0x5f..0x60)), [0, 0]);
         self.cluster.finish_test();
     }
 }

@@ -1,8 +1,9 @@
 //! A short notation for schemas.
 //!
-//! Declarations are `items: TYPE`, `items[u32 from u32 to]: TYPE` with named key parts, and `act(PARAMETERS): TYPE`. The types are
+//! Declarations are `items: TYPE`, `items[u32 from u32 to]: TYPE` with named key parts, `act(PARAMETERS): TYPE` and `event: TYPE`.
+//! The types are
 //! primitives, `?T`, `list T`, `set T`, `map K V`, `(A B)`, `{FIELDS}`, `array {FIELDS}` and `enum {A B: T}`. A field is `name: TYPE` or
-//! `name: TYPE = DEFAULT`, and `*` is a slot. A default is an integer or `{name DEFAULT ...}`. Commas are ignored.
+//! `name: TYPE = DEFAULT`, and `*` is a slot, which `*Other` renames. A default is an integer or `{name DEFAULT ...}`. Commas are ignored.
 
 use std::collections::VecDeque;
 
@@ -63,8 +64,10 @@ impl<'a> Parser<'a> {
             "map" => Node::Map(self.parse_type(), self.parse_type()),
             "(" => Node::Tuple(self.parse_list(")", Self::parse_type).0),
             "enum" if self.skip_token("{") => {
-                let (variants, is_open) = self.parse_list("}", Self::parse_variant);
-                Node::Enum(Enum { name: "Enum".into(), slot_name: is_open.then(|| "Unknown".into()), variants })
+                let (mut variants, is_open) = self.parse_list("}", Self::parse_variant);
+                let slot_name =
+                    variants.pop_if(|variant| variant.name == "Other").map_or("Unknown".into(), |slot| slot.name);
+                Node::Enum(Enum { name: "Enum".into(), slot_name: is_open.then_some(slot_name), variants })
             }
             token @ ("{" | "array") => {
                 let is_array = token == "array" && self.skip_token("{");
@@ -103,6 +106,9 @@ impl<'a> Parser<'a> {
                 parameters,
                 reply: node,
             });
+        }
+        if name == "event" {
+            return self.schema.exported_types.push(node);
         }
         let (types, names): (Vec<_>, Vec<_>) = key_parts.unwrap_or(vec![("u32", "id")]).into_iter().unzip();
         let key_layout =

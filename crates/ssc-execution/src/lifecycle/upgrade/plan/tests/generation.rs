@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use ssc_value::schema::*;
 
 const MEMBER_NAMES: [&str; 3] = ["a", "b", "c"];
@@ -18,6 +18,20 @@ pub enum Item {
     Name(String),
     Array(Vec<Item>),
     Map(BTreeMap<String, Item>),
+    /// An `array` struct, with the names of its elements. They are not encoded.
+    #[serde(serialize_with = "serialize_elements")]
+    Fields(Vec<(String, Item)>),
+    /// A field that is absent or null, with the default that a module has read for it. It is encoded as null.
+    #[serde(serialize_with = "serialize_null")]
+    Absent(Option<Vec<u8>>),
+}
+
+fn serialize_elements<S: Serializer>(fields: &[(String, Item)], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(fields.iter().map(|(_, element)| element))
+}
+
+fn serialize_null<S: Serializer>(_: &impl Sized, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_unit()
 }
 
 impl Item {
@@ -75,7 +89,7 @@ fn set_storage_field(schema: &mut Schema, prefix: &str, node: NodeIndex) {
 pub fn generate_schema(random: &mut impl Rng) -> Schema {
     let mut schema = Schema::default();
     for _ in 0..*[1, 1, 3].choose(random).unwrap() {
-        let (name, is_open) = ("Type".to_owned(), random.random_bool(0.85));
+        let (name, is_open) = ("Type".to_owned(), random.random_bool(0.75));
         let layout = if is_open {
             StructLayout::Open
         } else {
@@ -172,9 +186,10 @@ pub fn generate_item(random: &mut impl Rng, schema: &Schema, index: NodeIndex) -
                 elements.collect()
             })
         }
-        Node::Struct(Struct { layout: StructLayout::Open | StructLayout::Closed, fields, .. }) => Item::Map(
-            fields.iter().map(|field| (field.name.clone(), generate_item(random, schema, field.node))).collect(),
-        ),
+        Node::Struct(Struct { layout, fields, .. }) => {
+            let members = fields.iter().map(|field| (field.name.clone(), generate_item(random, schema, field.node)));
+            if *layout == StructLayout::Array { Item::Fields(members.collect()) } else { Item::Map(members.collect()) }
+        }
         Node::Enum(definition) => match definition.variants.choose(random).unwrap().clone() {
             Variant { name, content: Some(content) } => {
                 Item::Map([(name, generate_item(random, schema, content))].into())
@@ -187,25 +202,22 @@ pub fn generate_item(random: &mut impl Rng, schema: &Schema, index: NodeIndex) -
     }
 }
 
-/// Calls `visit` with the path, the type and the content of `item` and of each part of it that is in no slot.
-pub fn visit_parts(
-    schema: &Schema,
-    index: NodeIndex,
-    item: &mut Item,
-    path: &str,
-    visit: &mut impl FnMut(&str, NodeIndex, &mut Item),
-) {
-    visit(path, index, item);
+/// Calls `visit` with the type and the content of `item` and of each part of it that is in no slot.
+pub fn visit_parts(schema: &Schema, index: NodeIndex, item: &mut Item, visit: &mut impl FnMut(NodeIndex, &mut Item)) {
+    visit(index, item);
     let node = &schema.nodes[index];
     match (node, item) {
-        (_, Item::Null) | (Node::Set(_), _) => {}
-        (Node::Option(content), item) => visit_parts(schema, *content, item, path, visit),
-        (_, Item::Array(elements)) => {
-            for ((index, element), child) in
-                elements.iter_mut().enumerate().zip(node.list_children().into_iter().cycle())
-            {
-                if *element != Item::Null {
-                    visit_parts(schema, child, element, &format!("{path}.{index}"), visit);
+        (_, Item::Null | Item::Absent(_)) | (Node::Set(_), _) => {}
+        (Node::Option(content), item) => visit_parts(schema, *content, item, visit),
+        (_, item @ (Item::Array(_) | Item::Fields(_))) => {
+            let elements: Vec<_> = match item {
+                Item::Array(elements) => elements.iter_mut().collect(),
+                Item::Fields(fields) => fields.iter_mut().map(|(_, element)| element).collect(),
+                _ => unreachable!(),
+            };
+            for (element, child) in elements.into_iter().zip(node.list_children().into_iter().cycle()) {
+                if !matches!(element, Item::Null | Item::Absent(_)) {
+                    visit_parts(schema, child, element, visit);
                 }
             }
         }
@@ -220,28 +232,50 @@ pub fn visit_parts(
                     }
                     _ => None,
                 };
-                child
-                    .into_iter()
-                    .for_each(|child| visit_parts(schema, child, member, &format!("{path}.{name}"), visit));
+                child.into_iter().for_each(|child| visit_parts(schema, child, member, visit));
             }
         }
         _ => {}
     }
 }
 
-/// Returns the path and the default of each struct field that is absent or null in the `value` of `field`.
-pub fn list_applied_defaults(
-    schema: &Schema,
-    field: &StorageField,
-    value: &mut Item,
-) -> Vec<(String, Option<Vec<u8>>)> {
-    let mut defaults = Vec::new();
-    visit_parts(schema, field.node, value, &field.prefix, &mut |path, index, item| {
-        if let (Node::Struct(definition), Item::Map(members)) = (&schema.nodes[index], item) {
-            let is_absent = |field: &&Field| members.get(&field.name).is_none_or(|member| *member == Item::Null);
-            let fields = definition.fields.iter().filter(is_absent);
-            defaults.extend(fields.map(|field| (format!("{path}.{}", field.name), field.default.clone())));
+/// Checks that the type `index` reads each field of `value` under the name, and with the default, that it was first read with.
+/// It records those in `value`. A type that reads a struct as something else has declared that it has no fields.
+pub fn confirm_meaning(schema: &Schema, index: NodeIndex, value: &mut Item) -> Result<(), String> {
+    let mut result = Ok(());
+    visit_parts(schema, index, value, &mut |index, item| {
+        let members = match (&schema.nodes[index], &mut *item) {
+            (Node::Struct(definition), Item::Map(members)) => {
+                definition.fields.iter().for_each(|field| _ = members.entry(field.name.clone()).or_insert(Item::Null));
+                let find_field = |name: &String| definition.fields.iter().find(|field| field.name == *name);
+                Vec::from_iter(members.iter_mut().filter_map(|(name, member)| Some((find_field(name)?, member))))
+            }
+            (Node::Struct(definition), Item::Fields(elements)) => {
+                elements.resize(elements.len().max(definition.fields.len()), (String::new(), Item::Null));
+                for (field, (name, element)) in definition.fields.iter().zip(elements.iter_mut()) {
+                    match element {
+                        _ if field.name == *name => {}
+                        Item::Null | Item::Absent(_) => (*name, *element) = (field.name.clone(), Item::Null),
+                        _ => result = Err(format!("`{name}` is read as `{}`", field.name)),
+                    }
+                }
+                definition.fields.iter().zip(elements.iter_mut().map(|(_, element)| element)).collect()
+            }
+            (Node::List(_) | Node::Set(_) | Node::Tuple(_), Item::Fields(elements)) => {
+                *item = Item::Array(elements.drain(..).map(|(_, element)| element).collect());
+                return;
+            }
+            _ => return,
+        };
+        for (field, member) in members {
+            match member {
+                Item::Null => *member = Item::Absent(field.default.clone()),
+                Item::Absent(default) if *default != field.default => {
+                    result = Err(format!("the absent `{}` was {default:?}, and is {:?}", field.name, field.default));
+                }
+                _ => {}
+            }
         }
     });
-    defaults
+    result
 }

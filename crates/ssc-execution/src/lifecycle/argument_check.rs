@@ -1,0 +1,71 @@
+//! Keeps a task from running with an argument that was encoded for an earlier module.
+//!
+//! **Invariant:** no method starts with an argument that its module would truncate or reinterpret.
+//!
+//! | The task | If it has a withdrawn member | If it was sent before an upgrade reinterpreted its method |
+//! |---|---|---|
+//! | A timer, or a call of the service itself | It runs on a [withdrawn module](super::withdrawn_modules) | It has refused that upgrade |
+//! | A request | It is rejected | It is rejected |
+//! | A call of another service | It is rejected | In the queue, it has refused that upgrade. Its [fence](crate::block::call_fences) rejects it later |
+
+use std::collections::BTreeSet;
+
+use ssc_types::{CallOutcome, Caller, MethodName, RejectionReason, ServiceName, StateError};
+use ssc_value::schema::{StepBudget, find_withdrawn_member};
+
+use super::schema::InterfaceHistory;
+use super::type_cache::load_interface_history;
+use super::withdrawn_modules::select_own_module;
+use crate::block::call_fences::reject_earlier_argument;
+use crate::block::context::BlockContext;
+use crate::resources::cost::SCHEMA_STEP_FUEL;
+use crate::scheduler::task::Origin;
+use crate::state::outcomes::build_rejection;
+use crate::state::services::Service;
+
+/// Returns the ID of the module on which the running task starts, or its rejection. `service` has [`Service::checks_arguments`].
+#[cold]
+pub fn check_task_argument(
+    context: &mut BlockContext,
+    (name, service): (&ServiceName, &Service),
+    (origin, caller): (Origin, &Caller),
+    (method, argument): (&MethodName, &[u8]),
+) -> Result<Result<u64, CallOutcome>, StateError> {
+    if matches!(caller, Caller::Service(caller) if caller == name) {
+        return select_own_module(context, service, (method, argument)).map(Ok);
+    }
+    let (history, accepted_time) =
+        (&load_interface_history(context, service.id)?, context.output.request_accepted_time);
+    if let (Origin::Request(_), Some((time, methods))) = (origin, &history.last_reinterpretation)
+        // After a backward step of the block time, later requests have earlier times too.
+        && (accepted_time <= *time && !(accepted_time..*time).contains(&context.time))
+        && methods.contains(method.as_str())
+    {
+        return Ok(Err(reject_earlier_argument(name, method)));
+    }
+    let Some(parameters) = history.parameters.find_type(method.as_str()) else { return Ok(Ok(service.module_id)) };
+    let mut budget = StepBudget::default();
+    let result = find_withdrawn_member(parameters, argument, &mut budget);
+    context.charge_fuel(budget.get_step_count() * SCHEMA_STEP_FUEL);
+    let Some(mismatch) = result.unwrap_or_else(Some) else { return Ok(Ok(service.module_id)) };
+    let message = format!(
+        "service {name} no longer reads all of the argument of `{method}`: {}; omit that member, or deploy a module that reads it",
+        mismatch.describe_at("argument")
+    );
+    Ok(Err(build_rejection(RejectionReason::InvalidRequest, message)))
+}
+
+/// Records in `history` that the queued requests of `name` precede a reinterpretation of `methods`. `previous` is the history before it.
+pub(super) fn record_queued_requests(
+    context: &BlockContext,
+    name: &ServiceName,
+    (previous, history): (&InterfaceHistory, &mut InterfaceHistory),
+    methods: &BTreeSet<String>,
+) {
+    let mut record = previous.last_reinterpretation.clone();
+    if !methods.is_empty() {
+        let earlier_methods = record.map(|(_, methods)| methods).unwrap_or_default();
+        record = Some((context.time, methods | &earlier_methods));
+    }
+    history.last_reinterpretation = record.filter(|_| context.state.scheduler.get_service_request_bytes(name) > 0);
+}

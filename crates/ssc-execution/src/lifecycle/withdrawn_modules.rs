@@ -1,0 +1,128 @@
+//! The modules that an undo has withdrawn while their invocations were suspended.
+//!
+//! Those invocations can still send *own work*: timers, and calls to their own service. Own work is acknowledged, so it is never
+//! rejected or truncated. If the deployed module would lose a part of it, it runs on the withdrawn module that reads it.
+//!
+//! **Invariant:** a withdrawn module is compatible with the storage of the deployed one, like a suspended one. An upgrade keeps it
+//! only if it is still suspended, and first checks that the new module reads all pending own work whole.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ssc_types::{FieldFormat, MethodName, StateError};
+use ssc_value::schema::{Mismatch, Schema, StepBudget, ValueSource, check_argument};
+
+use super::schema::{ModuleSchema, StorageFormats};
+use super::type_cache::{load_cached_schema, load_interface_history};
+use crate::block::context::BlockContext;
+use crate::resources::cost::{SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
+use crate::scheduler::timers::MethodTimer;
+use crate::state::keys::{Table, scan_records};
+use crate::state::services::Service;
+
+/// Returns `formats` with the ID that `module_ids` has for each of their withdrawn modules.
+pub(super) fn renumber_withdrawn_modules(
+    formats: &[FieldFormat],
+    module_ids: &BTreeMap<u64, u64>,
+) -> Result<Vec<FieldFormat>, String> {
+    let mut formats = StorageFormats::decode(formats)?;
+    formats.interface.withdrawn_modules.iter_mut().for_each(|module| module.module_id = module_ids[&module.module_id]);
+    formats.encode()
+}
+
+pub(super) fn load_withdrawn_schemas(
+    context: &mut BlockContext,
+    service_id: u64,
+) -> Result<Vec<Arc<ModuleSchema>>, StateError> {
+    let history = load_interface_history(context, service_id)?;
+    history.withdrawn_modules.iter().map(|module| load_cached_schema(context, module.module_id)).collect()
+}
+
+/// Returns whether `schema` has `method`, and decodes `argument` from a service. The error is an exceeded `budget`.
+pub(super) fn accepts_argument(
+    schema: &Schema,
+    (method, argument): (&MethodName, &[u8]),
+    budget: &mut StepBudget,
+) -> Result<bool, Mismatch> {
+    let is_accepted = schema.find_method(method.as_str()).is_some_and(|method| {
+        check_argument(schema, &method.parameters, None, argument, ValueSource::Service, budget).is_ok()
+    });
+    budget.take_steps(schema.methods.len()).map(|()| is_accepted)
+}
+
+/// Checks that `new` reads all of `argument` that `old` does, and as the same value. The error is a complete clause.
+pub(super) fn check_whole_argument(
+    old: Option<&Schema>,
+    new: &Schema,
+    (method, argument): (&MethodName, &[u8]),
+    budget: &mut StepBudget,
+) -> Result<(), String> {
+    let replaced = old.and_then(|schema| Some((schema, &*schema.find_method(method.as_str())?.parameters)));
+    let method = new.find_method(method.as_str()).ok_or("the module has no such method")?;
+    let result = check_argument(new, &method.parameters, replaced, argument, ValueSource::Closed, budget);
+    result.and_then(|()| budget.take_steps(new.methods.len())).map_err(|mismatch| mismatch.describe_at("argument"))
+}
+
+/// Returns the index among `withdrawn` of the module that runs the own `work`, or `None` for the `deployed` one.
+pub(super) fn select_withdrawn_module(
+    deployed: &ModuleSchema,
+    withdrawn: &[Arc<ModuleSchema>],
+    work: (&MethodName, &[u8]),
+    budget: &mut StepBudget,
+) -> Option<usize> {
+    let (mut selected_schema, mut selected_index) = (deployed.get_interface()?, None);
+    for (index, schema) in
+        withdrawn.iter().enumerate().filter_map(|(index, module)| Some((index, module.get_interface()?)))
+    {
+        // Without a decision, the work stays on a module that may have sent it.
+        if accepts_argument(schema, work, budget) != Ok(false)
+            && check_whole_argument(Some(schema), selected_schema, work, budget).is_err()
+        {
+            (selected_schema, selected_index) = (schema, Some(index));
+        }
+    }
+    selected_index
+}
+
+/// Returns the ID of the module on which the own `work` of `service` runs.
+pub(super) fn select_own_module(
+    context: &mut BlockContext,
+    service: &Service,
+    work @ (method, _): (&MethodName, &[u8]),
+) -> Result<u64, StateError> {
+    let modules = &load_interface_history(context, service.id)?.withdrawn_modules;
+    if !modules.iter().any(|module| module.methods.contains(method.as_str())) {
+        return Ok(service.module_id);
+    }
+    let (deployed, mut budget) = (load_cached_schema(context, service.module_id)?, StepBudget::default());
+    let index = select_withdrawn_module(&deployed, &load_withdrawn_schemas(context, service.id)?, work, &mut budget);
+    context.charge_fuel(budget.get_step_count() * SCHEMA_STEP_FUEL);
+    Ok(index.map_or(service.module_id, |index| modules[index].module_id))
+}
+
+/// Returns the method of a timer of `service` that runs on a withdrawn module.
+pub(super) fn find_withdrawn_timer(
+    context: &mut BlockContext,
+    service: &Service,
+) -> Result<Option<MethodName>, StateError> {
+    let modules = &load_interface_history(context, service.id)?.withdrawn_modules;
+    if modules.is_empty() {
+        return Ok(None);
+    }
+    let (deployed, withdrawn) =
+        (load_cached_schema(context, service.module_id)?, load_withdrawn_schemas(context, service.id)?);
+    let ([start, end], mut fuel, mut method) =
+        ([0, 1].map(|offset| Table::MethodTimer.build_key(&[service.id + offset])), 0, None);
+    // One budget bounds the work for all timers.
+    let mut budget = StepBudget::default();
+    scan_records(context.tree, &start, &end, |key, value| {
+        let timer = MethodTimer::decode(key, value)?;
+        fuel += STATE_ENTRY_FUEL + value.len() as u64;
+        let is_withdrawn = modules.iter().any(|module| module.methods.contains(timer.method.as_str()))
+            && select_withdrawn_module(&deployed, &withdrawn, (&timer.method, &timer.argument), &mut budget).is_some();
+        method = is_withdrawn.then_some(timer.method);
+        Ok(!is_withdrawn)
+    })?;
+    context.charge_fuel(fuel + budget.get_step_count() * SCHEMA_STEP_FUEL);
+    Ok(method)
+}

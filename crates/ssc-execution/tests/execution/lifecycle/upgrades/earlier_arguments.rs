@@ -1,0 +1,190 @@
+//! Tasks that start after an upgrade, with arguments for an earlier module.
+
+use super::*;
+
+const FIRST: &str = "trace(id: u8, item: {kind: enum {A, *}, *}): unit";
+const EXTENDED: &str = "trace(id: u8, item: {kind: enum {A, B, *}, refund: u8 = 0, *}, note: ?u8): unit";
+const ORDERED: &str = "trace(amount: u8, fee: u8): unit";
+const SWAPPED: &str = "trace(fee: u8, amount: u8): unit";
+
+/// Returns arguments for [`EXTENDED`] with the IDs from `first_id` on. [`FIRST`] reads only the first one whole.
+fn build_extended_calls(first_id: u32) -> Vec<Invocation> {
+    let parts = [("A", 0, None), ("A", 30, None), ("B", 0, None), ("A", 0, Some(1))];
+    let build_call = |(id, (kind, refund, note))| build_trace(json!([id, {"kind": kind, "refund": refund}, note]));
+    (first_id..).zip(parts).map(build_call).collect()
+}
+
+/// Returns a service that runs version 0 again, while an invocation of the `extended` version 1 is about to run `operations`.
+fn undo_beside_sleeper(first: &str, extended: &str, operations: impl FnOnce(&str) -> Vec<Operation>) -> Fixture {
+    let mut fixture = Fixture::new(first);
+    decode_reply::<()>(&fixture.run_upgrade(extended));
+    fixture.submit_script([Sleep(HOUR_MS)].into_iter().chain(operations(&fixture.service)));
+    decode_reply::<()>(&fixture.run_undo());
+    fixture
+}
+
+#[test]
+fn own_work_runs_on_the_undone_module_exactly_if_the_deployed_one_would_lose_a_part() {
+    for (first, first_version, later_version) in [(FIRST, 0, 0), (FIRST, 2, 2), ("", 1, 0), ("", 1, 2)] {
+        let mut fixture = undo_beside_sleeper(first, EXTENDED, |service| {
+            let calls = build_extended_calls(0).into_iter().map(|call| Send(service.into(), call));
+            calls.chain(build_extended_calls(4).into_iter().map(|timer| SetTimer(timer, 1000))).collect()
+        });
+        if later_version == 2 {
+            decode_reply::<()>(&fixture.run_upgrade(&format!("{first} others: u8")));
+            fixture.cluster.move_service(&fixture.service, 1);
+        }
+        fixture.skip_hour();
+        fixture.cluster.drain_work();
+        assert_eq!(
+            fixture.read_trace(),
+            Vec::from_iter((0..8).map(|id| (id, if id % 4 == 0 { first_version } else { 1 })))
+        );
+        decode_reply::<()>(&fixture.run_upgrade(first));
+        decode_reply::<()>(&fixture.run_command(Command::ForceDelete));
+        fixture.cluster.time = fixture.cluster.time.add_ms(2 * build_scan_limits().reclaim_delay_ms);
+        (0..2).for_each(|group| _ = fixture.send_calls(group, []));
+        fixture.cluster.drain_work();
+        assert_eq!(
+            [0, 1].map(|group| fixture.cluster.count_keys(group, 0x51..0x52)),
+            [1, 1],
+            "only the controllers have modules"
+        );
+        fixture.cluster.verify_replay(1);
+        fixture.finish_test();
+    }
+}
+
+#[test]
+fn timer_that_needs_an_undone_module_refuses_a_complete_export_and_an_upgrade_that_does_not_read_it() {
+    let timer = build_extended_calls(0).remove(1);
+    let mut fixture = undo_beside_sleeper(FIRST, EXTENDED, |_| vec![SetTimer(timer, HOUR_MS)]);
+    fixture.skip_hour();
+    fixture.cluster.run_rounds(3);
+    assert_conflict(fixture.run_command(Command::StartExport { allows_incomplete: false }), "needs a withdrawn module");
+    assert_conflict(fixture.run_upgrade(FIRST), "`argument.item` has the unknown field `refund`");
+    decode_reply::<()>(&fixture.run_upgrade(EXTENDED));
+    fixture.skip_hour();
+    fixture.cluster.drain_work();
+    assert_eq!(fixture.read_trace(), [(1, 3)]);
+    fixture.finish_test();
+}
+
+#[test]
+fn invocation_that_can_call_its_service_with_another_meaning_is_drained() {
+    let cases = [
+        (SWAPPED, "`argument` has `fee` at index 1"),
+        ("trace(amount: u8): unit", "`argument` has `fee`, which is not read"),
+        ("trace(amount: u8, fee: u8): u8", "`reply` is written as u8"),
+    ];
+    for (new, expected) in cases {
+        let mut fixture = Fixture::new(&format!("without_timers {ORDERED}"));
+        fixture.submit_script([Sleep(HOUR_MS), Await(fixture.service.clone(), build_trace(json!([10, 3])))]);
+        let command = Command::Upgrade(allow_break(fixture.upload_version(new)));
+        assert_conflict(fixture.run_command(command.clone()), &format!("their own service's `trace` whose {expected}"));
+        fixture.skip_hour();
+        fixture.cluster.drain_work();
+        decode_reply::<()>(&fixture.run_command(command));
+        assert_eq!(fixture.read_trace(), [(10, 0)]);
+    }
+}
+
+#[test]
+fn request_or_call_with_a_withdrawn_member_is_rejected() {
+    for method in ["undo", "break", "import"] {
+        let mut fixture = Fixture::new(FIRST);
+        let export = export::export_pages(&mut fixture.cluster, &fixture.service);
+        decode_reply::<()>(&fixture.run_upgrade(EXTENDED));
+        fixture.cluster.stalled_stream = Some((GroupId(1), GroupId(0)));
+        let id = fixture.send_calls(1, build_extended_calls(0));
+        fixture.cluster.wait_for_reply::<()>(id);
+        decode_reply::<()>(&match method {
+            "undo" => fixture.run_undo(),
+            "break" => {
+                fixture.run_command(Command::Upgrade(allow_break(Upgrade::new(fixture.first_module, Bytes::new()))))
+            }
+            _ => fixture.run_import(&export),
+        });
+        decode_reply::<()>(&fixture.run_upgrade(&format!("{FIRST} others: u8")));
+        fixture.cluster.stalled_stream = None;
+        fixture.cluster.drain_work();
+        assert_eq!(
+            fixture.cluster.describe_service(&fixture.controllers[1]).errors.discarded_error_count,
+            3,
+            "{method}"
+        );
+        fixture.cluster.move_service(&fixture.service, 1);
+        // No module has known this field.
+        fixture.send_calls(0, [build_trace(json!([4, {"kind": "A", "newer": 1}]))]);
+        for (request, expected) in build_extended_calls(0).into_iter().skip(1).zip(["`refund`", "`B`", "`note`"]) {
+            let id = fixture.submit_invocation(&fixture.service.clone(), request);
+            let outcome = fixture.cluster.wait_for_outcome(id);
+            assert_eq!(expect_rejection(&outcome), RejectionReason::InvalidRequest);
+            assert!(format!("{outcome:?}").contains(&format!("has {expected}")), "{outcome:?}");
+        }
+        fixture.cluster.drain_work();
+        assert_conflict(fixture.run_upgrade(&FIRST.replace("): unit", ", tax: ?u8): unit")), "has `note` at index 2");
+        decode_reply::<()>(&fixture.run_upgrade(&format!("{EXTENDED} others: u8")));
+        fixture.send_calls(0, build_extended_calls(5));
+        fixture.cluster.drain_work();
+        assert_eq!(fixture.read_trace(), [(0, 2), (4, 2), (5, 4), (6, 4), (7, 4), (8, 4)], "{method}");
+        fixture.cluster.verify_replay(1);
+        fixture.finish_test();
+    }
+}
+
+#[test]
+fn call_in_a_stream_is_rejected_exactly_if_it_was_sent_before_its_parameters_were_reordered() {
+    for case in ["upgrade", "move", "import"] {
+        let mut fixture = Fixture::new(SWAPPED);
+        let export = export::export_pages(&mut fixture.cluster, &fixture.service);
+        let upgrade = allow_break(fixture.upload_version(ORDERED));
+        decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
+        fixture.cluster.drain_work();
+        fixture.cluster.stalled_stream = Some((GroupId(1), GroupId(0)));
+        let id = fixture.send_calls(1, [build_trace(json!([10, 3])), build_script([Trace(0)])]);
+        fixture.cluster.wait_for_reply::<()>(id);
+        decode_reply::<()>(&if case == "import" { fixture.run_import(&export) } else { fixture.run_undo() });
+        if case == "move" {
+            let order = crate::moves::build_order(crate::moves::build_scope(&fixture.service), 1);
+            fixture.cluster.start_move(GroupId(0), order);
+        }
+        fixture.cluster.run_rounds(3);
+        fixture.send_calls(1, [build_trace(json!([4, 10]))]);
+        fixture.cluster.run_rounds(3);
+        fixture.cluster.stalled_stream = None;
+        fixture.cluster.drain_work();
+        assert_eq!(fixture.read_trace(), [(0, 0), (4, 0)], "{case}");
+        assert_eq!(fixture.cluster.describe_service(&fixture.controllers[1]).errors.discarded_error_count, 1, "{case}");
+        fixture.cluster.verify_replay(1);
+        fixture.finish_test();
+    }
+}
+
+#[test]
+fn request_that_was_queued_before_its_parameters_were_reordered_is_rejected() {
+    let mut fixture = Fixture::new("act_async(amount: u8, fee: u8): unit");
+    let upgrade = allow_break(fixture.upload_version("act_async(fee: u8, amount: u8): unit"));
+    let (service, request) = (fixture.service.clone(), Invocation("act_async", encode_cbor(&(10, 3))));
+    fixture.submit_script([Sleep(500)]);
+    let upgrade_id = fixture.start_upgrade(&upgrade);
+    let (held_id, other_id) = (fixture.submit_invocation(&service, request.clone()), fixture.submit_script([Sleep(1)]));
+    fixture.cluster.wait_for_reply::<()>(upgrade_id);
+    assert_conflict(fixture.cluster.wait_for_outcome(held_id), "after this was sent");
+    fixture.cluster.wait_for_reply::<()>(other_id);
+    let later_id = fixture.submit_invocation(&service, request);
+    fixture.cluster.wait_for_reply::<()>(later_id);
+    fixture.finish_test();
+}
+
+#[test]
+fn queued_call_with_a_withdrawn_parameter_refuses_the_reuse_of_its_index() {
+    let mut fixture = Fixture::new("act(a: u8): unit");
+    decode_reply::<()>(&fixture.run_upgrade("act(a: u8, fee: ?u8): unit"));
+    decode_reply::<()>(&fixture.run_undo());
+    decode_reply::<()>(&fixture.run_command(Command::Pause));
+    fixture.send_calls(0, [build_act(json!([1, 3]))]);
+    let command = Command::Upgrade(allow_break(fixture.upload_version("act(a: u8, tax: ?u8): unit")));
+    assert_conflict(fixture.run_command(command), "a queued call for `act` could not run");
+    decode_reply::<()>(&fixture.run_upgrade("act(a: u8, fee: ?u8): unit"));
+}
