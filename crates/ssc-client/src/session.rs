@@ -228,7 +228,7 @@ impl Session {
             }
         }
         if registry.get_group_version(self.group) > self.registry.get_group_version(self.group) {
-            self.restart.record_upgrade(now);
+            self.record_upgrade(now, endpoint.get_history());
         }
         self.registry = registry;
     }
@@ -278,6 +278,7 @@ impl Session {
     }
 
     fn start_operation(&mut self, now: Instant, endpoint: &mut Endpoint, submission: Submission) {
+        self.restart.record_operation(now);
         if self.members.is_empty() {
             let result = retirement::build_retired_result(&self.registry, &submission);
             return self.queue_wakers.extend(submission.responder.send_result(result));

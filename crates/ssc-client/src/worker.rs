@@ -241,7 +241,10 @@ impl Worker {
 
     fn get_session(&mut self, now: Instant, group: GroupId) -> &mut Session {
         self.sessions.entry(group).or_insert_with(|| {
-            Session::new(self.registry.clone(), self.settings.clone(), self.health.clone(), group, now)
+            let mut session =
+                Session::new(self.registry.clone(), self.settings.clone(), self.health.clone(), group, now);
+            session.record_upgrade(now, self.endpoint.get_history());
+            session
         })
     }
 

@@ -247,8 +247,7 @@ impl Session {
             }
             Phase::BackingOff => self.enqueue_operation(now, id),
             Phase::Queued => {
-                let is_unreachable = !self.members.iter().any(|member| member.is_connected);
-                if operation.attempt_count == 0 && is_unreachable && age >= self.settings.connect_timeout {
+                if operation.attempt_count == 0 && self.has_connect_timeout(now, age) {
                     return self.finish_as_unavailable(id);
                 }
                 self.set_timer(now, id, QUEUED_CHECK_INTERVAL);
