@@ -2,6 +2,8 @@
 //!
 //! The command keeps no state. It reads from the registry what is left to do, so it can be interrupted and repeated.
 
+mod moves;
+
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -15,6 +17,7 @@ use ssc_types::{
     TrialStatus,
 };
 
+use self::moves::{detect_blocked_upgrade, wait_for_moves};
 use super::membership::{ExcusalArguments, Plan, find_group};
 use super::submission::UpdateOptions;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
@@ -62,8 +65,7 @@ pub async fn run_upgrade(arguments: UpgradeArguments, printer: Printer) -> Resul
         }
         let mut upgraded_count = 0;
         for wave in groups.chunks(arguments.concurrency.into()) {
-            let build_plan = |registry: &Registry| arguments.plan_upgrades(registry, wave, &release);
-            let status = options.clone().run_handover(printer, build_plan).await?;
+            let status = arguments.upgrade_groups(&session.client, wave, &release, printer).await?;
             if status != ExitStatus::Success || options.is_proposal() {
                 return Ok(status);
             }
@@ -156,6 +158,31 @@ impl UpgradeArguments {
             Vec::from_iter(descriptions).join("\n")
         );
         holders.into_keys().next().context("all members are excused")
+    }
+
+    /// Makes one update for `groups`, and waits for their handovers. No upgrade stays pending during a move.
+    async fn upgrade_groups(
+        &self,
+        client: &Client,
+        groups: &[GroupId],
+        release: &Release,
+        printer: Printer,
+    ) -> Result<ExitStatus> {
+        let (options, registry) = (&self.options, client.get_current_registry());
+        let mut unsigned_groups = groups.to_vec();
+        unsigned_groups.retain(|id| registry.groups[id.to_index()].next_release.is_none());
+        wait_for_moves(client, &unsigned_groups, Duration::from_secs(options.submit.timeout_s.into())).await?;
+        let (id, cause) = tokio::select! {
+            status = options.clone().run_handover(printer, |registry| self.plan_upgrades(registry, groups, release)) => return status,
+            blocked_upgrade = detect_blocked_upgrade(client, groups), if !options.is_proposal() => blocked_upgrade,
+        };
+        print_diagnostic(format_args!("withdrawing the upgrade of group {id}, which waits for {cause}"));
+        match options.clone().run_cancellation(id, printer).await? {
+            ExitStatus::Success => {
+                bail!("the upgrade of group {id} is withdrawn; repeat the command after the end of {cause}")
+            }
+            status => Ok(status),
+        }
     }
 
     fn plan_upgrades(&self, registry: &Registry, groups: &[GroupId], release: &Release) -> Result<Plan> {

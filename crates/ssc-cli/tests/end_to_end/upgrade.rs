@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use ssc_client::build_call;
-use ssc_types::{PROTOCOL_VERSION, codec};
+use ssc_types::{Action, GroupId, Inspection, MoveOrder, MovePhase, MoveScope, MoveStatus, PROTOCOL_VERSION, codec};
 
 use crate::events::{open_subscription, receive_text};
 use crate::gateway::Gateway;
@@ -311,4 +312,71 @@ async fn gateway_and_subscription_of_the_previous_version_lose_nothing() {
         index += 1;
     }
     assert_eq!(upgrade.wait_for_exit().parse_json(0)["outdated_groups"], json!([]));
+}
+
+#[test]
+fn gateways_without_a_connection_to_the_group_wait_for_its_pause() {
+    let fleet = Fleet::start();
+    let script = format!(
+        "until [ -n \"$SSC_TRIAL_DIRECTORY\" ] || [ -e may-start ]; do sleep 0.02; done\nSSC_TEST_RELEASE=1 exec '{SSC}' \"$@\""
+    );
+    (0..4).for_each(|host| fleet.install_script(host, &script));
+    let cluster = fleet.get_cluster();
+    let routes = [0, 1]
+        .map(|group| format!("GET /v1/query/{}/get_count", cluster.deploy("counter", group, COUNTER_MODULE).name));
+    // One has served the other group, and one no request.
+    let gateways = [(); 2].map(|()| Gateway::start(cluster, &[]));
+    assert_eq!(gateways[0].send_request(&routes[1], "", "").status, 200);
+    let upgrade = fleet.spawn_upgrade(&["--group", "0"]);
+    wait_until("all members have left their version", || fleet.count_log_lines(0, "executing") == 4);
+    std::thread::scope(|scope| {
+        let queries = gateways.each_ref().map(|gateway| scope.spawn(|| gateway.send_request(&routes[0], "", "")));
+        std::thread::sleep(Duration::from_millis(1500));
+        fs::write(cluster.get_path("may-start"), "").unwrap();
+        for response in queries.map(|query| query.join().unwrap()) {
+            assert_eq!(response.status, 200, "{response:?}");
+        }
+    });
+    upgrade.wait_for_exit().parse_json(0);
+}
+
+#[test]
+fn no_upgrade_stays_pending_during_a_move() {
+    let mut cluster = Cluster::prepare();
+    cluster.dev_environment.push(("SSC_RELEASE_DIR", cluster.get_path("")));
+    install_script(
+        &cluster.get_path(&format!("ssc-v{NEXT_VERSION}")),
+        &format!("SSC_TEST_RELEASE=1 exec '{SSC}' \"$@\""),
+    );
+    cluster.start_dev(&["--groups", "2", "--replicas", "1", "--no-balancer"]);
+    let (service, client, key) = (cluster.deploy("mover", 0, TEST_MODULE), cluster.create_client(), cluster.load_key());
+    (0..4).for_each(|_| _ = service.call("append", json!(["x".repeat(100_000)])));
+    // At this rate it outlasts the test.
+    let (scope, runtime) = (MoveScope::Service(service.name.parse().unwrap()), tokio::runtime::Runtime::new().unwrap());
+    let order = MoveOrder { scope: scope.clone(), destination: GroupId(1), max_bytes_per_second: 1024 };
+    for (group, action) in [(1, Action::PermitMove(scope)), (0, Action::StartMove(order))] {
+        runtime
+            .block_on(client.submit(client.prepare_request(Some(&key), GroupId(group), action)))
+            .unwrap()
+            .get_reply()
+            .unwrap();
+    }
+    wait_until("the destination has accepted the move", || {
+        let moves = client.run_inspection::<Vec<MoveStatus>>(&key, GroupId(0), Inspection::ListMoves);
+        runtime.block_on(moves).unwrap()[0].phase == MovePhase::Copying
+    });
+    let run_upgrade = |options: &str| cluster.run_line(&format!("cluster upgrade {NEXT_VERSION} {options}"));
+    for group in 0..2 {
+        run_upgrade(&format!("--group {group} --timeout-s 1"))
+            .assert_error(1, "from group 0 to group 1 is unfinished after 1s");
+    }
+    cluster.kill_replicas(1..2);
+    run_upgrade("--group 0").assert_error(1, "cannot end while group 1 is down");
+    assert_eq!(cluster.show_registry()["registry"]["version"], 1);
+
+    let _destination = cluster.restart_replica("1.0");
+    wait_until("the destination serves", || cluster.fetch_statuses(1)[0]["phase"] == "serving");
+    cluster.kill_replicas(0..1);
+    run_upgrade("--group 1").assert_error(1, "after the end of an unfinished move from group 0, which is down");
+    assert!(runtime.block_on(client.fetch_registry()).groups[1].next_release.is_none());
 }

@@ -41,7 +41,7 @@ impl BlockContext<'_> {
     pub(super) fn assign_coin(&mut self, epoch: Epoch) -> Result<(), StateError> {
         let group = &self.registry.groups[self.group.to_index()];
         // The key of a new epoch enters the registry in one of its first blocks.
-        if self.state.draws.is_empty() || self.state.key_generations.has_waiting_key() || group.epoch != epoch {
+        if self.state.draws.is_empty() || self.state.postpones_draws(group) || group.epoch != epoch {
             return Ok(());
         }
         let (height, block_digest) = (self.tree.get_height(), self.state.outbox.get_block_digest());

@@ -227,6 +227,11 @@ impl GroupState {
         self.frozen.is_some() || (self.key_generations.has_waiting_key() && !self.moves.has_unfinished_batch())
     }
 
+    /// Returns whether new draws wait for the next key of `group`. Only then can they delay its handover.
+    pub fn postpones_draws(&self, group: &ssc_types::Group) -> bool {
+        self.key_generations.has_waiting_key() && !(group.next_release.is_some() && self.moves.has_unfinished_batch())
+    }
+
     /// Returns the block time at which the timer `key` fires.
     pub fn compute_due_block_time(&self, key: TimerKey) -> Timestamp {
         self.clock.convert_to_block_time(self.timer_jumps.compute_due_time(&self.clock, key))
@@ -239,7 +244,7 @@ impl GroupState {
             lane_id == LaneId::Upgrade || is_lane_blocked(&self.streams, &self.disk, limits, own_group, lane_id)
         };
         let needs_coin = !self.draws.is_empty()
-            && !self.key_generations.has_waiting_key()
+            && !self.postpones_draws(&registry.groups[own_group.to_index()])
             && self.draws.iter_assignable_draws(registry.groups[own_group.to_index()].key).next().is_some();
         if counters.deleted_service_count > 0
             || needs_coin

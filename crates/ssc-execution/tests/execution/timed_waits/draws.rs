@@ -1,4 +1,4 @@
-use ssc_crypto::{CoinId, CoinProof, KeyGenerationSecret, ReplicaKeys};
+use ssc_crypto::{CoinId, CoinProof, KeyGenerationSecret, ReplicaKeys, SigningKey};
 
 use super::*;
 use crate::moves::{build_order, build_scope};
@@ -22,6 +22,16 @@ fn reveal_coins(cluster: &mut Cluster, group: usize) {
     let mut payload = std::mem::take(&mut cluster.groups[group].payload);
     payload.coins = list_coins(cluster, group).into_iter().map(|id| build_proof(group, id)).collect();
     cluster.run_block(group, Some(payload));
+}
+
+/// Completes the next key of group 0.
+fn generate_key(cluster: &mut Cluster) {
+    let secret = KeyGenerationSecret::generate(&mut <rand_chacha::ChaCha8Rng as rand::SeedableRng>::seed_from_u64(0));
+    for _ in 0..3 {
+        let attempt = cluster.groups[0].replica.executor.get_key_generation().unwrap();
+        let key_generation = secret.build_message(&attempt.transcript, &derive_keys(0).identity).map(Box::new);
+        cluster.run_block(0, Some(ssc_execution::Payload { key_generation, ..Default::default() }));
+    }
 }
 
 #[track_caller]
@@ -95,12 +105,7 @@ fn handover_waits_for_assigned_draws_and_postpones_the_later_ones() {
     let first = start_update(&mut cluster, &service, "draw", "");
     let change = RegistryChange::ReplaceMembers { group: GroupId(0), epoch: 0, replacements: Vec::new() };
     cluster.run_block(0, Some(build_payload(&[&sign_change(&cluster.registry, change)])));
-    let secret = KeyGenerationSecret::generate(&mut <rand_chacha::ChaCha8Rng as rand::SeedableRng>::seed_from_u64(0));
-    for _ in 0..3 {
-        let attempt = cluster.groups[0].replica.executor.get_key_generation().unwrap();
-        let key_generation = secret.build_message(&attempt.transcript, &derive_keys(0).identity).map(Box::new);
-        cluster.run_block(0, Some(ssc_execution::Payload { key_generation, ..Default::default() }));
-    }
+    generate_key(&mut cluster);
     start_update(&mut cluster, &service, "draw", "");
     let executor = &cluster.groups[0].replica.executor;
     assert!(executor.get_key_generation().unwrap().transcript.get_group_key().is_some());
@@ -109,5 +114,29 @@ fn handover_waits_for_assigned_draws_and_postpones_the_later_ones() {
     assert!(cluster.groups[0].replica.executor.get_header().handover.is_some());
     assert_eq!((list_coins(&cluster, 0), cluster.groups[0].count_queue_entries("draws")), (vec![], 1));
     wait_for_bytes(&mut cluster, first);
+    cluster.verify_replay(0);
+}
+
+#[test]
+fn upgrade_that_waits_for_a_move_postpones_no_draw() {
+    let (mut cluster, service) = create_cluster(build_limits());
+    let order = ssc_types::MoveOrder { max_bytes_per_second: 1024, ..build_order(build_scope(&service), 1) };
+    let status = cluster.start_move(GroupId(0), order);
+    cluster.wait_for_move(&status, |status| status.phase == MovePhase::Copying);
+    cluster.groups[1].is_down = true;
+    let (group, fingerprint) = (GroupId(0), "0".into());
+    let release = ssc_types::Release { protocol_version: ssc_types::PROTOCOL_VERSION + 1, fingerprint };
+    let changes = vec![
+        RegistryChange::ChangeMembers(ssc_types::MemberChange::new(group, 0)),
+        RegistryChange::UpgradeGroup { group, epoch: 0, release },
+    ];
+    let record = ssc_crypto::sign_changes(&cluster.registry, changes, &[SigningKey::from_seed(OPERATOR_SEED)]);
+    cluster.run_block(0, Some(build_payload(&[&record])));
+    generate_key(&mut cluster);
+    let id = start_update(&mut cluster, &service, "draw", "");
+    assert!(cluster.groups[0].replica.executor.get_key_generation().unwrap().transcript.get_group_key().is_some());
+    assert_eq!(list_coins(&cluster, 0).len(), 1);
+    reveal_coins(&mut cluster, 0);
+    wait_for_bytes(&mut cluster, id);
     cluster.verify_replay(0);
 }
