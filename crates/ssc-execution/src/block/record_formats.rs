@@ -43,7 +43,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         ssc_types::Caller, ssc_types::RejectionReason, ssc_types::FailureReason, CallOutcome, ssc_types::Refusal,
         ssc_types::RegistryChange, ssc_types::MovePhase, ssc_types::ScrubPhase, crate::resources::scrub::ScrubStep, ssc_types::StreamFault, ssc_types::KeyBinding, ssc_crypto::KeyGenerationPhase,
         task::Origin, task::Operation, task::LaneId, Task, shortcut::Shortcut, calls::timed_waits::WaitSubject, SlotState, idempotency::KeyState, requests::delegated_updates::Readers,
-        moves::holds::HoldKind, moves::copy::CopiedTable, moves::messages::SourceMessage, moves::messages::DestinationMessage,
+        scheduler::schedule::Recurrence, moves::holds::HoldKind, moves::copy::CopiedTable, moves::messages::SourceMessage, moves::messages::DestinationMessage,
     );
     visit_tables! {
         Counters => Single, (u32, group_state::Counters);
@@ -60,6 +60,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         Registry => Single, RegistryRecord;
         KeyGeneration.attempt if |key| key[8] == 0 => Single, KeyGenerationAttempt;
         KeyGeneration.completed if |key| key[8] == 1 => Single, (PublicKey, ssc_crypto::KeyGeneration);
+        KeyGeneration.frozen if |key| key[8] == 2 => Single, state::protocol_version::FrozenState;
         EarlierLimits.list if |key| key.len() == 1 => Single, Vec<(u64, work_limits::WorkLimits)>;
         EarlierLimits.timer if |key| key.len() > 1 => Single, u64;
         Clock.times if |key| key.len() == 1 => Single, clock::GroupClock;
@@ -92,7 +93,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         Scrub => Single, crate::resources::scrub::Scrub;
         ScrubStep => Single, crate::resources::scrub::ScrubStep;
         StartShare => Single, i64;
-        MethodTimer => Prefix, (ssc_types::MethodName, Bytes);
+        MethodTimer => Prefix, ();
         Storage => Prefix, ();
         TimerName => Single, (waits::TimerKey, u64);
         ErrorCounts => Single, error_reports::ErrorRecord;
@@ -160,6 +161,8 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         RetainedBatch.staging if |key| key.len() == 9 => Single, u64;
         RetainedBatch.batch if |key| key.len() > 9 => Single, moves::retained_batch::RetainedBatch;
     }
+    visitor.visit_record::<(ssc_types::MethodName, Bytes)>("MethodTimer.call", &|_| false, Prefix);
+    visitor.visit_record::<scheduler::schedule::Schedule>("MethodTimer.schedule", &|_| false, Prefix);
     ssc_messaging::visit_record_formats(visitor);
     visitor.visit_record::<wire::Item>("Stream.item", &|_| false, Sequence);
     visitor.visit_record::<moves::messages::MoveMessage>("Stream.move", &|_| false, Single);

@@ -14,7 +14,7 @@ const CALENDAR_CYCLE_MS: u64 = 146_097 * 86_400_000;
 const SEARCH_START_MS: u64 = 945_978 * 86_400_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Recurrence {
+pub(crate) enum Recurrence {
     Once,
     Interval { interval_ms: u64 },
     Cron(String),

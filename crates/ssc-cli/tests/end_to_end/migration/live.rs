@@ -21,6 +21,7 @@ macro_rules! test_releases {
 mod beryl;
 mod carried_state;
 mod fuel;
+mod rolling;
 mod version_1_keys;
 
 use rustix::process::Signal;
@@ -34,7 +35,7 @@ use crate::harness::{COUNTER_MODULE, Cluster, SSC, wait_until};
 
 const INITIAL_COUNT: u64 = 1_000_000_000;
 
-test_releases!([version_1, version_2, version_3] unfinished_work_of_the_old_binary_continues);
+test_releases!([version_1, version_2, version_3, version_4] unfinished_work_of_the_old_binary_continues);
 test_releases!([version_1, version_4] unused_dev_cluster_of_single_replicas_upgrades);
 test_releases!([version_1, version_3, version_4] repeated_import_of_the_old_binary_keeps_later_updates);
 
@@ -86,7 +87,7 @@ fn migrate_to_version_4(release: Release, cluster: &Cluster) {
 }
 
 /// Makes this build the binary that replicas of version 4 execute at their upgrade.
-pub fn install_release(cluster: &mut Cluster) {
+fn install_release(cluster: &mut Cluster) {
     run_shell(cluster, &format!("ln -sf '{SSC}' ssc-v5"));
     cluster.dev_environment.push(("SSC_RELEASE_DIR", cluster.get_path("")));
 }

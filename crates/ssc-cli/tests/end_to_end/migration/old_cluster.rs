@@ -98,12 +98,12 @@ impl Receipt {
     }
 }
 
-/// Two groups of four under `ssc dev`.
+/// Groups of four under `ssc dev`.
 pub struct OldCluster {
     process: Option<Process>,
     pub release: Release,
     pub hosts: Hosts,
-    gateway_address: String,
+    pub gateway_address: String,
     registry: Registry,
     key: SigningKey,
 }
@@ -124,19 +124,25 @@ impl OldCluster {
             limits + &std::fs::read_to_string(&inventory_path).unwrap().replace("localhost", "127.0.0.1"),
         )
         .unwrap();
+        Self::deal_keys(release, cluster);
+        hosts
+    }
+
+    /// Creates the cluster of `inventory.toml` in the layout of `ssc dev`.
+    pub fn deal_keys(release: Release, cluster: &Cluster) {
         release.run_line(cluster, "cluster deal inventory.toml --output-dir .ssc");
-        (0..4).for_each(|host| {
-            drop(release.run_line(cluster, &format!("node init --cluster .ssc/hosts/h{host}/cluster.toml")))
-        });
+        for path in run_shell(cluster, "ls .ssc/hosts/*/cluster.toml").lines() {
+            release.run_line(cluster, &format!("node init --cluster {path}"));
+        }
         run_shell(
             cluster,
             "cd .ssc; mkdir -p keys data logs; mv hosts/*/keys/*.key keys; mv hosts/*/data/* data; rm -r hosts",
         );
-        hosts
     }
 
     pub fn start(release: Release, mut hosts: Hosts) -> Self {
-        let (process, event) = release.start_dev(&hosts.cluster, "");
+        let (process, event) =
+            release.start_dev(&hosts.cluster, if release == VERSION_4 { "--no-balancer" } else { "" });
         let replicas = event["replicas"].as_array().unwrap_or_else(|| panic!("{event}")).iter();
         hosts.cluster.replica_pids =
             replicas.filter_map(|replica| Pid::from_raw(replica["pid"].as_i64()? as i32)).collect();

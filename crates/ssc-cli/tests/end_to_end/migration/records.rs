@@ -1,5 +1,6 @@
 //! Decodes every record of an upgraded state with the types of this build.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustix::process::Signal;
@@ -10,8 +11,11 @@ use ssc_types::{Bytes, FormatVisitor, Framing};
 
 use crate::harness::{COUNTER_MODULE, Cluster, wait_until};
 
-/// The keys and values that no format has matched yet.
-struct RecordDecoder(Vec<(Bytes, &'static [u8])>);
+struct RecordDecoder {
+    /// The keys and values that no format has matched yet.
+    entries: Vec<(Bytes, &'static [u8])>,
+    matched_names: BTreeSet<String>,
+}
 
 impl FormatVisitor for RecordDecoder {
     fn visit_record<T: Deserialize<'static>>(
@@ -20,7 +24,8 @@ impl FormatVisitor for RecordDecoder {
         is_match: &dyn Fn(&[u8]) -> bool,
         framing: Framing,
     ) {
-        for (key, mut value) in self.0.extract_if(.., |(key, _)| is_match(key)) {
+        for (key, mut value) in self.entries.extract_if(.., |(key, _)| is_match(key)) {
+            self.matched_names.insert(name.into());
             let description = format!("the record {name} at key {:02x?}", &key[..]);
             let skip_record = |bytes| postcard::take_from_bytes::<T>(bytes).expect(&description).1;
             match framing {
@@ -52,17 +57,24 @@ pub fn check_records(cluster: &mut Cluster) {
         });
     }
     cluster.stop_dev(Signal::TERM);
-    (0..2).for_each(|group| decode_checkpoint(cluster, &format!(".ssc/data/{group}.0")));
+    for group in 0..2 {
+        assert!(
+            decode_checkpoint(cluster, &format!(".ssc/data/{group}.0")).contains("Service"),
+            "group {group} is empty"
+        );
+    }
 }
 
-fn decode_checkpoint(cluster: &Cluster, data_path: &str) {
+/// Returns the names of the formats of which the checkpoint at `data_path` has records.
+pub fn decode_checkpoint(cluster: &Cluster, data_path: &str) -> BTreeSet<String> {
     let copy = tempfile::tempdir().unwrap();
     let file_system = Arc::new(ScratchFileSystem::create(&cluster.get_path(data_path), copy.path()).unwrap());
     let tree = StateTree::open(file_system, TreeSettings::default(), &cluster.load_registry().limits).unwrap();
     let entries = tree.read_entries(&[], &[0xff], usize::MAX).unwrap().into_iter();
-    let mut decoder = RecordDecoder(entries.map(|entry| (entry.key, &*entry.value.to_vec().leak())).collect());
-    assert!(!decoder.0.is_empty(), "{data_path} has no checkpoint");
+    let entries = entries.map(|entry| (entry.key, &*entry.value.to_vec().leak())).collect();
+    let mut decoder = RecordDecoder { entries, matched_names: BTreeSet::new() };
     ssc_execution::visit_record_formats(&mut decoder);
-    let unknown_keys = Vec::from_iter(decoder.0.iter().map(|(key, _)| &key[..]));
+    let unknown_keys = Vec::from_iter(decoder.entries.iter().map(|(key, _)| &key[..]));
     assert!(unknown_keys.is_empty(), "visit_record_formats lacks the tables of the keys {unknown_keys:02x?}");
+    decoder.matched_names
 }

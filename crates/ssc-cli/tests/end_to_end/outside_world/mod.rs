@@ -1,10 +1,10 @@
 //! The promises of signals, external calls, HTTP, draws, timers, scans and erasure, on real processes under load, faults and
 //! operations. `journal/review-outside-world.md` lists them. All servers are the test's own, on the loopback interface.
 
-mod checker;
+pub mod checker;
 mod deployment;
-mod history;
-mod load;
+pub mod history;
+pub mod load;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -20,7 +20,7 @@ use crate::external_calls::start_worker;
 use crate::harness::{Cluster, ROOT, wait_until};
 use crate::scrub::find_files;
 
-const SERVICE: &str = "dev/shop";
+pub const SERVICE: &str = "dev/shop";
 
 /// Returns the rows of `ssc service scan ARGUMENTS`.
 fn scan_rows<K: DeserializeOwned, V: DeserializeOwned>(cluster: &Cluster, arguments: &str) -> Vec<(K, V)> {
@@ -31,7 +31,7 @@ fn scan_rows<K: DeserializeOwned, V: DeserializeOwned>(cluster: &Cluster, argume
 }
 
 /// Waits until the orders of `service` have ended and its timer has run again. Then it takes the pending signals.
-fn read_state(cluster: &Cluster, service: &str, cut_time: Instant, is_restored: bool) -> StoredState {
+pub fn read_state(cluster: &Cluster, service: &str, cut_time: Instant, is_restored: bool) -> StoredState {
     let name_field = |field: &str| format!("{service} {field}");
     let mut orders = BTreeMap::<u64, Order>::new();
     wait_until("all orders have ended", || {
