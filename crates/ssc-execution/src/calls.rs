@@ -6,6 +6,7 @@ pub(crate) mod draws;
 pub(crate) mod injection;
 pub(crate) mod invocation;
 pub(crate) mod invocation_table;
+pub(crate) mod load_budget;
 pub(crate) mod message_kind;
 pub mod shortcut;
 mod suspended_totals;

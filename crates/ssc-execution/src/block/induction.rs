@@ -18,16 +18,17 @@ use crate::state::outcomes::build_rejection;
 const MAX_PREFETCHED_RESPONSE_COUNT: usize = 1024;
 
 impl BlockContext<'_> {
-    pub fn induct_slices(&mut self, slices: &[Slice]) -> Result<(), StateError> {
+    /// Once the block has loaded `max_loaded_count` slots, a slice ends before its next responses, unless they are its first message.
+    pub fn induct_slices(&mut self, slices: &[Slice], max_loaded_count: u64) -> Result<(), StateError> {
         let receivers = slices.iter().flat_map(|slice| slice.messages.iter()).flat_map(iter_receivers);
         // The lookups overlap only without the decoding between them.
         let receivers = Vec::from_iter(receivers.take(MAX_PREFETCHED_RESPONSE_COUNT));
         self.state.invocations.prefetch_invocations(receivers.into_iter().map(|(key, handle)| (key, Some(handle))));
-        slices.iter().try_for_each(|slice| self.induct_slice(slice))
+        slices.iter().try_for_each(|slice| self.induct_slice(slice, max_loaded_count))
     }
 
     /// Inducts the new messages of `slice`, up to one for which the disks have no space. A stale, forged or misaddressed slice changes nothing.
-    fn induct_slice(&mut self, slice: &Slice) -> Result<(), StateError> {
+    fn induct_slice(&mut self, slice: &Slice, max_loaded_count: u64) -> Result<(), StateError> {
         let source = slice.get_source();
         let induction = match self.state.streams.begin_induction(self.registry, slice) {
             Ok(Some(induction)) => induction,
@@ -42,6 +43,9 @@ impl BlockContext<'_> {
             match MessageKind::classify_message(&message) {
                 #[cfg(feature = "test-release")]
                 MessageKind::Responses if super::test_release::induct_greeting(self, &message) => {}
+                MessageKind::Responses if message_count > 0 && self.output.loaded_slot_count >= max_loaded_count => {
+                    break;
+                }
                 MessageKind::Calls if !self.may_induct_calls(source, &message) => break,
                 MessageKind::Move if !has_move_message_space(self, source, &message)? => break,
                 MessageKind::Calls | MessageKind::Responses => {

@@ -92,6 +92,9 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         Erasure => Single, ServiceName;
         Scrub => Single, crate::resources::scrub::Scrub;
         ScrubStep => Single, crate::resources::scrub::ScrubStep;
+        DrawCursor => Single, super::draws::DrawCursor;
+        LeaseReceipt => Single, super::leases::LeaseReceipt;
+        SchemaFailure => Single, String;
         StartShare => Single, i64;
         MethodTimer => Prefix, ();
         Storage => Prefix, ();

@@ -114,7 +114,9 @@ impl BlockContext<'_> {
 
     /// Completes a slot of an invocation that was found in this block, and queues the resume that this may cause.
     pub fn complete_found_slot(&mut self, key: InvocationKey, handle: Handle, slot_state: SlotState) {
-        if let Some(service) = self.state.invocations.complete_slot(self.tree, key, handle, slot_state) {
+        let (runnable_service, slot_count) = self.state.invocations.complete_slot(self.tree, key, handle, slot_state);
+        self.charge_slot_load(slot_count);
+        if let Some(service) = runnable_service {
             self.state.scheduler.push_task(&service, Task::Resume(key));
         }
     }

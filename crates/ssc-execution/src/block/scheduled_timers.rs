@@ -51,7 +51,7 @@ impl BlockContext<'_> {
             && let Some(mut timer) = find_named_timer(self.tree, service_id, &run.timer_name)?
             && let Some(schedule) = timer.schedule.as_mut().filter(|schedule| schedule.run_key == Some(run.key))
         {
-            let delay_ms = schedule.finish_run(has_failed, self.time);
+            let delay_ms = schedule.finish_charged_run(has_failed, self.time, |fuel| self.charge_fuel(fuel));
             let queued_count = self.replace_timer(name, service, timer, delay_ms)?;
             self.add_cancelled_tasks(service_id, queued_count as i64)?;
         }

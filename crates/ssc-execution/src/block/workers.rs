@@ -4,9 +4,8 @@
 //! So a call without a lease has reached no server. The first response ends a call, and later reports are ignored.
 
 use ssc_types::{
-    Attempt, AttemptResult, CallOutcome, EndpointName, FailureReason, LeasedCall, MAX_ATTEMPT_CAUSE_BYTES,
-    MAX_PAYLOAD_BYTES, MAX_WORKER_BATCH_LENGTH, MAX_WORKER_WAIT_MS, PublicKey, RejectionReason, ServiceName,
-    StateError, WorkerCommand, WorkerRequest,
+    Attempt, AttemptResult, CallOutcome, EndpointName, LeasedCall, MAX_ATTEMPT_CAUSE_BYTES, MAX_PAYLOAD_BYTES,
+    MAX_WORKER_BATCH_LENGTH, MAX_WORKER_WAIT_MS, PublicKey, RejectionReason, StateError, WorkerCommand, WorkerRequest,
 };
 
 use crate::block::context::BlockContext;
@@ -16,11 +15,10 @@ use crate::calls::invocation_table::build_request_key;
 use crate::calls::timed_waits::{ExternalCall, WaitSubject};
 use crate::calls::worker_polls::WorkerPoll;
 use crate::lifecycle::{SUCCESS, build_reply, is_worker};
-use crate::requests::MAX_INLINE_OUTCOME_BYTES;
-use crate::resources::cost::{DATA_BYTE_FUEL, OUTCOME_BYTE_FUEL, STATE_ENTRY_FUEL, TASK_FUEL};
+use crate::resources::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL, TASK_FUEL};
 use crate::scheduler::task::RequestOrigin;
 use crate::state::keys::read_required;
-use crate::state::outcomes::{build_failure, build_rejection, measure_outcome, reject_missing_service};
+use crate::state::outcomes::{build_rejection, reject_missing_service};
 
 /// An upper bound of the encoding of a [`LeasedCall`] beside its request.
 const LEASED_CALL_BYTES: usize = 128;
@@ -74,8 +72,8 @@ impl BlockContext<'_> {
                 }
             }
             &WorkerCommand::Lease { max_count, duration_ms } => {
-                match self.grant_leases(origin, (name, service.id), endpoint, max_count as usize, duration_ms)? {
-                    Some(outcome) => self.complete_request(origin, outcome),
+                match self.grant_leases(service.id, endpoint, max_count as usize, duration_ms)? {
+                    Some(calls) => self.complete_lease(origin, service.id, &calls, duration_ms),
                     None => self.withdraw_request(origin),
                 }
             }
@@ -87,15 +85,14 @@ impl BlockContext<'_> {
         Ok(())
     }
 
-    /// Returns the outcome of the request `origin`, or `None` if this block has no capacity for its reply.
+    /// Returns the leased calls, or `None` if this block has no capacity for their reply.
     fn grant_leases(
         &mut self,
-        origin: &RequestOrigin,
-        (name, service_id): (&ServiceName, u64),
+        service_id: u64,
         endpoint: &EndpointName,
         max_count: usize,
         duration_ms: u64,
-    ) -> Result<Option<CallOutcome>, StateError> {
+    ) -> Result<Option<Vec<LeasedCall>>, StateError> {
         // The tasks of the block keep half of their reply bytes.
         if self.output.replies.get_bytes() >= self.limits.max_block_reply_bytes.div_ceil(4) {
             return Ok(None);
@@ -105,7 +102,14 @@ impl BlockContext<'_> {
         let calls = calls.take_while(|(available_time, _)| *available_time <= time);
         let addresses = Vec::from_iter(calls.take(max_count.min(MAX_WORKER_BATCH_LENGTH)).map(|(_, address)| address));
         let (mut waits, mut leased_calls, mut reply_bytes) = (Vec::new(), Vec::new(), LEASED_CALL_BYTES);
+        let mut budget = self.create_load_budget();
         for address in addresses {
+            if !budget.admit_invocation(&self.state.invocations, address.build_key(service_id)) {
+                if waits.is_empty() {
+                    return Ok(None);
+                }
+                break;
+            }
             let wait = self.read_timed_wait(service_id, address)?;
             let call = wait.get_call();
             reply_bytes += call.request_bytes as usize + LEASED_CALL_BYTES;
@@ -120,11 +124,6 @@ impl BlockContext<'_> {
             });
             waits.push(wait);
         }
-        let outcome = build_reply(&leased_calls);
-        self.charge_fuel(measure_outcome(&outcome) * (DATA_BYTE_FUEL + OUTCOME_BYTE_FUEL));
-        if let Err(cause) = self.reserve_lease_reply(origin, name, measure_outcome(&outcome))? {
-            return Ok(Some(build_failure(FailureReason::StorageFull, false, cause)));
-        }
         let end_time = time.add_ms(duration_ms.min(self.limits.max_wait_ms));
         self.output.statistics.external_lease_count += waits.len() as u64;
         for wait in waits {
@@ -132,24 +131,7 @@ impl BlockContext<'_> {
                 (call.lease_count, call.available_time) = (call.lease_count.saturating_add(1), end_time);
             });
         }
-        Ok(Some(outcome))
-    }
-
-    /// Counts a reply of `bytes` like that of an invocation of `name`, or returns the bound that it exceeds.
-    fn reserve_lease_reply(
-        &mut self,
-        origin: &RequestOrigin,
-        name: &ServiceName,
-        bytes: u64,
-    ) -> Result<Result<(), String>, StateError> {
-        if bytes <= MAX_INLINE_OUTCOME_BYTES {
-            return Ok(Ok(()));
-        }
-        if let Err(cause) = self.reserve_outcome_space(bytes) {
-            return Ok(Err(cause));
-        }
-        let retention_end = self.state.requests.compute_retention_end(origin.expiry);
-        self.state.requests.usage.reserve_large_reply(self.tree, name, bytes, retention_end, false)
+        Ok(Some(leased_calls))
     }
 
     fn change_call(&mut self, wait: OpenWait, change: impl FnOnce(&mut ExternalCall)) {

@@ -33,6 +33,10 @@ pub struct Coin {
 /// The service ID and the slot of a draw.
 pub type DrawAddress = (u64, SlotAddress);
 
+fn build_first_address(service_id: u64, invocation_id: u64) -> DrawAddress {
+    (service_id, SlotAddress { invocation_id, handle: 0 })
+}
+
 /// The draws of a group, by their coin. `None` has those that are not assigned yet.
 #[derive(Debug, Default)]
 pub struct Draws(BTreeMap<Option<Coin>, BTreeSet<DrawAddress>>);
@@ -77,9 +81,27 @@ impl Draws {
         entries.flat_map(|(coin, draws)| draws.iter().map(|address| (*coin, *address)))
     }
 
+    /// Iterates over the IDs of the services with a draw that never had a coin, in a cycle that starts at `start_id`.
+    pub fn iter_unassigned_services(&self, start_id: u64) -> impl Iterator<Item = u64> {
+        let find_service = |id: u64| Some(self.0.get(&None)?.range(build_first_address(id, 0)..).next()?.0);
+        let iter_services = move |id| std::iter::successors(find_service(id), move |id| find_service(id + 1));
+        iter_services(start_id).chain(iter_services(0).take_while(move |id| *id < start_id))
+    }
+
+    /// Iterates over those draws of the service `service_id`, in a cycle that starts at the invocation `start_id`.
+    pub fn iter_unassigned_draws(&self, service_id: u64, start_id: u64) -> impl Iterator<Item = DrawAddress> {
+        let [first, start, end] = [(service_id, 0), (service_id, start_id), (service_id + 1, 0)]
+            .map(|(service_id, invocation_id)| build_first_address(service_id, invocation_id));
+        self.0
+            .get(&None)
+            .into_iter()
+            .flat_map(move |draws| draws.range(start..end).chain(draws.range(first..start)))
+            .copied()
+    }
+
     /// Returns whether a draw of the service `service_id` has a coin.
     pub fn has_assigned_draw(&self, service_id: u64) -> bool {
-        let start = (service_id, SlotAddress { invocation_id: 0, handle: 0 });
+        let start = build_first_address(service_id, 0);
         let mut assigned = self.0.iter().filter(|(coin, _)| coin.is_some());
         assigned.any(|(_, draws)| draws.range(start..).next().is_some_and(|(id, _)| *id == service_id))
     }

@@ -4,6 +4,8 @@
 //! *delta*, so that a joined fan-out costs work linear in its size. Large continuations and outcomes are *blobs* under
 //! their own keys, so that handling a response never reads them.
 
+use std::collections::BTreeMap;
+
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use ssc_runtime::Handle;
@@ -21,6 +23,8 @@ const MAX_INLINE_OUTCOME_BYTES: usize = 128;
 /// The number of deltas at which the base is rewritten instead.
 const MAX_DELTA_COUNT: u64 = 64;
 const MAX_CACHE_BYTES: usize = 16 << 20;
+/// An invocation with more slots is *large*.
+const MAX_SMALL_SLOT_COUNT: usize = 64;
 const MAX_PREFETCHED_SLOT_COUNT: usize = 16;
 const MAX_PREFETCHED_CONTINUATION_BYTES: usize = 1 << 10;
 
@@ -151,6 +155,8 @@ impl InvocationEntry {
 #[derive(Debug, Default)]
 pub struct InvocationTable {
     suspended: SuspendedTotals,
+    /// The number of slots of each large suspended invocation, by its ID.
+    large_slot_counts: BTreeMap<u64, u32>,
     cache: HashMap<InvocationKey, Box<InvocationEntry>>,
     cache_bytes: usize,
     changed_keys: Vec<InvocationKey>,
@@ -165,11 +171,26 @@ impl InvocationTable {
         scan_records(state, &Table::Invocation.build_key(&[]), &Table::Invocation.get_end_key(), |key, base| {
             let key = InvocationKey { service_id: read_key_number(key, 0), invocation_id: read_key_number(key, 1) };
             let invocation = InvocationEntry::read(state, key, base)?.invocation;
-            table.suspended.add_invocation(key.service_id, &invocation);
+            table.index_invocation(key, &invocation);
             visit(key, &invocation);
             Ok(true)
         })?;
         Ok(table)
+    }
+
+    /// Adds `invocation` to what the table knows without a load.
+    #[inline]
+    fn index_invocation(&mut self, key: InvocationKey, invocation: &Invocation) {
+        self.suspended.add_invocation(key.service_id, invocation);
+        if invocation.slots.entries.len() > MAX_SMALL_SLOT_COUNT && invocation.suspension.is_some() {
+            self.large_slot_counts.insert(key.invocation_id, invocation.slots.entries.len() as u32);
+        }
+    }
+
+    /// Returns the number of slots of the suspended invocation `key`, if it is large.
+    #[inline]
+    pub fn count_large_slots(&self, key: InvocationKey) -> Option<u32> {
+        self.large_slot_counts.get(&key.invocation_id).copied()
     }
 
     /// Returns the number and the size of all suspended invocations.
@@ -267,22 +288,23 @@ impl InvocationTable {
     }
 
     /// Completes a slot of an invocation that [`Self::find_invocation`] has returned in this block. Returns the
-    /// invocation if it has become runnable.
+    /// service if the invocation has become runnable, and the number of its slots if this is its first change in the block.
     pub fn complete_slot(
         &mut self,
         state: &mut impl StateWrite,
         key: InvocationKey,
         handle: Handle,
         slot_state: SlotState,
-    ) -> Option<ServiceName> {
+    ) -> (Option<ServiceName>, u64) {
         let entry = self.cache.get_mut(&key).expect("the invocation was found in this block");
+        let slot_count = if entry.is_changed() { 0 } else { entry.invocation.slots.entries.len() as u64 };
         let previous_bytes = entry.invocation.get_suspended_bytes();
         let is_runnable = entry.invocation.complete_slot(handle, slot_state);
         self.suspended.resize_invocation(key.service_id, previous_bytes, entry.invocation.get_suspended_bytes());
         if entry.invocation.is_finished() {
             let entry = self.cache.remove(&key).expect("the invocation is cached");
             self.put_entry(state, key, entry);
-            return None;
+            return (None, slot_count);
         }
         if !entry.is_changed() {
             self.changed_keys.push(key);
@@ -290,7 +312,7 @@ impl InvocationTable {
         if entry.changed_handles.last() != Some(&handle) {
             entry.changed_handles.push(handle);
         }
-        is_runnable.then(|| entry.invocation.service.clone())
+        (is_runnable.then(|| entry.invocation.service.clone()), slot_count)
     }
 
     /// Removes a suspended invocation for the duration of a transaction. [`Self::put_entry`] must follow.
@@ -301,7 +323,12 @@ impl InvocationTable {
     ) -> Result<Option<Box<InvocationEntry>>, StateError> {
         let is_suspended = self.find_invocation(state, key)?.is_some_and(|invocation| invocation.suspension.is_some());
         let entry = is_suspended.then(|| self.cache.remove(&key)).flatten();
-        Ok(entry.inspect(|entry| self.suspended.remove_invocation(key.service_id, &entry.invocation)))
+        Ok(entry.inspect(|entry| {
+            self.suspended.remove_invocation(key.service_id, &entry.invocation);
+            if entry.invocation.slots.entries.len() > MAX_SMALL_SLOT_COUNT {
+                self.large_slot_counts.remove(&key.invocation_id);
+            }
+        }))
     }
 
     /// Deletes the base record and the deltas of an invocation, whatever its slots hold.
@@ -327,7 +354,7 @@ impl InvocationTable {
             return;
         }
         entry.is_base_changed = true;
-        self.suspended.add_invocation(key.service_id, &entry.invocation);
+        self.index_invocation(key, &entry.invocation);
         self.cache.insert(key, entry);
     }
 
@@ -357,7 +384,7 @@ impl InvocationTable {
         key: InvocationKey,
     ) -> Result<Option<Invocation>, StateError> {
         let invocation = state.get(&build_base_key(key))?.map(|base| read_invocation(state, key, &base)).transpose()?;
-        Ok(invocation.inspect(|invocation| self.suspended.add_invocation(key.service_id, invocation)))
+        Ok(invocation.inspect(|invocation| self.index_invocation(key, invocation)))
     }
 
     pub fn commit_block(&mut self, height: Height) {
@@ -385,7 +412,7 @@ impl DescribeState for InvocationTable {
         describe_fields!(
             description,
             InvocationTable = self,
-            loaded: [changed_keys],
+            loaded: [changed_keys, large_slot_counts],
             nested: [suspended],
             custom: [cache],
             local: [cache_bytes, uncommitted_keys],

@@ -34,7 +34,7 @@ use crate::guest::refusals::Refusals;
 use crate::guest::run_cost::{GuestRun, RunCost};
 use crate::guest::storage::{StorageEffects, StorageView};
 use crate::guest::tail_reply::build_tail_reply;
-use crate::resources::cost::TOMBSTONE_SEARCH_FUEL;
+use crate::resources::cost::{INVALID_SCHEDULE_FUEL, TOMBSTONE_SEARCH_FUEL};
 use crate::scheduler::schedule::Schedule;
 use crate::scheduler::task::{CallPayload, InvocationKey, compute_task_bytes};
 use crate::scheduler::timers::{MethodTimer, TimerEffects};
@@ -82,8 +82,8 @@ pub struct Effects {
     /// Its timers and waits have the sequence numbers from 1 to this one, until the group assigns theirs.
     pub sequence_count: u64,
     pub refused_call_count: u64,
-    /// Whether it has trapped in a search for the first occurrence of a schedule.
-    has_invalid_schedule: bool,
+    /// What its searches for the first occurrences of schedules cost.
+    schedule_fuel: u64,
     /// Whether a speculative host has given an answer that cannot be validated.
     pub is_abandoned: bool,
 }
@@ -298,7 +298,7 @@ impl TransactionHost<'_, '_> {
         self.transaction.effects.storage = self.storage.finish_transaction();
         self.transaction.requested_method = None;
         let (Transaction { fuel_used, end }, effects) = (result?, &self.transaction.effects);
-        Ok(GuestRun { end, cost: RunCost::new(fuel_used, &effects.storage, effects.has_invalid_schedule) })
+        Ok(GuestRun { end, cost: RunCost::new(fuel_used, &effects.storage, effects.schedule_fuel) })
     }
 
     /// Replies with `prefix` and the outcome of the call `handle`, instead of the guest.
@@ -619,10 +619,13 @@ impl Host for TransactionHost<'_, '_> {
         if self.ledgers.is_none() {
             return self.abandon_speculation(Ok(Ok(())));
         }
-        let schedule = Schedule::parse(schedule, self.block.time.add_ms(delay_ms)).map_err(|cause| {
-            self.transaction.effects.has_invalid_schedule = true;
+        let start_time = self.block.time.add_ms(delay_ms);
+        let schedule = Schedule::parse(schedule, start_time).map_err(|cause| {
+            self.transaction.effects.schedule_fuel += INVALID_SCHEDULE_FUEL;
             HostError::Trap(FailureReason::Trapped, format!("timer {}: {cause}", name.escape_ascii()))
         })?;
+        self.transaction.effects.schedule_fuel +=
+            schedule.compute_search_fuel(start_time, Some(schedule.get_occurrence_time()));
         let first_delay_ms = schedule.get_occurrence_time().get_ms_since(self.block.time);
         let declared_delay_ms = delay_ms.max(schedule.get_max_delay_ms());
         let timer = MethodTimer { schedule: Some(Box::new(schedule)), ..MethodTimer::new(name, method, argument) };

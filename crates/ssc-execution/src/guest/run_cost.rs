@@ -8,7 +8,7 @@ use std::ops::Add;
 use ssc_runtime::End;
 
 use crate::guest::storage::StorageEffects;
-use crate::resources::cost::{INVALID_SCHEDULE_FUEL, TOMBSTONE_SEARCH_FUEL};
+use crate::resources::cost::TOMBSTONE_SEARCH_FUEL;
 
 /// The result of one run of a guest. Its effects are in its transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,7 +28,7 @@ pub struct RunCost {
 
 impl RunCost {
     #[inline]
-    pub(super) fn new(guest_fuel: u64, storage: &StorageEffects, has_invalid_schedule: bool) -> Self {
+    pub(super) fn new(guest_fuel: u64, storage: &StorageEffects, schedule_fuel: u64) -> Self {
         let StorageEffects {
             read_count,
             tombstone_search_count,
@@ -40,8 +40,7 @@ impl RunCost {
             purge_bytes: _,
             starts_erasure: _,
         } = *storage;
-        let host_fuel = u64::from(has_invalid_schedule) * INVALID_SCHEDULE_FUEL
-            + u64::from(tombstone_search_count) * TOMBSTONE_SEARCH_FUEL;
+        let host_fuel = schedule_fuel + u64::from(tombstone_search_count) * TOMBSTONE_SEARCH_FUEL;
         Self { fuel: guest_fuel + host_fuel, read_count }
     }
 

@@ -26,7 +26,7 @@ use crate::guest::storage::compute_entry_bytes;
 use crate::lifecycle::reclaim::start_reclaiming;
 use crate::moves::parse_service_key;
 use crate::requests::idempotency::{KeyStore, import_known_account, open_key_store};
-use crate::resources::cost::{DATA_BYTE_FUEL, INVALID_SCHEDULE_FUEL, RESCHEDULE_FUEL, STATE_ENTRY_FUEL};
+use crate::resources::cost::{DATA_BYTE_FUEL, RESCHEDULE_FUEL, STATE_ENTRY_FUEL};
 use crate::scheduler::schedule::Schedule;
 use crate::scheduler::timers::MethodTimer;
 use crate::scheduler::waits::{Timer, TimerKey};
@@ -235,9 +235,8 @@ fn import_schedule(context: &mut BlockContext, timer_name: &[u8], schedule: &[u8
             "a scheduled timer has no name, is running, or has a delay over {MAX_COUNTER} ms"
         )));
     }
-    let result = schedule.find_first_time(context.time);
-    context.charge_fuel(if result.is_ok() { RESCHEDULE_FUEL } else { INVALID_SCHEDULE_FUEL });
-    result.map(|_| schedule).map_err(reject_page)
+    context.charge_fuel(RESCHEDULE_FUEL);
+    schedule.check_parts().map(|()| schedule).map_err(reject_page)
 }
 
 fn store_deferred_entry(context: &mut BlockContext, service: &Service, entry: StateEntry) -> Result<(), StateError> {

@@ -13,15 +13,18 @@ use ssc_value::cbor;
 use ssc_value::schema::{KeyLayout, SCHEMA_METHOD, Schema, Type, TypeHistory};
 
 use super::{CommandError, CommandResult, build_command_error};
+use crate::ExecutionError;
 use crate::block::context::BlockContext;
 use crate::calls::invocation::Slots;
 use crate::guest::host::TransactionState;
 use crate::resources::cost::SCHEMA_STEP_FUEL;
-use crate::state::keys::{Table, build_record_error};
+use crate::state::keys::{Table, build_record_error, read_record};
 use crate::state::services::Service;
 
 /// The fuel limit of the query that returns a schema.
 const SCHEMA_QUERY_FUEL: u64 = 500_000_000;
+/// Its second attempt gets what the first has left, and at least this.
+const MIN_SECOND_QUERY_FUEL: u64 = 50_000_000;
 /// The maximum size of the formats of a module, and of those of a service.
 const MAX_FORMAT_BYTES: usize = 128 << 10;
 const MAX_NAME_BYTES: usize = 256;
@@ -261,28 +264,33 @@ fn check_size(formats: &[FieldFormat]) -> Result<(), String> {
     }
 }
 
-/// Returns the reply of the schema query, or `None` if the module lacks that. No authorization hook runs.
-fn query_schema(context: &mut BlockContext, name: &ServiceName, module_id: u64) -> CommandResult<Option<Bytes>> {
+/// Returns the reply of the schema query, `None` if the module lacks that, or the cause of its failure. No authorization hook runs.
+fn query_schema(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    module_id: u64,
+) -> Result<Result<Option<Bytes>, String>, ExecutionError> {
     context.charge_module_load(module_id)?;
     let method = context.modules.load_module(context.tree, module_id)?.1.find_method(SCHEMA_METHOD);
-    let Some(method) = method.filter(|method| method.kind == MethodKind::Query) else { return Ok(None) };
+    let Some(method) = method.filter(|method| method.kind == MethodKind::Query) else { return Ok(Ok(None)) };
     // No service has the ID 0, so the query sees no storage.
     let (caller, service) = (Caller::Service(name.clone()), Service { module_id, ..Service::default() });
-    let mut first_cause = None;
+    let (mut first_cause, mut fuel_limit) = (None, SCHEMA_QUERY_FUEL);
     // With the parameter `true`, the SDK of version 3 omits the samples on which a type may panic.
     for argument in [&[0x80][..], &[0x81, 0xf5]] {
         let mut slots = Slots::default();
         let mut transaction = TransactionState::new(name, service, &caller, argument, &mut slots);
-        let result = context.run_guest(module_id, Entry::Method(method), SCHEMA_QUERY_FUEL, &mut transaction)?;
+        let result = context.run_guest(module_id, Entry::Method(method), fuel_limit, &mut transaction)?;
+        fuel_limit = fuel_limit.saturating_sub(result.cost.fuel).max(MIN_SECOND_QUERY_FUEL);
         context.charge_run((name, service.id), result.cost, 0);
         let is_constant = !transaction.effects.depends_on_block.get() && !transaction.effects.depends_on_service.get();
         first_cause.get_or_insert(match result.end {
-            End::Replied { value, .. } if is_constant || !Schema::is_declared(&value) => return Ok(Some(value)),
+            End::Replied { value, .. } if is_constant || !Schema::is_declared(&value) => return Ok(Ok(Some(value))),
             End::Failed { message, .. } => message,
             _ => "a default must be a constant, but one logs or reads the time, the caller or the service".into(),
         });
     }
-    Err(reject_schema(first_cause.expect("the query has run")))
+    Ok(Err(first_cause.expect("the query has run")))
 }
 
 fn reject_schema(cause: String) -> CommandError {
@@ -327,7 +335,7 @@ pub(super) fn read_service_type(state: &impl StateRead, module_id: u64) -> Resul
     Ok(postcard::take_from_bytes(&record).map_err(|error| build_record_error(&key, error))?.0)
 }
 
-/// Returns the schema of a module. Its first deployment in the group runs the query.
+/// Returns the schema of a module. Its first deployment in the group runs the query, and stores its result or its failure.
 pub(super) fn load_schema(
     context: &mut BlockContext,
     name: &ServiceName,
@@ -335,8 +343,13 @@ pub(super) fn load_schema(
 ) -> CommandResult<ModuleSchema> {
     let key = Table::ModuleSchema.build_key(&[module_id]);
     if context.tree.get(&key)?.is_none() {
-        let record = build_schema_record(query_schema(context, name, module_id)?).map_err(reject_schema)?;
-        context.tree.put_new(&key, record);
+        let failure_key = Table::SchemaFailure.build_key(&[module_id]);
+        if let Some(cause) = read_record(context.tree, &failure_key)? {
+            return Err(reject_schema(cause));
+        }
+        let record = query_schema(context, name, module_id)?.and_then(build_schema_record);
+        let record = record.inspect_err(|cause| context.tree.put_record(&failure_key, cause, true));
+        context.tree.put_new(&key, record.map_err(reject_schema)?);
     }
     let (schema, fuel) = read_schema(context.tree, module_id)?;
     context.charge_fuel(fuel);

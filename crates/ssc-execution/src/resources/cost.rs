@@ -10,6 +10,8 @@ pub const CALL_FUEL: u64 = 300;
 pub const SUSPENSION_FUEL: u64 = 10_000;
 /// Rewriting one slot of a suspended invocation.
 pub const SLOT_FUEL: u64 = 40;
+/// Decoding one slot of an invocation, and applying its deltas.
+pub const SLOT_LOAD_FUEL: u64 = 100;
 /// Examining one wait for credit, or one callee that has waiters.
 pub const WAITER_FUEL: u64 = 40;
 /// Copying and hashing one byte of an argument or a module.
@@ -53,6 +55,8 @@ pub const SERVICE_OVERHEAD_BYTES: u64 = 512;
 pub const CONTROLLER_BYTES: u64 = 256;
 /// Finding the next occurrence of a scheduled timer, and replacing its three records.
 pub const RESCHEDULE_FUEL: u64 = 100_000;
+/// Each day that the search of a cron expression passes.
+pub const CRON_DAY_FUEL: u64 = 50;
 /// The longest search of a cron expression that matches no date.
 pub const INVALID_SCHEDULE_FUEL: u64 = 5_000_000;
 /// Finding one range tombstone, and splitting or merging it.

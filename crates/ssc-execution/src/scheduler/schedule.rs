@@ -1,10 +1,12 @@
 //! When a scheduled timer runs again: its recurrence and its retries. All times here are block times.
 
 use chrono::DateTime;
+use croner::Cron;
 use croner::parser::{CronParser, Seconds, Year};
 use serde::{Deserialize, Serialize};
 use ssc_types::Timestamp;
 
+use crate::resources::cost::{CRON_DAY_FUEL, INVALID_SCHEDULE_FUEL};
 use crate::scheduler::waits::TimerKey;
 
 const MAX_CRON_BYTES: usize = 128;
@@ -35,13 +37,17 @@ pub struct Schedule {
     pub run_key: Option<TimerKey>,
 }
 
-/// Returns the first match of `expression` after `time`.
-fn find_cron_time(expression: &str, time: Timestamp) -> Result<Timestamp, String> {
+fn parse_cron(expression: &str) -> Result<Cron, String> {
     if expression.len() > MAX_CRON_BYTES || !expression.is_ascii() {
         return Err(format!("the cron expression is not ASCII text of at most {MAX_CRON_BYTES} bytes"));
     }
     let parser = CronParser::builder().seconds(Seconds::Disallowed).year(Year::Disallowed).build();
-    let cron = parser.parse(expression).map_err(|error| format!("invalid cron expression {expression:?}: {error}"))?;
+    parser.parse(expression).map_err(|error| format!("invalid cron expression {expression:?}: {error}"))
+}
+
+/// Returns the first match of `expression` after `time`.
+fn find_cron_time(expression: &str, time: Timestamp) -> Result<Timestamp, String> {
+    let cron = parse_cron(expression)?;
     // The same date in the last cycle of the library bounds the search for an expression that never matches.
     let offset_ms = time.0 % CALENDAR_CYCLE_MS + CALENDAR_CYCLE_MS - SEARCH_START_MS % CALENDAR_CYCLE_MS;
     let start_ms = SEARCH_START_MS + offset_ms % CALENDAR_CYCLE_MS;
@@ -76,21 +82,30 @@ impl Schedule {
             retry_count: 0,
             run_key: None,
         };
-        schedule.occurrence_time = schedule.find_first_time(start_time)?;
+        schedule.check_parts()?;
+        if let Recurrence::Cron(expression) = &schedule.recurrence {
+            schedule.occurrence_time = find_cron_time(expression, start_time)?;
+        }
         Ok(schedule)
     }
 
-    /// Checks all parts, and returns the first occurrence for `start_time`.
-    pub fn find_first_time(&self, start_time: Timestamp) -> Result<Timestamp, String> {
+    /// Checks all parts without a search. A timer whose cron expression matches no date ends after its pending run.
+    pub fn check_parts(&self) -> Result<(), String> {
         let Self { initial_backoff_ms, max_backoff_ms, .. } = *self;
         if self.max_retry_count > 0 && !(1..=max_backoff_ms).contains(&initial_backoff_ms) {
             return Err(format!("initial_backoff_ms is {initial_backoff_ms}; expected 1 to {max_backoff_ms}"));
         }
         match &self.recurrence {
             Recurrence::Interval { interval_ms: 0 } => Err("interval_ms is 0".into()),
-            Recurrence::Once | Recurrence::Interval { .. } => Ok(start_time),
-            Recurrence::Cron(expression) => find_cron_time(expression, start_time),
+            Recurrence::Once | Recurrence::Interval { .. } => Ok(()),
+            Recurrence::Cron(expression) => parse_cron(expression).map(drop),
         }
+    }
+
+    /// Returns the fuel of a search from `start_time` that has found the occurrence `next_time`, or none.
+    pub fn compute_search_fuel(&self, start_time: Timestamp, next_time: Option<Timestamp>) -> u64 {
+        let Recurrence::Cron(_) = self.recurrence else { return 0 };
+        next_time.map_or(INVALID_SCHEDULE_FUEL, |time| time.get_ms_since(start_time) / 86_400_000 * CRON_DAY_FUEL)
     }
 
     pub fn get_occurrence_time(&self) -> Timestamp {
@@ -127,8 +142,19 @@ impl Schedule {
 
     /// Ends the current run at `time`, and returns the delay until the next one, if there is one.
     pub fn finish_run(&mut self, has_failed: bool, time: Timestamp) -> Option<u64> {
+        self.finish_charged_run(has_failed, time, |_| ())
+    }
+
+    /// As [`Self::finish_run`], and passes the fuel of its search to `charge_fuel`.
+    pub fn finish_charged_run(
+        &mut self,
+        has_failed: bool,
+        time: Timestamp,
+        charge_fuel: impl FnOnce(u64),
+    ) -> Option<u64> {
         self.run_key = None;
         let next_time = self.find_next_time(time);
+        charge_fuel(self.compute_search_fuel(time, next_time));
         let factor = 1 << self.retry_count.min(63);
         let backoff_ms = self.initial_backoff_ms.saturating_mul(factor).min(self.max_backoff_ms);
         let precedes_next_run = next_time.is_none_or(|next_time| time.add_ms(backoff_ms) < next_time);
@@ -193,6 +219,17 @@ mod tests {
             let error = parse_schedule(words, expression, Timestamp(0)).unwrap_err();
             assert!(error.contains(cause), "{error}");
         }
+    }
+
+    #[test]
+    fn imported_schedule_is_checked_without_a_search_and_ends_if_nothing_matches() {
+        let schedule = parse_schedule([2, 0, 0, 0, 0], "* * * * *", Timestamp(0)).unwrap();
+        let [mut unmatched, invalid] = ["0 0 30 2 *", "60 * * * *"]
+            .map(|expression| Schedule { recurrence: Recurrence::Cron(expression.into()), ..schedule.clone() });
+        assert!(unmatched.check_parts().is_ok() && invalid.check_parts().is_err());
+        let mut charged_fuel = 0;
+        assert_eq!(unmatched.finish_charged_run(false, Timestamp(0), |fuel| charged_fuel = fuel), None);
+        assert_eq!(charged_fuel, INVALID_SCHEDULE_FUEL);
     }
 
     #[test]

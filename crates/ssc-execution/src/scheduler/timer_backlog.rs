@@ -4,7 +4,7 @@
 //! newest due ones, and a window that advances through the backlog faster than that drains. In each, the services with
 //! the fewest timers fire first.
 //!
-//! **Invariant:** no timer or sleep overtakes one of its own service.
+//! **Invariant:** no timer or sleep overtakes one of its own service, except a sleep whose end resumes no invocation.
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
@@ -21,13 +21,13 @@ const NEWEST_TIMER_COUNT: usize = 2048;
 /// A service with this many queued timers that have overtaken the backlog gets no further ones.
 const MAX_QUEUED_TIMER_COUNT: usize = 16;
 
-/// Takes up to `max_count` timers out of the due order, and returns them. No timer is before `first_timer`, and `is_due` holds for
+/// Takes up to `max_count` timers out of the due order, and returns them. No timer is before `first_timer`, and `may_fire` holds for
 /// none after `time`.
 pub fn take_overtaking_timers(
     tree: &mut StateTree,
     first_timer: TimerKey,
     time: Timestamp,
-    is_due: impl Fn(TimerKey) -> bool,
+    mut may_fire: impl FnMut(TimerKey, &Timer) -> bool,
     max_count: usize,
 ) -> Result<Vec<(TimerKey, Timer)>, StateError> {
     let (cursor_key, end) = (Table::Clock.build_key(&[2]), TimerKey { due_time: time.add_ms(1), sequence: 0 });
@@ -44,7 +44,7 @@ pub fn take_overtaking_timers(
             let Some(remaining_budget) = budget.checked_sub(timers.len()) else { break };
             budget = remaining_budget;
             if !has_pending_timer(tree, service_id, first_timer..timers[0].0)? {
-                let due_timers = timers.into_iter().take_while(|(key, _)| is_due(*key));
+                let due_timers = timers.into_iter().take_while(|(key, timer)| may_fire(*key, timer));
                 taken_timers.extend(due_timers.inspect(|(key, timer)| timer.delete_records(tree, *key)));
             }
         }

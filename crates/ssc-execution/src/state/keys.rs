@@ -92,6 +92,12 @@ pub enum Table {
     SegmentDeadline = 0x3c,
     /// Name → that name, if its service may have a pending erasure. Nothing → the name whose turn was last.
     Erasure = 0x3d,
+    /// Nothing → the draws with which the next coin starts, after a coin that has not taken all.
+    DrawCursor = 0x90,
+    /// Expiry, request ID → the calls that a request with a large reply has leased. It expires.
+    LeaseReceipt = 0x91,
+    /// Module ID → why its schema query has failed.
+    SchemaFailure = 0x92,
     /// Nothing → the last scrub of the group.
     Scrub = 0x85,
     /// Nothing → what that scrub awaits before its merge.

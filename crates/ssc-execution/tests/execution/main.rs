@@ -33,6 +33,7 @@ mod run_costs;
 mod scheduling;
 mod scrub;
 mod scrub_random;
+mod slot_loads;
 mod slow_services;
 mod tail_calls;
 mod threads;

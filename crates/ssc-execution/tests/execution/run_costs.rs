@@ -68,3 +68,35 @@ fn transaction_passes_a_bounded_number_of_tombstones_between_rows() {
     let id = cluster.submit_program(&service, &[build_scan().with_repetitions(20)]);
     assert_eq!(expect_failure(&cluster.wait_for_outcome(id)), (FailureReason::LimitExceeded, false));
 }
+
+#[test]
+fn failed_schema_query_runs_once_per_module() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let source = r#"(module (memory (export "memory") 1) (func (export "ssc_query___schema") (loop (br 0))))"#;
+    let module = cluster.upload_module(wat::parse_str(source).unwrap().leak());
+    let start_fuel = cluster.sum_statistic(|statistics| statistics.fuel_used);
+    let [first, second] = ["dev/first", "dev/second"].map(|name| {
+        let id = cluster.submit_deploy(name, module, ());
+        cluster.wait_for_outcome(id)
+    });
+    assert_eq!((expect_rejection(&first), &first), (RejectionReason::InvalidModule, &second));
+    let fuel = cluster.sum_statistic(|statistics| statistics.fuel_used) - start_fuel;
+    assert!((500_000_000..560_000_000).contains(&fuel), "{fuel} fuel");
+}
+
+#[test]
+fn search_of_a_cron_expression_is_charged_by_its_days() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let [service] = cluster.deploy_program_services();
+    // From 1970 on, the first matches are 1 day and 14 years later.
+    let [daily, rare] = ["0 0 * * *", "0 0 29 2 +3"].map(|expression| {
+        let schedule = [[2u64, 0, 0, 0, 0].map(u64::to_le_bytes).as_flattened(), expression.as_bytes()].concat();
+        let operands = ["job".into(), "run".into(), Data(encode_programs(&[], &[])), Data(schedule.into()), Number(0)];
+        cluster.run_program(&service, &[Instruction::new("set_scheduled_timer", operands)]);
+        let setting_fuel = cluster.groups[0].statistics.fuel_used;
+        cluster.time = cluster.time.add_ms(if expression.ends_with('*') { 86_400_000 } else { 15 * 365 * 86_400_000 });
+        cluster.run_rounds(1);
+        [setting_fuel, cluster.groups[0].statistics.fuel_used]
+    });
+    assert!(rare[0] > daily[0] + 200_000 && rare[1] > daily[1] + 200_000, "{daily:?} and {rare:?}");
+}

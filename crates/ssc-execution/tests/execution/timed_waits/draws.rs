@@ -2,6 +2,7 @@ use ssc_crypto::{CoinId, CoinProof, KeyGenerationSecret, ReplicaKeys, SigningKey
 
 use super::*;
 use crate::moves::{build_order, build_scope};
+use crate::program::{Instruction, Operand, assert_replied};
 use crate::registry::{build_payload, sign_change};
 
 /// Returns the keys of the only member of `group`, as the harness has dealt them.
@@ -139,4 +140,35 @@ fn upgrade_that_waits_for_a_move_postpones_no_draw() {
     reveal_coins(&mut cluster, 0);
     wait_for_bytes(&mut cluster, id);
     cluster.verify_replay(0);
+}
+
+#[test]
+fn draws_of_all_services_and_invocations_take_turns() {
+    let (mut cluster, _) = create_cluster(Limits::default());
+    let [older, newer] = cluster.deploy_program_services();
+    let build_round = |draw_count| {
+        [
+            Instruction::new("draw_random_bytes", []).with_repetitions(draw_count),
+            Instruction::new("suspend", [Operand::Handles(draw_count), Operand::Number(0)]),
+        ]
+    };
+    // These fill 12 coins.
+    let heavy_ids = Vec::from_iter((0..8).map(|_| cluster.submit_program(&older, &build_round(12_288))));
+    while cluster.groups[0].count_queue_entries("suspended_invocations") < 8 {
+        cluster.run_rounds(1);
+    }
+    let [neighbour_id, sibling_id] = [&newer, &older].map(|service| cluster.submit_program(service, &build_round(1)));
+    let mut count_blocks = |id| {
+        let mut block_count = 0;
+        while !cluster.outcomes.contains_key(&id) {
+            reveal_coins(&mut cluster, 0);
+            block_count += 1;
+        }
+        assert_replied(&cluster.wait_for_outcome(id));
+        block_count
+    };
+    assert_eq!(count_blocks(neighbour_id), 2);
+    assert!(count_blocks(sibling_id) <= 1);
+    heavy_ids.into_iter().for_each(|id| _ = count_blocks(id));
+    finish_test(cluster);
 }

@@ -238,6 +238,28 @@ fn only_a_worker_of_the_endpoint_leases_and_reports() {
 }
 
 #[test]
+fn retries_of_large_calls_use_no_retained_outcomes_and_a_repeated_lease_gets_its_calls() {
+    let (mut cluster, service) = create_cluster(Limits { service_storage_bytes: 1 << 20, ..build_limits() });
+    let update = start_update(&mut cluster, &service, "call", &"r".repeat(400_000));
+    // The share of the service holds 10 such replies.
+    for _ in 0..15 {
+        let call = lease_call(&mut cluster, &service);
+        report_result(&mut cluster, &service, &call, AttemptResult::Retry { delay_ms: 0, cause: "503".into() });
+    }
+    let (endpoint, command) = ("cards".parse().unwrap(), build_lease());
+    let action = Action::Worker(Box::new(WorkerRequest { service: service.parse().unwrap(), endpoint, command }));
+    let request = cluster.build_request(Some(OWNER), action);
+    let [first, second] = [(); 2].map(|()| cluster.run_request(GroupId(0), &request));
+    assert!(first == second);
+    let [call]: [LeasedCall; 1] = decode_reply(&first);
+    report_result(&mut cluster, &service, &call, build_response("done"));
+    assert_eq!(wait_for_result(&mut cluster, update), CallResult::Response("done".into()));
+    assert_eq!(cluster.run_request(GroupId(0), &request), RequestOutcome::Unknown(UnknownReason::OutcomeWithheld));
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.external_lease_count), 16);
+    finish_test(cluster);
+}
+
+#[test]
 fn requests_leases_and_reports_are_bounded() {
     let (mut cluster, service) =
         create_cluster(Limits { group_credit_count: 8, callee_credit_count: 8, ..build_limits() });

@@ -1,0 +1,26 @@
+# pressure-2: sleeps of invocations with many handles stall their group
+
+**Found by** a model tester, on real processes of version 4.
+
+**Symptom.** 236 invocations with 16,000 results and 250 sleeps each make every block take 0.5 s of CPU time for almost no fuel.
+
+**Cause.** Completing one slot decodes its whole invocation. Nothing charged or bounded that, and the cache of 16 MiB holds six such invocations.
+
+**Options.**
+
+| Option | Why not, or why |
+|---|---|
+| Store the slots in pages | It makes a completion constant, and would end this whole kind. But moves, exports and diagnostics read the record, and it needs a conversion |
+| Keep only the pending slots in memory | Pending sleeps cause the same, and take up to a quarter of `max_suspended_bytes` |
+| Stop firing timers at a budget | The timers of neighbours wait behind them, and 59,000 sleeps need 59,000 loads of 2 ms |
+| Charge each load, postpone only the services of large invocations, and end all due sleeps in one load | Chosen |
+
+**Fix.** Every completion passes one function, which charges 100 fuel per slot for the first change of an invocation in a block. The first 65,536 slots of a block are free, because the cache holds them, so ordinary fan-outs pay nothing.
+
+The table knows the slot counts of the suspended invocations with over 64 slots. Timers, draws and leases each load those for at most an eighth of `max_block_fuel`, and none while the block may not write. The other timers of a postponed service wait, and those of other services pass them. A loaded invocation of such a service also ends its other due sleeps, as long as it stays suspended, so no task changes its order. The expiry of waits for credit and the induction of responses stop at the same amount.
+
+**Not bounded.** One stream message, one report of a worker and the grants of credit are charged, but cannot stop in the middle. So the first message of a slice with responses to hundreds of large invocations still takes as long as a block did before. Only pages would end that.
+
+**Test.** Both tests of `slot_loads` fail without the fix: a block that loads all invocations uses 2,295 fuel, and one inducts all 40 responses.
+
+**Cost.** One lookup in a usually empty map per due sleep, draw and lease.
