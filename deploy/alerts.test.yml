@@ -259,6 +259,20 @@ tests:
               runbook: docs/runbooks.md#sscdiskfull
       - { eval_time: 4m, alertname: SscDiskFull }
 
+  - name: a block that matched only at its second execution fires too
+    interval: 15s
+    input_series:
+      - { series: 'ssc_queue_entries{group="0",member="2",queue="repeated_blocks"}', values: '0 0 1 1' }
+    alert_rule_test:
+      - { eval_time: 15s, alertname: SscReplicaDiverged }
+      - eval_time: 30s
+        alertname: SscReplicaDiverged
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "0", member: "2", queue: repeated_blocks }
+            exp_annotations:
+              summary: Replica 0.2 computed another state than its group certified
+              runbook: docs/runbooks.md#sscreplicadiverged
+
   - name: a divergence that one scrape saw fires until the replica is repaired
     interval: 15s
     input_series:

@@ -174,8 +174,11 @@ groups:
           runbook: docs/runbooks.md#ssctimersfailing
 
       # A diverged replica halts and keeps serving its metrics. The range covers a process that is then stopped.
+      # One whose second execution of the block matched keeps running, and counts that block until it restarts.
       - alert: SscReplicaDiverged
-        expr: last_over_time(ssc_phase{phase="diverged"}[6h]) == 1
+        expr: |
+          last_over_time(ssc_phase{phase="diverged"}[6h]) == 1
+          or on (cluster_id, group, member) last_over_time(ssc_queue_entries{queue="repeated_blocks"}[6h]) > 0
         labels: { severity: critical }
         annotations:
           summary: Replica {{ $labels.group }}.{{ $labels.member }} computed another state than its group certified

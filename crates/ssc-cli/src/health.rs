@@ -4,6 +4,7 @@
 
 mod broken_streams;
 mod diagnosis;
+mod differing_headers;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -79,6 +80,9 @@ pub struct ReplicaReport {
     /// Whether it has refused the connection at its client limit.
     #[serde(skip)]
     pub is_at_client_limit: bool,
+    /// Its uncertified headers, if it has no quorum. They need a key.
+    #[serde(skip)]
+    pub executed_headers: Vec<ssc_types::Header>,
     /// How far its clock is at least ahead of the local one.
     pub clock_offset_ms: i64,
 }
@@ -169,6 +173,7 @@ async fn fetch_report(
             report.clock_offset_ms = ahead_ms - convert(start_time.get_ms_since(status.time));
             if report.details.is_some() {
                 report.key_file = crate::group_status::fetch_key_file_status(&client, &status).await;
+                report.executed_headers = differing_headers::fetch_headers(&client, &status, timeout).await;
             }
             report.status = Some(status);
         }

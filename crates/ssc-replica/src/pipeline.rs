@@ -4,6 +4,9 @@
 //! Until it is locked it is *speculative*, and consensus does not learn its header, so it gets no share (C3). After a
 //! speculative block is discarded, the other blocks of its view wait for their lock. A faulty leader thus costs at most
 //! one execution and one rollback per view.
+//!
+//! A block whose header differs from its certificate is *repeated*: it executes once more, on one thread and with empty
+//! caches. The replica halts only if that header differs too.
 
 pub(crate) mod block_window;
 pub(crate) mod complete_block;
@@ -46,6 +49,10 @@ pub(crate) struct Pipeline {
     pub execution_start: ExecutionStart,
     /// Since when the next block has waited for the disk, and when that was last checked.
     pub disk_wait: Option<(MonotonicTime, MonotonicTime)>,
+    /// Whether the oldest executed block must be repeated once the running job has returned the executor.
+    pub awaits_repetition: bool,
+    /// The height of the newest block that was repeated.
+    pub repeated_height: Option<Height>,
     /// The end of the log when the oldest executed block was found to differ from its certificate.
     pub divergence_log_end: Option<LogPosition>,
 }
@@ -64,6 +71,8 @@ impl Pipeline {
             mispredicted_view: None,
             execution_start: ExecutionStart::default(),
             disk_wait: None,
+            awaits_repetition: false,
+            repeated_height: None,
             divergence_log_end: None,
             executor: ExecutorHandle::new(executor),
         })
@@ -93,7 +102,23 @@ impl Pipeline {
         self.executed_blocks.truncate(index);
         let header = self.executed_blocks.back().map_or(&self.applied_header, |block| &block.header);
         self.locked_height = self.locked_height.min(header.height);
-        self.executor.roll_back(header)
+        self.executor.roll_back(header, true)
+    }
+
+    /// Discards all executed blocks, so that the oldest is repeated. While a block is executing, it only sets [`Self::awaits_repetition`].
+    pub fn repeat_oldest_block(&mut self) -> Result<(), ExecutionError> {
+        self.awaits_repetition = self.executor.is_executing();
+        if self.awaits_repetition {
+            return Ok(());
+        }
+        self.executed_blocks.clear();
+        (self.locked_height, self.repeated_height) = (self.applied_header.height, Some(self.applied_header.height + 1));
+        self.executor.roll_back(&self.applied_header, false)
+    }
+
+    #[cfg(test)]
+    pub fn corrupt_oldest_header(&mut self) {
+        self.executed_blocks[0].header.reply_root.0[0] ^= 1;
     }
 
     /// Returns the job for the child of the newest executed block. With its certified `reply_root`, no replies are
@@ -129,6 +154,11 @@ impl Pipeline {
     /// Returns the number of executed blocks that are not applied.
     pub fn get_executed_count(&self) -> usize {
         self.executed_blocks.len()
+    }
+
+    /// Iterates over the headers of the executed blocks that are locked and not applied.
+    pub fn iter_locked_headers(&self) -> impl Iterator<Item = &Header> {
+        self.executed_blocks.iter().map(|block| &block.header).take_while(|header| header.height <= self.locked_height)
     }
 
     /// Returns the header of the oldest executed block that is not applied.

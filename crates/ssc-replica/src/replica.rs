@@ -84,6 +84,7 @@ pub struct Replica {
     thread_count: usize,
     has_execution_thread: bool,
     counters: ReplicaCounters,
+    repeated_block_count: u64,
     durations: ReplicaDurations,
 
     registry: registry::KnownRegistry,
@@ -213,6 +214,7 @@ impl Replica {
             next_tick_time: now.monotonic,
             thread_count: 1,
             has_execution_thread: false,
+            repeated_block_count: 0,
             counters: ReplicaCounters::default(),
             durations: ReplicaDurations::default(),
             registry: registry::KnownRegistry::new(registry.clone(), history.clone()),

@@ -431,6 +431,12 @@ impl Simulation {
         if let Err(error) = running.replica.advance(now) {
             return self.handle_replica_error(index, &error);
         }
+        require!(
+            running.replica.get_repeated_block_count() == 0,
+            Property::Agreement,
+            "replica {} computed another header than its group certified",
+            self.processes[index].config.id
+        );
         if self.lose_first_handover(index, &running.replica) {
             return Ok(());
         }

@@ -56,6 +56,8 @@ pub enum AdminCommand {
     },
     /// Asks for [`AdminReply::KeyFileStatus`]. A replica of protocol version 4 closes the connection.
     GetKeyFileStatus,
+    /// Asks for [`AdminReply::ExecutedHeaders`]. A replica of protocol version 4 closes the connection.
+    GetExecutedHeaders,
 }
 
 /// What an [`AdminCommand::Drain`] does. A replica drains while it has a holder.
@@ -73,7 +75,9 @@ impl AdminCommand {
     /// Returns the lowest role that may send this command.
     pub fn get_required_role(&self) -> AdminRole {
         match self {
-            Self::GetDetails | Self::GetRecoveryStatus | Self::GetKeyFileStatus => AdminRole::Developer,
+            Self::GetDetails | Self::GetRecoveryStatus | Self::GetKeyFileStatus | Self::GetExecutedHeaders => {
+                AdminRole::Developer
+            }
             Self::Scrub { .. }
             | Self::SetDraining(_)
             | Self::ForceRejoin { .. }
@@ -103,6 +107,8 @@ pub enum AdminReply {
     VotedHeight(crate::Height),
     /// The result of [`AdminCommand::GetKeyFileStatus`].
     KeyFileStatus(KeyFileStatus),
+    /// The headers that the replica has computed for its oldest locked blocks without a certificate.
+    ExecutedHeaders(Vec<crate::Header>),
 }
 
 /// What a replica can do with its key file.

@@ -185,6 +185,8 @@ impl QueueStatus {
     /// The name of the queue of locked blocks that are not executed. `ssc recover` requires it to be present and empty
     /// before it trusts the stream counts of a survivor.
     pub const UNEXECUTED_BLOCKS: &str = "unexecuted_blocks";
+    /// The name of the count of the blocks that have executed again, because their headers differed from their certificates.
+    pub const REPEATED_BLOCKS: &str = "repeated_blocks";
 
     /// Returns the status of a queue that tracks the number and the size of its entries.
     pub fn new(name: &str, (count, bytes): (u64, u64)) -> Self {

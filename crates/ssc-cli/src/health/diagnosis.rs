@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use serde::Serialize;
-use ssc_types::{GroupId, KeyFileStatus, Limits, ReplicaPhase, ReplicaStatus};
+use ssc_types::{GroupId, KeyFileStatus, Limits, QueueStatus, ReplicaPhase, ReplicaStatus};
 
+use super::differing_headers::describe_differing_headers;
 use super::{GroupReport, ReplicaReport, StreamReport, list_broken_pairs};
 
 /// Three heartbeats of an idle group.
@@ -102,6 +103,8 @@ fn explain_lost_quorum(report: &GroupReport) -> String {
         let missing_count = quorum_size - running_count;
         let choice = if missing_count == size - running_count { String::new() } else { format!("{missing_count} of ") };
         format!("{running_count} of {size} replicas run, and it needs {quorum_size}. Restore {choice}{names}")
+    } else if let Some(cause) = describe_differing_headers(report) {
+        cause
     } else if count_phase(ReplicaPhase::Recovering) > size - quorum_size {
         format!(
             "{} replicas have lost their safety record, more than f = {}, so it cannot resume without an operator",
@@ -268,6 +271,14 @@ fn diagnose_replica(group: &GroupReport, report: &ReplicaReport) -> Vec<(Severit
                 .into(),
         ),
         _ => {}
+    }
+    let mut queues = details.iter().flat_map(|details| &details.queues);
+    if let Some(count @ 1..) =
+        queues.find(|queue| queue.name == QueueStatus::REPEATED_BLOCKS).and_then(|queue| queue.count)
+    {
+        predicates.push(format!(
+            "needed a second execution to match the certificates of {count} of its blocks. Its log names them"
+        ));
     }
     // A large disk can be mostly full and still have far more space than the replica needs.
     if let Some(ssc_types::ReplicaDetails { process, disk_required_bytes, .. }) = details.as_deref()

@@ -264,12 +264,14 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        if std::thread::panicking() {
-            let replica_logs = std::fs::read_dir(self.get_path(".ssc/logs")).into_iter().flatten().flatten();
-            for path in replica_logs.map(|entry| entry.path()).chain([self.get_path("dev.log")]) {
-                let log = std::fs::read_to_string(&path).unwrap_or_default();
-                let lines = Vec::from_iter(log.lines());
+        let replica_logs = std::fs::read_dir(self.get_path(".ssc/logs")).into_iter().flatten().flatten();
+        for path in replica_logs.map(|entry| entry.path()).chain([self.get_path("dev.log")]) {
+            let log = std::fs::read_to_string(&path).unwrap_or_default();
+            let lines = Vec::from_iter(log.lines());
+            if std::thread::panicking() {
                 eprintln!("--- {}\n{}", path.display(), lines[lines.len().saturating_sub(10)..].join("\n"));
+            } else {
+                assert!(!log.contains("the second execution of a block matches"), "{}:\n{log}", path.display());
             }
         }
     }

@@ -22,7 +22,7 @@ struct MonitoredNode {
 
 impl MonitoredNode {
     fn start(cluster: &Cluster, cluster_file: &str, replica: &str) -> Self {
-        let log_path = cluster.get_path("node.log");
+        let log_path = cluster.get_path(&format!("node-{replica}.log"));
         let mut command = cluster.build_command();
         command.args(["node", "run", "--cluster", cluster_file, "--replica", replica, "--metrics-port=0"]);
         command.env("SSC_LOG_FORMAT", "json").stderr(fs::File::create(&log_path).unwrap());
@@ -319,4 +319,28 @@ fn diverged_replica_halts_and_keeps_reporting_it() {
 
     fs::remove_dir_all(cluster.get_path(".ssc/data/0.3")).unwrap();
     MonitoredNode::start(&cluster, ".ssc/cluster.toml", "0.3").wait_for_phase("serving");
+}
+
+/// Two replicas restart from a checkpoint with another fuel limit than their group, and so fail a query that the others answer.
+#[test]
+fn status_names_the_replicas_whose_headers_differ() {
+    let cluster = Cluster::start_with_limits(&[4], Limits { flush_log_bytes: 1, ..Limits::default() });
+    let service = cluster.deploy("service", 0, TEST_MODULE);
+    wait_until("all replicas have a checkpoint", || {
+        service.call("append", json!(["line".repeat(10_000)]));
+        cluster.fetch_statuses(0).iter().all(|status| status["checkpoint_height"].as_u64() > Some(0))
+    });
+    let mut registry = cluster.load_registry();
+    registry.limits.max_query_fuel = 10_000;
+    save_registry(cluster.get_path(".ssc/wrong.toml"), &registry).unwrap();
+    let _nodes = [2, 3].map(|member| {
+        kill_process(cluster.replica_pids[member], Signal::KILL).unwrap();
+        let node = MonitoredNode::start(&cluster, ".ssc/wrong.toml", &format!("0.{member}"));
+        node.wait_for_phase("serving");
+        node
+    });
+    wait_until("the status names the differing replies", || {
+        cluster.run(&["query", &service.name, "list_lines", "[]", "--timeout-s=1"]);
+        cluster.run(&["status"]).stdout.contains("with different replies: 0.0 and 0.1 against 0.2 and 0.3")
+    });
 }

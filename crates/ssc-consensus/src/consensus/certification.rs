@@ -15,11 +15,11 @@ use crate::signer::{COMMITMENT_BATCH_SIZE, PendingRequest};
 use crate::{Action, Block, BlockId, Lock, Message, MessageError, Recipient, SignRequest};
 
 impl Consensus {
-    /// Reports the header of one block of an [`Action::Execute`].
+    /// Reports the header of one block of an [`Action::Execute`]. Only the first header of a block gets shares.
     pub fn handle_executed(&mut self, now: Now, header: &Header) {
         if let Some(entry) = self.tree.get_entry_mut(&header.block_digest) {
             assert_eq!(entry.block.get_id(), header.into(), "the header must name the rank of its block");
-            entry.header = Some(header.clone());
+            entry.header.get_or_insert_with(|| header.clone());
             self.coordinator.handle_executed(now.monotonic, header.into());
         }
         self.handle_timeout(now);

@@ -193,6 +193,29 @@ fn a_nonce_signs_once_and_an_unknown_commitment_is_declined() {
 }
 
 #[test]
+fn second_header_of_a_block_gets_no_share() {
+    let [expected_share, share] = [1, 2].map(|header_count| {
+        let mut fixture = Fixture::new();
+        let block = fixture.build_block(0, (&fixture.root).into(), 0);
+        fixture.propose(&block, None).unwrap();
+        fixture.prepare(&block, None);
+        let (now, mut header) = (fixture.cluster.get_now(TARGET), compute_header(&fixture.root, &block));
+        for _ in 0..header_count {
+            fixture.get_consensus().handle_executed(now, &header);
+            header.reply_root.0[0] ^= 1;
+        }
+        let messages = fixture.deliver(0, Message::CommitmentRequest { view: 0 }).unwrap();
+        let [Message::Commitments { commitments, .. }] = &messages[..] else { panic!("unexpected {messages:?}") };
+        let commitments = vec![(0, commitments[0]), (1, commitments[1]), (3, commitments[3])];
+        let request = SignRequest { attempt_id: 100, block: block.get_id(), commitments };
+        let messages = fixture.deliver(0, Message::SignRequest(request)).unwrap();
+        let [Message::Share { share: Some(share), .. }] = &messages[..] else { panic!("unexpected {messages:?}") };
+        *share
+    });
+    assert_eq!(share, expected_share);
+}
+
+#[test]
 fn nonces_end_with_the_connection_to_the_leader() {
     assert_nonces_end(|fixture| {
         let now = fixture.cluster.get_now(TARGET);

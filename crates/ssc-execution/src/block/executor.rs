@@ -370,6 +370,12 @@ impl Executor {
         Ok(())
     }
 
+    /// As [`Self::roll_back`], but loads the whole state again with empty caches, and runs the next block on one thread.
+    pub fn roll_back_without_caches(&mut self, header: &Header) -> Result<(), ExecutionError> {
+        (self.state, self.speculator.is_suspended) = (None, true);
+        self.roll_back(header)
+    }
+
     /// Sets the number of threads that run the guests of large blocks, the calling one included. It changes no result.
     pub fn set_thread_count(&mut self, count: usize) {
         self.speculator.pool.set_thread_count(count);

@@ -146,3 +146,23 @@ fn services_that_compete_for_shared_limits_get_the_results_of_one_thread() {
     let counts = compare_variants(&cluster);
     assert!(counts.conflict_count > 20 && counts.adopted_count > 200, "{counts:?}");
 }
+
+#[test]
+fn block_after_a_rollback_without_caches_uses_no_worker() {
+    let (mut cluster, names) = Cluster::with_services(Limits::default(), [0; 2]);
+    names.iter().for_each(|name| _ = cluster.submit_update(name, "append", ("line",)));
+    names.iter().for_each(|name| _ = cluster.submit_query(name, "list_lines", ()));
+    let TestGroup { replica, payload, .. } = &mut cluster.groups[0];
+    replica.executor.set_thread_count(4);
+    replica.executor.set_shuffle_seed(Some(1));
+    let parent = replica.executor.get_header().clone();
+    let [first, second, third] = [false, true, false].map(|is_serial| {
+        let executor = &mut replica.executor;
+        if is_serial { executor.roll_back_without_caches(&parent) } else { executor.roll_back(&parent) }.unwrap();
+        let start_count = executor.get_speculation_counts().adopted_count;
+        let header = replica.execute_block(cluster.time, Some(payload)).header;
+        assert_eq!(replica.executor.get_speculation_counts().adopted_count == start_count, is_serial);
+        header
+    });
+    assert_eq!([&first, &first], [&second, &third]);
+}

@@ -210,10 +210,10 @@ impl ExecutorHandle {
         result.result
     }
 
-    /// Discards the blocks after `header`. No block may be executing.
-    pub(super) fn roll_back(&mut self, header: &Header) -> Result<(), ExecutionError> {
+    /// Discards the blocks after `header`, and without `keeps_caches` all that the executor has in memory. No block may be executing.
+    pub(super) fn roll_back(&mut self, header: &Header, keeps_caches: bool) -> Result<(), ExecutionError> {
         let executor = self.executor.as_mut().expect("a rollback waits for the executing block");
-        executor.roll_back(header)?;
+        if keeps_caches { executor.roll_back(header) } else { executor.roll_back_without_caches(header) }?;
         self.status = executor.build_status();
         Ok(())
     }

@@ -10,6 +10,7 @@ use crate::pipeline::{ExecutorReport, Pipeline};
 
 /// The number of services that one replica reports.
 const MAX_HOT_SERVICE_COUNT: usize = 32;
+const MAX_REPORTED_HEADER_COUNT: usize = 16;
 
 impl Replica {
     /// Runs `command` for a client that has proved `key`, if that key has the required role.
@@ -33,6 +34,10 @@ impl Replica {
             })),
             // The driver owns the key file, and completes the reply.
             AdminCommand::GetKeyFileStatus => Ok(AdminReply::KeyFileStatus(Default::default())),
+            AdminCommand::GetExecutedHeaders => {
+                let headers = self.state.get_pipeline().into_iter().flat_map(Pipeline::iter_locked_headers);
+                Ok(AdminReply::ExecutedHeaders(headers.take(MAX_REPORTED_HEADER_COUNT).cloned().collect()))
+            }
             AdminCommand::TryNextRelease { trial_id } => Ok(self.poll_commanded_trial(trial_id)),
             AdminCommand::Scrub { height } => Ok(AdminReply::Progress { is_finished: self.poll_scrub(height) }),
             AdminCommand::SetDraining(false) => {

@@ -19,6 +19,11 @@ impl Replica {
         self.state.get_pipeline().map(|pipeline| pipeline.get_applied_header().height)
     }
 
+    /// Returns how many blocks have executed again since the start, because their headers differed from their certificates.
+    pub fn get_repeated_block_count(&self) -> u64 {
+        self.repeated_block_count
+    }
+
     /// Returns whether the replica has applied, or syncs to, a block that was certified after the genesis or a migration.
     pub fn follows_certified_block(&self) -> bool {
         if self.state.get_sync_progress().is_some() {
@@ -54,7 +59,7 @@ impl Replica {
 
     /// Returns the child of the newest executed block, if it is stored and certified, locked or voted for.
     pub(super) fn find_next_block(&self) -> Option<BlockKey> {
-        let pipeline = self.state.get_pipeline()?;
+        let pipeline = self.state.get_pipeline().filter(|pipeline| !pipeline.awaits_repetition)?;
         let parent = &pipeline.executor.get_status().header;
         let key = match self.window.find_target_digest(&self.log, parent.height + 1) {
             Some(digest) => (parent.height + 1, digest),
@@ -133,7 +138,8 @@ impl Replica {
         let pipeline = self.state.get_pipeline().filter(|pipeline| pipeline.divergence_log_end.is_none());
         let Some((pipeline, header)) = pipeline.zip(pipeline.and_then(Pipeline::peek_executed)) else { return false };
         let key = self.log.find_certified_key(header.height);
-        key.is_some_and(|(_, digest)| digest == header.block_digest || !pipeline.executor.is_executing())
+        let needs_executor = |digest| digest != header.block_digest || pipeline.awaits_repetition;
+        key.is_some_and(|(_, digest)| !needs_executor(digest) || !pipeline.executor.is_executing())
     }
 
     /// Discards executed forks, and applies the executed blocks that are certified.
@@ -151,12 +157,26 @@ impl Replica {
                 && certified != header
             {
                 let (computed, certified) = (Box::new(header.clone()), Box::new(certified.clone()));
+                if pipeline.repeated_height != Some(certified.height) {
+                    if !pipeline.awaits_repetition {
+                        self.repeated_block_count += 1;
+                        tracing::error!("{}; the block executes again", ReplicaError::Diverged { computed, certified });
+                    }
+                    let result = pipeline.repeat_oldest_block();
+                    if !pipeline.awaits_repetition {
+                        self.wake_at(now.monotonic);
+                    }
+                    return self.handle_execution_result(now, result);
+                }
                 // A replay needs the block and its certificate, so they become durable first.
                 if self.log.log.get_synced_end() < *pipeline.divergence_log_end.get_or_insert(self.log.log.get_end()) {
                     self.log_writer.request_write(now.monotonic);
                     return Ok(());
                 }
                 return Err(ReplicaError::Diverged { computed, certified });
+            }
+            if pipeline.repeated_height == Some(header.height) {
+                tracing::error!(height = header.height, "the second execution of a block matches its certificate");
             }
             if header.checkpoint != pipeline.get_applied_header().checkpoint {
                 self.log_writer.observe_checkpoint_certificate(&self.log.log);

@@ -22,6 +22,7 @@ impl Replica {
             QueueStatus::from_count("unsynced_messages", self.log_writer.get_held_message_count() as u64),
             QueueStatus::from_bytes("log_buffer", self.log.log.get_buffered_bytes() as u64),
             QueueStatus::from_bytes("sync_buffer", self.state.get_sync_buffered_bytes() as u64),
+            QueueStatus::from_count(QueueStatus::REPEATED_BLOCKS, self.repeated_block_count),
         ];
         if let Some(pipeline) = self.state.get_pipeline() {
             queues.push(QueueStatus::from_count("executed_blocks", pipeline.get_executed_count() as u64));

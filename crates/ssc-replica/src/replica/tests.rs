@@ -3,6 +3,7 @@
 mod attestations;
 mod catch_up;
 mod clock;
+mod divergence;
 mod forks;
 mod key_generation;
 mod module_loads;
@@ -54,6 +55,7 @@ struct Group {
     execution_durations: [Duration; 4],
     /// Those executions, each with its end and its member.
     running_executions: Vec<(MonotonicTime, usize, Job)>,
+    may_repeat_blocks: bool,
     request_count: u128,
     client_messages: Vec<(ClientId, ServerMessage)>,
 }
@@ -90,6 +92,7 @@ impl Group {
             held_jobs: None,
             execution_durations: [Duration::ZERO; 4],
             running_executions: Vec::new(),
+            may_repeat_blocks: false,
             request_count: 0,
             client_messages: Vec::new(),
         };
@@ -128,6 +131,10 @@ impl Group {
         }
         for index in 0..self.replicas.len() {
             self.replicas[index].advance(now).unwrap();
+            assert!(
+                self.may_repeat_blocks || self.replicas[index].repeated_block_count == 0,
+                "member {index} has diverged"
+            );
             while let Some(action) = self.replicas[index].poll_action() {
                 match (action, &mut self.stalled_disk) {
                     (Action::SendPeer { peer, message, .. }, _) => {

@@ -47,6 +47,7 @@ fn diagnose_cluster(change: impl Fn(u8, &mut ReplicaDetails)) -> Vec<String> {
             key_file: None,
             error: None,
             is_at_client_limit: false,
+            executed_headers: Vec::new(),
             clock_offset_ms,
         }
     };
@@ -59,6 +60,13 @@ fn diagnose_cluster(change: impl Fn(u8, &mut ReplicaDetails)) -> Vec<String> {
 fn assert_first_problem(expected_text: &str, change: impl Fn(u8, &mut ReplicaDetails)) {
     let problems = diagnose_cluster(change);
     assert!(problems.first().is_some_and(|problem| problem.contains(expected_text)), "{problems:#?}");
+}
+
+#[test]
+fn repeated_block_is_reported() {
+    assert_first_problem("replica 0.2 needed a second execution", |member, details| {
+        details.queues.push(QueueStatus::from_count(QueueStatus::REPEATED_BLOCKS, (member == 2).into()));
+    });
 }
 
 #[test]

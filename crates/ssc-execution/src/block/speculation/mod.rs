@@ -61,6 +61,8 @@ pub struct Speculator {
     pub pool: WorkerPool,
     pub counts: SpeculationCounts,
     pub disk_meter: DiskMeter,
+    /// Whether the next block runs without workers.
+    pub is_suspended: bool,
     lookahead: Lookahead,
     /// Between waves, they are spare buffers.
     jobs: Vec<TurnJob>,
@@ -144,7 +146,7 @@ impl Speculator {
 
     #[inline]
     pub fn is_disk_bound(&self, tree: &StateTree) -> bool {
-        self.disk_meter.is_disk_bound(tree.get_disk_wait_ns())
+        !self.is_suspended && self.disk_meter.is_disk_bound(tree.get_disk_wait_ns())
     }
 
     /// Returns whether workers have run in this block or in the [`IDLE_TIMEOUT_MS`] before it.
@@ -162,7 +164,7 @@ impl Speculator {
         {
             self.transaction_fuel = self.transaction_fuel.midpoint(fuel);
         }
-        (self.task_fuel, self.runahead_fuel) = (0, 0);
+        (self.task_fuel, self.runahead_fuel, self.is_suspended) = (0, 0, false);
         if self.last_use_time.take_if(|time| timer_time.get_ms_since(*time) > IDLE_TIMEOUT_MS).is_some() {
             self.pool.stop_threads();
             self.jobs = Vec::new();
@@ -173,7 +175,8 @@ impl Speculator {
     /// Returns the number of transactions from which the workers save time, or `None` with one thread.
     fn compute_min_transaction_count(&self) -> Option<usize> {
         let min_fuel = if self.pool.shuffle_seed.is_some() { 1 } else { MIN_SPECULATED_FUEL };
-        (self.pool.get_thread_count() > 1).then(|| min_fuel.div_ceil(self.transaction_fuel.max(1)) as usize)
+        (self.pool.get_thread_count() > 1 && !self.is_suspended)
+            .then(|| min_fuel.div_ceil(self.transaction_fuel.max(1)) as usize)
     }
 
     /// Returns the number of services from which the workers save time.
