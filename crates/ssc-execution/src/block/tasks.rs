@@ -103,6 +103,11 @@ impl BlockContext<'_> {
             return run_instruction(self, name, &Task::Call(call), instruction);
         }
         let origin = Origin::Call(origin);
+        // The other reserved methods are for clients, and rely on the hook, which no call runs.
+        if payload.method.as_str().starts_with("__") {
+            let message = format!("the method {} is reserved, and no service can call it", payload.method);
+            return Ok(self.send_outcome(origin, build_rejection(RejectionReason::NoSuchMethod, message))?);
+        }
         self.start_method(name, origin, Caller::Service(caller), depth, &payload.method, &payload.argument)
     }
 

@@ -168,3 +168,37 @@ fn await_loop_reuses_the_memory_that_earlier_batches_have_freed() {
     let range_bytes = cluster.call_update::<Result<usize, Refusal>>(&service, "summarize_batches", arguments).unwrap();
     assert!(range_bytes < 8 << 20, "the kept bytes are spread over {range_bytes} bytes");
 }
+
+/// A call runs no hook, so it must not reach a method that only the hook protects.
+#[test]
+fn call_reaches_no_reserved_method_of_a_module() {
+    let module = br#"(module
+      (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+      (memory (export "memory") 1)
+      (data (i32.const 0) "\f5")
+      (func $finish (call $reply (i32.const 0) (i32.const 1) (i32.const 0)))
+      (export "ssc_query_plain" (func $finish))
+      (export "ssc_query___http_query" (func $finish))
+      (export "ssc_update___http_update" (func $finish))
+      (export "ssc_update___other" (func $finish)))"#;
+    let (mut cluster, [caller, _]) = Cluster::with_services(build_limits(), [0, 1]);
+    let callees = [0, 1].map(|group| cluster.find_name(group, "dev/callee"));
+    cluster.deploy_services(&callees, wat::parse_bytes(module).unwrap().into_owned().leak(), ());
+    let mut await_call = |callee: &str, method: &str| {
+        cluster.call_update::<Result<bool, CallError>>(&caller, "await_call", (callee, method, [0; 0]))
+    };
+    for callee in &callees {
+        assert_eq!(await_call(callee, "plain"), Ok(true));
+    }
+    let methods = ["__http_query", "__http_update", "__other"];
+    for (callee, method) in
+        callees.iter().flat_map(|callee| methods.map(|method| (callee, method))).chain([(&caller, "__schema")])
+    {
+        let result = await_call(callee, method);
+        assert!(
+            matches!(&result, Err(CallError::Rejected(rejection)) if rejection.message.contains("reserved")),
+            "{method}: {result:?}"
+        );
+    }
+    cluster.finish_test();
+}
