@@ -73,9 +73,10 @@ test("a subscription whose index is after the cut of a restored backup reports a
   await assert.rejects(newClient.subscribe("dev/restored", TEXT, options), { name: "EventGapError", nextIndex: 0 });
   const gap = { name: "EventGapError", nextIndex: 0, isNewService: true, message: /pass its service ID/ };
   await assert.rejects(newClient.subscribe("dev/restored", TEXT, { startIndex: 2 }), gap);
-  const resumed = await newClient.subscribe("dev/restored", TEXT, { startIndex: 1 });
-  assert.deepEqual(await collectValues(resumed, 2), ["new", "new"]);
+  await assert.rejects(newClient.subscribe("dev/restored", TEXT, { startIndex: 1 }), gap);
   const subscription = await newClient.subscribe("dev/restored", TEXT, { ...options, onGap: () => {} });
+  const resumed = await newClient.subscribe("dev/restored", TEXT, { startIndex: 1, serviceId: subscription.serviceId });
+  assert.deepEqual(await collectValues(resumed, 2), ["new", "new"]);
   await newClient.update(calls.emitEvents("live", 1, 1));
   assert.deepEqual(await collectValues(subscription, 4), ["kept", "new", "new", "live"]);
 });

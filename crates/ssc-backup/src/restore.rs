@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use ssc_execution::{
-    BlockInput, Executor, Payload, TimeQuality, delete_cluster_records, list_next_event_indices, record_first_restore,
-};
+use ssc_execution::{BlockInput, Executor, Payload, TimeQuality, delete_cluster_records};
 use ssc_replica::LoggedBlock;
 use ssc_store::{FileSystem, StateFile, StateTree, TreeSettings, select_checkpoint};
 use ssc_types::{CheckpointId, ClusterId, Digest, Domain, GroupId, Header, StreamStatus, codec};
@@ -52,12 +50,8 @@ impl GroupRestore<'_> {
     pub fn restore_group(&self, cluster: ClusterId) -> Result<(CheckpointId, Vec<StreamStatus>)> {
         let executor = self.replay_to_cut()?;
         let streams = self.list_streams(&executor);
-        let cut_indices = list_next_event_indices(executor.get_tree())?;
         let (mut tree, parent) = self.execute_to_checkpoint(executor)?;
         delete_cluster_records(&mut tree)?;
-        if self.backup.history.get_registry().restored_from.is_none() {
-            record_first_restore(&mut tree, &cut_indices)?;
-        }
         let checkpoint = tree.finish_migration(|summary| {
             codec::encode(&Header {
                 epoch: 0,

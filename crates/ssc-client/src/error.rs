@@ -69,7 +69,7 @@ pub enum ClientError {
         /// The last decline or connection error.
         cause: String,
     },
-    /// The client itself, or f + 1 replicas, found the request invalid. It was not executed.
+    /// The client has found the request invalid. It was not executed.
     #[error("invalid request: {0}")]
     Invalid(String),
     /// A replica did not report its status.

@@ -96,6 +96,16 @@ impl PreparedRequest {
         RequestReference { nonce: self.request.nonce, expiry: self.request.expiry, action_digest: self.action_digest }
     }
 
+    /// Returns why every honest member of `cluster` declines this request as invalid.
+    pub(crate) fn find_defect(&self, cluster: ClusterId) -> Option<String> {
+        if let Err(error) = ssc_types::validate_request(&self.request) {
+            return Some(error.to_string());
+        }
+        let mut statements = self.request.iter_signed_statements(cluster, self.group, &self.id);
+        let is_signed = statements.all(|statement| ssc_crypto::verify_signature(&statement));
+        (!is_signed).then(|| format!("a signature is not valid for group {} of cluster {cluster}", self.group))
+    }
+
     /// Returns the error for this request, which is invalid in the cluster of `registry`. A restore changes the cluster
     /// ID, so there a request that has run is invalid too, unless it is signed for the new ID.
     pub(crate) fn build_invalid_error(&self, registry: &Registry, cause: String) -> ClientError {

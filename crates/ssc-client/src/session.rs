@@ -121,7 +121,6 @@ struct Operation {
     /// The members that were asked. It is cleared when only these can be asked again.
     tried_members: MemberSet,
     overloaded_members: MemberSet,
-    invalid_members: MemberSet,
     /// Whether an attempt ended without a decline, so that the request may be running.
     has_lost_attempt: bool,
 }
@@ -303,7 +302,6 @@ impl Session {
             backoff_count: 0,
             tried_members: 0,
             overloaded_members: 0,
-            invalid_members: 0,
             has_lost_attempt: false,
         };
         self.operations.insert(id, operation);

@@ -63,10 +63,17 @@ async fn stored_update_is_invalid_in_a_restored_cluster_only_if_it_is_signed_for
     for group in [0, 1].map(GroupId) {
         let result = submit_stored_update(ClusterId(registry.cluster.0.map(|byte| !byte)), group).await;
         assert!(matches!(result, Err(ClientError::Unknown { .. })), "{result:?}");
-        let result = submit_stored_update(registry.cluster, group).await;
-        assert!(matches!(result, Err(ClientError::Invalid(_))), "{result:?}");
     }
-    assert_eq!(client.submit(request).await, Err(ClientError::Invalid("signature".into())));
+    let result = submit_stored_update(registry.cluster, GroupId(1)).await;
+    assert!(matches!(result, Err(ClientError::Invalid(_))), "{result:?}");
+    let action = Action::Delete(build_echo().service);
+    let misplaced_key = Some("key".parse().unwrap());
+    let request =
+        client.prepare_keyed_request(Some(&SigningKey::from_seed([1; 32])), GroupId(0), action, misplaced_key);
+    assert_eq!(
+        client.submit(request).await,
+        Err(ClientError::Invalid("only an update may have an idempotency key".into()))
+    );
 }
 
 #[tokio::test]

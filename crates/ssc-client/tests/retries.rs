@@ -264,17 +264,26 @@ async fn timeout_yields_unknown_with_the_reference_and_never_expired() {
     }
 }
 
+/// Members may withhold a resize, so the f of the client's registry is no bound on the faulty ones.
 #[tokio::test]
-async fn invalid_needs_f_plus_one_members_or_the_client_itself() {
-    let fixture = Fixture::new(7, build_settings());
-    fixture
-        .group
-        .lock_script()
-        .behaviours
-        .fill(Behaviour::Decline(DeclineReason::Invalid("wrong\x1b signature".into())));
-    assert_eq!(fixture.send_update(1).await, Err(ClientError::Invalid("wrong signature".into())));
-    assert_eq!(BTreeSet::from_iter(fixture.take_attempts().iter().map(|(member, _)| member)).len(), 3);
+async fn request_is_invalid_only_if_the_client_itself_finds_that() {
+    let (fixture, lie) = (Fixture::new(4, build_settings()), DeclineReason::Invalid("a lie".into()));
+    fixture.group.lock_script().next_behaviours = vec![Behaviour::Decline(lie.clone()); 4];
+    fixture.assert_echo(1).await;
 
+    fixture.group.lock_script().behaviours.fill(Behaviour::Decline(lie));
+    let (cluster, valid) =
+        (fixture.client.get_registry().cluster, fixture.client.prepare_update(&fixture.key, build_echo(1)));
+    for (request, expected) in [
+        (Request { action: Action::Update(build_echo(2)), ..valid.get_request().clone() }, "a signature is not valid"),
+        (Request { authentication: None, ..valid.get_request().clone() }, "may be unsigned"),
+    ] {
+        let result =
+            fixture.client.submit(ssc_client::PreparedRequest::from_request(cluster, GroupId(0), request)).await;
+        assert!(matches!(&result, Err(ClientError::Invalid(cause)) if cause.contains(expected)), "{result:?}");
+    }
+
+    let fixture = Fixture::new(4, build_settings());
     let call = MethodCall { argument: vec![0; MAX_PAYLOAD_BYTES + 1].into(), ..build_echo(1) };
     let error = fixture.client.update(&fixture.key, call).await.unwrap_err();
     assert_eq!(error.to_string(), "invalid request: the argument has 1048577 bytes; the limit is 1048576 bytes");

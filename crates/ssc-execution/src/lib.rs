@@ -57,14 +57,12 @@ pub use calls::draws::{Coin, MAX_PENDING_COIN_COUNT};
 #[cfg(feature = "injection")]
 pub use calls::injection::{Injection, Injections};
 pub use guest::modules::{CompileJob, CompileResult, ModuleCache, ModuleSettings};
-pub use lifecycle::reused_indices::{list_next_event_indices, record_first_restore};
-pub use requests::validate_request;
 pub use resources::disk_report::{DiskReport, MemberCapacity, UNLIMITED_CAPACITY_BYTES};
 pub use resources::reported_costs::Costs;
 pub use resources::service_meter::CpuClock;
 pub use ssc_runtime::CodeCache;
+pub use ssc_types::validate_request;
 pub use state::clock::TimeQuality;
-pub use state::delegation_error::DelegationError;
 pub use state::error::*;
 pub use state::key_owner::{KeyOwner, find_key_owner, is_storage_key};
 pub use state::protocol_version::get_build_version;

@@ -1,7 +1,6 @@
 //! The layout of the state tree, and the tables and caches that all other layers use.
 
 pub(crate) mod clock;
-pub(crate) mod delegation_error;
 pub(crate) mod description;
 pub(crate) mod erasure;
 pub(crate) mod error;

@@ -2,11 +2,13 @@
 
 mod delegation;
 mod lists;
+mod validation;
 
 use bytes::Bytes;
 pub use delegation::*;
 pub use lists::*;
 use serde::{Deserialize, Serialize};
+pub use validation::*;
 
 use crate::codec::define_byte_array;
 use crate::{

@@ -177,10 +177,23 @@ impl Subscription {
         }
     }
 
+    /// Returns whether the next event is in the backlog of a grant.
+    pub fn has_backlog(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// Returns the memory of the events that [`Self::take_backlog_event`] would return.
+    pub fn measure_backlog_bytes(&self) -> usize {
+        self.events.capacity() * size_of::<Event>() + self.events.iter().map(|event| event.value.len()).sum::<usize>()
+    }
+
     /// Returns the next event if it is in the backlog of a grant.
     pub fn take_backlog_event(&mut self) -> Option<CertifiedEvent> {
         let (index, service_id) = self.next_index.zip(self.service_id)?;
         let Event { time, value } = self.events.pop_front()?;
+        if self.events.is_empty() {
+            self.events.shrink_to_fit();
+        }
         self.next_index = Some(index + 1);
         Some(CertifiedEvent { index, service_id, time, value })
     }

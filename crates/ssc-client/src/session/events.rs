@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use ssc_types::{Bytes, CertifiedEvents, EventGeneration, EventIndex, Grant, ServiceName, Timestamp};
+use ssc_types::{Bytes, CertifiedEvents, EventBatch, EventGeneration, EventIndex, Grant, ServiceName, Timestamp};
 use tokio::sync::{oneshot, watch};
 
 use crate::encode_frame;
@@ -166,14 +166,28 @@ impl EventStreams {
         Some(EventLease { log, generation, next_index, end_time, end_signal: Some(receiver), cancellation_time: None })
     }
 
-    /// Returns whether a lease can use `message`, if it is authentic.
-    pub(super) fn is_needed(&self, CertifiedEvents { service, batch, .. }: &CertifiedEvents) -> bool {
+    /// Returns whether a lease can use the `batch` that `member` has sent, if it is authentic.
+    ///
+    /// Service IDs have no order, so a batch of another one may be a replay. It ends only the leases of its member.
+    pub(super) fn admit_batch(
+        &mut self,
+        now: Instant,
+        member: usize,
+        service: &ServiceName,
+        batch: &EventBatch,
+    ) -> bool {
         let Some(log) = self.streams.get(service).map(|stream| stream.log.borrow()) else { return false };
         let is_new = batch.first_index >= log.evicted_end_index && !log.batches.contains_key(&batch.first_index);
-        batch.generation > log.generation || (batch.generation == log.generation && is_new && !batch.events.is_empty())
+        let generation = log.generation;
+        drop(log);
+        if batch.generation.service_id != generation.service_id {
+            self.end_leases(now, member, Some(service));
+            return false;
+        }
+        batch.generation > generation || (batch.generation == generation && is_new && !batch.events.is_empty())
     }
 
-    /// Stores the verified `message`, for which [`Self::is_needed`] holds.
+    /// Stores the verified `message`, which [`Self::admit_batch`] has admitted.
     pub(super) fn insert_batch(&mut self, now: Instant, message: CertifiedEvents) {
         let stream = self.streams.get_mut(&message.service).expect("a needed batch has a stream");
         stream.advance_generation(message.batch.generation);
@@ -236,7 +250,6 @@ impl EventStreams {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use ssc_types::EventBatch;
 
     use super::*;
 
@@ -267,5 +280,22 @@ mod tests {
         streams.end_leases(grant_time, 0, Some(&service));
         assert_eq!(leases.each_mut().map(|lease| lease.receive_batch().now_or_never().is_some()), [true, false]);
         assert_eq!(leases.map(|lease| lease.get_cancellation_time()), [Some(grant_time), None]);
+    }
+
+    #[test]
+    fn batch_of_another_service_id_ends_only_the_leases_of_its_member() {
+        let (mut streams, service, now) = (EventStreams::default(), "dev/room".parse().unwrap(), Instant::now());
+        let build_batch = |service_id| EventBatch {
+            generation: EventGeneration { service_id, revocation_count: 0 },
+            ..EventBatch::default()
+        };
+        let grant = Grant { lease_end: Some(Timestamp::default().add_ms(30_000)), backlog: build_batch(5) };
+        let mut leases =
+            [0, 1, 2].map(|member| streams.open_lease(now, member, &service, &grant, Timestamp::default()).unwrap());
+        for (member, service_id) in [(0, 9), (1, 2)] {
+            assert!(!streams.admit_batch(now, member, &service, &build_batch(service_id)));
+        }
+        let have_ended = leases.each_mut().map(|lease| lease.receive_batch().now_or_never().is_some());
+        assert_eq!(have_ended, [true, true, false]);
     }
 }

@@ -103,7 +103,7 @@ impl Session {
             ServerMessage::Events(events) if events.header.epoch < self.registry.get_scope(self.group).epoch => {
                 self.events.end_leases(now, member, Some(&events.service));
             }
-            ServerMessage::Events(events) if self.events.is_needed(&events) => {
+            ServerMessage::Events(events) if self.events.admit_batch(now, member, &events.service, &events.batch) => {
                 let signed = compute_event_statement(&self.registry, self.group, &events);
                 signed
                     .and_then(|signed| self.verify_header(events.header.height, &signed))
@@ -263,20 +263,25 @@ impl Session {
             DeclineReason::WaitExpired | DeclineReason::Invalid(_) => {}
         }
         let Some(is_newest) = self.close_attempt(member, tag, attempt) else { return };
-        let (id, witness_count) = (attempt.operation, self.get_witness_count());
+        let id = attempt.operation;
         let operation = self.get_operation(id);
         match reason {
             DeclineReason::Overloaded { .. } | DeclineReason::ServiceOverloaded => {
                 operation.overloaded_members |= 1 << member
             }
-            DeclineReason::Invalid(_) => operation.invalid_members |= 1 << member,
+            // No number of members proves it, because they may withhold a resize that has raised f.
+            DeclineReason::Invalid(_) => {
+                let request = &self.operations[&id].submission.request;
+                if let Some(cause) = request.find_defect(self.registry.cluster) {
+                    return self.finish_operation(id, Err(request.build_invalid_error(&self.registry, cause)));
+                }
+                self.members[member].record_suspicion(now);
+                self.get_operation(id).has_lost_attempt = true;
+            }
             DeclineReason::WaitExpired => operation.has_lost_attempt = true,
             DeclineReason::Unavailable => {}
         }
-        if operation.invalid_members.count_ones() >= witness_count {
-            let error = self.operations[&id].submission.request.build_invalid_error(&self.registry, cause);
-            self.finish_operation(id, Err(error));
-        } else if is_newest {
+        if is_newest {
             self.retry_operation(
                 now,
                 endpoint,

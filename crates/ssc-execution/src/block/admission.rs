@@ -3,6 +3,7 @@
 use foldhash::{HashSet, HashSetExt};
 use ssc_types::{
     Action, Bytes, Caller, PublicKey, RejectionReason, Request, RequestOutcome, StateError, UnknownReason, codec,
+    has_wrong_signer, validate_request,
 };
 
 use crate::Payload;
@@ -10,10 +11,9 @@ use crate::block::abort::accept_abort;
 use crate::block::context::BlockContext;
 use crate::lifecycle::{list_owned_namespaces, may_manage, pin_module, reject_unauthorized, upload_module};
 use crate::moves::{find_foreign_route, run_move_action};
-use crate::requests::delegation::{build_caller, has_wrong_signer, reject_expired_delegation};
+use crate::requests::delegation::{build_caller, reject_expired_delegation};
 use crate::requests::http_quota::HttpQuota;
 use crate::requests::idempotency::qualify_expiry;
-use crate::requests::validate_request;
 use crate::scheduler::task::{Operation, QueuedRequest, RequestOrigin, Task};
 use crate::state::outcomes::build_rejection;
 

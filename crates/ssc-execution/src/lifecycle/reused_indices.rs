@@ -4,19 +4,17 @@
 //! other events below that index, then the [`AmbiguousIndices`] of the name contain it. A subscription with such an index
 //! and no service ID gets a gap.
 //!
-//! A record belongs to the hash of a name. It outlives its service, never expires, and moves with the name.
-
-use std::collections::BTreeMap;
+//! A record belongs to the hash of a name. It outlives its service, never expires, and moves with the name. A cluster that lacks
+//! the records of some earlier services needs none, because all its indices above 0 are ambiguous.
 
 use serde::{Deserialize, Serialize};
-use ssc_store::StateTree;
 use ssc_types::{Event, EventIndex, HashRanges, ServiceName, StateError, StateWrite};
 
 use crate::block::context::BlockContext;
 use crate::moves::build_prefix_end;
 use crate::requests::idempotency::open_key_store;
 use crate::resources::cost::STATE_ENTRY_FUEL;
-use crate::state::keys::{Key, Table, build_record_error, decode_record, read_key_number, read_record, scan_records};
+use crate::state::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};
 use crate::state::services::Service;
 
 /// In a cluster that an earlier protocol version created, any name may have had a deletion or an import without a record.
@@ -49,56 +47,25 @@ fn build_record_key(name_hash: u64) -> Key {
     Table::AmbiguousIndices.build_key(&[name_hash])
 }
 
-/// Returns the next event index of each service that has events, by the hash of its name and its ID.
-pub fn list_next_event_indices(tree: &StateTree) -> Result<BTreeMap<(u64, u64), EventIndex>, StateError> {
-    let mut next_indices = BTreeMap::new();
-    scan_records(tree, &Table::Service.build_key(&[]), &Table::Service.get_end_key(), |key, value| {
-        let name = String::from_utf8_lossy(&key[1..]).parse::<ServiceName>();
-        let name_hash = name.map_err(|error| build_record_error(key, error))?.compute_hash();
-        let Service { id, events, .. } = decode_record(key, value)?;
-        next_indices.extend((events.next_index > 0).then_some(((name_hash, id), events.next_index)));
-        Ok(true)
-    })?;
-    Ok(next_indices)
-}
-
-/// Records the `cut_indices` of the backup of a cluster that was not itself restored, for the services that `tree` still has
-/// after the blocks of the restore. A later restore changes nothing, because no `first_reused_index` exceeds the next index
-/// of its service.
-pub fn record_first_restore(
-    tree: &mut StateTree,
-    cut_indices: &BTreeMap<(u64, u64), EventIndex>,
-) -> Result<(), StateError> {
-    for service @ (name_hash, _) in list_next_event_indices(tree)?.into_keys() {
-        let Some(&next_index) = cut_indices.get(&service) else { continue };
-        let key = build_record_key(name_hash);
-        let indices = AmbiguousIndices::for_copy(next_index).compute_union(read_record(tree, &key)?);
-        tree.put_record(&key, &indices, false);
-    }
-    Ok(())
-}
-
 impl BlockContext<'_> {
-    /// In a restored cluster, any name may have had a service with any number of events after the backup.
+    /// In a restored cluster, any name may have had further services after the backup.
+    fn has_complete_index_records(&self) -> bool {
+        self.registry.restored_from.is_none() && self.registry.protocol_version >= FIRST_RECORDING_VERSION
+    }
+
     fn read_ambiguous_indices(&self, name: &ServiceName) -> Result<Option<AmbiguousIndices>, StateError> {
-        let record: Option<AmbiguousIndices> = read_record(self.tree, &build_record_key(name.compute_hash()))?;
-        Ok(match self.registry.restored_from {
-            Some(_) => Some(AmbiguousIndices::for_copy(record.map_or(0, |record| record.first_reused_index))),
-            None => record,
-        })
+        read_record(self.tree, &build_record_key(name.compute_hash()))
     }
 
     pub fn write_ambiguous_indices(&mut self, name: &ServiceName, indices: AmbiguousIndices) {
-        let key = build_record_key(name.compute_hash());
-        match self.registry.restored_from {
-            Some(_) if indices.first_reused_index == 0 => self.tree.delete(&key),
-            _ => self.tree.put_record(&key, &indices, false),
+        if self.has_complete_index_records() {
+            self.tree.put_record(&build_record_key(name.compute_hash()), &indices, false);
         }
     }
 
     /// Returns whether `start_index` can refer to the events of an earlier service of `name`.
     pub fn is_index_ambiguous(&self, name: &ServiceName, start_index: EventIndex) -> Result<bool, StateError> {
-        if self.registry.protocol_version < FIRST_RECORDING_VERSION {
+        if !self.has_complete_index_records() {
             return Ok(start_index > 0);
         }
         Ok(self.read_ambiguous_indices(name)?.is_some_and(|indices| {
@@ -106,10 +73,10 @@ impl BlockContext<'_> {
         }))
     }
 
-    /// Records that a later service of `name` reuses all indices of the deleted `service`, if a subscriber can know one.
+    /// Records that a later service of `name` reuses all indices of the deleted `service`. Any reply can have revealed one.
     pub fn record_deleted_indices(&mut self, name: &ServiceName, service: &Service) -> Result<(), StateError> {
         let previous = self.read_ambiguous_indices(name)?;
-        if previous.is_some() || (service.events.has_been_subscribed && service.events.next_index > 0) {
+        if previous.is_some() || service.events.next_index > 0 {
             let deleted = AmbiguousIndices { first_reused_index: 0, earlier_end_index: service.events.next_index };
             self.write_ambiguous_indices(name, deleted.compute_union(previous));
         }
@@ -123,18 +90,18 @@ impl BlockContext<'_> {
         name: &ServiceName,
         imported: &Service,
     ) -> Result<AmbiguousIndices, StateError> {
-        let mut first_reused_index = imported.events.next_index;
+        let provenance = open_key_store(self).find_provenance(imported.id)?;
+        let has_same_name = provenance.is_some_and(|provenance| provenance.source == *name);
+        // An export of this name may come from another cluster, whose records do not travel with it.
+        let mut first_reused_index = if has_same_name { 0 } else { imported.events.next_index };
         if let Some(replaced) = self.state.services.find_service(self.tree, name)?
-            && let Some(index) = first_reused_index.min(replaced.events.next_index).checked_sub(1)
+            && let Some(index) = imported.events.next_index.min(replaced.events.next_index).checked_sub(1)
         {
             // An event has the time of its block, so an equal one shows that two services of one name have one history up to it.
-            let provenance = open_key_store(self).find_provenance(imported.id)?;
-            let has_same_name = provenance.is_some_and(|provenance| provenance.source == *name);
             let read_event = |service| read_record::<Event>(self.tree, &self.build_event_key(service, index));
             let event = read_event(imported)?;
-            if !has_same_name || event.is_none() || event != read_event(&replaced)? {
-                first_reused_index = 0;
-            }
+            let has_same_history = has_same_name && event.is_some() && event == read_event(&replaced)?;
+            first_reused_index = if has_same_history { imported.events.next_index } else { 0 };
         }
         Ok(AmbiguousIndices::for_copy(first_reused_index).compute_union(self.read_ambiguous_indices(name)?))
     }

@@ -1,45 +1,11 @@
 //! What a device key may do for its account. Everything that is not listed here needs the account key.
 
 use ssc_types::{
-    Action, CallOutcome, Caller, Delegation, MAX_DELEGATION_LIFETIME_MS, PublicKey, RejectionReason, Request,
-    RequestId, RequestOutcome, StateError, Timestamp, UnknownReason,
+    CallOutcome, Caller, RejectionReason, Request, RequestId, RequestOutcome, StateError, Timestamp, UnknownReason,
 };
 
 use crate::block::context::BlockContext;
-use crate::state::delegation_error::DelegationError;
 use crate::state::outcomes::build_rejection;
-
-/// Returns whether another key than the device of its delegation has signed `request`.
-///
-/// The ID covers the device but not the signer, so anybody can make such a copy of a delegated request. An outcome for the
-/// copy would be certified as that of the original.
-pub fn has_wrong_signer(request: &Request) -> bool {
-    let signed_terms = request.authentication.as_ref().zip(request.get_delegation());
-    signed_terms.is_some_and(|(authentication, delegation)| authentication.signer != delegation.terms.device)
-}
-
-/// Checks all but the signatures. The request's own expiry then enforces that of the delegation.
-pub fn check_delegation(request: &Request, signer: PublicKey, delegation: &Delegation) -> Result<(), DelegationError> {
-    let terms = &delegation.terms;
-    if has_wrong_signer(request) {
-        return Err(DelegationError::WrongDevice { device: terms.device, signer });
-    }
-    if request.expiry > terms.expiry {
-        return Err(DelegationError::Expired(terms.expiry));
-    }
-    if terms.expiry.get_ms_since(request.expiry) > MAX_DELEGATION_LIFETIME_MS {
-        return Err(DelegationError::TooLong(terms.expiry));
-    }
-    match (&request.action, request.action.get_call()) {
-        (Action::Lookup(_), _) => Ok(()),
-        (_, None) => Err(DelegationError::NeedsAccountKey),
-        (Action::Update(_), _) if terms.is_read_only => Err(DelegationError::ReadOnly),
-        (_, Some(call)) if terms.scope.contains_service(&call.service) => Ok(()),
-        (_, Some(call)) => {
-            Err(DelegationError::OutOfScope { scope: terms.scope.clone(), service: call.service.clone() })
-        }
-    }
-}
 
 /// Returns the rejection of `request` if its delegation has expired by the wall clocks, whose steps block time ignores.
 pub fn reject_expired_delegation(context: &BlockContext, request: &Request) -> Option<CallOutcome> {

@@ -1,4 +1,4 @@
-//! Errors of execution and of request validation.
+//! Errors of execution.
 
 use ssc_runtime::RuntimeError;
 use ssc_types::StateError;
@@ -21,31 +21,4 @@ impl From<RuntimeError> for ExecutionError {
             error => Self::Runtime(error),
         }
     }
-}
-
-/// Why a request is invalid in every state. The messages enter headers.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RequestError {
-    /// The action requires a signature.
-    #[error("only a query, a subscription or an HTTP request may be unsigned")]
-    MissingSignature,
-    /// The delegation does not cover the request.
-    #[error(transparent)]
-    Delegation(#[from] crate::DelegationError),
-    /// A request other than an update has an idempotency key.
-    #[error("only an update may have an idempotency key")]
-    MisplacedIdempotencyKey,
-    /// A subscription names another method than the one that authorizes it.
-    #[error("a subscription must name the method {}", ssc_types::AUTHORIZATION_METHOD)]
-    WrongAuthorizationMethod,
-    /// The argument or the module is too large.
-    #[error("the {subject} has {actual_bytes} bytes; the maximum is {max_bytes}")]
-    TooLarge {
-        /// `argument` or `module`.
-        subject: &'static str,
-        /// Its size.
-        actual_bytes: usize,
-        /// The limit.
-        max_bytes: usize,
-    },
 }

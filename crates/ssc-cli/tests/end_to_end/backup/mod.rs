@@ -259,7 +259,7 @@ fn pin_keeps_its_checkpoint_and_its_log_until_it_is_released() {
 }
 
 #[test]
-fn subscriber_whose_index_is_after_the_cut_gets_a_gap_and_all_events() {
+fn subscriber_of_the_cluster_before_a_restore_gets_a_gap_and_all_events() {
     let old = Cluster::start(1, 1);
     let service = old.deploy("service", 0, TEST_MODULE);
     service.call("emit_events", json!(["kept", 1, 2]));
@@ -280,8 +280,9 @@ fn subscriber_whose_index_is_after_the_cut_gets_a_gap_and_all_events() {
         let run_subscription = |cluster: &Cluster, index: u64| {
             cluster.run_line(&format!("subscribe {} --from {index} --count 1", service.name))
         };
-        assert_eq!(run_subscription(&new, 2).parse_json(0)["value"], "new");
-        run_subscription(&new, 3).assert_error(1, "pass its service ID");
+        assert_eq!(run_subscription(&new, 0).parse_json(0)["value"], "kept");
+        // The old cluster may have deleted the service after the backup, and created it again.
+        (1..=3).for_each(|index| run_subscription(&new, index).assert_error(1, "pass its service ID"));
 
         let options = SubscriptionOptions { start_index: Some(4), service_id: Some(service_id), argument: None };
         let mut subscription = new.create_client().subscribe(None, service.name.parse().unwrap(), options);
@@ -298,27 +299,6 @@ fn subscriber_whose_index_is_after_the_cut_gets_a_gap_and_all_events() {
 }
 
 /// Returns a client with which the test can send backup commands.
-#[test]
-fn events_that_a_restore_emits_after_the_cut_need_the_service_id() {
-    let mut old = start_cluster(&[1]);
-    let name = old.deploy("service", 0, TEST_MODULE).name.to_string();
-    let subscribe =
-        |cluster: &Cluster, index: u64| cluster.run_line(&format!("subscribe {name} --from {index} --count 1"));
-    let _caller = Process::spawn(old.build_command().args(["call", &name, "emit_continuously"]));
-    wait_until("the service has emitted events", || subscribe(&old, 1).exit_code == Some(0));
-    let id = create_backup(&old);
-    old.stop_dev(Signal::TERM);
-    let stop_time_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    let mut new = Cluster::prepare();
-    new.run_line(&(build_restore_line(&old, &id) + " --local .ssc")).parse_json(0);
-    new.start_dev(&[]);
-    let indices = Vec::from_iter(0..1 << 16);
-    let first_reused_index = indices.partition_point(|index| subscribe(&new, *index).exit_code == Some(0)) as u64 - 1;
-    // The restore has emitted this event, at the time of the cut.
-    let event = subscribe(&new, first_reused_index).parse_json(0);
-    assert!(event["time_ms"].as_u64().unwrap() < stop_time_ms, "{event}");
-}
-
 fn create_backup_client(cluster: &Cluster) -> ssc_client::Client {
     let admin_key = Some(ssc_client::load_signing_key(cluster.get_path(".ssc/operator.key")).unwrap());
     ssc_client::Client::new(

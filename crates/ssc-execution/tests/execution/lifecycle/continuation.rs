@@ -447,6 +447,34 @@ fn index_without_a_service_id_is_ambiguous_only_where_indices_were_reused() {
     cluster.finish_test();
 }
 
+/// The reply of an update can contain an index.
+#[test]
+fn index_of_a_service_that_had_no_subscriber_is_ambiguous_after_its_deletion() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    cluster.run_update(&service, "emit_events", ("old", 1, 2));
+    let id = cluster.submit_delete(&service);
+    cluster.wait_for_reply::<()>(id);
+    cluster.deploy_services(std::slice::from_ref(&service), TEST_SERVICE, ());
+    cluster.run_update(&service, "emit_events", ("new", 1, 4));
+    assert_eq!([0, 1, 2, 3].map(|index| is_index_ambiguous(&mut cluster, &service, index)), [false, true, true, false]);
+    cluster.finish_test();
+}
+
+/// The name may have had further services in the other cluster.
+#[test]
+fn index_is_ambiguous_after_an_import_of_the_same_name_from_another_cluster() {
+    let (mut source, [service]) = Cluster::with_services(build_limits(), [0]);
+    source.run_update(&service, "emit_events", ("old", 1, 2));
+    let (export, mut cluster) = (export_pages(&mut source, &service), Cluster::new(1, build_limits()));
+    let copy = cluster.find_name(0, "dev/copy");
+    cluster.deploy_services(&["dev/module-holder".into()], TEST_SERVICE, ());
+    for (name, expected) in [(&service, true), (&copy, false)] {
+        import_export(&mut cluster, name, &export);
+        assert_eq!([0, 1].map(|index| is_index_ambiguous(&mut cluster, name, index)), [false, expected]);
+    }
+    cluster.finish_test();
+}
+
 #[test]
 fn every_index_needs_a_service_id_in_a_cluster_with_unrecorded_deletions() {
     for (protocol_version, expected) in [(1, true), (2, true), (3, false)] {
