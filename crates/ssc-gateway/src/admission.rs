@@ -96,7 +96,7 @@ impl ClientTable {
         Self { hasher: RandomState::new(), slots, conversion_queues, body_bytes: AtomicU32::new(0) }
     }
 
-    fn hash_address(&self, address: IpAddr) -> u64 {
+    pub(crate) fn hash_address(&self, address: IpAddr) -> u64 {
         match address.to_canonical() {
             IpAddr::V4(address) => self.hasher.hash_one(address),
             IpAddr::V6(address) => self.hasher.hash_one(address.to_bits() >> 64),

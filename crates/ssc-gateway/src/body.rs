@@ -44,10 +44,14 @@ pub(crate) fn reserve_response(context: &Context, address: IpAddr, size_bytes: u
 }
 
 /// Charges the client at `address` for the response `bytes`, until its connection has written or dropped them.
-pub(crate) fn charge_response(context: &Context, address: IpAddr, mut bytes: Vec<u8>) -> Result<Bytes, HttpError> {
+pub(crate) fn charge_response(context: &Context, address: IpAddr, bytes: Vec<u8>) -> Result<Bytes, HttpError> {
+    reserve_response(context, address, bytes.len()).map(|permit| attach_permit(bytes, permit))
+}
+
+/// Returns `bytes`, which hold `permit` until they are dropped.
+pub(crate) fn attach_permit(mut bytes: Vec<u8>, permit: BodyPermit) -> Bytes {
     bytes.shrink_to_fit();
-    let permit = reserve_response(context, address, bytes.len())?;
-    Ok(Bytes::from_owner(BufferedBody { bytes, permit }))
+    Bytes::from_owner(BufferedBody { bytes, permit })
 }
 
 fn charge_bytes(permit: &mut BodyPermit, size_bytes: usize) -> Result<(), HttpError> {

@@ -24,7 +24,15 @@ impl<S: AsyncRead, F> DepartureDetector<S, F> {
 
 impl<S: AsyncRead + Unpin, F: Unpin> AsyncRead for DepartureDetector<S, F> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        // A flush precedes each read of a body, which would otherwise get only the buffered byte.
+        if self.stream.buffer().is_empty() || buffer.remaining() < 2 {
+            return Pin::new(&mut self.stream).poll_read(context, buffer);
+        }
+        buffer.put_slice(self.stream.buffer());
+        Pin::new(&mut self.stream).consume(1);
+        // A read that has filled the buffer cannot fail. After an error, the next read or write fails too.
+        let _ = Pin::new(&mut self.stream).poll_read(context, buffer);
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -57,5 +65,26 @@ impl<S: AsyncRead + AsyncWrite + Unpin, F: Fn() -> bool + Unpin> AsyncWrite for 
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn read_after_a_flush_returns_all_received_bytes() {
+        let (mut client, server) = tokio::io::duplex(1024);
+        let (mut detector, mut buffer) = (DepartureDetector::new(server, || true), [0; 1024]);
+        for body in [&b"a"[..], b"the body of a request"] {
+            client.write_all(body).await.unwrap();
+            detector.flush().await.unwrap();
+            let byte_count = detector.read(&mut buffer).await.unwrap();
+            assert_eq!(&buffer[..byte_count], body);
+        }
+        drop(client);
+        assert_eq!(detector.flush().await.unwrap_err().kind(), ErrorKind::ConnectionAborted);
     }
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use axum::Extension;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -64,6 +64,8 @@ pub(crate) enum HttpError {
     QuotaExceeded(String),
     #[error("{0}")]
     ServiceFailed(String),
+    #[error("unsupported Transfer-Encoding {0:?}; expected chunked or none")]
+    TransferCoding(HeaderValue),
     #[error("{0}")]
     InvalidResponse(String),
     #[error("{0}")]
@@ -103,6 +105,7 @@ impl HttpError {
             Self::RateLimited(delay) => (StatusCode::TOO_MANY_REQUESTS, "rate_limited", Some(delay.as_secs() + 1)),
             Self::QuotaExceeded(_) => (StatusCode::TOO_MANY_REQUESTS, "quota_exceeded", Some(1)),
             Self::ServiceFailed(_) => (StatusCode::INTERNAL_SERVER_ERROR, "service_failed", None),
+            Self::TransferCoding(_) => (StatusCode::NOT_IMPLEMENTED, "not_implemented", None),
             Self::InvalidResponse(_) => (StatusCode::BAD_GATEWAY, "invalid_response", None),
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable", Some(1)),
             Self::OutcomeUnknown(_) => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", Some(1)),

@@ -54,6 +54,7 @@ pub(crate) async fn check_inputs(
     let (mut head, mut body) = request.into_parts();
     inputs.check_parameters(head.uri.query().unwrap_or_default())?;
     inputs.check_headers(&head.headers)?;
+    check_transfer_coding(&head.headers)?;
     if !inputs.response_types.is_empty() {
         head.extensions.insert(inputs.select_response_type(&head.headers)?);
     }
@@ -127,6 +128,15 @@ impl RouteInputs {
             Some((quality, name)) if quality > 0.0 => Ok(ResponseType(name)),
             _ => Err(build_invalid_error(format!("the header Accept must allow {}", self.response_types.join(" or ")))),
         }
+    }
+}
+
+/// hyper decodes only `chunked`, and passes a body that has further codings.
+pub(crate) fn check_transfer_coding(headers: &HeaderMap) -> Result<(), HttpError> {
+    let mut values = headers.get_all(header::TRANSFER_ENCODING).iter().rev().enumerate();
+    match values.find(|(index, value)| *index > 0 || !value.as_bytes().eq_ignore_ascii_case(b"chunked")) {
+        Some((_, value)) => Err(HttpError::TransferCoding(value.clone())),
+        None => Ok(()),
     }
 }
 

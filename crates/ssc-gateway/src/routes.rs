@@ -265,7 +265,7 @@ async fn relay_request(
     Ok(([(header::CONTENT_TYPE, BINARY_TYPE)], body).into_response())
 }
 
-/// Checks the signature here, because f + 1 replicas would each have to find it invalid. The permit counts the memory of
+/// Checks the signature here, so that an invalid one costs no replica anything. The permit counts the memory of
 /// the decoded request.
 pub(crate) fn decode_request(
     registry: &Registry,

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::Response;
 use futures_util::TryFutureExt;
 use http_body_util::BodyExt;
@@ -38,7 +38,7 @@ use crate::admission::ConnectionPermit;
 use crate::departure::DepartureDetector;
 use crate::keep_alive::{Phase, PhaseTracker, ResponseGuard};
 use crate::routes::{Context, PeerAddress, build_router};
-use crate::streaming::{DetachedBody, LongResponse, accepts_chunks, requests_close, write_chunks};
+use crate::streaming::{DetachedBody, LongResponse, accepts_chunks, may_close, write_chunks};
 use crate::warnings::WarningThrottle;
 use crate::{GatewayError, GatewaySettings, TlsFiles};
 
@@ -48,6 +48,9 @@ const MAX_REUSE_AGE: Duration = Duration::from_secs(170);
 const SCARCITY_DIVISOR: usize = 8;
 /// It bounds the request line and headers.
 const MAX_READ_BUFFER_BYTES: usize = 32 << 10;
+/// The bytes that may wait in a socket. Without this limit, it is writable again only after a client has read over 1 MB,
+/// so the write timeout would cut off a slow reader.
+const MAX_UNSENT_BYTES: u32 = 32 << 10;
 /// The delay after `accept` has failed, usually for lack of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -155,7 +158,7 @@ struct Connection {
 impl Connection {
     /// Each large future is boxed, so that the task of a subscriber holds only what its connection needs.
     async fn serve_stream(self, stream: TcpStream, tls_acceptor: Option<TlsAcceptor>) {
-        let _ = stream.set_nodelay(true);
+        configure_socket(&stream);
         // A client that stops reading is closed, so its response holds no memory.
         let mut stream = Box::pin(TimeoutWriter::new(stream));
         stream.as_mut().set_timeout_pinned(Some(self.context.settings.timeout));
@@ -187,7 +190,8 @@ impl Connection {
         self.start_time + MAX_REUSE_AGE + self.get_max_idle_duration()
     }
 
-    /// Returns the time that the last request gets for its body, its outcome, its response and its lease.
+    /// Returns the time that the last request gets for its body, its outcome, its response and its lease. Only a response of
+    /// unknown length ends with it, because each other phase has a timeout for its progress.
     fn get_shutdown_duration(&self) -> Duration {
         3 * self.context.settings.timeout + self.get_lease_duration()
     }
@@ -226,10 +230,10 @@ impl Connection {
     }
 
     /// Adds the header that says whether another request may follow `response`, and returns that.
-    fn announce_reuse(&self, response: &mut Response, is_streaming: bool) -> bool {
+    fn announce_reuse(&self, response: &mut Response, is_streaming: bool, may_be_last: bool) -> bool {
         let final_age =
             self.start_time.elapsed() + if is_streaming { self.get_lease_duration() } else { Duration::ZERO };
-        let is_reusable = final_age < MAX_REUSE_AGE && !self.are_connections_scarce();
+        let is_reusable = final_age < MAX_REUSE_AGE && !self.are_connections_scarce() && !(is_streaming && may_be_last);
         if is_reusable {
             response.headers_mut().insert("keep-alive", self.keep_alive.clone());
         } else {
@@ -247,11 +251,15 @@ impl Connection {
         let detached = &Mutex::new(None);
         let service = service_fn(|request| {
             tracker.set_phase(Phase::Pending);
-            let (accepts_chunks, is_last) = (accepts_chunks(&request), requests_close(&request));
+            let (accepts_chunks, may_be_last) = (accepts_chunks(&request), may_close(&request));
             router.call(request).map_ok(move |mut response: Response| {
                 let is_streaming = response.body().size_hint().exact().is_none();
                 tracker.set_phase(if is_streaming { Phase::Streaming } else { Phase::Responding });
-                let is_reusable = self.announce_reuse(&mut response, is_streaming) && !is_last;
+                let is_reusable = self.announce_reuse(&mut response, is_streaming, may_be_last);
+                // axum adds the length of the empty body, and hyper keeps it after a HEAD.
+                if matches!(response.status(), StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED) {
+                    response.headers_mut().remove(header::CONTENT_LENGTH);
+                }
                 let guard = if accepts_chunks && response.extensions().get::<LongResponse>().is_some() {
                     let placeholder = Body::from_stream(futures_util::stream::pending::<std::io::Result<Bytes>>());
                     let body = std::mem::replace(response.body_mut(), placeholder);
@@ -293,10 +301,14 @@ impl Connection {
                     return RequestsEnd::Aborted;
                 }
                 Pin::new(&mut connection).graceful_shutdown();
-                let last_request = poll_fn(|context| poll_connection(&mut connection, context));
-                match timeout(self.get_shutdown_duration(), last_request).await {
-                    Ok(RequestsEnd::Complete) if phase == Ok(Phase::Idle) => RequestsEnd::Aborted,
-                    end => end.unwrap_or(RequestsEnd::Aborted),
+                let mut last_request = poll_fn(|context| poll_connection(&mut connection, context));
+                loop {
+                    match timeout(self.get_shutdown_duration(), &mut last_request).await {
+                        Ok(RequestsEnd::Complete) if phase == Ok(Phase::Idle) => break RequestsEnd::Aborted,
+                        Ok(end) => break end,
+                        Err(_) if tracker.get_phase().0 == Phase::Streaming => break RequestsEnd::Aborted,
+                        Err(_) => {}
+                    }
                 }
             }
         };
@@ -314,6 +326,11 @@ enum RequestsEnd {
     Complete,
     Aborted,
     Detached(DetachedBody),
+}
+
+fn configure_socket(stream: &TcpStream) {
+    let _ = stream.set_nodelay(true);
+    let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
 }
 
 fn open_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
@@ -338,4 +355,56 @@ fn load_tls_acceptor(files: &TlsFiles) -> Result<TlsAcceptor, GatewayError> {
         .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
         .map_err(|error| build_error(&files.key, &error))?;
     Ok(Arc::new(config).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn socket_is_writable_again_after_the_client_has_read_little() {
+        let (listener, socket) = (open_listener(([127, 0, 0, 1], 0).into()).unwrap(), TcpSocket::new_v4().unwrap());
+        socket.set_recv_buffer_size(64 << 10).unwrap();
+        let mut client = socket.connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut server, mut buffer) = (listener.accept().await.unwrap().0, vec![0; 384 << 10]);
+        configure_socket(&server);
+        server.writable().await.unwrap();
+        while server.try_write(&buffer).is_ok() {}
+        let transfer = async {
+            tokio::select! {
+                result = server.write(b"a") => result,
+                result = async { client.read_exact(&mut buffer).await?; std::future::pending().await } => result,
+            }
+        };
+        assert_eq!(timeout(Duration::from_secs(30), transfer).await.unwrap().unwrap(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn response_with_progress_outlasts_the_age_limit_of_its_connection() {
+        let registry = ssc_crypto::deal_cluster(&[1], |_| "127.0.0.1:1".into(), [1; 32]).0;
+        let context = Context::new(Client::new(registry.into(), Default::default()).unwrap(), Default::default());
+        let peer = IpAddr::from([127, 0, 0, 1]);
+        let connection = Connection {
+            router: Router::new().fallback(async || vec![7; 1_000_000]),
+            permit: Arc::new(Semaphore::new(context.settings.max_connection_count)).try_acquire_owned().unwrap(),
+            client_permit: context.clients.admit_connection(peer, 1).unwrap(),
+            context: context.into(),
+            peer,
+            max_peer_count: u32::MAX,
+            keep_alive: HeaderValue::from_static("timeout=1"),
+            start_time: Instant::now(),
+        };
+        let (mut client, server) = tokio::io::duplex(1000);
+        let download = async move {
+            client.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
+            let mut bytes = Vec::new();
+            while client.read_buf(&mut bytes).await.unwrap() > 0 {
+                sleep(Duration::from_secs(1)).await;
+            }
+            bytes.iter().filter(|byte| **byte == 7).count()
+        };
+        assert_eq!(tokio::join!(download, connection.serve_http(server)).0, 1_000_000);
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! The gateway verifies the certificate of each reply, but the response carries no proof.
 
+mod chunk_capacity;
 mod chunks;
 mod conditions;
 mod header_filter;
@@ -21,7 +22,7 @@ use ssc_sdk::http::{HttpResult, QUERY_METHOD, UPDATE_METHOD};
 use ssc_sdk::{HttpRequest, HttpResponse};
 use ssc_types::{CallOutcome, FailureReason, MAX_PAYLOAD_BYTES, MethodCall, RejectionReason, ServiceName};
 
-pub(crate) use self::chunks::ChunkCapacity;
+pub(crate) use self::chunk_capacity::ChunkCapacity;
 use self::chunks::FIRST_CHUNK_BYTES;
 use self::conditions::Conditions;
 use self::header_filter::{add_gateway_headers, filter_request_headers, filter_response_headers};
@@ -29,6 +30,7 @@ pub use self::target::ServiceDomain;
 use self::target::{Target, find_target};
 use crate::body::read_limited_body;
 use crate::error::HttpError;
+use crate::inputs::check_transfer_coding;
 use crate::metrics::Route;
 use crate::routes::{Context, build_invalid_error, identify_client_address};
 
@@ -134,6 +136,7 @@ async fn serve_request(
     if head.method == Method::CONNECT || !target.path.starts_with('/') {
         return Err(build_invalid_error("expected a request for a path"));
     }
+    check_transfer_coding(&head.headers)?;
     let mut request = build_request(&head, &target)?;
     let mut body = read_limited_body(body, &context, address, MAX_BODY_BYTES).await?;
     request.body.0 = std::mem::take(&mut body.bytes);
@@ -159,6 +162,9 @@ async fn serve_request(
     let mut range = 0..first.get_total_bytes();
     if let Some(conditions) = conditions.filter(|_| status == StatusCode::OK) {
         (status, range) = conditions.select_response(&mut headers, range.end, head.method == Method::GET);
+    }
+    if range != (0..first.get_total_bytes()) {
+        headers.remove("content-digest");
     }
     let has_content = !matches!(status, StatusCode::NO_CONTENT | StatusCode::RESET_CONTENT | StatusCode::NOT_MODIFIED);
     if has_content {

@@ -29,9 +29,12 @@ pub(crate) fn accepts_chunks<B>(request: &Request<B>) -> bool {
     request.version() == Version::HTTP_11 && request.method() != Method::HEAD
 }
 
-pub(crate) fn requests_close<B>(request: &Request<B>) -> bool {
+/// Returns whether hyper may close the connection after `request`. It does if that has a `Content-Length` beside its
+/// `Transfer-Encoding`, and then removes the former.
+pub(crate) fn may_close<B>(request: &Request<B>) -> bool {
     let values = request.headers().get_all(header::CONNECTION).iter().flat_map(|value| value.to_str());
     values.flat_map(|value| value.split(',')).any(|option| option.trim().eq_ignore_ascii_case("close"))
+        || request.headers().contains_key(header::TRANSFER_ENCODING)
 }
 
 /// Writes `body` in the chunked transfer coding. While it waits, it flushes, which detects the departure of the client.

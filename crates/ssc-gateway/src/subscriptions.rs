@@ -6,6 +6,7 @@
 
 use std::convert::Infallible;
 use std::io::Write;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +29,8 @@ use ssc_client::{
 use ssc_types::{Bytes, EventIndex};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::body::{charge_response, read_body};
+use crate::admission::BodyPermit;
+use crate::body::{charge_response, read_body, reserve_response};
 use crate::coalescing::{ChunkSource, FULL_WRITE_BYTES, coalesce_chunks, compute_write_interval};
 use crate::error::HttpError;
 use crate::inputs::{BINARY_TYPE, EVENT_STREAM_TYPE, LAST_EVENT_ID, iter_media_types};
@@ -74,12 +76,34 @@ impl ChunkSource for Option<EventLease> {
     }
 }
 
-/// The server-sent events of a subscription, which is removed once it is denied.
-impl ChunkSource for Option<Box<Subscription>> {
+/// The server-sent events of a subscription. They end if its client has no memory for a backlog.
+struct EventStream {
+    subscription: Subscription,
+    context: Arc<Context>,
+    address: IpAddr,
+    /// Counts the backlog of the last grant, until all of that is taken.
+    backlog_permit: Option<BodyPermit>,
+    is_denied: bool,
+}
+
+impl EventStream {
+    /// It must follow each call that can get a grant.
+    fn charge_backlog(&mut self) -> Result<(), HttpError> {
+        if !self.subscription.has_backlog() {
+            self.backlog_permit = None;
+        } else if self.backlog_permit.is_none() {
+            let backlog_bytes = self.subscription.measure_backlog_bytes();
+            self.backlog_permit = Some(reserve_response(&self.context, self.address, backlog_bytes)?);
+        }
+        Ok(())
+    }
+}
+
+impl ChunkSource for Box<EventStream> {
     async fn receive_chunk(&mut self) -> Option<Bytes> {
-        let subscription = self.as_mut()?;
-        loop {
-            match subscription.receive_events().await {
+        while !self.is_denied {
+            let subscription = &mut self.subscription;
+            let chunk = match subscription.receive_events().await {
                 Ok(ReceivedEvents::Single(event)) => {
                     let (mut text, mut next_event) = (Vec::new(), Some(event));
                     while let Some(event) = next_event {
@@ -87,23 +111,25 @@ impl ChunkSource for Option<Box<Subscription>> {
                         next_event =
                             (text.len() < FULL_WRITE_BYTES).then(|| subscription.take_backlog_event()).flatten();
                     }
-                    return Some(text.into());
+                    charge_response(&self.context, self.address, text).ok()?
                 }
                 Ok(ReceivedEvents::Shared(verified)) => return Some(get_batch_text(&verified).clone()),
-                Err(SubscriptionError::Client(_)) => tokio::time::sleep(RETRY_DELAY).await,
-                Err(error) => {
-                    let message = describe_error(subscription, &error);
-                    self.take_if(|_| matches!(error, SubscriptionError::Denied(_)));
-                    return Some(message);
+                Err(SubscriptionError::Client(_)) => {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                    continue;
                 }
-            }
+                Err(error) => {
+                    self.is_denied = matches!(error, SubscriptionError::Denied(_));
+                    describe_error(subscription, &error)
+                }
+            };
+            return self.charge_backlog().ok().map(|()| chunk);
         }
+        None
     }
 
     fn take_ready_chunks(&mut self, mut accept_chunk: impl FnMut(&[u8]) -> bool) {
-        if let Some(subscription) = self {
-            subscription.take_ready_batches(|verified| accept_chunk(get_batch_text(verified)));
-        }
+        self.subscription.take_ready_batches(|verified| accept_chunk(get_batch_text(verified)));
     }
 }
 
@@ -171,7 +197,15 @@ pub(crate) async fn stream_public_events(
         Err(error @ SubscriptionError::Denied(_)) => return Err(HttpError::Forbidden(error.to_string())),
         Err(error) => describe_error(&subscription, &error),
     };
-    let writes = Box::pin(build_writes(context, permit, first_message, Some(Box::new(subscription))));
+    let mut source = Box::new(EventStream {
+        subscription,
+        context: context.clone(),
+        address,
+        backlog_permit: None,
+        is_denied: false,
+    });
+    source.charge_backlog()?;
+    let writes = Box::pin(build_writes(context, permit, first_message, source));
     // The timeout drops only the poll of the stream, so it cancels no request for a lease.
     let writes = stream::unfold(writes, |mut writes| async move {
         let chunk = tokio::time::timeout(KEEP_ALIVE_INTERVAL, writes.next()).await;

@@ -1,7 +1,7 @@
 //! The body of a response. A further chunk is queried only when the connection takes it, so a response holds about two.
 //!
 //! All its bytes belong to the `ETag` in its head. Otherwise it ends in an error, which closes the connection before the announced
-//! length. A browser does not repeat such a response, so a chunk waits for its turn and outlasts an overload of the group.
+//! length. A browser does not repeat such a response, so a chunk waits for its turn and its memory, and outlasts an overload of the group.
 
 use std::ops::Range;
 use std::pin::Pin;
@@ -12,30 +12,20 @@ use axum::body::{Body, Bytes, HttpBody};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use hyper::body::{Frame, SizeHint};
+use ssc_sdk::http::MAX_CHUNK_BYTES;
 use ssc_sdk::{HttpRequest, HttpResponse};
-use ssc_types::MAX_GROUP_COUNT;
-use tokio::sync::Semaphore;
+use ssc_types::GroupId;
 use tokio::time::{Instant, sleep};
 
 use super::{Endpoint, build_response_error};
-use crate::body::charge_response;
+use crate::body::{attach_permit, charge_response, reserve_response};
 use crate::error::HttpError;
 
 /// The first query of a response asks for at most this many bytes, because it is neither queued nor repeated.
 pub(super) const FIRST_CHUNK_BYTES: u64 = 64 << 10;
-/// The further chunks that a gateway queries from one group at a time. They take 3 MiB of the 5 MiB of replies in a block.
-const MAX_PENDING_CHUNK_COUNT: usize = 6;
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-
-/// The permits to query a chunk, by group.
-pub(crate) struct ChunkCapacity(Vec<Semaphore>);
-
-impl Default for ChunkCapacity {
-    fn default() -> Self {
-        Self((0..MAX_GROUP_COUNT).map(|_| Semaphore::new(MAX_PENDING_CHUNK_COUNT)).collect())
-    }
-}
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns the bytes in `range` of the body of which `first`, the response to `request`, has `first_range`.
 pub(super) fn build_body(
@@ -76,14 +66,19 @@ struct ChunkReader {
 }
 
 impl ChunkReader {
-    async fn query_chunk(&self) -> Result<HttpResponse, HttpError> {
+    async fn query_chunk(&self, group: GroupId) -> Result<HttpResponse, HttpError> {
         let Endpoint { context, service, .. } = &self.endpoint;
-        let semaphore = &context.chunk_capacity.0[context.client.route_service(service).to_index()];
-        let _permit = semaphore.acquire().await.expect("the semaphore is never closed");
-        let (deadline, mut delay) = (Instant::now() + context.settings.timeout, INITIAL_RETRY_DELAY);
+        let _service_permit = context.chunk_capacity.admit_service(service).await;
+        let mut remaining_duration = context.settings.timeout;
+        let mut delay = INITIAL_RETRY_DELAY;
         loop {
-            match self.endpoint.send_request(&self.request).await {
-                Err(HttpError::Unavailable(_)) if Instant::now() + delay < deadline => sleep(delay).await,
+            let group_permit = context.chunk_capacity.admit_query(group).await;
+            let start_time = Instant::now();
+            let result = self.endpoint.send_request(&self.request).await;
+            drop(group_permit);
+            remaining_duration = remaining_duration.saturating_sub(start_time.elapsed() + delay);
+            match result {
+                Err(HttpError::Unavailable(_)) if !remaining_duration.is_zero() => sleep(delay).await,
                 result => return result,
             }
             delay = MAX_RETRY_DELAY.min(2 * delay);
@@ -94,15 +89,25 @@ impl ChunkReader {
         if self.remaining_range.is_empty() {
             return Ok(None);
         }
+        let Endpoint { context, address, service } = &self.endpoint;
         // One request could otherwise cause queries at any rate.
-        while let Err(HttpError::RateLimited(delay)) = self.endpoint.context.admit_request(self.endpoint.address) {
+        while let Err(HttpError::RateLimited(delay)) = context.admit_request(*address) {
             sleep(delay).await;
         }
+        let group = context.client.route_service(service);
+        let _client_permit = context.chunk_capacity.admit_client(context.clients.hash_address(*address), group).await;
+        let chunk_bytes = MAX_CHUNK_BYTES.min(self.remaining_range.end - self.remaining_range.start);
+        let memory_permit = loop {
+            match reserve_response(context, *address, chunk_bytes as usize) {
+                Ok(permit) => break permit,
+                Err(_) => sleep(MEMORY_POLL_INTERVAL).await,
+            }
+        };
         self.request.set_chunk_range(self.remaining_range.clone());
-        let next = self.query_chunk().await?;
+        let next = self.query_chunk(group).await?;
         let chunk = self.first.accept_chunk(&self.request, next).map_err(build_response_error)?;
         self.remaining_range.start += chunk.len() as u64;
-        charge_response(&self.endpoint.context, self.endpoint.address, chunk.0).map(Some)
+        Ok(Some(attach_permit(chunk.0, memory_permit)))
     }
 }
 

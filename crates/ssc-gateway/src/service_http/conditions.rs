@@ -1,9 +1,12 @@
-//! Conditional and range requests (RFC 9110, sections 13 and 14). Only an `ETag` validates; a date never does.
+//! Conditional and range requests (RFC 9110, sections 13 and 14). Only an `ETag` validates; a date never does, because a
+//! body can change twice in one second.
 
 use std::ops::Range;
 
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
-use headers::{AcceptRanges, ContentRange, ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfRange};
+use headers::{
+    AcceptRanges, ContentRange, ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfRange, IfUnmodifiedSince, LastModified,
+};
 
 #[derive(Clone, Copy)]
 enum ByteRange {
@@ -35,6 +38,7 @@ pub(super) struct Conditions {
     if_match: Option<IfMatch>,
     if_none_match: Option<IfNoneMatch>,
     if_range: Option<IfRange>,
+    if_unmodified_since: Option<IfUnmodifiedSince>,
     range: Option<ByteRange>,
 }
 
@@ -44,9 +48,11 @@ impl Conditions {
         let if_match = headers.contains_key(header::IF_MATCH).then(|| headers.typed_get()).flatten();
         let if_none_match = headers.contains_key(header::IF_NONE_MATCH).then(|| headers.typed_get()).flatten();
         let if_range = headers.typed_get();
-        let is_range_usable = if_range.is_some() == headers.contains_key(header::IF_RANGE);
+        let depends_on_date = if_match.is_none() && headers.contains_key(header::IF_UNMODIFIED_SINCE);
+        let if_unmodified_since = headers.typed_get().filter(|_| depends_on_date);
+        let is_range_usable = if_range.is_some() == headers.contains_key(header::IF_RANGE) && !depends_on_date;
         let range = headers.get(header::RANGE).filter(|_| is_range_usable).and_then(parse_range);
-        Self { if_match, if_none_match, if_range, range }
+        Self { if_match, if_none_match, if_range, if_unmodified_since, range }
     }
 
     /// Returns the bytes that the response will probably need. A revalidation usually needs none.
@@ -66,7 +72,7 @@ impl Conditions {
         total_bytes: u64,
         takes_range: bool,
     ) -> (StatusCode, Range<u64>) {
-        let etag = headers.typed_get::<ETag>();
+        let (etag, last_modified) = (headers.typed_get::<ETag>(), headers.typed_get::<LastModified>());
         let mut refuse = |status| {
             // A cache must not store the refusal for as long as the resource.
             for name in [header::CACHE_CONTROL, header::EXPIRES, header::ETAG, header::CONTENT_ENCODING] {
@@ -79,6 +85,11 @@ impl Conditions {
         };
         if let Some(condition) = &self.if_match
             && !etag.as_ref().map_or(condition.is_any(), |etag| condition.precondition_passes(etag))
+        {
+            return refuse(StatusCode::PRECONDITION_FAILED);
+        }
+        if let Some((condition, time)) = self.if_unmodified_since.zip(last_modified)
+            && !condition.precondition_passes(time.into())
         {
             return refuse(StatusCode::PRECONDITION_FAILED);
         }
@@ -133,11 +144,16 @@ mod tests {
             ("if-none-match: \"b\"", 200, 0..10),
             ("if-match: \"a\"", 200, 0..10),
             ("if-match: \"b\"", 412, 0..0),
+            ("range: bytes=2-\nif-unmodified-since: Sat, 29 Oct 1994 19:43:30 GMT", 412, 0..0),
+            ("range: bytes=2-\nif-unmodified-since: Sat, 29 Oct 1994 19:43:31 GMT", 200, 0..10),
+            ("range: bytes=2-\nif-unmodified-since: malformed", 200, 0..10),
+            ("range: bytes=2-\nif-unmodified-since: Sat, 29 Oct 1994 19:43:30 GMT\nif-match: \"a\"", 206, 2..10),
         ] {
             let fields = lines.lines().map(|line| line.split_once(": ").unwrap());
             let request =
                 HeaderMap::from_iter(fields.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap())));
             let mut headers = HeaderMap::from_iter([(header::ETAG, HeaderValue::from_static("\"a\""))]);
+            headers.insert(header::LAST_MODIFIED, HeaderValue::from_static("Sat, 29 Oct 1994 19:43:31 GMT"));
             let (status, range) = Conditions::parse(&request).select_response(&mut headers, 10, true);
             assert_eq!((status.as_u16(), range), (expected_status, expected_range), "{lines}");
         }

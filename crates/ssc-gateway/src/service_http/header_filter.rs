@@ -37,10 +37,13 @@ const RESPONSE_HEADERS: &[&str] = &[
     "access-control-max-age",
     "allow",
     "cache-control",
+    "content-digest",
     "content-disposition",
     "content-encoding",
     "content-language",
+    "content-location",
     "content-security-policy",
+    "content-security-policy-report-only",
     "content-type",
     "cross-origin-embedder-policy",
     "cross-origin-opener-policy",
@@ -51,7 +54,9 @@ const RESPONSE_HEADERS: &[&str] = &[
     "link",
     "location",
     "permissions-policy",
+    "pragma",
     "referrer-policy",
+    "repr-digest",
     "retry-after",
     "vary",
 ];
@@ -61,7 +66,7 @@ const ORIGIN_HEADERS: &[&str] =
     &["access-control-allow-credentials", "service-worker-allowed", "set-cookie", "www-authenticate"];
 
 /// Reverse proxies take these extension headers as instructions.
-const PROXY_PREFIXES: &[&str] = &["x-accel-", "x-lighttpd-", "x-litespeed-", "x-reproxy-", "x-sendfile"];
+const PROXY_PREFIXES: &[&str] = &["x-accel-", "x-envoy-", "x-lighttpd-", "x-litespeed-", "x-reproxy-", "x-sendfile"];
 
 pub(super) fn filter_request_headers(
     headers: &HeaderMap,
@@ -97,15 +102,31 @@ pub(super) fn filter_response_headers(fields: &[(String, String)], has_own_origi
             |name: &str| name.starts_with("x-") && !PROXY_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
         match name.as_str() {
             name if RESPONSE_HEADERS.contains(&name) || is_extension(name) => {}
+            "www-authenticate" if is_bearer_challenge(value) => {}
             name if !ORIGIN_HEADERS.contains(&name) => return Err(format!("a service cannot set the header {name}")),
             name if !has_own_origin => return Err(format!("the header {name} needs the service's own origin")),
             "set-cookie" if has_domain_attribute(value) => return Err("a cookie cannot have a Domain".into()),
             _ => {}
         }
-        let value = HeaderValue::try_from(value).map_err(|_| format!("the header {name} has a control character"))?;
+        let value = HeaderValue::from_bytes(value.as_bytes())
+            .map_err(|_| format!("the header {name} has a control character"))?;
         headers.append(name, value);
     }
     Ok(headers)
+}
+
+/// Returns whether `value` has no challenge but one for a bearer token, for which a browser neither asks nor keeps a credential.
+fn is_bearer_challenge(value: &str) -> bool {
+    let (mut is_quoted, mut is_escaped) = (false, false);
+    let elements = Vec::from_iter(value.split(|character| {
+        is_quoted ^= character == '"' && !is_escaped;
+        is_escaped = is_quoted && character == '\\' && !is_escaped;
+        character == ',' && !is_quoted
+    }));
+    let mut first_words = elements.iter().map(|element| element.split_ascii_whitespace().next().unwrap_or_default());
+    !is_quoted
+        && first_words.next().is_some_and(|scheme| scheme.eq_ignore_ascii_case("bearer"))
+        && first_words.all(|parameter| parameter.contains('='))
 }
 
 fn has_domain_attribute(cookie: &str) -> bool {
@@ -145,6 +166,15 @@ mod tests {
             ("strict-transport-security", "max-age=0", false, false),
             ("alt-svc", "h2=\":1\"", false, false),
             ("X-Accel-Redirect", "/private", false, false),
+            ("x-envoy-immediate-health-check-fail", "1", false, false),
+            ("content-disposition", "attachment; filename=\"résumé.txt\"", true, true),
+            ("content-location", "/a", true, true),
+            ("www-authenticate", "Bearer", true, true),
+            ("www-authenticate", "bearer realm=\"a, \\\" b\", error=invalid_token", true, true),
+            ("www-authenticate", "Basic realm=\"a\"", false, true),
+            ("www-authenticate", "Bearer realm=\"a\", Basic realm=\"b\"", false, true),
+            ("www-authenticate", "Bearer realm=\"\\\\\", Negotiate", false, true),
+            ("www-authenticate", "Bearer realm=\"a, Basic", false, true),
             ("content-length", "1", false, false),
             ("transfer-encoding", "chunked", false, false),
             ("location", "/\r\nset-cookie: a=1", false, false),

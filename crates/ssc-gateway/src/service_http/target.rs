@@ -61,9 +61,10 @@ pub(super) fn find_target(
     }
     let find_authority = || uri.host().or_else(|| headers.get(header::HOST)?.to_str().ok());
     let (name, path, has_own_origin) = match domain.and_then(|domain| domain.find_subdomain(find_authority()?)) {
-        // A service with a dot would get a subdomain of another one, and its cookies.
         Some(label) => {
-            ((!label.contains('.')).then(|| label.to_ascii_lowercase().replace("--", "/")), uri.path(), true)
+            // A service with a dot would get a subdomain of another one, and its cookies. `a---b` is both `a-/b` and `a/-b`.
+            let has_one_service = !label.contains('.') && !label.contains("---");
+            (has_one_service.then(|| label.to_ascii_lowercase().replace("--", "/")), uri.path(), true)
         }
         None => {
             let rest = uri.path().strip_prefix(PATH_PREFIX)?;
@@ -98,6 +99,7 @@ mod tests {
             ("A--B.APPS.example.", "/v1/http/c:d/", "a/b /v1/http/c:d/ true"),
             ("gateway.example", "http://a--b.apps.example/x", "a/b /x true"),
             ("c.a--b.apps.example", "/", "error"),
+            ("a---b.apps.example", "/", "error"),
             ("apps.example a--b.apps.example", "/", "error"),
             ("www.apps.example", "/v1/health", "error"),
             ("apps.example", "/v1/health", "gateway"),
@@ -110,6 +112,20 @@ mod tests {
         }
         for text in ["", "127.0.0.1", "*.example", "example:80", "https://example", ".example"] {
             assert!(text.parse::<ServiceDomain>().is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn origin_of_a_name_reaches_no_other_service() {
+        let (domain, mut names) = ("example".parse().unwrap(), vec![String::new()]);
+        for _ in 0..8 {
+            names = Vec::from_iter(names.iter().flat_map(|name| ['a', '-', '/'].map(|end| format!("{name}{end}"))));
+            for name in names.iter().filter(|name| !name.contains("--") && name.parse::<ServiceName>().is_ok()) {
+                let uri = format!("http://{}.example/", name.replace('/', "--")).parse().unwrap();
+                let target = find_target(&uri, &HeaderMap::new(), Some(&domain)).unwrap().ok();
+                let has_origin = !name.contains("-/") && !name.contains("/-");
+                assert_eq!(target.map(|target| target.service.to_string()), has_origin.then(|| name.clone()));
+            }
         }
     }
 }

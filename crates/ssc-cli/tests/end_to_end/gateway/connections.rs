@@ -115,6 +115,7 @@ fn connection_serves_another_request_after_a_stream_unless_one_was_pipelined() {
         ("1.1", "", "", true),
         ("1.1", "Connection: close\r\n", "", false),
         ("1.1", "", pipelined_request, false),
+        ("1.1", "Content-Length: 5\r\nTransfer-Encoding: chunked\r\n", "0\r\n\r\n", false),
         ("1.0", "", "", false),
     ]
     .into_iter()
@@ -140,7 +141,32 @@ fn connection_serves_another_request_after_a_stream_unless_one_was_pipelined() {
         if is_reusable {
             assert!(check_health(&stream).contains("200 ok"));
         } else {
-            wait_for_close(&stream);
+            // The gateway may have closed the connection already.
+            let _ = stream.write_all(pipelined_request.as_bytes());
+            assert_eq!(stream.read(&mut [0]).or_else(ignore_reset).unwrap(), 0, "{text}");
         }
     }
+}
+
+fn ignore_reset(error: std::io::Error) -> std::io::Result<usize> {
+    if error.kind() == std::io::ErrorKind::ConnectionReset { Ok(0) } else { Err(error) }
+}
+
+/// The gateway closes a stream that it cannot write to, so its timeout outlasts the test.
+#[test]
+fn backlogs_of_event_streams_count_against_the_memory_of_their_address() {
+    let cluster = Cluster::start(1, 1);
+    let service = cluster.deploy("test", 0, TEST_MODULE);
+    (0..4).for_each(|_| drop(service.call("emit_events", serde_json::json!(["a", 16_000, 32]))));
+    let gateway = Gateway::start(&cluster, &["--timeout-s=600", "--rate-limit=0", "--max-client-connections=1000"]);
+    let (path, mut streams) = (format!("/v1/events/{}?from=0", service.name), Vec::new());
+    let is_refused = |_| {
+        let head = fetch_head(streams.push_mut(gateway.connect()), &path);
+        assert!(head.contains("200 ok") || head.contains("503 service unavailable"), "{head}");
+        !head.contains("200 ok")
+    };
+    // An address may use 51 MiB, and a backlog has 256 KiB.
+    assert!(matches!((0..500).position(is_refused), Some(100..)));
+    drop(streams);
+    wait_until("the memory is free", || fetch_head(&gateway.connect(), &path).contains("200 ok"));
 }

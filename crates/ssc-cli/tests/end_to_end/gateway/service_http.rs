@@ -96,6 +96,11 @@ fn service_gets_the_request_and_sets_only_what_its_origin_owns() {
     for (response, expected_status, expected_text) in [
         (send("POST", "/", "", &[&max_body[..], b"a"].concat()), 413, "983040 bytes"),
         (send("GET", "/", "", b"a"), 400, "takes no body"),
+        (
+            gateway.send_raw(&format!("POST {prefix}/"), "Transfer-Encoding: gzip, chunked\r\n", b"0\r\n\r\n"),
+            501,
+            "gzip",
+        ),
         (send("POST", "/panic", "", b""), 500, "asks for a panic"),
         (send("GET", "/header?set-cookie=a=1", "", b""), 502, "own origin"),
         (send("GET", "/header?content-length=1", "", b""), 502, "content-length"),
@@ -146,8 +151,10 @@ fn large_body_supports_ranges_and_conditions_and_never_mixes_versions() {
     assert_eq!((values, response.body.len()), (["5000000", "\"0\"", "bytes", "no-cache"], 0));
     assert_eq!(gateway.send_request(&format!("GET {prefix}/large?0"), "", "").find_header("content-length"), Some("0"));
 
-    let response = gateway.send_request(&format!("GET {prefix}/count"), "If-None-Match: \"0\"\r\n", "");
-    assert_eq!((response.status, response.find_header("content-length")), (304, None));
+    for (route, expected_status) in [("GET $/count", 304), ("HEAD $/count", 304), ("HEAD $/status?204", 204)] {
+        let response = gateway.send_request(&route.replace('$', &prefix), "If-None-Match: \"0\"\r\n", "");
+        assert_eq!((response.status, response.find_header("content-length")), (expected_status, None), "{route}");
+    }
 
     // The chunks exceed the burst, so they wait.
     let (limited, start_time) = (Gateway::start(&cluster, &["--rate-limit=4"]), std::time::Instant::now());
