@@ -78,10 +78,8 @@ fn seed_ranges_are_validated() {
     }
 }
 
-/// A known issue: with slow reads and a small `max_block_fuel`, a group runs one task per block, and needs over 120 s for its
-/// workload. If a change of the code makes all these seeds pass, take others from a sweep of `ssc sim`.
+/// These seeds have slow reads and a small `max_block_fuel`.
 #[test]
-#[should_panic(expected = "timeout in the operations")]
 fn operations_finish_in_time_with_slow_reads() {
     for seed in [1_006_052, 1_006_216, 1_005_789, 1_005_027] {
         assert_eq!(run_seed(seed).violation, None, "seed {seed}");
