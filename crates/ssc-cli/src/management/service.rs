@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 use ssc_client::Client;
@@ -13,7 +13,7 @@ use super::moves::{MoveArguments, move_free_name, run_move};
 use super::scan::{ScanArguments, run_scan};
 use super::{print_table, report_error};
 use crate::cluster::RequestArguments;
-use crate::output::{ExitStatus, Printer};
+use crate::output::{ExitStatus, Printer, print_diagnostic};
 use crate::project::load_module;
 use crate::report::Report;
 use crate::request::{encode_argument, submit_action};
@@ -162,13 +162,33 @@ pub async fn run_service_command(command: ServiceCommand, printer: Printer) -> R
         let success_text = format!("{verb} {name}");
         submit_action(&request, &name.clone(), Action::Manage { service: name, command }, &success_text, printer).await
     };
-    let set_controller = async |ControllerArguments { service, controller }, is_controller, verb: &str| {
-        let verb = format!("{verb} the controller {} of", format_controller(&controller));
+    // A removal is sent even without a match, because the description omits grants whose grantor is no owner at present.
+    let set_controller = async |ControllerArguments { service, controller }, is_controller: bool, verb: &str| {
+        let text = format_controller(&controller);
+        let mut verb = format!("{verb} the controller {text} of");
+        if !is_controller && !fetch_description(&service).await?.controllers.contains(&controller) {
+            print_diagnostic(format_args!(
+                "{text} is no controller of {}; `ssc service describe` lists them",
+                service.name
+            ));
+            verb = "removed no controller of".into();
+        }
         manage(service, Command::SetController { controller, is_controller }, &verb).await
     };
-    let set_worker = async |WorkerArguments { service, endpoint, worker: key }, is_worker, verb: &str| {
-        let verb = format!("{verb} the worker {key} for the endpoint {endpoint} of");
-        manage(service, Command::SetWorker { endpoint, key, is_worker }, &verb).await
+    let set_worker = async |WorkerArguments { service, endpoint, worker: key }, is_worker: bool, verb: &str| {
+        let (name, mut served_endpoints) = (service.name.clone(), Vec::new());
+        let mut verb = format!("{verb} the worker {key} for the endpoint {endpoint} of");
+        if !is_worker
+            && let workers = fetch_description(&service).await?.workers
+            && !workers.contains(&(endpoint.clone(), key))
+        {
+            print_diagnostic(format_args!("key {key} is no worker of the endpoint {endpoint} of {name}"));
+            served_endpoints.extend(workers.iter().filter(|worker| worker.1 == key).map(|worker| worker.0.to_string()));
+            verb = "removed no worker of".into();
+        }
+        let status = manage(service, Command::SetWorker { endpoint, key, is_worker }, &verb).await?;
+        ensure!(served_endpoints.is_empty(), "key {key} still serves {} of {name}", served_endpoints.join(", "));
+        Ok(status)
     };
     let result = match command {
         ServiceCommand::Create(arguments) => run_create(arguments, printer).await,
@@ -234,9 +254,12 @@ async fn run_list(ListArguments { prefix, request }: ListArguments, printer: Pri
     Ok(ExitStatus::Success)
 }
 
-async fn run_describe(ServiceArguments { name, request }: ServiceArguments, printer: Printer) -> Result<ExitStatus> {
-    let client = request.create_client()?;
-    let properties = list_properties(&client.describe_service(&request.load_key()?, name).await?);
+async fn fetch_description(ServiceArguments { name, request }: &ServiceArguments) -> Result<ServiceDescription> {
+    Ok(request.create_client()?.describe_service(&request.load_key()?, name.clone()).await?)
+}
+
+async fn run_describe(arguments: ServiceArguments, printer: Printer) -> Result<ExitStatus> {
+    let properties = list_properties(&fetch_description(&arguments).await?);
     for (name, value) in &properties {
         let text = value.as_str().map_or_else(|| value.to_string(), String::from);
         printer.print_text(format_args!("{name:25}{text}"));

@@ -148,6 +148,11 @@ pub async fn run_registry_command(command: RegistryCommand, printer: Printer) ->
         }
         RegistryCommand::SetNamespace { namespace, keys, options } => {
             let build_changes = |registry: &Registry| {
+                if keys.is_empty() && !registry.namespaces.contains_key(&namespace) {
+                    crate::output::print_diagnostic(format_args!(
+                        "the registry has no namespace {namespace} to remove"
+                    ));
+                }
                 let is_change = registry.namespaces.get(&namespace).map_or(&[][..], Vec::as_slice) != keys;
                 Ok(Vec::from_iter(is_change.then_some(RegistryChange::SetNamespace { namespace, keys })))
             };

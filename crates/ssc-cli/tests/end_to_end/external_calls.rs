@@ -94,6 +94,27 @@ fn invocations_of_a_moved_service_name_its_host() {
 }
 
 #[test]
+fn revocation_that_matches_nothing_says_so() {
+    let cluster = Cluster::start(1, 1);
+    let name = &cluster.deploy("external", 0, MODULE).name;
+    let output = cluster.run(&["key", "generate", "worker.key"]);
+    let key = output.stdout.trim();
+    cluster.run(&["service", "add-worker", name, "cards", key, "--json"]).parse_json(0);
+    let output = cluster.run(&["service", "remove-worker", name, "card", key]);
+    assert!(output.exit_code == Some(1) && output.stderr.contains("still serves cards"), "{output:?}");
+    for (arguments, expected_text) in [
+        (&["service", "remove-worker", name, "cards", key][..], "removed the worker"),
+        (&["service", "remove-worker", name, "cards", key], "is no worker of the endpoint cards"),
+        (&["service", "remove-controller", name, "dev/admin"], "dev/admin is no controller"),
+        (&["registry", "set-namespace", "shpo"], "has no namespace shpo"),
+    ] {
+        let output = cluster.run(arguments);
+        let text = format!("{}{}", output.stdout, output.stderr);
+        assert!(output.exit_code == Some(0) && text.contains(expected_text), "{output:?}");
+    }
+}
+
+#[test]
 fn dev_serves_the_calls_of_a_service_that_is_deployed_later() {
     let (mut cluster, server) = (Cluster::prepare(), EchoServer::start(true));
     cluster.run(&["dev", "--worker=worker.toml"]).assert_error(1, "cannot load the worker configuration worker.toml");
