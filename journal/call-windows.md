@@ -84,4 +84,4 @@ The probes of 31, 44 and 63 end after 227 to 287 blocks, of which over 90% repay
 | The other smaller arguments, and the cases of the simulator | As strict, for the calls that a window accepts |
 
 Two costs remain. A move to smaller disks fails while a stopped third group has a window that they cannot reserve, which version 3 allowed.
-By reading, a credit from `wait_for_credit` moves with its caller without a check of the new window; on full disks, such calls wait in their stream.
+By reading, a credit from `wait_for_credit` moved with its caller without a check of the new window; [that is fixed](bugs/census-4-moved-credit-exceeds-window.md).

@@ -35,8 +35,9 @@ use crate::state::keys::{Table, read_key_number, scan_records};
 use crate::state::outcomes::build_rejection;
 use crate::state::services::Service;
 
-/// The timers, invocations and queued calls of one batch. One block of each group handles all of them.
-const MAX_HANDOFF_BYTES: u64 = 64 << 20;
+/// The timers, invocations and queued calls of one batch. One block of each group handles all of them. It also bounds the
+/// unconfirmed handoffs of a source together.
+pub(super) const MAX_HANDOFF_BYTES: u64 = 64 << 20;
 /// What a timer, an invocation and each of its slots count beside their records.
 const ITEM_OVERHEAD_BYTES: u64 = 128;
 

@@ -1,7 +1,7 @@
 //! The step at which the destination becomes the host of a batch. Every ID and time is translated into its own.
 
 use ssc_messaging::Callee;
-use ssc_types::{HashRange, StateError, StateWrite, Timestamp};
+use ssc_types::{HashRange, Refusal, StateError, StateWrite, Timestamp};
 
 use super::destination::{IncomingBatch, read_staged_service};
 use super::ended_calls::take_ended_calls;
@@ -125,11 +125,19 @@ fn install_invocation(
             *bytes = 0;
         }
         match &mut slot.state {
-            SlotState::Call { callee, bytes }
-            | SlotState::ShortcutCall { callee, bytes, .. }
-            | SlotState::Reservation { callee, bytes } => {
+            SlotState::Call { callee, bytes } | SlotState::ShortcutCall { callee, bytes, .. } => {
                 reroute(callee);
                 context.state.credits.acquire_credit(*callee, service_id, *bytes);
+            }
+            // Its call would use the window of this group. The invocation has yet to see the result of its wait.
+            SlotState::Reservation { callee, bytes } => {
+                reroute(callee);
+                if context.state.credits.accepts_call(*callee, service_id, *bytes) {
+                    context.state.credits.acquire_credit(*callee, service_id, *bytes);
+                } else {
+                    context.output.statistics.refused_call_count += 1;
+                    slot.state = SlotState::Refused(Refusal::NoCredit);
+                }
             }
             SlotState::CreditWait(wait) => reroute(&mut wait.callee),
             // A correct source hands off no draw with a coin, which could block the handovers of this group.

@@ -21,7 +21,7 @@ use super::key_expiry::{are_keys_staged, convert_key_expiries, resume_key_retent
 use super::retained_batch::release_batch;
 use super::retirement::{advance_closures, find_closure_conflict};
 use super::retransmission::{release_messages, retain_message};
-use super::space::build_reservation_key;
+use super::space::{build_reservation_key, find_awaited_handoff};
 use super::trust::{add_successor, exchange_successors};
 use crate::block::call_windows::find_larger_window;
 use crate::block::context::BlockContext;
@@ -356,7 +356,7 @@ fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Step
     if time < batch.min_handoff_time {
         return Ok(Ok(()));
     }
-    if let Some(peer) = find_unfinished_hold(context, &batch.names) {
+    if let Some(peer) = find_unfinished_hold(context, &batch.names).or(find_awaited_handoff(context, outgoing)?) {
         outgoing.status.phase = MovePhase::Waiting(peer);
         return Ok(Ok(()));
     }

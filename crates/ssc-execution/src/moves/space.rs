@@ -1,4 +1,4 @@
-//! The disk space of handoffs, of the calls that follow them, and of the calls that holds keep.
+//! The memory and the disk space of handoffs, and the space of the calls that follow them and that holds keep.
 
 use std::collections::BTreeMap;
 
@@ -7,10 +7,11 @@ use ssc_types::{GroupId, HashRange, StateError, StateWrite, Timestamp};
 
 use super::Moves;
 use super::destination::IncomingBatch;
+use super::handoff::MAX_HANDOFF_BYTES;
 use super::holds::Hold;
 use super::messages::SourceMessage;
 use super::routes::RoutedCall;
-use super::source::{OutgoingMove, send_to_destination};
+use super::source::{OutgoingMove, Stage, send_to_destination};
 use crate::block::context::BlockContext;
 use crate::block::disk_space::DiskLevel;
 use crate::state::keys::{Key, Table, decode_record, read_record, scan_records};
@@ -87,21 +88,46 @@ pub(super) fn build_reservation_key(move_id: u64) -> Key {
     Table::MoveMembers.build_key(&[move_id, 0])
 }
 
+/// Returns the size that bounds the handoff of the current batch, unless that needs no reservation.
+fn read_reserved_bytes(context: &BlockContext, outgoing: &OutgoingMove) -> Result<Option<u64>, StateError> {
+    let reservation = read_record::<(u64, u64)>(context.tree, &build_reservation_key(outgoing.status.id))?;
+    Ok(reservation.filter(|(batch_id, _)| *batch_id == outgoing.batch.id).map(|(_, bytes)| bytes))
+}
+
+/// Returns the destination of an unconfirmed handoff beside which that of `outgoing` would exceed [`MAX_HANDOFF_BYTES`]. The
+/// memory holds several copies of each. One that an unavailable group delays has long been in the files, and does not count.
+pub(super) fn find_awaited_handoff(
+    context: &BlockContext,
+    outgoing: &OutgoingMove,
+) -> Result<Option<GroupId>, StateError> {
+    let Some(mut total_bytes) = read_reserved_bytes(context, outgoing)? else { return Ok(None) };
+    for other in context.state.moves.outgoing.values() {
+        let destination = other.status.destination;
+        if matches!(other.batch.stage, Stage::HandedOff | Stage::Arriving)
+            && !context.state.counters.unavailable_groups.contains(&destination)
+            && let Some(bytes) = read_reserved_bytes(context, other)?
+        {
+            total_bytes += bytes;
+            if total_bytes > MAX_HANDOFF_BYTES {
+                return Ok(Some(destination));
+            }
+        }
+    }
+    Ok(None)
+}
+
 /// Returns whether the destination has reserved `handoff_bytes`. Otherwise it asks for that, and the handoff awaits the receipt.
 pub(super) fn reserve_handoff_space(
     context: &mut BlockContext,
     outgoing: &mut OutgoingMove,
     handoff_bytes: u64,
 ) -> Result<bool, StateError> {
-    let key = build_reservation_key(outgoing.status.id);
-    let reservation =
-        read_record::<(u64, u64)>(context.tree, &key)?.filter(|(batch_id, _)| *batch_id == outgoing.batch.id);
-    if handoff_bytes <= reservation.map_or(MAX_UNRESERVED_HANDOFF_BYTES, |(_, bytes)| bytes) {
+    if handoff_bytes <= read_reserved_bytes(context, outgoing)?.unwrap_or(MAX_UNRESERVED_HANDOFF_BYTES) {
         return Ok(true);
     }
     // The services keep running until the receipt arrives.
     let bytes = handoff_bytes + handoff_bytes / 4;
-    context.tree.put_record(&key, &(outgoing.batch.id, bytes), false);
+    context.tree.put_record(&build_reservation_key(outgoing.status.id), &(outgoing.batch.id, bytes), false);
     send_to_destination(context, outgoing, SourceMessage::Reservation(bytes));
     outgoing.batch.required_bytes = None;
     Ok(false)

@@ -195,3 +195,74 @@ fn service_that_is_created_from_a_pinned_module_during_the_copy_keeps_its_type()
     assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
     assert_eq!(cluster.describe_moved_service(&service), ServiceDescription { group: GroupId(1), ..description });
 }
+
+#[test]
+fn unused_credit_of_a_moved_caller_stays_within_the_window_of_its_destination() {
+    let (mut cluster, services) = Cluster::with_services(build_credit_limits(), [0, 1, 2]);
+    let [caller, callee, neighbour] = &services;
+    // One wait gets its credit while the invocation sleeps.
+    let id = cluster.submit_update(caller, "call_with_credit", (callee, 3, 3, 10_000));
+    cluster.run_rounds(40);
+    cluster.run_command(callee, Command::Pause);
+    cluster.call_update::<Result<(), Refusal>>(neighbour, "send_one_way", (callee, "record_caller")).unwrap();
+    let count_credits = |cluster: &Cluster| [0, 2].map(|group| cluster.groups[group].statistics.open_call_count);
+    assert_eq!(count_credits(&cluster), [1, 1]);
+    cluster.move_service(caller, 2);
+    assert_eq!(count_credits(&cluster), [0, 1]);
+    cluster.run_command(callee, Command::Resume);
+    assert_eq!(cluster.wait_for_reply::<Vec<ssc_sdk::CallError>>(id), []);
+    cluster.finish_move_test(&services);
+}
+
+/// Moves `services` to group 0 at once, and returns the most that one round has handed off, and the most that one has installed.
+fn move_concurrently(cluster: &mut Cluster, services: &[String]) -> (usize, usize) {
+    for service in services {
+        decode_reply::<()>(&cluster.run_as_operator(GroupId(0), Action::PermitMove(build_scope(service))));
+    }
+    for service in services {
+        let order = build_order(build_scope(service), 0);
+        cluster.submit_action(cluster.route_name(service), Some(get_operator()), Action::StartMove(order));
+    }
+    let (mut max_counts, mut installed_count) = ((0, 0), 0);
+    for _ in 0..2000 {
+        cluster.run_rounds(1);
+        let count_services = |host| services.iter().filter(|service| cluster.find_host(service) == host).count();
+        let previous_count = std::mem::replace(&mut installed_count, count_services(Some(GroupId(0))));
+        max_counts = (max_counts.0.max(count_services(None)), max_counts.1.max(installed_count - previous_count));
+        if installed_count == services.len() {
+            return max_counts;
+        }
+    }
+    panic!("only {installed_count} services have moved");
+}
+
+#[test]
+fn source_hands_off_no_more_than_one_handoff_may_hold() {
+    let (mut cluster, [_, caller]) = Cluster::with_services(Limits::default(), [0, 1]);
+    cluster.is_recording = false;
+    // With a small module, all copies end in one block.
+    let callees = Vec::from_iter((0..3).map(|index| cluster.find_name(1, &format!("dev/callee{index}"))));
+    let wasm = wat::parse_str(r#"(module (memory (export "memory") 1) (func (export "ssc_update_append")))"#);
+    cluster.deploy_services(&callees, wasm.unwrap().leak(), ());
+    for callee in &callees {
+        cluster.run_command(callee, Command::Pause);
+        for _ in 0..23 {
+            let arguments = (callee, 1_000_100, 1_000_000);
+            cluster.call_update::<Result<(), Refusal>>(&caller, "send_reserved", arguments).unwrap();
+        }
+    }
+    assert_eq!(move_concurrently(&mut cluster, &callees).0, 2);
+}
+
+#[test]
+fn destination_installs_no_large_handoff_while_its_memtable_is_full() {
+    let (mut cluster, [_, services @ ..]) = Cluster::with_services(build_limits(), [0, 1, 2, 3]);
+    for service in &services {
+        for _ in 0..3 {
+            // The sleeping invocation keeps its argument.
+            cluster.submit_update(service, "sleep_with_result", (service, "x".repeat(500_000), 600_000));
+        }
+    }
+    cluster.run_rounds(100);
+    assert_eq!(move_concurrently(&mut cluster, &services).1, 1);
+}
