@@ -10,6 +10,7 @@ mod deployment;
 mod deployment_checks;
 pub mod export;
 pub mod import;
+mod inferred_interface;
 mod inspection;
 mod module_access;
 pub mod module_store;

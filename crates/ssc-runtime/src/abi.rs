@@ -80,6 +80,14 @@ pub fn iter_import_names(wasm: &[u8]) -> impl Iterator<Item = &str> {
     imports.into_iter().flatten().flatten().map(|import| import.name)
 }
 
+/// Returns the content of the first custom section `name`, without loading the valid `wasm`.
+pub fn find_custom_section<'a>(wasm: &'a [u8], name: &str) -> Option<&'a [u8]> {
+    Parser::new(0).parse_all(wasm).find_map(|payload| match payload {
+        Ok(Payload::CustomSection(section)) if section.name() == name => Some(section.data()),
+        _ => None,
+    })
+}
+
 /// How a module states which devices it admits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DevicePolicy {

@@ -35,7 +35,10 @@ mod signatures;
 mod transaction;
 mod validate;
 
-pub use abi::{DevicePolicy, IMPORTS, find_method_name, iter_import_names, iter_method_names, read_device_policy};
+pub use abi::{
+    DevicePolicy, IMPORTS, find_custom_section, find_method_name, iter_import_names, iter_method_names,
+    read_device_policy,
+};
 pub use code_cache::{CodeCache, compute_code_cache_bytes};
 pub use error::*;
 pub use host::*;

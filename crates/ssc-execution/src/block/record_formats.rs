@@ -120,6 +120,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         Module => Single, lifecycle::module_store::ModuleRecord;
         ModuleAccess => Single, ();
         ModuleSchema => Prefix, (String, Vec<ssc_types::FieldFormat>);
+        InferredInterface => Prefix, ();
         Retention => Single, lifecycle::retention::Retained;
         Snapshot.state if |key| key.len() == 9 => Single, lifecycle::export::Snapshot;
         Snapshot.head if |key| key.get(16) == Some(&0) => Single, ServiceHead;

@@ -80,7 +80,7 @@ pub(super) fn check_upgrade_options(
             forced_causes.extend(find_other_service(context, command, deployed, new)?);
             forced_causes.extend(find_unused_argument(context, module_id, Entry::PostUpgrade, &upgrade.argument)?);
         }
-        if deployed.declared.is_none() && new.declared.is_some() {
+        if deployed.get_interface().is_none() && new.declared.is_some() {
             let removed = &list_methods(context, service.module_id)? - &list_methods(context, module_id)?;
             interface_changes.extend(removed.iter().map(|method| format!("the module lacks the method `{method}`")));
         }

@@ -221,7 +221,14 @@ fn is_any_suspended_on(
 fn delete_module(context: &mut BlockContext, id: u64, record: &ModuleRecord) -> Result<(), StateError> {
     let digest = read_module_digest(context, id)?;
     context.tree.delete(&Table::ModuleId.build_digest_key(&digest));
-    for table in [Table::Module, Table::ModuleDigest, Table::ModuleCode, Table::ModuleSchema, Table::SchemaFailure] {
+    for table in [
+        Table::Module,
+        Table::ModuleDigest,
+        Table::ModuleCode,
+        Table::ModuleSchema,
+        Table::InferredInterface,
+        Table::SchemaFailure,
+    ] {
         context.tree.delete(&table.build_key(&[id]));
     }
     for key in list_access_keys(context, id)? {

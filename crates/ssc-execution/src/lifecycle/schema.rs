@@ -12,17 +12,18 @@ use ssc_types::{
 use ssc_value::cbor;
 use ssc_value::schema::{KeyLayout, SCHEMA_METHOD, Schema, Type, TypeHistory};
 
+use super::inferred_interface::store_inferred_interface;
 use super::{CommandError, CommandResult, build_command_error};
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
 use crate::calls::invocation::Slots;
 use crate::guest::host::TransactionState;
 use crate::resources::cost::SCHEMA_STEP_FUEL;
-use crate::state::keys::{Table, build_record_error, read_record};
+use crate::state::keys::{Table, build_record_error, decode_record, read_record};
 use crate::state::services::Service;
 
 /// The fuel limit of the query that returns a schema.
-const SCHEMA_QUERY_FUEL: u64 = 500_000_000;
+pub(super) const SCHEMA_QUERY_FUEL: u64 = 500_000_000;
 /// Its second attempt gets what the first has left, and at least this.
 const MIN_SECOND_QUERY_FUEL: u64 = 50_000_000;
 /// The maximum size of the formats of a module, and of those of a service.
@@ -40,6 +41,8 @@ pub struct ModuleSchema {
     pub key_layouts: KeyLayouts,
     /// `None` for an *undeclared* module.
     pub declared: Option<Schema>,
+    /// The [signatures](super::inferred_interface) of an undeclared module, once an upgrade has needed them.
+    pub inferred: Option<Schema>,
 }
 
 /// The members without a recorded type that the slots of a service may hold, in its storage or in a suspended invocation. They
@@ -123,14 +126,19 @@ impl From<Schema> for ModuleSchema {
     fn from(mut schema: Schema) -> Self {
         schema.storage_fields.sort_by(|left, right| left.prefix.cmp(&right.prefix));
         let key_layouts = schema.storage_fields.iter().map(|field| (field.prefix.clone(), field.key_layout.clone()));
-        Self { service_type: schema.service_type.clone(), key_layouts: key_layouts.collect(), declared: Some(schema) }
+        Self {
+            service_type: schema.service_type.clone(),
+            key_layouts: key_layouts.collect(),
+            declared: Some(schema),
+            inferred: None,
+        }
     }
 }
 
 impl ModuleSchema {
     /// Returns the schema that has the signatures of its methods.
     pub fn get_interface(&self) -> Option<&Schema> {
-        self.declared.as_ref()
+        self.declared.as_ref().or(self.inferred.as_ref())
     }
 
     /// Returns the declared type of the values of the field `prefix`.
@@ -147,7 +155,7 @@ impl ModuleSchema {
         if !declared.is_empty() {
             return Schema::decode(declared).map(Self::from).map_err(|error| error.to_string());
         }
-        Ok(Self { service_type, key_layouts: StorageFormats::decode(&formats)?.key_layouts, declared: None })
+        Ok(Self { service_type, key_layouts: StorageFormats::decode(&formats)?.key_layouts, ..Self::default() })
     }
 }
 
@@ -264,27 +272,40 @@ fn check_size(formats: &[FieldFormat]) -> Result<(), String> {
     }
 }
 
-/// Returns the reply of the schema query, `None` if the module lacks that, or the cause of its failure. No authorization hook runs.
+/// Runs a `query` about the types of a module, unless the module lacks it. Returns its end, whether that is a constant, and its fuel.
+/// No authorization hook runs.
+pub(super) fn run_schema_query(
+    context: &mut BlockContext,
+    (name, module_id): (&ServiceName, u64),
+    (query, argument): (&str, &[u8]),
+    fuel_limit: u64,
+) -> Result<Option<(End, bool, u64)>, ExecutionError> {
+    context.charge_module_load(module_id)?;
+    let method = context.modules.load_module(context.tree, module_id)?.1.find_method(query);
+    let Some(method) = method.filter(|method| method.kind == MethodKind::Query) else { return Ok(None) };
+    // No service has the ID 0, so the query sees no storage.
+    let (caller, service) = (Caller::Service(name.clone()), Service { module_id, ..Service::default() });
+    let mut slots = Slots::default();
+    let mut transaction = TransactionState::new(name, service, &caller, argument, &mut slots);
+    let result = context.run_guest(module_id, Entry::Method(method), fuel_limit, &mut transaction)?;
+    context.charge_run((name, service.id), result.cost, 0);
+    let is_constant = !transaction.effects.depends_on_block.get() && !transaction.effects.depends_on_service.get();
+    Ok(Some((result.end, is_constant, result.cost.fuel)))
+}
+
+/// Returns the reply of the schema query, `None` if the module lacks that, or the cause of its failure.
 fn query_schema(
     context: &mut BlockContext,
     name: &ServiceName,
     module_id: u64,
 ) -> Result<Result<Option<Bytes>, String>, ExecutionError> {
-    context.charge_module_load(module_id)?;
-    let method = context.modules.load_module(context.tree, module_id)?.1.find_method(SCHEMA_METHOD);
-    let Some(method) = method.filter(|method| method.kind == MethodKind::Query) else { return Ok(Ok(None)) };
-    // No service has the ID 0, so the query sees no storage.
-    let (caller, service) = (Caller::Service(name.clone()), Service { module_id, ..Service::default() });
     let (mut first_cause, mut fuel_limit) = (None, SCHEMA_QUERY_FUEL);
     // With the parameter `true`, the SDK of version 3 omits the samples on which a type may panic.
     for argument in [&[0x80][..], &[0x81, 0xf5]] {
-        let mut slots = Slots::default();
-        let mut transaction = TransactionState::new(name, service, &caller, argument, &mut slots);
-        let result = context.run_guest(module_id, Entry::Method(method), fuel_limit, &mut transaction)?;
-        fuel_limit = fuel_limit.saturating_sub(result.cost.fuel).max(MIN_SECOND_QUERY_FUEL);
-        context.charge_run((name, service.id), result.cost, 0);
-        let is_constant = !transaction.effects.depends_on_block.get() && !transaction.effects.depends_on_service.get();
-        first_cause.get_or_insert(match result.end {
+        let result = run_schema_query(context, (name, module_id), (SCHEMA_METHOD, argument), fuel_limit)?;
+        let Some((end, is_constant, fuel)) = result else { return Ok(Ok(None)) };
+        fuel_limit = fuel_limit.saturating_sub(fuel).max(MIN_SECOND_QUERY_FUEL);
+        first_cause.get_or_insert(match end {
             End::Replied { value, .. } if is_constant || !Schema::is_declared(&value) => return Ok(Ok(Some(value))),
             End::Failed { message, .. } => message,
             _ => "a default must be a constant, but one logs or reads the time, the caller or the service".into(),
@@ -324,8 +345,31 @@ fn build_schema_record(reply: Option<Bytes>) -> Result<Bytes, String> {
 pub(super) fn read_schema(state: &impl StateRead, module_id: u64) -> Result<(ModuleSchema, u64), StateError> {
     let key = Table::ModuleSchema.build_key(&[module_id]);
     let Some(record) = state.get(&key)? else { return Ok(Default::default()) };
-    let schema = ModuleSchema::decode(&record).map_err(|cause| build_record_error(&key, cause))?;
-    Ok((schema, record.len() as u64 * SCHEMA_STEP_FUEL))
+    let mut schema = ModuleSchema::decode(&record).map_err(|cause| build_record_error(&key, cause))?;
+    let (key, mut bytes) = (Table::InferredInterface.build_key(&[module_id]), record.len());
+    if schema.declared.is_none()
+        && let Some(record) = state.get(&key)?
+    {
+        let (methods, nodes) = decode_record(&key, &record)?;
+        (schema.inferred, bytes) = (Some(Schema { methods, nodes, ..Schema::default() }), bytes + record.len());
+    }
+    Ok((schema, bytes as u64 * SCHEMA_STEP_FUEL))
+}
+
+/// Like [`load_schema`], for a module that `new` replaces. If that is a port, the result has its inferred signatures.
+pub(super) fn load_replaced_schema(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    module_id: u64,
+    new: &ModuleSchema,
+) -> CommandResult<ModuleSchema> {
+    let schema = load_schema(context, name, module_id)?;
+    if schema.get_interface().is_some() || new.declared.is_none() {
+        return Ok(schema);
+    }
+    store_inferred_interface(context, name, module_id)?;
+    context.state.types.remove_module(module_id);
+    load_schema(context, name, module_id)
 }
 
 /// Returns the [`ModuleSchema::service_type`] of a module that has been deployed.

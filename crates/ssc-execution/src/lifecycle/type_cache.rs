@@ -22,6 +22,10 @@ pub struct TypeCache {
 }
 
 impl TypeCache {
+    pub(super) fn remove_module(&mut self, module_id: u64) {
+        self.schemas.remove(&module_id);
+    }
+
     pub(super) fn remove_service(&mut self, service_id: u64) {
         self.formats.remove(&service_id);
         self.interface_histories.remove(&service_id);

@@ -30,7 +30,9 @@ use super::access::read_metadata;
 use super::argument_check::record_queued_requests;
 use super::deployment::Deployment;
 use super::deployment_checks::{check_upgrade_options, list_methods, read_module_code};
-use super::schema::{InterfaceHistory, ModuleSchema, StorageFormats, WithdrawnModule, load_schema};
+use super::schema::{
+    InterfaceHistory, ModuleSchema, StorageFormats, WithdrawnModule, load_replaced_schema, load_schema,
+};
 use super::withdrawn_modules::load_withdrawn_schemas;
 use super::{CommandError, CommandResult, SUCCESS, acquire_module, build_command_error};
 use crate::block::context::BlockContext;
@@ -96,8 +98,8 @@ pub(super) fn prepare_import(
     let mut formats = StorageFormats::decode(formats).map_err(refuse_schema)?;
     let (mut previous, mut reinterpreted_methods) = Default::default();
     if let Some(replaced) = replaced
-        && let Some(old) = load_schema(context, name, replaced.module_id)?.get_interface()
-        && let Some(new) = &load_schema(context, name, module_id)?.declared
+        && let new_module @ ModuleSchema { declared: Some(new), .. } = &load_schema(context, name, module_id)?
+        && let Some(old) = load_replaced_schema(context, name, replaced.module_id, new_module)?.get_interface()
     {
         previous =
             InterfaceHistory::decode(&read_metadata(context.tree, replaced.id)?.formats).map_err(refuse_schema)?;
@@ -190,8 +192,9 @@ fn run_step(
     is_first_step: bool,
 ) -> CommandResult<Option<PreparedUpgrade>> {
     let UpgradeCommand { deployment: &Deployment { name, is_forced, is_undo, .. }, upgrade, service, .. } = command;
-    let (module_ids, live_modules) = load_live_modules(context, name, &service)?;
-    let (deployed, new) = (&live_modules[0].schema, &load_schema(context, name, command.module_id)?);
+    let new = &load_schema(context, name, command.module_id)?;
+    let (module_ids, live_modules) = load_live_modules(context, name, &service, new)?;
+    let deployed = &live_modules[0].schema;
     let mut formats = StorageFormats::decode(formats).map_err(refuse_schema)?;
     formats.key_layouts.extend(deployed.key_layouts.clone());
     let mut nonempty_prefixes = BTreeSet::new();
@@ -293,6 +296,7 @@ fn load_live_modules(
     context: &mut BlockContext,
     name: &ServiceName,
     service: &Service,
+    new: &ModuleSchema,
 ) -> CommandResult<(Vec<u64>, Vec<LiveModule>)> {
     let suspended_ids = BTreeSet::from_iter(context.state.invocations.iter_suspended_modules(service.id));
     let earlier_ids = suspended_ids.iter().copied().filter(|id| *id != service.module_id);
@@ -303,7 +307,7 @@ fn load_live_modules(
         };
         let (can_set_timers, can_call) =
             (has_import(&["set_timer", "set_named_timer", "set_scheduled_timer"]), has_import(&["call"]));
-        let schema = load_schema(context, name, id)?;
+        let schema = load_replaced_schema(context, name, id, new)?;
         Ok((id, LiveModule { schema, is_suspended: suspended_ids.contains(&id), can_set_timers, can_call }))
     };
     [service.module_id].into_iter().chain(earlier_ids).map(load_module).collect()

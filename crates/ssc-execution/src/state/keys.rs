@@ -142,6 +142,8 @@ pub enum Table {
     DeletedEventBytes = 0x58,
     /// Name → the progress of an upgrade that takes several blocks.
     PendingUpgrade = 0x5a,
+    /// Module ID → the signatures of an undeclared module, from its first port on.
+    InferredInterface = 0x5b,
     /// Nothing → the fences that each group has yet to confirm. Name → its methods with a fence. It is empty without such a group.
     CallFence = 0x5f,
     /// First name hash → group. It is empty until a route has changed.

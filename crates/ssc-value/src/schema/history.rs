@@ -38,18 +38,10 @@ impl TryFrom<EncodedHistory> for TypeHistory {
 
     fn try_from((nodes, hidden_members, roots): EncodedHistory) -> Result<Self, SchemaError> {
         let schema = Schema { nodes, hidden_members, ..Schema::default() };
-        let count = schema.nodes.len();
-        let has_valid_size = |node: &Node| match node {
-            Node::Unsigned(bits) | Node::Signed(bits) | Node::Float(bits) => *bits >= 8 && bits.is_power_of_two(),
-            _ => true,
-        };
-        let children = (0..count).flat_map(|index| list_successors(&schema, index));
-        if !children.chain(roots.values().copied()).all(|index| index < count)
-            || !schema.nodes.iter().all(has_valid_size)
-        {
-            return Err(SchemaError("a recorded type is malformed".into()));
+        if roots.values().any(|index| *index >= schema.nodes.len()) {
+            return Err(SchemaError("a recorded type is missing".into()));
         }
-        schema.validate_wrappers().map(|()| Self { schema, roots })
+        schema.validate_nodes().map(|()| Self { schema, roots })
     }
 }
 
@@ -71,7 +63,7 @@ impl TypeHistory {
 }
 
 /// Returns the types of the children and of the hidden members of the node `index`.
-fn list_successors(schema: &Schema, index: NodeIndex) -> Vec<NodeIndex> {
+pub(super) fn list_successors(schema: &Schema, index: NodeIndex) -> Vec<NodeIndex> {
     let mut successors = schema.nodes[index].list_children();
     successors.extend(schema.get_hidden_members(index).iter().filter_map(|member| member.content));
     successors

@@ -92,7 +92,7 @@ pub struct KeyLayout {
 }
 
 /// How a method is invoked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MethodKind {
     /// `#[update]`.
     Update = 0,
@@ -112,7 +112,7 @@ impl MethodKind {
 }
 
 /// The signature of a method.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Method {
     /// Its name.
     pub name: String,

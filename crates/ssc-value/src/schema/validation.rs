@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::history::list_successors;
 use super::mismatch::{StepBudget, format_name};
 use super::value_check::canonicalize_value;
 use super::{Node, Schema, SchemaError};
@@ -26,7 +27,20 @@ impl Schema {
         }
     }
 
-    pub(super) fn validate_wrappers(&self) -> Result<(), SchemaError> {
+    /// Checks what a comparison needs of nodes that [`Self::decode`] has not built.
+    pub fn validate_nodes(&self) -> Result<(), SchemaError> {
+        let has_valid_size = |node: &Node| match node {
+            Node::Unsigned(bits) | Node::Signed(bits) | Node::Float(bits) => *bits >= 8 && bits.is_power_of_two(),
+            _ => true,
+        };
+        let mut successors = (0..self.nodes.len()).flat_map(|index| list_successors(self, index));
+        if successors.any(|index| index >= self.nodes.len()) || !self.nodes.iter().all(has_valid_size) {
+            return Err(SchemaError("a type is malformed".into()));
+        }
+        self.validate_wrappers()
+    }
+
+    fn validate_wrappers(&self) -> Result<(), SchemaError> {
         let find_content = |index: &usize| match self.nodes[*index] {
             Node::Option(content) | Node::Newtype(_, content) => Some(content),
             _ => None,

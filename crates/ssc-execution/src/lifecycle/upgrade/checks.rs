@@ -113,10 +113,21 @@ impl ModulePair<'_> {
         };
         let describe = |mismatch: ssc_value::schema::Mismatch| refuse(mismatch.describe_at("argument"));
         let withdrawn_index = is_own.then(|| select_withdrawn_module(self.deployed, self.withdrawn, work, budget));
-        let old = withdrawn_index.flatten().map_or(self.deployed, |index| &self.withdrawn[index]).get_interface();
-        if let Some(old) = old
-            && !accepts_argument(old, work, budget).map_err(describe)?
-        {
+        let module = withdrawn_index.flatten().map_or(self.deployed, |index| &self.withdrawn[index]);
+        let Some(old) = &module.declared else {
+            // An inferred signature lacks defaults, so it excuses nothing, and only its order counts.
+            check_whole_argument(None, new, work, budget).map_err(refuse)?;
+            let Some((old, new_method)) = module.inferred.as_ref().zip(new.find_method(method.as_str())) else {
+                return Ok(());
+            };
+            return match find_reinterpretation((old, &self.formats.interface), (new, new_method), budget)
+                .map_err(describe)?
+            {
+                Some(_) => check_whole_argument(Some(old), new, work, budget).map_err(refuse),
+                None => Ok(()),
+            };
+        };
+        if !accepts_argument(old, work, budget).map_err(describe)? {
             let Some(new_method) = new.find_method(method.as_str()) else { return Ok(()) };
             let mismatch = match accepts_argument(new, work, budget).map_err(describe)? {
                 true => find_reinterpretation((old, &self.formats.interface), (new, new_method), budget)
@@ -125,7 +136,7 @@ impl ModulePair<'_> {
             };
             return mismatch.map_or(Ok(()), |mismatch| Err(describe(mismatch)));
         }
-        check_whole_argument(old, new, work, budget).map_err(refuse)?;
+        check_whole_argument(Some(old), new, work, budget).map_err(refuse)?;
         let Some((recorded, new_method)) =
             self.formats.interface.parameters.find_type(method.as_str()).zip(new.find_method(method.as_str()))
         else {

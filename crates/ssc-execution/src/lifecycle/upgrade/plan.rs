@@ -177,6 +177,10 @@ pub fn plan_upgrade(change: ModuleChange, budget: &mut StepBudget) -> Result<Upg
             plan_interface((deployed_interface, &formats.interface), new_schema, change.has_retained_events, budget)?;
         (plan.interface_changes, plan.reinterpreted_methods) = (interface.changes, interface.reinterpreted_methods);
         plan.formats.interface = interface.history;
+        if let Some(change) = plan.interface_changes.first_mut().filter(|_| deployed.declared.is_none()) {
+            change
+                .push_str(" (the deployed module declares no types, so it may show one only as Dynamic or as a tuple)");
+        }
     }
     let forward = FieldComparisons::new(deployed, new, budget)?;
     let has_conflict = forward.has_conflict(&formats.hidden_members, budget)?;
@@ -243,6 +247,7 @@ fn plan_live_modules(
             }
         }
         let module = &LiveModule { can_call: module.can_call && Check::OwnCall.is_enabled(), ..module.clone() };
+        let may_withdraw = may_withdraw && module.schema.declared.is_some();
         let methods =
             list_withdrawn_methods(module, new.declared.as_ref().expect("it is declared"), may_withdraw, budget)?;
         plan.drain_causes.push(cause.or(methods.clone().err()));

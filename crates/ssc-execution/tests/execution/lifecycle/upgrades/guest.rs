@@ -67,9 +67,41 @@ pub fn build_script(operations: impl IntoIterator<Item = Operation>) -> Invocati
     Invocation(method, [&[0x81, 0x5a][..], &(script.len() as u32).to_be_bytes(), &script].concat().into())
 }
 
+/// Returns an undeclared module with the update `act`, which an earlier SDK describes with `parameters`, `reply` and `definitions`.
+/// Its query `__parameters` returns `traced_types`.
+pub fn build_described_guest(
+    (parameters, reply): (&[(&str, &str)], &str),
+    definitions: &[Value],
+    traced_types: &[Value],
+) -> &'static [u8] {
+    let parameters = Vec::from_iter(parameters.iter().map(|(name, text)| json!({"name": name, "type": text})));
+    let method = json!({"name": "act", "kind": "update", "is_async": false, "parameters": parameters, "reply": reply});
+    let definitions = String::from_iter(definitions.iter().map(|definition| format!("{definition}\n")));
+    let fields = Vec::from_iter(traced_types.iter().map(|nodes| json!(["", {"key_layout": "", "nodes": nodes}])));
+    let traced = encode_cbor(&json!({"service_type": "", "fields": fields}));
+    let additions = format!(
+        r#"(@custom "ssc_interface" "{}") (@custom "ssc_types" "{}") (data (i32.const 0x10000) "{}")
+           (func (export "ssc_query___parameters") (call $reply (i32.const 0x10000) (i32.const {}) (i32.const 0))))"#,
+        escape_bytes(json!({"methods": [method]}).to_string().as_bytes()),
+        escape_bytes(definitions.as_bytes()),
+        escape_bytes(&traced),
+        traced.len()
+    );
+    let text = build_guest_text("undeclared act(): unit", 0);
+    wat::parse_str(text.trim_end().strip_suffix(')').unwrap().to_owned() + &additions).unwrap().leak()
+}
+
+fn escape_bytes(bytes: &[u8]) -> String {
+    String::from_iter(bytes.iter().map(|byte| format!("\\{byte:02x}")))
+}
+
 /// Returns the module `version` with `declarations`. If those start with `undeclared`, it has the schema of an earlier SDK.
 /// If they contain `without_timers`, it imports no function that sets one.
 pub fn build_guest(declarations: &str, version: u32) -> &'static [u8] {
+    wat::parse_str(build_guest_text(declarations, version)).unwrap().leak()
+}
+
+fn build_guest_text(declarations: &str, version: u32) -> String {
     let methods = "run(script: bytes): unit, run_async(script: bytes): unit";
     let schema = parse_schema(&format!(
         "{methods} {}",
@@ -87,12 +119,12 @@ pub fn build_guest(declarations: &str, version: u32) -> &'static [u8] {
     let exports = schema.methods[2..].iter().map(|method| format!(r#"(export "ssc_update_{}")"#, method.name));
     let (trace_export, exports): (Vec<_>, Vec<_>) = exports.partition(|export| export.contains("_trace"));
     let text = include_str!("guest.wat")
-        .replace("SCHEMA_BYTES", &String::from_iter(encoded.iter().map(|byte| format!("\\{byte:02x}"))))
+        .replace("SCHEMA_BYTES", &escape_bytes(&encoded))
         .replace("SCHEMA_LENGTH", &encoded.len().to_string())
         .replace("FURTHER_EXPORTS", &String::from_iter(exports))
         .replace("TRACE_EXPORT", &trace_export.concat())
         .replace("VERSION", &version.to_string());
-    let text = match declarations.contains("without_timers") {
+    match declarations.contains("without_timers") {
         true => text
             .replace(r#"(import "ssc" "set_timer" (func $set_timer (param i32 i32 i32 i32 i64) (result i32)))"#, "")
             .replace(
@@ -100,6 +132,5 @@ pub fn build_guest(declarations: &str, version: u32) -> &'static [u8] {
                 "(func $set_timer (param i32 i32 i32 i32 i64) (result i32) unreachable) (func $read_number",
             ),
         false => text,
-    };
-    wat::parse_str(text).unwrap().leak()
+    }
 }

@@ -14,7 +14,7 @@ mod undeclared;
 use serde_json::{Value, json};
 
 use self::guest::Operation::{self, *};
-use self::guest::{Invocation, build_act, build_guest, build_script, build_trace};
+use self::guest::{Invocation, build_act, build_described_guest, build_guest, build_script, build_trace};
 use super::deployment_checks::assert_conflict;
 use super::*;
 
@@ -38,9 +38,12 @@ struct Fixture {
 
 impl Fixture {
     fn new(declarations: &str) -> Self {
+        Self::with_module(build_guest(declarations, 0))
+    }
+
+    fn with_module(wasm: &'static [u8]) -> Self {
         let (mut cluster, controllers) = Cluster::with_module(build_scan_limits(), [0, 1], build_guest("", 0));
-        let (service, first_module) =
-            (cluster.find_name(0, "dev/guest"), cluster.upload_module(build_guest(declarations, 0)));
+        let (service, first_module) = (cluster.find_name(0, "dev/guest"), cluster.upload_module(wasm));
         let callers = controllers.iter().map(|name| Caller::Service(name.parse().unwrap())).collect();
         cluster.call_command::<()>(
             &service,

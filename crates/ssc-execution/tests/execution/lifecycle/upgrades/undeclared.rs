@@ -84,3 +84,61 @@ fn upgrade_to_an_undeclared_module_needs_an_option_for_data_and_one_for_work() {
         decode_reply::<()>(&fixture.run_command(Command::ForceDeploy(skip_check(upgrade))));
     }
 }
+
+/// Returns a service with `act(settlement: Settlement, price: Price) -> Result<Receipt, String>`, of the SDK of version 3 or else 2.
+fn build_ledger(has_traced_types: bool) -> Fixture {
+    let build_fields = |fields: [(&str, &str); 2]| fields.map(|(name, text)| json!({"name": name, "type": text}));
+    let mut definitions = vec![
+        json!({"name": "Price", "shape": {"tuple_struct": build_fields([("amount", "u8"), ("fee", "u8")])}}),
+        json!({"name": "Receipt", "shape": {"struct": build_fields([("debt", "Option<u8>"), ("other", "Undescribed")])}}),
+    ];
+    let fields = json!([{"names": ["refundAmount"], "node": 1, "is_required": false}]);
+    let mut traced_types = vec![
+        json!([{"Struct": [fields, false]}, {"Option": 2}, {"Unsigned": 8}]),
+        json!([{"Tuple": [1, 1]}, {"Unsigned": 8}]),
+    ];
+    if !has_traced_types {
+        traced_types.clear();
+        definitions
+            .push(json!({"name": "Settlement", "shape": {"struct": [{"name": "refundAmount", "type": "Option<u8>"}]}}));
+    }
+    let signature = (&[("settlement", "Settlement"), ("price", "crate::Price")][..], "Result<Receipt, String>");
+    Fixture::with_module(build_described_guest(signature, &definitions, &traced_types))
+}
+
+const PORTED_LEDGER: &str = "act(settlement: {refundAmount: ?u8, *}, price: array {amount: u8, fee: u8}): \
+                             enum {Ok: {debt: ?u8, other: list text}, Err: text}";
+
+#[test]
+fn port_must_keep_the_interface_that_the_undeclared_module_shows() {
+    let changes = [
+        ("refundAmount", "refund_amount", "`argument.settlement` has `refundAmount`, which is not read"),
+        ("amount: u8, fee: u8", "fee: u8, amount: u8", "`argument.price` has `fee` at index 1"),
+        ("price: array", "cost: array", "lacks `cost`"),
+        ("debt", "amount_due", "`reply.Ok` lacks `debt`"),
+        ("Err: text", "Err: u8", "`reply.Err` is written as u8"),
+        ("act(", "other(", "lacks the update `act`"),
+    ];
+    for has_traced_types in [true, false] {
+        let mut fixture = build_ledger(has_traced_types);
+        for (part, replacement, expected) in changes {
+            assert_conflict(fixture.run_upgrade(&PORTED_LEDGER.replace(part, replacement)), expected);
+        }
+        decode_reply::<()>(&fixture.run_upgrade(PORTED_LEDGER));
+    }
+}
+
+#[test]
+fn port_that_breaks_the_interface_truncates_and_permutes_no_argument() {
+    let (mut fixture, call) = (build_ledger(true), build_act(json!([{"refundAmount": 30}, [100, 3]])));
+    let swapped =
+        allow_break(fixture.upload_version(&PORTED_LEDGER.replace("amount: u8, fee: u8", "fee: u8, amount: u8")));
+    fixture.run_script([SetTimer(call.clone(), HOUR_MS)]);
+    assert_conflict(fixture.run_command(Command::Upgrade(swapped)), "has the index of the field `amount`");
+    fixture.skip_hour();
+    fixture.cluster.drain_work();
+    let renamed = allow_break(fixture.upload_version(&PORTED_LEDGER.replace("refundAmount", "refund_amount")));
+    decode_reply::<()>(&fixture.run_command(Command::Upgrade(renamed)));
+    let id = fixture.submit_invocation(&fixture.service.clone(), call);
+    assert_eq!(expect_rejection(&fixture.cluster.wait_for_outcome(id)), RejectionReason::InvalidRequest);
+}
