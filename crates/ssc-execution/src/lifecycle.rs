@@ -10,6 +10,7 @@ mod deployment;
 mod deployment_checks;
 pub mod export;
 pub mod import;
+mod import_checks;
 mod inferred_interface;
 mod inspection;
 mod module_access;

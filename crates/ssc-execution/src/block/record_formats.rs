@@ -127,6 +127,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         Snapshot.usage if |key| key.get(16) == Some(&1) => Single, u64;
         Preimage => Single, Option<Bytes>;
         Import => Single, lifecycle::import::Import;
+        UnfitImport => Single, String;
         Controlled => Single, ();
         DeletedEventBytes => Single, u64;
         RemovedPin => Single, ();

@@ -10,6 +10,7 @@ use ssc_types::{
 };
 
 use super::access::read_metadata;
+use super::import_checks::{find_unfit_value, read_unfit_value, write_unfit_value};
 use super::module_access::{grant_module, require_usable_module};
 use super::module_store::{acquire_module, release_module};
 use super::retention::{Retained, Retention, is_reclaim_due, schedule_reclaim};
@@ -26,16 +27,20 @@ use crate::guest::storage::compute_entry_bytes;
 use crate::lifecycle::reclaim::start_reclaiming;
 use crate::moves::parse_service_key;
 use crate::requests::idempotency::{KeyStore, import_known_account, open_key_store};
-use crate::resources::cost::{DATA_BYTE_FUEL, RESCHEDULE_FUEL, STATE_ENTRY_FUEL};
+use crate::resources::cost::{DATA_BYTE_FUEL, RESCHEDULE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
 use crate::scheduler::schedule::Schedule;
-use crate::scheduler::timers::MethodTimer;
+use crate::scheduler::timers::{MethodTimer, find_named_timer};
 use crate::scheduler::waits::{Timer, TimerKey};
-use crate::state::keys::{Table, build_storage_prefix, decode_record, join_key, read_record, scan_records};
+use crate::state::keys::{
+    Table, build_storage_prefix, decode_record, join_key, read_record, read_required, scan_records,
+};
 use crate::state::outcomes::measure_outcome;
 use crate::state::services::Service;
 
 /// Bounds the work of one page. An export has at most 12,288 entries per page.
 const MAX_PAGE_ENTRY_COUNT: usize = 16_384;
+/// Bounds the work of [`skip_repeated_runs`].
+const MAX_ADVANCED_TIMER_COUNT: usize = 1024;
 /// Keeps an imported counter or time from overflowing, and exact in JavaScript.
 const MAX_COUNTER: u64 = 1 << 52;
 
@@ -127,6 +132,10 @@ pub(super) fn import_page(
     }
     let entries: Vec<StateEntry> = codec::decode(page).map_err(reject_page)?;
     context.charge_fuel(entries.len() as u64 * STATE_ENTRY_FUEL);
+    let (schema, formats) = (load_schema(context, name, import.service.module_id)?, &import.plan.formats);
+    context.charge_fuel(measure_records(formats) as u64 * SCHEMA_STEP_FUEL);
+    let unfit_value =
+        find_unfit_value(context, (&schema, &StorageFormats::decode(formats).map_err(reject_page)?), &entries);
     let (mut writes, mut growth_bytes) = (Vec::new(), 0);
     let storage_prefix = build_storage_prefix(import.service.id);
     // The entries that are stored once the whole page is known to fit.
@@ -222,6 +231,11 @@ pub(super) fn import_page(
     writes.into_iter().for_each(|(key, value)| context.tree.put_new(&key, value));
     context.state.counters.storage_bytes += growth_bytes;
     import.service.storage_bytes += growth_bytes;
+    if let Some(cause) = unfit_value
+        && read_unfit_value(context.tree, old_service.id)?.is_none()
+    {
+        write_unfit_value(context.tree, old_service.id, &cause);
+    }
     import.checksum = extend_export_checksum(&import.checksum, page);
     (import.page_count, import.changed_time) = (index + 1, context.state.clock.served_time);
     context.tree.put(&Table::Import.build_name_key(name), codec::encode(&import));
@@ -262,10 +276,18 @@ pub(super) fn finish_import(
     replacement: Replacement,
     is_paused: bool,
 ) -> CommandResult {
-    let import = require_import(context, name, checksum)?;
+    let mut import = require_import(context, name, checksum)?;
     if import.checksum != *checksum {
         let message = format!("the {} staged pages do not have the checksum {checksum}", import.page_count);
         return Err(build_command_error(RejectionReason::InvalidRequest, message));
+    }
+    // An export of a service that already had such a value is still a backup of all others.
+    if let Some(cause) = read_unfit_value(context.tree, import.service.id)?
+        && (replacement != Replacement::Forced || context.state.services.find_service(context.tree, name)?.is_some())
+    {
+        let remedy = "repair the file, or import it under a free name with --replace --force";
+        let message = format!("the module of the export cannot read it: {cause}; {remedy}");
+        return Err(build_command_error(RejectionReason::IncompatibleSchema, message));
     }
     let ambiguous_indices = context.compute_imported_indices(name, &import.service)?;
     let (mut controllers, mut workers) = (Vec::new(), Vec::new());
@@ -279,7 +301,7 @@ pub(super) fn finish_import(
             require_no_work(context, name)?;
         }
         if !is_paused {
-            require_no_overdue_timers(context, name, &import)?;
+            skip_repeated_runs(context, (name, &replaced), &mut import)?;
         }
         controllers = read_metadata(context.tree, replaced.id)?.controllers;
         workers = read_workers(context.tree, replaced.id)?;
@@ -306,10 +328,35 @@ pub(super) fn finish_import(
     Ok(SUCCESS)
 }
 
-/// Rejects `import` if the service that it replaces may have run one of its timers since the export.
-fn require_no_overdue_timers(context: &BlockContext, name: &ServiceName, import: &Import) -> CommandResult<()> {
-    let overdue_count = import.timers.iter().filter(|key| key.due_time <= context.state.clock.timer_time).count();
-    if overdue_count == 0 {
+/// Advances each overdue recurring timer of `import` beyond the runs that its namesake in the service `replaced` has had. Rejects
+/// the import, without a change, if that service may have run another of its timers.
+fn skip_repeated_runs(
+    context: &mut BlockContext,
+    (name, replaced): (&ServiceName, &Service),
+    import: &mut Import,
+) -> CommandResult<()> {
+    let (service_id, timer_time) = (import.service.id, context.state.clock.timer_time);
+    let overdue_keys = Vec::from_iter(import.timers.iter_mut().filter(|key| key.due_time <= timer_time));
+    let mut advanced_timers = Vec::new();
+    for key in overdue_keys.iter().take(MAX_ADVANCED_TIMER_COUNT).map(|key| key.build_method_key(service_id)) {
+        let mut timer = MethodTimer::decode(&key, &read_required(context.tree, &key)?)?;
+        context.charge_fuel(RESCHEDULE_FUEL + timer.measure_size() * DATA_BYTE_FUEL);
+        let namesake = find_named_timer(context.tree, replaced.id, &timer.name)?.and_then(|timer| timer.schedule);
+        let Some((schedule, namesake)) = timer.schedule.as_mut().zip(namesake) else { break };
+        let Some(time) = schedule.skip_runs_of(&namesake) else { break };
+        advanced_timers.push((context.state.clock.convert_to_timer_time(time), timer));
+    }
+    let overdue_count = overdue_keys.len();
+    if advanced_timers.len() == overdue_count {
+        for (key, (due_time, timer)) in overdue_keys.into_iter().zip(advanced_timers) {
+            context.tree.delete(&key.build_method_key(service_id));
+            key.due_time = due_time;
+            context.tree.put(&key.build_method_key(service_id), timer.encode());
+            timer
+                .build_name_record(service_id, *key)
+                .into_iter()
+                .for_each(|(key, value)| context.tree.put(&key, value));
+        }
         return Ok(());
     }
     let message = format!(
@@ -381,6 +428,7 @@ fn discard_import(context: &mut BlockContext, name: &ServiceName, import: Import
 
 fn close_import(context: &mut BlockContext, name: &ServiceName, import: &Import) {
     context.tree.delete(&Table::Import.build_name_key(name));
+    context.tree.delete(&Table::UnfitImport.build_key(&[import.service.id]));
     context.add_group_bytes(-measure_records(&import.plan.formats));
     context.charge_fuel(import.timers.len() as u64 * STATE_ENTRY_FUEL);
     for key in &import.timers {

@@ -29,6 +29,7 @@ const MIN_SECOND_QUERY_FUEL: u64 = 50_000_000;
 /// The maximum size of the formats of a module, and of those of a service.
 const MAX_FORMAT_BYTES: usize = 128 << 10;
 const MAX_NAME_BYTES: usize = 256;
+const MAX_PRINTED_KEY_BYTES: usize = 64;
 const MAX_HIDDEN_NAME_COUNT: usize = 128;
 
 /// The key layouts of storage fields, by their prefix.
@@ -263,6 +264,16 @@ pub fn has_other_keys(layouts: &KeyLayouts, prefix: &str, layout: &KeyLayout) ->
 /// Returns the name of the storage field `prefix`, as the source and `--unchecked-field` write it.
 pub fn format_field_name(prefix: &str) -> String {
     prefix.trim_end_matches('\0').escape_debug().to_string()
+}
+
+/// Returns the start of `key` in hexadecimal, followed by its printable ASCII characters if a part of it is text.
+pub fn format_key(key: &[u8], layout: &KeyLayout) -> String {
+    let key = &key[..key.len().min(MAX_PRINTED_KEY_BYTES)];
+    let text = String::from_iter(key.iter().map(|&byte| if matches!(byte, b' '..=b'~') { byte.into() } else { '.' }));
+    match layout.parts.split(',').any(|part| part == "String") {
+        true => format!("0x{} ({text})", hex::encode(key)),
+        false => format!("0x{}", hex::encode(key)),
+    }
 }
 
 fn check_size(formats: &[FieldFormat]) -> Result<(), String> {

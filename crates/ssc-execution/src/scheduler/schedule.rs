@@ -140,6 +140,18 @@ impl Schedule {
         }
     }
 
+    /// Continues with the first occurrence that `later`, a later state of the same recurring timer, has not started, and returns its
+    /// time. Returns `None` if `later` has another recurrence, or none.
+    pub fn skip_runs_of(&mut self, later: &Self) -> Option<Timestamp> {
+        if self.recurrence != later.recurrence || self.recurrence == Recurrence::Once {
+            return None;
+        }
+        let has_started = later.run_key.is_some() || later.retry_count > 0;
+        let time = if has_started { later.find_next_time(later.occurrence_time)? } else { later.occurrence_time };
+        (self.occurrence_time, self.retry_count) = (time, 0);
+        Some(time)
+    }
+
     /// Ends the current run at `time`, and returns the delay until the next one, if there is one.
     pub fn finish_run(&mut self, has_failed: bool, time: Timestamp) -> Option<u64> {
         self.finish_charged_run(has_failed, time, |_| ())

@@ -136,6 +136,8 @@ pub enum Table {
     Preimage = 0x55,
     /// Name → an unfinished import.
     Import = 0x56,
+    /// Service ID of an unfinished import → why its module cannot read one of its values, if there is one.
+    UnfitImport = 0x9a,
     /// Public key, name → nothing, for each service of which that key is a controller.
     Controlled = 0x57,
     /// Service ID → what the events of a deleted service count against the capacity, until they are erased.

@@ -56,6 +56,11 @@ impl TypeHistory {
         !self.schema.hidden_members.is_empty()
     }
 
+    /// Returns the names of all hidden members.
+    pub fn list_hidden_names(&self) -> BTreeSet<&str> {
+        self.schema.hidden_members.values().flatten().map(|member| member.name.as_str()).collect()
+    }
+
     /// Returns the type `name`.
     pub fn find_type(&self, name: &str) -> Option<Type<'_>> {
         self.roots.get(name).map(|index| self.schema.get_type(*index))

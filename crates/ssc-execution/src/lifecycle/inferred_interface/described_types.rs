@@ -105,6 +105,7 @@ impl DescribedTypes {
         let children = Vec::from_iter(split_types(arguments).into_iter().map(|text| self.insert_text(text, scope)));
         let node = match (name, &children[..]) {
             ("(", []) => Node::Unit,
+            ("(", &[content]) if !arguments.ends_with(',') => return content,
             ("(", _) => Node::Tuple(children),
             ("bool", []) => Node::Bool,
             ("char", []) => Node::Char,

@@ -3,30 +3,18 @@
 use std::sync::Arc;
 
 use ssc_types::{CallOutcome, MethodName, RejectionReason};
-use ssc_value::schema::{
-    KeyLayout, LOG_KEY_LAYOUT, StepBudget, ValueSource, check_recorded_argument, check_retyped_value,
-};
+use ssc_value::schema::{LOG_KEY_LAYOUT, StepBudget, ValueSource, check_recorded_argument, check_retyped_value};
 
 use super::interface::find_reinterpretation;
 use super::plan::{Check, FieldScan, ScanFindings, describe_hidden_member};
-use crate::lifecycle::schema::{ModuleSchema, StorageFormats, format_field_name};
+use crate::lifecycle::schema::{ModuleSchema, StorageFormats, format_field_name, format_key};
 use crate::lifecycle::withdrawn_modules::{accepts_argument, check_whole_argument, select_withdrawn_module};
 use crate::state::outcomes::build_rejection;
 
-const MAX_PRINTED_KEY_BYTES: usize = 64;
+const MAX_PRINTED_NAME_BYTES: usize = 64;
 
 /// The error is the outcome of the upgrade.
 pub type CheckResult = Result<(), CallOutcome>;
-
-/// Returns the start of `key` in hexadecimal, followed by its printable ASCII characters if a part of it is text.
-fn format_key(key: &[u8], layout: &KeyLayout) -> String {
-    let key = &key[..key.len().min(MAX_PRINTED_KEY_BYTES)];
-    let text = String::from_iter(key.iter().map(|&byte| if matches!(byte, b' '..=b'~') { byte.into() } else { '.' }));
-    match layout.parts.split(',').any(|part| part == "String") {
-        true => format!("0x{} ({text})", hex::encode(key)),
-        false => format!("0x{}", hex::encode(key)),
-    }
-}
 
 /// The two modules of an upgrade, and what the service remembers of earlier ones.
 #[derive(Clone, Copy)]
@@ -81,7 +69,7 @@ impl ModulePair<'_> {
                 // The plan lists what a supertype hides. The only unknown member of an undeclared value is the variant of `#[serde(other)]`.
                 if !may_hide && !field.is_subtype && source == ValueSource::Storage {
                     let objection =
-                        describe_hidden_member(prefix, &name[..name.floor_char_boundary(MAX_PRINTED_KEY_BYTES)]);
+                        describe_hidden_member(prefix, &name[..name.floor_char_boundary(MAX_PRINTED_NAME_BYTES)]);
                     return Err(build_rejection(
                         RejectionReason::Conflict,
                         format!("{objection}; to deploy anyway, use `ssc deploy --force`"),

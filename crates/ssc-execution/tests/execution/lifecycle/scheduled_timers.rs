@@ -200,3 +200,34 @@ fn recurring_timer_survives_random_failures_moves_and_upgrades() {
         jobs.finish_test(true);
     }
 }
+
+#[test]
+fn replacing_import_skips_exactly_the_occurrences_that_the_replaced_service_has_run() {
+    for case in ["running", "paused", "cancelled"] {
+        let mut jobs = Jobs::new();
+        jobs.set_job((1000, true), 0, (0, None));
+        let (snapshot, pages) = super::export::export_pages(&mut jobs.cluster, &jobs.name);
+        jobs.run_until_ms(2500);
+        match case {
+            "paused" => jobs.cluster.call_command::<()>(&jobs.name, Command::Pause),
+            "cancelled" => assert!(jobs.cancel_job()),
+            _ => {}
+        }
+        jobs.run_until_ms(3500);
+        let plan = build_plan(&snapshot, &pages, true);
+        jobs.cluster.run_command(&jobs.name, Command::StartImport(plan.clone()));
+        (0..pages.len()).for_each(|index| jobs.cluster.call_command(&jobs.name, build_page(&plan, &pages, index)));
+        let outcome =
+            jobs.cluster.run_command(&jobs.name, Command::ForceImport { checksum: plan.checksum, is_paused: false });
+        if case == "cancelled" {
+            assert_eq!(expect_rejection(&outcome), RejectionReason::Conflict);
+            continue;
+        }
+        decode_reply::<()>(&outcome);
+        jobs.run_until_ms(5500);
+        let seconds = Vec::from_iter(jobs.list_run_offsets().iter().map(|offset_ms| offset_ms / 1000));
+        assert_eq!(seconds, if case == "paused" { vec![3, 4, 5] } else { vec![4, 5] });
+        assert!(jobs.cancel_job());
+        jobs.cluster.finish_test();
+    }
+}

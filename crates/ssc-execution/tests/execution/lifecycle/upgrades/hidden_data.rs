@@ -97,3 +97,24 @@ fn retained_events_keep_their_type_after_an_undo() {
         decode_reply::<()>(&fixture.run_upgrade(if has_event { undone } else { next }));
     }
 }
+
+#[test]
+fn import_of_a_value_that_its_module_cannot_read_replaces_no_service() {
+    let cases =
+        [(json!({"a": "text"}), "`value.a` is a text string"), (json!({"a": 1, "b": 2}), "has `b`, which no module")];
+    for (value, expected) in cases {
+        let mut fixture = Fixture::new("items: {a: u8, *}");
+        fixture.run_script([Put(7, value), Put(8, json!({"a": 1}))]);
+        let export = export::export_pages(&mut fixture.cluster, &fixture.service);
+        fixture.run_script([Delete(7), Trace(0)]);
+        assert_incompatible(fixture.run_import(&export), "`items` at the key 0x00000007");
+        assert_incompatible(fixture.run_import(&export), expected);
+        let checksum = export::build_plan(&export.0, &export.1, true).checksum;
+        let forced_import = Command::ForceImport { checksum, is_paused: false };
+        assert_incompatible(fixture.run_command(forced_import.clone()), expected);
+        assert_eq!(fixture.read_trace(), [(0, 0)]);
+        decode_reply::<()>(&fixture.run_command(Command::ForceDelete));
+        decode_reply::<()>(&fixture.run_command(forced_import));
+        assert_eq!((fixture.read_trace(), fixture.cluster.count_keys(0, 0x9a..0x9b)), (Vec::new(), 0));
+    }
+}
