@@ -43,4 +43,9 @@ is dead. The extra work is bounded by writes that fuel has paid for.
 ## Exports
 
 Saving no preimage of a dead row would need the tombstones as of the snapshot for each write, and splits make that lookup linear. Waiting for open snapshots would let an interrupted export delay a scrub by 10 minutes plus 1 s per MiB.
-So the scrub deletes preimages itself, with the test that the reader of a snapshot uses. An open snapshot still has the bounds of its tombstones, of which the lower one is the key of a dead row.
+So the scrub deletes preimages itself, with the test that the reader of a snapshot uses. The erasure applies that test once per page, and saves none for dead rows. An open snapshot still has the bounds of its tombstones, of which the lower one is the key of a dead row.
+
+## Not solved
+
+The record of the event indices of a deleted name (suspects-23) stays. Two fixes were examined by reading, and neither was built. Merging the records of a hash range gives gaps to the subscribers of
+unrelated services, for ever if one record is from an import. Counting them against the capacity keeps the hash, and lets deletions use capacity that nothing frees.

@@ -1,8 +1,8 @@
 # A scrub missed five places, and a service could block it
 
-This covers rows-3, rows-5, rows-6, access-3, the scrub of suspects-15, and the lead about `trial/` and `abandoned-N/`.
+This covers rows-3, rows-5, rows-6, access-3, the scrub of suspects-15, the lead about `trial/` and `abandoned-N/` (warden-11), and warden-15.
 
-**Found by** the model testers "rows", "access", "suspects" and "releases", who searched the files of real replicas for markers.
+**Found by** the model testers "rows", "access", "suspects", "releases" and "warden", who searched the files of real replicas for markers.
 
 | ID | Symptom |
 |---|---|
@@ -11,6 +11,7 @@ This covers rows-3, rows-5, rows-6, access-3, the scrub of suspects-15, and the 
 | rows-6 | The source of a cancelled move kept pages in its stream |
 | access-3 | One service that kept removing rows kept its group in the phase `Erasing` |
 | suspects-15 | `ssc cluster scrub --group` never ended while the source of a move to that group was down |
+| warden-15 | A move copied the rows of a deleted service, and failed for their size |
 | lead | The files in `trial/` and `abandoned-N/` were ignored |
 
 **Cause.** The merge started in a block in which the group had no dead entry, deleted service or move. That condition missed places, said nothing about other

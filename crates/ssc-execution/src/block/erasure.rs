@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use ssc_types::{ServiceName, StateError, StateRead, StateWrite};
+use ssc_types::{Event, ServiceName, StateError, StateRead, StateWrite};
 
 use crate::block::context::BlockContext;
 use crate::guest::storage::{StorageEffects, StorageView, compute_entry_bytes};
+use crate::lifecycle::export::save_erased_preimages;
 use crate::lifecycle::reclaim::{ENTRY_COST_BYTES, STAGE_BUDGET_BYTES, read_page};
-use crate::lifecycle::save_preimages;
 use crate::state::erasure::{PurgedEvents, RESERVED_PREFIX};
 use crate::state::keys::{Key, Table, build_storage_prefix, decode_record, join_key, read_record, scan_records};
 use crate::state::ring_usage::RingUsage;
@@ -156,15 +156,24 @@ impl BlockContext<'_> {
         let page = read_page(self, &start, &end, budget_bytes)?;
         let keys: Vec<Key> = page.entries.into_iter().map(|(key, _)| key).collect();
         if service.snapshot_id != 0 {
-            save_preimages(self, service, keys.iter().cloned())?;
+            save_erased_preimages(self, service, keys.clone())?;
         }
-        keys.iter().for_each(|key| self.tree.delete(key));
+        let (mut usage, is_current_pass) =
+            (service.events.usage, pass_index + ring_length >= service.events.next_index);
+        for key in &keys {
+            let event: Option<Event> = read_record(self.tree, key)?;
+            event.inspect(|event| usage.remove_record(is_current_pass, event.value.len()));
+            self.tree.delete(key);
+        }
         let next_index =
             page.next_key.map_or(end_index, |key| pass_index + crate::state::keys::read_key_number(&key, 1));
         if next_index == service.events.next_index {
-            let usage = std::mem::take(&mut service.events.usage);
-            self.add_group_bytes(RingUsage::default().compute_growth_bytes(&usage));
+            usage = RingUsage::default();
+        } else if is_current_pass || next_index == pass_index + ring_length {
+            usage.clear_previous_pass();
         }
+        self.add_group_bytes(usage.compute_growth_bytes(&service.events.usage));
+        service.events.usage = usage;
         Ok(next_index..events.end)
     }
 
@@ -180,7 +189,7 @@ impl BlockContext<'_> {
         let effects @ StorageEffects { growth_bytes, key_bytes, .. } = &storage.effects.clone();
         if service.snapshot_id != 0 {
             let keys = self.state.service_states.list_written_keys(effects);
-            save_preimages(self, service, keys.into_iter())?;
+            save_erased_preimages(self, service, keys)?;
         }
         self.state.service_states.commit_writes(effects);
         self.state.service_states.flush_writes(self.tree)?;

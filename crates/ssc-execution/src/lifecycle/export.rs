@@ -200,22 +200,45 @@ pub fn erase_unused_preimages(
     Ok(page.next_key)
 }
 
-/// Returns all `keys` if the snapshot `id` has ended, and otherwise those of rows and events that were dead at its time.
+/// Returns all `keys` if the snapshot `id` has ended, and otherwise those that were dead at its time.
 fn select_unread_keys(context: &mut BlockContext, id: u64, keys: Vec<Key>) -> Result<Vec<Key>, StateError> {
     let Some(head) = read_record::<ServiceHead>(context.tree, &build_head_key(id))? else { return Ok(keys) };
-    let service = context.state.services.find_service(context.tree, &head.provenance.source)?;
-    let Some(service) = service.filter(|service| service.snapshot_id == id) else { return Ok(keys) };
+    match context.state.services.find_service(context.tree, &head.provenance.source)? {
+        Some(service) if service.snapshot_id == id => Ok(split_dead_keys(context, &service, keys)?.0),
+        _ => Ok(keys),
+    }
+}
+
+/// As [`save_preimages`], for the keys that an erasure writes. Entries that were dead at the time of the snapshot need none.
+pub fn save_erased_preimages(
+    context: &mut BlockContext,
+    service: &mut Service,
+    keys: Vec<Key>,
+) -> Result<(), StateError> {
+    let (_, keys) = split_dead_keys(context, service, keys)?;
+    save_preimages(context, service, keys.into_iter())
+}
+
+/// Returns those `keys` of rows and events that were dead at the time of the snapshot of `service`, and the others.
+fn split_dead_keys(
+    context: &BlockContext,
+    service: &Service,
+    keys: Vec<Key>,
+) -> Result<(Vec<Key>, Vec<Key>), StateError> {
+    let Some(head) = read_record::<ServiceHead>(context.tree, &build_head_key(service.snapshot_id))? else {
+        return Ok((Vec::new(), keys));
+    };
     let row_keys = build_storage_prefix(service.id)..build_storage_key(service.id, &RESERVED_PREFIX);
     let rows = keys.iter().filter(|key| row_keys.contains(key)).map(|key| (key.clone(), Some(Bytes::new())));
     let mut rows = Entries::from_iter(rows);
-    remove_dead_rows(context, &service, &mut rows)?;
-    let (ring_length, first_index) = (context.limits.max_retained_event_count, read_purged_end(context, &service)?);
+    remove_dead_rows(context, service, &mut rows)?;
+    let (ring_length, first_index) = (context.limits.max_retained_event_count, read_purged_end(context, service)?);
     let is_purged = |key: &Key| {
         let distance = head.next_event_index.checked_sub(1 + read_key_number(key, 1));
         distance.is_some_and(|distance| head.next_event_index - 1 - distance % ring_length < first_index)
     };
     let is_dead = |key: &Key| rows.get(key) == Some(&None) || (key[0] == Table::Event as u8 && is_purged(key));
-    Ok(keys.into_iter().filter(is_dead).collect())
+    Ok(keys.into_iter().partition(is_dead))
 }
 
 /// Returns the page that starts at `cursor`, a key of the state tree, and the number of entries that it visited.

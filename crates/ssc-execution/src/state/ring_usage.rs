@@ -32,6 +32,17 @@ impl RingUsage {
         self.current_pass_bytes += value_bytes as u64 + RING_RECORD_OVERHEAD_BYTES;
     }
 
+    /// Stops counting a record with `value_bytes`. One of the previous pass that was added to the current one stays counted.
+    pub fn remove_record(&mut self, is_current_pass: bool, value_bytes: usize) {
+        let pass_bytes = if is_current_pass { &mut self.current_pass_bytes } else { &mut self.previous_pass_bytes };
+        *pass_bytes = pass_bytes.saturating_sub(value_bytes as u64 + RING_RECORD_OVERHEAD_BYTES);
+    }
+
+    /// The ring must have no record of the previous pass.
+    pub fn clear_previous_pass(&mut self) {
+        self.previous_pass_bytes = 0;
+    }
+
     pub fn compute_growth_bytes(&self, earlier: &Self) -> i64 {
         self.get_bytes() as i64 - earlier.get_bytes() as i64
     }

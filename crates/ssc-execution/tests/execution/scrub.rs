@@ -136,12 +136,13 @@ fn scrub_removes_dead_entries_from_ended_and_open_snapshots() {
         cluster.submit_update(&service, "change_events", (5000, 10, 4990));
         change_rows(&mut cluster, &service, &[Step::RemoveRange(0, u32::MAX), Step::Fill(19_000, 19_002, 1, 1)]);
         let snapshot = start_export(&mut cluster, &service);
-        change_rows(&mut cluster, &service, &[Step::Fill(18_999, 19_001, 1, 2)]);
+        change_rows(&mut cluster, &service, &[Step::Fill(16_000, 19_001, 1, 2)]);
         cluster.call_update::<()>(&service, "change_events", (5010, 0, 5000));
         cluster.drain_work();
         let pages = read_pages(&mut cluster, &service, snapshot.id, |_| ());
         assert_eq!(decode_rows(&pages), [(19_000, 1), (19_001, 1)]);
-        assert!(cluster.count_keys(0, 0x55..0x56) > 10_000);
+        // Only the rows that the service has overwritten have a preimage, and not those that the erasure has deleted.
+        assert!((3000..3100).contains(&cluster.count_keys(0, 0x55..0x56)));
         if is_export_finished {
             cluster.call_command::<()>(&service, Command::FinishExport(snapshot.id));
         }
@@ -274,6 +275,19 @@ fn scrub_ends_although_services_keep_being_deleted() {
         poll_scrub(&mut cluster, index == 0) != ScrubPhase::Erasing
     });
     assert!(has_progress);
+}
+
+/// A known issue: the record tells subscribers that a later service of that name reuses event indices.
+#[test]
+#[should_panic(expected = "the hash of the name remains")]
+fn scrub_removes_the_hash_of_a_deleted_name_that_had_events() {
+    let (mut cluster, [service]) = Cluster::with_module(build_limits(), [0], JOB_SERVICE);
+    cluster.call_update::<()>(&service, "change_events", (0, 1, None::<u64>));
+    cluster.submit_delete(&service);
+    cluster.drain_work();
+    poll_scrub(&mut cluster, true);
+    wait_for_scrub(&mut cluster, 0);
+    assert_eq!(cluster.count_keys(0, 0x74..0x75), 0, "the hash of the name remains");
 }
 
 #[test]

@@ -240,6 +240,42 @@ fn purged_events_leave_grants_and_exports_at_once_and_then_the_state() {
 }
 
 #[test]
+fn purged_events_stop_counting_and_the_others_keep_counting() {
+    for seed in read_seeds(4) {
+        let limits = Limits { max_retained_event_count: 300, ..Limits::default() };
+        let (mut cluster, [service]) = Cluster::with_module(limits, [0], JOB_SERVICE);
+        let (mut random, empty_bytes) = (ChaCha8Rng::seed_from_u64(seed), cluster.groups[0].statistics.storage_bytes);
+        let (mut first_index, mut end_index) = (0u64, 0u64);
+        for _ in 0..30 {
+            let count = [50, 150, 300, random.random_range(0..400)][random.random_range(0..4)];
+            let purge_index = (end_index + count).saturating_sub(random.random_range(0..350));
+            cluster.call_update::<()>(&service, "change_events", (end_index, count, purge_index));
+            cluster.drain_work();
+            end_index += count;
+            first_index = first_index.max(purge_index).max(end_index.saturating_sub(300));
+            let stored_bytes = (first_index..end_index).map(|index| encode_cbor(&index).len() as u64 + 48).sum();
+            let counted_bytes = cluster.groups[0].statistics.storage_bytes - empty_bytes;
+            // Replaced events count until no event of their pass remains.
+            let is_exact = first_index >= end_index.saturating_sub(1) / 300 * 300;
+            assert!(counted_bytes >= stored_bytes && (!is_exact || counted_bytes == stored_bytes), "seed {seed}");
+        }
+    }
+}
+
+/// A known issue: a removal rewrites each tombstone in its range, and their number is limited.
+#[test]
+#[should_panic(expected = "LimitExceeded")]
+fn range_can_be_removed_again_after_many_writes_among_its_dead_rows() {
+    let (mut cluster, [service]) = Cluster::with_module(Limits::default(), [0], JOB_SERVICE);
+    fill_rows(&mut cluster, &service, 100_000);
+    change_rows(&mut cluster, &service, &[Step::RemoveRange(0, u32::MAX)]);
+    for start in (64_000..100_000).step_by(6000) {
+        change_rows(&mut cluster, &service, &[Step::Fill(start, start + 6000, 2, 1)]);
+    }
+    change_rows(&mut cluster, &service, &[Step::RemoveRange(0, u32::MAX)]);
+}
+
+#[test]
 fn upgrade_ignores_dead_rows() {
     let (mut cluster, [service]) = Cluster::with_module(Limits::default(), [0], JOB_SERVICE);
     // This module has another name for the field, so it would lose the rows.
