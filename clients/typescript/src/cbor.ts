@@ -5,7 +5,32 @@ import { getTypeTag, isBytes, isMap, isPlainObject, setTypeTag } from "./type_ta
 
 /** A decoded item. Every integer is a `bigint`, every float a `number`, and every map a `Map`. */
 export type CborValue =
-  null | boolean | bigint | number | string | Uint8Array | CborValue[] | Map<CborValue, CborValue> | Some<CborValue>;
+  | null
+  | boolean
+  | bigint
+  | number
+  | string
+  | Uint8Array
+  | CborValue[]
+  | Map<CborValue, CborValue>
+  | Some<CborValue>
+  | RawItem;
+
+/**
+ * The encoding of an item that a service accepts as a `Dynamic`, and that no other `CborValue` can hold: one with an unknown
+ * tag, a map with a duplicate key, a text that is not UTF-8, or what is nested too deeply.
+ */
+export class RawItem {
+  static {
+    setTypeTag(this, "ssc.RawItem");
+  }
+
+  static [Symbol.hasInstance](value: unknown): boolean {
+    return getTypeTag(value) === "ssc.RawItem";
+  }
+
+  constructor(readonly encoding: Uint8Array) {}
+}
 
 /** Rust's `Some` around a content that is itself null or a `Some`: `Some(None)` and `Some(())` are `new Some(null)`. */
 export class Some<T> {
@@ -67,6 +92,8 @@ class Writer {
       this.writeString(TEXT, encodeText(value));
     } else if (value instanceof Float) {
       this.writeFloat(value.value);
+    } else if (value instanceof RawItem) {
+      this.writeBytes(value.encoding);
     } else if (value instanceof Some) {
       if (isNullOrSomeNull(value.content)) this.writeHead(TAG, Number(SOME));
       this.writeItem(value.content, depth + 1);
@@ -109,6 +136,10 @@ class Writer {
 
   private writeString(major: number, content: Uint8Array): void {
     this.writeHead(major, content.length);
+    this.writeBytes(content);
+  }
+
+  private writeBytes(content: Uint8Array): void {
     const offset = this.reserveBytes(content.length);
     this.bytes.set(content, offset);
   }
@@ -171,9 +202,50 @@ function readArgument(reader: Reader, info: number): bigint {
 }
 
 function readItem(reader: Reader, depth: number): CborValue {
-  if (depth > MAX_DEPTH) throw new DecodeError(`the CBOR item is nested more than ${MAX_DEPTH} levels deep`);
+  const start = reader.offset;
+  const value = readValue(reader, depth);
+  if (value !== undefined) return value;
+  reader.offset = start;
+  skipItem(reader);
+  return new RawItem(new Uint8Array(reader.bytes.subarray(start, reader.offset)));
+}
+
+/** Skips an item of any depth, without recursion. */
+function skipItem(reader: Reader): void {
+  // For each open container that a break ends: the items that follow it, and the items per element or entry.
+  const containers: [number, number][] = [];
+  for (let missingCount = 1; ;) {
+    while (missingCount > 0) {
+      const head = reader.readByte();
+      const [major, info, itemCount] = [head >> 5, head & 31, head >> 5 === MAP ? 2 : 1];
+      if (major !== TAG) missingCount--;
+      if (major === SIMPLE) {
+        readSimple(reader, head);
+      } else if ((major === ARRAY || major === MAP) && info === INDEFINITE_LENGTH) {
+        containers.push([missingCount, itemCount]);
+        missingCount = 0;
+      } else {
+        const argument = Number(readArgument(reader, info));
+        if (major === BYTES || major === TEXT) reader.readFixed(argument);
+        if (major === ARRAY || major === MAP) missingCount += itemCount * argument;
+      }
+    }
+    const container = containers.at(-1);
+    if (!container) return;
+    const isEnd = reader.bytes[reader.offset] === BREAK;
+    if (isEnd) {
+      reader.offset++;
+      containers.pop();
+    }
+    missingCount = container[isEnd ? 0 : 1];
+  }
+}
+
+/** Returns `undefined` for a `RawItem`. */
+function readValue(reader: Reader, depth: number): CborValue | undefined {
   const head = reader.readByte();
   const info = head & 31;
+  if (depth >= MAX_DEPTH && (head >> 5 === ARRAY || head >> 5 === MAP)) return undefined;
   switch (head >> 5) {
     case UNSIGNED:
       return readArgument(reader, info);
@@ -182,7 +254,7 @@ function readItem(reader: Reader, depth: number): CborValue {
     case BYTES:
       return reader.readFixed(Number(readArgument(reader, info)));
     case TEXT:
-      return decodeText(reader.readFixed(Number(readArgument(reader, info))));
+      return decodeValidText(reader.readFixed(Number(readArgument(reader, info))));
     case ARRAY:
       return readElements(reader, info, () => readItem(reader, depth + 1));
     case MAP:
@@ -204,19 +276,24 @@ function readElements<T>(reader: Reader, info: number, readElement: () => T): T[
   return elements;
 }
 
-function buildMap(entries: [CborValue, CborValue][]): Map<CborValue, CborValue> {
-  const map = new Map(entries);
-  if (map.size < entries.length) throw new DecodeError("a CBOR map has a duplicate key");
-  return map;
+function decodeValidText(bytes: Uint8Array): string | undefined {
+  try {
+    return decodeText(bytes);
+  } catch {
+    return undefined;
+  }
 }
 
-function readTagged(reader: Reader, tag: bigint, depth: number): CborValue {
-  if (tag === SOME) return new Some(readItem(reader, depth + 1));
+function buildMap(entries: [CborValue, CborValue][]): Map<CborValue, CborValue> | undefined {
+  const map = new Map(entries);
+  return map.size === entries.length ? map : undefined;
+}
+
+function readTagged(reader: Reader, tag: bigint, depth: number): CborValue | undefined {
+  if (tag === SOME) return depth < MAX_DEPTH ? new Some(readItem(reader, depth + 1)) : undefined;
   // A bignum is no level of nesting.
   const head = reader.readByte();
-  if ((tag !== POSITIVE_BIGNUM && tag !== NEGATIVE_BIGNUM) || head >> 5 !== BYTES) {
-    throw new DecodeError(`unsupported CBOR tag ${tag}`);
-  }
+  if ((tag !== POSITIVE_BIGNUM && tag !== NEGATIVE_BIGNUM) || head >> 5 !== BYTES) return undefined;
   const content = reader.readFixed(Number(readArgument(reader, head & 31)));
   return tag === POSITIVE_BIGNUM ? decodeBigEndian(content) : -1n - decodeBigEndian(content);
 }

@@ -11,6 +11,7 @@ import {
   DelegationExpiredError,
   ExpiredError,
   FailedError,
+  IdempotencyKeyReusedError,
   MovedError,
   OutcomeWithheldError,
   RejectedError,
@@ -140,6 +141,7 @@ function getReplyValue(request: PreparedRequest, outcome: CertifiedOutcome): Uin
     case "replied":
       return outcome.value;
     case "rejected":
+      if (outcome.reason === "IdempotencyKeyReused") throw new IdempotencyKeyReusedError(outcome.message);
       throw new RejectedError(outcome.reason, outcome.message);
     case "failed":
       throw new FailedError(outcome.reason, outcome.hasCommitted, outcome.message);

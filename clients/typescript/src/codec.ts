@@ -297,6 +297,19 @@ export function defineOpenEnum<T extends Record<string, Codec<unknown> | null>>(
   };
 }
 
+/** Rust's `TailCall`. No service has decoded the callee's reply, so one of another type is an `InvalidReply`. */
+export function defineTailCall<V, R>(value: Codec<V>, result: Codec<R>): Codec<[V, R]> {
+  const decode = (item: CborValue) => {
+    try {
+      return result.decode(item);
+    } catch (error) {
+      if (!(error instanceof DecodeError)) throw error;
+      return result.decode(new Map([["Err", new Map([["InvalidReply", error.message]])]]));
+    }
+  };
+  return defineTuple<[V, R]>(value, { ...result, decode });
+}
+
 export function defineResult<T, E>(value: Codec<T>, error: Codec<E>): Codec<Result<T, E>> {
   return defineEnum({ Ok: value, Err: error });
 }

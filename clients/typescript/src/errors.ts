@@ -15,6 +15,11 @@ export class RejectedError extends Error {
   }
 }
 
+/** Certified: an update with the idempotency key has run, with another method or argument than this request, which has not. */
+export class IdempotencyKeyReusedError extends Error {
+  override name = "IdempotencyKeyReusedError";
+}
+
 /** Certified: the method ran and did not return. It had an effect only if `hasCommitted`. */
 export class FailedError extends Error {
   override name = "FailedError";

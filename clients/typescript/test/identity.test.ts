@@ -60,7 +60,7 @@ test("a payment whose reply is lost runs once, whichever device retries it", asy
   const laptop = createClient(await createDevice());
   const replies = [await laptop.update(call, options), await createClient().update(call, options)];
   assert.deepEqual([replies[1], await countLines("paid")], [replies[0], 1]);
-  const reuse = { name: "RejectedError", reason: "IdempotencyKeyReused" };
+  const reuse = { name: "IdempotencyKeyReusedError", message: /that update has run/ };
   await assert.rejects(laptop.update(bank.appendAfterSleep("more", 500n), options), reuse);
   await assert.rejects(laptop.update(call, { idempotencyKey: "" }), RangeError);
 });

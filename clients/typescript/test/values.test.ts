@@ -79,7 +79,8 @@ test("a value that would lose a part is refused", async () => {
   }
   const call = ssc.buildCall("update", "dev/values", "set_value", [misspelled]);
   await assert.rejects(client.update(call), { message: /unknown field `nte`/ });
-  assert.throws(() => ssc.decodeCbor(ssc.decodeHex("a201020103")), { message: /duplicate key/ });
+  const [mapCodec, duplicateKeys] = [ssc.codec.defineMap(ssc.codec.u8, ssc.codec.u8), ssc.decodeHex("a201020103")];
+  assert.throws(() => mapCodec.decode(ssc.decodeCbor(duplicateKeys)), ssc.DecodeError);
 });
 
 test("a 128-bit integer round-trips at the depth limit", () => {

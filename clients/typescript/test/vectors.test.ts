@@ -154,14 +154,36 @@ test("integers have their shortest form at every boundary", () => {
   }
 });
 
+test("an item without a JavaScript form keeps its bytes and its neighbours, and has no declared type", () => {
+  const deepItems = ["d87a".repeat(200) + "f6", "81".repeat(9999) + "00"];
+  for (const hex of ["61ff", "c101", "c201", "c19f01bf0102ff80ff", "a201020103", ...deepItems]) {
+    const bytes = ssc.decodeHex(`8301${hex}02`);
+    const items = ssc.codec.defineArray(ssc.codec.any).decode(ssc.decodeCbor(bytes));
+    assert.deepEqual([items.length, items[0], items[2]], [3, 1n, 2n]);
+    if (!hex.startsWith("d87a")) assert.deepEqual(ssc.encodeCbor(ssc.codec.any.encode(items)), bytes);
+    for (const codec of [ssc.codec.text, ssc.codec.u8, ssc.codec.defineMap(ssc.codec.u8, ssc.codec.u8)]) {
+      assert.throws(() => codec.decode(items[1] ?? null), ssc.DecodeError, hex);
+    }
+  }
+});
+
+test("a tail call keeps its value if the reply of the callee has another type", () => {
+  const { u8, bool, text, defineEnum, defineResult, defineTailCall } = ssc.codec;
+  const codec = defineTailCall(u8, defineResult(bool, defineEnum({ InvalidReply: text })));
+  const decodeReply = (reply: unknown) => codec.decode(ssc.decodeCbor(ssc.encodeCbor([7, { Ok: reply }])));
+  assert.deepEqual(decodeReply(true), [7, { Ok: true }]);
+  assert.deepEqual(decodeReply(0), [7, { Err: { InvalidReply: "expected a boolean, found BigInt 0" } }]);
+});
+
 test("malformed CBOR and values of another type are errors", () => {
   for (const hex of [
     "",
     "8201",
     "0101",
-    "61ff",
+    "61",
     "ff",
-    "c101",
+    "c1",
+    "c1bf01ff",
     "9bffffffffffffffff",
     "5bffffffffffffffff",
     "81".repeat(9999),

@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde::Serialize;
 use ssc_client::json::Outcome;
 use ssc_client::{CertifiedOutcome, Client, ClientError, SigningKey};
-use ssc_types::{GroupId, Height, RequestId, RequestOutcome, UnknownReason};
+use ssc_types::{GroupId, Height, RejectionReason, RequestId, RequestOutcome, UnknownReason};
 
 use crate::cluster::RequestArguments;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
@@ -112,6 +112,9 @@ impl Report {
             Outcome::Replied { reply, is_error: true } => {
                 printer.print_text(reply);
                 (ExitStatus::RepliedError, "the method returned an error".into())
+            }
+            Outcome::Rejected { reason: RejectionReason::IdempotencyKeyReused, message } => {
+                (ExitStatus::NotExecuted, format!("rejected: {message}"))
             }
             Outcome::Rejected { message, .. } => (ExitStatus::NotExecuted, format!("rejected, never ran: {message}")),
             Outcome::Failed { has_committed, message, .. } => {

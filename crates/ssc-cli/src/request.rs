@@ -135,7 +135,7 @@ pub async fn run_call(arguments: UpdateArguments, printer: Printer) -> Result<Ex
     let operation =
         client.run_update(&key, call, idempotency_key, |request| reference.set(Some(identify_request(request))));
     let status = report_operation(&reference, operation).await?.with_options(&arguments.request).print(printer, None);
-    if is_keyed && matches!(status, ExitStatus::Unknown) {
+    if is_keyed && matches!(status, ExitStatus::Unknown | ExitStatus::NotExecuted) {
         print_diagnostic("Keep the idempotency key for every retry: another attempt with it may have run.");
     }
     Ok(status)

@@ -95,7 +95,7 @@ pub struct QueueRecord {
     request_bytes: u64,
     call_count: u64,
     call_bytes: u64,
-    /// Not after the acceptance of the oldest queued request, and not before that of its predecessor.
+    /// Not after the acceptance of the first task in [`LaneId::Requests`], and not before that of its predecessor.
     oldest_request_time: Timestamp,
     /// Sorted by ID.
     lanes: SmallVec<[Lane; 1]>,
@@ -297,9 +297,11 @@ impl Scheduler {
         self.indices.iter().map(|&index| &self.queues[index as usize].service)
     }
 
-    /// Returns about when the oldest queued request of `service` was accepted.
+    /// Returns about when the oldest queued request of `service` was accepted, among those that no upgrade has delayed.
     pub fn get_oldest_request_time(&self, service: &ServiceName) -> Option<Timestamp> {
-        self.find_record(service).filter(|record| record.request_bytes > 0).map(|record| record.oldest_request_time)
+        self.find_record(service)
+            .filter(|record| record.has_lane(LaneId::Requests))
+            .map(|record| record.oldest_request_time)
     }
 
     pub fn is_paused(&self, service: &ServiceName) -> bool {
@@ -349,7 +351,7 @@ impl Scheduler {
         let queue = &mut self.queues[index];
         let record = &mut queue.record;
         if let Task::Request(request) = &task {
-            if record.request_bytes == 0 {
+            if lane_id == LaneId::Requests && !record.has_lane(lane_id) {
                 record.oldest_request_time = request.accepted_time;
             }
             let bytes = u64::from(compute_task_bytes(request.argument.len()));
@@ -509,7 +511,9 @@ impl Scheduler {
         }
         if let Task::Request(request) = &task {
             let bytes = u64::from(compute_task_bytes(request.argument.len()));
-            record.oldest_request_time = request.accepted_time;
+            if record.last_lane_id == LaneId::Requests {
+                record.oldest_request_time = request.accepted_time;
+            }
             record.request_bytes -= bytes;
             self.request_bytes -= bytes;
         } else if let Task::Call(call) = &task {

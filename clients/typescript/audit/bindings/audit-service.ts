@@ -88,7 +88,7 @@ export class AccountCalls {
       service: this.$service,
       method: "forward_transfer",
       argument: [ssc.codec.u32.encode(id), TransferCodec.encode(transfer)],
-      reply: ssc.codec.defineTuple(PositionCodec, ssc.codec.defineResult(ssc.codec.defineResult(PositionCodec, ssc.codec.unit), CallErrorCodec)),
+      reply: ssc.codec.defineTailCall(PositionCodec, ssc.codec.defineResult(ssc.codec.defineResult(PositionCodec, ssc.codec.unit), CallErrorCodec)),
     };
   }
 

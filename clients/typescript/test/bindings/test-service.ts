@@ -389,7 +389,7 @@ export class TestServiceCalls {
       service: this.$service,
       method: "make_tail_call",
       argument: [ssc.codec.text.encode(text), ServiceNameCodec.encode(peer), ssc.codec.text.encode(method), ssc.codec.any.encode(arguments_)],
-      reply: ssc.codec.defineTuple(ssc.codec.text, ssc.codec.defineResult(ssc.codec.any, CallErrorCodec)),
+      reply: ssc.codec.defineTailCall(ssc.codec.text, ssc.codec.defineResult(ssc.codec.any, CallErrorCodec)),
     };
   }
 
@@ -413,7 +413,7 @@ export class TestServiceCalls {
       service: this.$service,
       method: "make_late_tail_call",
       argument: [ssc.codec.u64.encode(sleepMs), ServiceNameCodec.encode(peer), ssc.codec.text.encode(method), ssc.codec.any.encode(arguments_)],
-      reply: ssc.codec.defineResult(ssc.codec.defineTuple(ssc.codec.unit, ssc.codec.defineResult(ssc.codec.any, CallErrorCodec)), RefusalCodec),
+      reply: ssc.codec.defineResult(ssc.codec.defineTailCall(ssc.codec.unit, ssc.codec.defineResult(ssc.codec.any, CallErrorCodec)), RefusalCodec),
     };
   }
 

@@ -173,7 +173,16 @@ impl<'a> TypeMapper<'a> {
             );
         }
         let (types, codecs) = self.map_types(elements);
-        Binding::new(format!("[{types}]"), format!("defineTuple({codecs})"))
+        let function = if self.is_tail_call(elements) { "defineTailCall" } else { "defineTuple" };
+        Binding::new(format!("[{types}]"), format!("{function}({codecs})"))
+    }
+
+    /// Returns whether `elements` are those of `(V, Result<T, CallError>)`, as which a schema describes a `TailCall`.
+    fn is_tail_call(&self, elements: &[NodeIndex]) -> bool {
+        let [_, result] = *elements else { return false };
+        let error = split_result(&self.schema.nodes[result]).map(|[_, error]| &self.schema.nodes[error]);
+        matches!(error, Some(Node::Enum(error)) if error.name == "CallError"
+            && error.variants.iter().any(|variant| variant.name == "InvalidReply"))
     }
 
     fn map_struct(&self, Struct { layout, fields, .. }: &Struct) -> Binding {

@@ -6,7 +6,7 @@ use minicbor::Decoder;
 use minicbor::data::Type;
 use minicbor::decode::Error;
 use serde_json::value::RawValue;
-use ssc_value::cbor::SOME_TAG;
+use ssc_value::cbor::{Reader, SOME_TAG};
 
 use super::MAX_DEPTH;
 
@@ -27,8 +27,8 @@ fn format_hexadecimal(form: &str, bytes: &[u8]) -> String {
 fn convert_item(decoder: &mut Decoder, depth: usize) -> Result<String, Error> {
     let start = decoder.position();
     let text = match decoder.datatype()? {
-        _ if depth > MAX_DEPTH => return Err(Error::message("nested too deeply")),
         Type::Break | Type::Unknown(_) => return Err(Error::message("not the start of an item")),
+        Type::Array | Type::ArrayIndef | Type::Map | Type::MapIndef if depth >= MAX_DEPTH => None,
         Type::Null => Some(decoder.null().map(|()| "null")?.to_owned()),
         Type::Bool => Some(decoder.bool()?.to_string()),
         Type::U8 | Type::U16 | Type::U32 | Type::U64 | Type::I8 | Type::I16 | Type::I32 | Type::I64 | Type::Int => {
@@ -40,7 +40,8 @@ fn convert_item(decoder: &mut Decoder, depth: usize) -> Result<String, Error> {
         Type::Bytes | Type::BytesIndef => {
             Some(format_hexadecimal("$bytes", &decoder.bytes_iter()?.collect::<Result<Vec<_>, _>>()?.concat()))
         }
-        Type::String | Type::StringIndef => {
+        Type::String => decoder.str().ok().map(|text| serde_json::Value::from(text).to_string()),
+        Type::StringIndef => {
             Some(serde_json::Value::from(decoder.str_iter()?.collect::<Result<String, _>>()?).to_string())
         }
         Type::Array | Type::ArrayIndef => {
@@ -51,7 +52,7 @@ fn convert_item(decoder: &mut Decoder, depth: usize) -> Result<String, Error> {
             let count = decoder.map()?.map(|count| count.saturating_mul(2));
             Some(format_map(&convert_items(decoder, count, depth)?)?)
         }
-        Type::Tag if is_tagged_null(decoder.clone()) => {
+        Type::Tag if is_tagged_null(decoder.clone(), MAX_DEPTH - depth) => {
             decoder.tag()?;
             Some(format!(r#"{{"$some":{}}}"#, convert_item(decoder, depth + 1)?))
         }
@@ -62,16 +63,21 @@ fn convert_item(decoder: &mut Decoder, depth: usize) -> Result<String, Error> {
         return Ok(text);
     }
     decoder.set_position(start);
-    decoder.skip()?;
+    // The first reader does not validate text, and only the second knows the items that no service accepts.
+    match Reader::new(&decoder.input()[start..]).read_item_of_any_depth() {
+        Ok(item) => decoder.set_position(start + item.len()),
+        Err(_) => decoder.skip()?,
+    }
     Ok(format_hexadecimal("$cbor", &decoder.input()[start..decoder.position()]))
 }
 
-/// Returns whether the next item is a null that has no tag other than [`SOME_TAG`].
-fn is_tagged_null(mut decoder: Decoder) -> bool {
+/// Returns whether the next item is a null whose tags are at most `max_tag_count` times [`SOME_TAG`].
+fn is_tagged_null(mut decoder: Decoder, mut max_tag_count: usize) -> bool {
     while decoder.datatype().is_ok_and(|datatype| datatype == Type::Tag) {
-        if !decoder.tag().is_ok_and(|tag| tag.as_u64() == SOME_TAG) {
+        if max_tag_count == 0 || !decoder.tag().is_ok_and(|tag| tag.as_u64() == SOME_TAG) {
             return false;
         }
+        max_tag_count -= 1;
     }
     decoder.null().is_ok()
 }

@@ -59,6 +59,15 @@ mod tests {
     }
 
     #[test]
+    fn item_without_a_json_form_does_not_hide_its_neighbours() {
+        for item in ["61ff".into(), "c18161ff".into(), "d87a".repeat(200) + "f6", "81".repeat(200) + "00"] {
+            let cbor = hex::decode(format!("8301{item}02")).unwrap();
+            let json = convert_to_json(&cbor).get().to_owned();
+            assert!(json.starts_with("[1,") && json.ends_with(",2]"), "{json}");
+        }
+    }
+
+    #[test]
     fn invalid_json_gets_an_error_that_names_the_cause() {
         for (json, expected) in [
             ("[1,", "line 1 column 3"),

@@ -52,7 +52,10 @@ impl<'a> Admission<'a> {
         // An invalid request is invalid in every block, and a read has no effect, so these rejections need no record.
         let rejection = match validate_request(request) {
             Err(error) => Some(build_rejection(RejectionReason::InvalidRequest, error.to_string())),
-            Ok(()) => reject_expired_delegation(context, request).filter(|_| request.action.is_read()),
+            Ok(()) if request.action.is_read() && context.time <= request.expiry => {
+                reject_expired_delegation(context, request.get_delegation().map(|delegation| delegation.terms.expiry))
+            }
+            Ok(()) => None,
         };
         if let Some(outcome) = rejection {
             let outcome = match request.action {
@@ -110,19 +113,17 @@ fn accept_request(context: &mut BlockContext, origin: RequestOrigin, request: &R
         context.withdraw_request(&origin);
         return Ok(());
     }
-    if let Some(rejection) = reject_expired_delegation(context, request) {
-        context.complete_request(&origin, rejection);
-        return Ok(());
-    }
     if let Some(route) = find_foreign_route(context, &request.action) {
         context.complete_moved_request(&origin, route);
         return Ok(());
     }
     let (service, operation, argument) = match &request.action {
         Action::Update(call) => {
-            let operation = match request.get_idempotency_key() {
-                Some(key) => Operation::KeyedUpdate(call.method.clone(), Box::new(key.clone())),
-                None => Operation::Update(call.method.clone()),
+            let (method, key) = (call.method.clone(), request.get_idempotency_key().cloned());
+            let operation = match (request.get_delegation(), key) {
+                (Some(delegation), key) => Operation::DelegatedUpdate(method, Box::new((key, delegation.terms.expiry))),
+                (None, Some(key)) => Operation::KeyedUpdate(method, Box::new(key)),
+                (None, None) => Operation::Update(method),
             };
             (&call.service, operation, call.argument.clone())
         }

@@ -13,6 +13,7 @@ use crate::lifecycle::{
     Instruction, check_task_argument, delay_during_arrival, run_instruction, withdraw_during_arrival,
 };
 use crate::requests::authorization::{Decision, authorize_update};
+use crate::requests::delegation::reject_expired_delegation;
 use crate::requests::idempotency::run_keyed_update;
 use crate::scheduler::task::{Operation, Origin, QueuedCall, QueuedRequest, RequestOrigin, Task};
 use crate::state::outcomes::{build_rejection, reject_missing_service};
@@ -35,7 +36,16 @@ impl BlockContext<'_> {
                     }
                     Operation::KeyedUpdate(method, key) => {
                         let call = MethodCall { service: name.clone(), method, argument };
-                        return run_keyed_update(self, origin, caller, &key, &call);
+                        return run_keyed_update(self, origin, (caller, None), &key, &call);
+                    }
+                    Operation::DelegatedUpdate(method, terms) => {
+                        let call = MethodCall { service: name.clone(), method, argument };
+                        let rejection = reject_expired_delegation(self, Some(terms.1));
+                        return match (&terms.0, rejection) {
+                            (Some(key), rejection) => run_keyed_update(self, origin, (caller, rejection), key, &call),
+                            (None, Some(rejection)) => Ok(self.send_outcome(Origin::Request(origin), rejection)?),
+                            (None, None) => self.start_update(origin, caller, &call),
+                        };
                     }
                     Operation::Delete => Instruction::Delete,
                     Operation::Deploy(module) => Instruction::Deploy(module, argument.clone()),

@@ -1,7 +1,8 @@
 //! The reply of an invocation that has ended with a tail call.
 //!
 //! The guest supplies a *prefix*: a CBOR value without its last item. The group appends the *result*, which is the outcome of
-//! the call in the encoding of the SDK's `Result<T, CallError>`. So every outcome of the callee arrives within a reply.
+//! the call in the encoding of the SDK's `Result<T, CallError>`. So every outcome of the callee arrives within a reply, and no
+//! callee can make that malformed.
 
 use serde::Serialize;
 use ssc_runtime::MAX_REPLY_PREFIX_BYTES;
@@ -32,12 +33,22 @@ impl<T> Reason<T> {
 enum CallError<'a> {
     Rejected { reason: Reason<RejectionReason>, message: &'a str },
     Failed { reason: Reason<FailureReason>, has_committed: bool, message: &'a str },
+    InvalidReply(String),
+}
+
+fn check_single_item(value: &[u8]) -> Result<(), cbor::Error> {
+    let mut reader = cbor::Reader::new(value);
+    reader.read_item_of_any_depth()?;
+    reader.check_end()
 }
 
 /// Returns `prefix` followed by the result for `outcome`.
 pub fn append_result(prefix: &[u8], outcome: &CallOutcome) -> Vec<u8> {
     let error = match *outcome {
-        CallOutcome::Replied(ref value) => return [prefix, OK_PREFIX, value].concat(),
+        CallOutcome::Replied(ref value) => match check_single_item(value) {
+            Ok(()) => return [prefix, OK_PREFIX, value].concat(),
+            Err(error) => CallError::InvalidReply(error.into_message()),
+        },
         CallOutcome::Rejected(Rejection { reason, ref message }) => {
             let reason = Reason::new(reason, reason as u8, RejectionReason::DeadlinePassed as u8);
             CallError::Rejected { reason, message }

@@ -128,8 +128,7 @@ pub(super) fn upgrade_service(
 fn requeue_command(context: &mut BlockContext, deployment: &Deployment) {
     let mut task = deployment.task.clone();
     match &mut task {
-        // Replicas decline updates while a queued request is old.
-        Task::Request(request) => request.accepted_time = context.time,
+        Task::Request(_) => {}
         // The call has started in time.
         Task::Call(call) => call.payload.start_deadline = None,
         Task::Resume(_) | Task::Timer(..) => unreachable!("{task:?} carries no command"),

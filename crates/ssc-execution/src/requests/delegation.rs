@@ -1,24 +1,26 @@
 //! What a device key may do for its account. Everything that is not listed here needs the account key.
 
 use ssc_types::{
-    CallOutcome, Caller, RejectionReason, Request, RequestId, RequestOutcome, StateError, Timestamp, UnknownReason,
+    CallOutcome, Caller, Failure, Rejection, RejectionReason, Request, RequestId, RequestOutcome, StateError,
+    Timestamp, UnknownReason,
 };
 
 use crate::block::context::BlockContext;
-use crate::state::outcomes::build_rejection;
+use crate::requests::idempotency::is_refusal;
+use crate::state::outcomes::{build_failure, build_rejection};
 
-/// Returns the rejection of `request` if its delegation has expired by the wall clocks, whose steps block time ignores.
-pub fn reject_expired_delegation(context: &BlockContext, request: &Request) -> Option<CallOutcome> {
-    let (expiry, wall_time) = (request.get_delegation()?.terms.expiry, context.state.clock.wall_time);
-    (context.time <= request.expiry && expiry < wall_time).then(|| {
+/// Returns a rejection if the `expiry` of a delegation has passed, by block time or by the wall clocks, whose steps that ignores.
+pub fn reject_expired_delegation(context: &BlockContext, expiry: Option<Timestamp>) -> Option<CallOutcome> {
+    let time = context.time.max(context.state.clock.wall_time);
+    expiry.filter(|expiry| *expiry < time).map(|expiry| {
         let message =
-            format!("the delegation expired at {} ms; the clocks of the replicas show {} ms", expiry.0, wall_time.0);
+            format!("the delegation expired at {} ms; the clocks of the replicas show {} ms", expiry.0, time.0);
         build_rejection(RejectionReason::NotAuthorized, message)
     })
 }
 
 /// Returns what `lookup` may learn of the `outcome` of the request `id`, which expires at `expiry`. Every device may learn
-/// that the request was rejected, because a withheld outcome would tell that it has run.
+/// that the request was rejected or found no space, because a withheld outcome would tell that it has run.
 pub fn restrict_lookup(
     context: &BlockContext,
     lookup: &Request,
@@ -31,12 +33,15 @@ pub fn restrict_lookup(
     };
     let may_look_up =
         context.state.requests.delegated_updates.may_look_up(context.tree, expiry, id, &delegation.terms)?;
+    let build_message = |reason: &dyn std::fmt::Debug| format!("{reason:?}; the account key gets the message");
     Ok(match completion {
         _ if may_look_up => outcome,
-        CallOutcome::Rejected(rejection) => RequestOutcome::Completed(build_rejection(
-            rejection.reason,
-            format!("{:?}; the account key gets the message", rejection.reason),
-        )),
+        CallOutcome::Rejected(Rejection { reason, .. }) => {
+            RequestOutcome::Completed(build_rejection(*reason, build_message(reason)))
+        }
+        CallOutcome::Failed(Failure { reason, .. }) if is_refusal(completion) => {
+            RequestOutcome::Completed(build_failure(*reason, false, build_message(reason)))
+        }
         _ => RequestOutcome::Unknown(UnknownReason::OutcomeWithheld),
     })
 }

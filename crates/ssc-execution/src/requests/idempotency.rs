@@ -9,6 +9,7 @@
 //!
 //! A device that the service does not admit learns only whether its key exists. The account key gets every stored outcome.
 
+mod argument;
 mod former;
 mod moving;
 mod pace;
@@ -19,11 +20,12 @@ mod unassigned;
 use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
 use ssc_types::{
-    CallOutcome, Caller, Digest, Domain, Failure, FailureReason, IdempotencyKey, KeyBinding, Limits, MethodCall,
+    Bytes, CallOutcome, Caller, Digest, Domain, Failure, FailureReason, IdempotencyKey, KeyBinding, Limits, MethodCall,
     Provenance, PublicKey, Registry, RejectionReason, Request, RequestOutcome, ServiceName, StateError, StateWrite,
     Timestamp, UnknownReason, codec,
 };
 
+use self::argument::remove_absent_parameters;
 use self::former::{build_former_outcome, look_up_former_key};
 pub use self::moving::{MovedKeyUsage, RunningKey};
 pub use self::quota::RECORD_OVERHEAD_BYTES;
@@ -34,7 +36,7 @@ use crate::block::disk_space::DiskLevel;
 use crate::moves::{find_foreign_route, find_retention_start};
 use crate::requests::authorization::{Decision, WITHHELD_OUTCOME, authorize_update};
 use crate::resources::cost::DATA_BYTE_FUEL;
-use crate::scheduler::task::{Origin, RequestOrigin};
+use crate::scheduler::task::{LaneId, Origin, RequestOrigin};
 use crate::state::keys::{Key, Table, decode_record, read_record, read_required};
 use crate::state::outcomes::{build_rejection, measure_outcome, reject_missing_service};
 
@@ -136,7 +138,7 @@ fn build_reference_key(origin: &RequestOrigin) -> Key {
 }
 
 /// Returns whether `outcome` proves that the update had no effect, and a later attempt can have one.
-fn is_refusal(outcome: &CallOutcome) -> bool {
+pub(super) fn is_refusal(outcome: &CallOutcome) -> bool {
     matches!(
         outcome,
         CallOutcome::Rejected(_)
@@ -207,10 +209,11 @@ impl KeyStore<'_> {
 }
 
 /// Runs `call` if the request `origin` is the first with `key`. Otherwise answers the request or makes it wait.
+/// `expiry_rejection` is that of a device whose delegation has expired.
 pub fn run_keyed_update(
     context: &mut BlockContext,
     origin: RequestOrigin,
-    caller: Caller,
+    (caller, expiry_rejection): (Caller, Option<CallOutcome>),
     key: &IdempotencyKey,
     call: &MethodCall,
 ) -> Result<(), ExecutionError> {
@@ -231,19 +234,22 @@ pub fn run_keyed_update(
     };
     let provenance = open_key_store(context).read_provenance(name, service.id)?;
     let key_digest = compute_key_digest(&provenance, &account, key);
-    let call_digest = compute_call_digest(&provenance, call);
     let reference = KeyReference { key_digest, name: name.clone(), account, service_id: service.id };
     let record = open_key_store(context).find_key_record(service.id, &provenance, &key_digest)?;
     context.charge_fuel(record.as_ref().and_then(KeyRecord::get_outcome).map_or(0, measure_outcome) * DATA_BYTE_FUEL);
     let outcome = match (look_up_former_key(context, &account, key, call, record.as_ref())?, record) {
-        (None, None) => return start_first_update(context, origin, caller, &reference, call_digest, call),
+        (None, None) => {
+            let call_digest = compute_call_digest(&provenance, call, &remove_absent_parameters(&call.argument));
+            return start_first_update(context, origin, (caller, expiry_rejection), &reference, call_digest, call);
+        }
+        _ if expiry_rejection.is_some() => WITHHELD_OUTCOME,
         _ if is_device
             && !matches!(authorize_update(context, service, &origin, &caller, call)?, Decision::Admitted) =>
         {
             WITHHELD_OUTCOME
         }
         (Some(is_same_call), _) => build_former_outcome(name, key, is_same_call),
-        (None, Some(record)) if record.binding.call_digest != call_digest => reject_reused_key(key),
+        (None, Some(record)) if !is_same_call(&provenance, call, record.binding.call_digest) => reject_reused_key(key),
         (None, Some(record)) => return Ok(answer_retry(context, origin, &reference, record)?),
     };
     Ok(context.send_outcome(Origin::Request(origin), outcome)?)
@@ -253,16 +259,23 @@ pub fn run_keyed_update(
 fn start_first_update(
     context: &mut BlockContext,
     origin: RequestOrigin,
-    caller: Caller,
+    (caller, mut refusal): (Caller, Option<CallOutcome>),
     reference: &KeyReference,
     call_digest: Digest,
     call: &MethodCall,
 ) -> Result<(), ExecutionError> {
-    let refusal = match context.reject_new_update(&origin, &caller, call)? {
-        None => open_key_store(context).refuse_new_key(reference)?,
-        rejection => rejection,
-    };
+    if refusal.is_none() {
+        refusal = context.reject_new_update(&origin, &caller, call)?;
+    }
+    if refusal.is_none() {
+        refusal = open_key_store(context).refuse_new_key(reference)?;
+    }
     if let Some(refusal) = refusal {
+        // The update has overtaken the held ones, of which one may have its key and still run.
+        if context.state.scheduler.has_lane(&call.service, LaneId::HeldRequests) {
+            context.withdraw_request(&origin);
+            return Ok(());
+        }
         return Ok(context.send_outcome(Origin::Request(origin), refusal)?);
     }
     let record = KeyRecord {
@@ -300,7 +313,10 @@ fn answer_retry(
 }
 
 fn reject_reused_key(key: &IdempotencyKey) -> CallOutcome {
-    let message = format!("the idempotency key {:?} was used with another method or argument", key.to_string());
+    let message = format!(
+        "the idempotency key {:?} was used with another method or argument, and that update has run",
+        key.to_string()
+    );
     build_rejection(RejectionReason::IdempotencyKeyReused, message)
 }
 
@@ -308,8 +324,15 @@ fn compute_key_digest(provenance: &Provenance, account: &PublicKey, key: &Idempo
     Digest::hash_value(Domain::IdempotencyKey, &(account, &provenance.key_name, key))
 }
 
-fn compute_call_digest(provenance: &Provenance, call: &MethodCall) -> Digest {
-    Digest::hash_value(Domain::IdempotentCall, &(&provenance.key_name, &call.method, &call.argument))
+fn compute_call_digest(provenance: &Provenance, call: &MethodCall, argument: &Bytes) -> Digest {
+    Digest::hash_value(Domain::IdempotentCall, &(&provenance.key_name, &call.method, argument))
+}
+
+/// Returns whether `call` repeats the update with `stored_digest`. Up to protocol version 4, that covers absent parameters too.
+fn is_same_call(provenance: &Provenance, call: &MethodCall, stored_digest: Digest) -> bool {
+    [&remove_absent_parameters(&call.argument), &call.argument]
+        .into_iter()
+        .any(|argument| compute_call_digest(provenance, call, argument) == stored_digest)
 }
 
 /// Returns whether the retry `origin` may keep a copy of `outcome_bytes`. It may whenever a new update of `name` could.
@@ -340,7 +363,7 @@ pub fn qualify_expiry(
     };
     // A queued update has no key record yet.
     let mut may_be_used = find_foreign_route(context, &request.action).is_some()
-        || context.state.scheduler.get_oldest_request_time(name).is_some_and(|time| time <= request.expiry);
+        || context.state.scheduler.get_service_request_bytes(name) > 0;
     let service = context.state.services.find_service(context.tree, name)?;
     let keys = open_key_store(context);
     if let Some(service) = service {

@@ -112,12 +112,17 @@ pub enum Operation {
     /// The argument is the encoded command.
     Manage,
     KeyedUpdate(MethodName, Box<IdempotencyKey>),
+    /// The update of a device, with its idempotency key and the expiry of its delegation.
+    DelegatedUpdate(MethodName, Box<(Option<IdempotencyKey>, Timestamp)>),
 }
 
 impl Operation {
     /// Returns the method of an update.
     pub fn get_method(&self) -> Option<&MethodName> {
-        if let Self::Update(method) | Self::KeyedUpdate(method, _) = self { Some(method) } else { None }
+        match self {
+            Self::Update(method) | Self::KeyedUpdate(method, _) | Self::DelegatedUpdate(method, _) => Some(method),
+            Self::Deploy(_) | Self::Delete | Self::Manage => None,
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Delegations and idempotency keys.
 
+use serde_json::json;
 use ssc_types::*;
 
 use crate::harness::*;
@@ -186,6 +187,48 @@ fn idempotency_key_returns_the_first_reply_for_24_hours() {
     assert_eq!(cluster.list_lines(&other_service), ["other"]);
     cluster.time = cluster.time.add_ms(1000);
     assert_eq!(decode_reply::<u64>(&run_keyed(&mut cluster, "k", &call)), 3);
+    cluster.finish_test();
+}
+
+#[test]
+fn retry_that_differs_only_in_absent_parameters_gets_the_stored_reply() {
+    let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);
+    let arrays = [json!(["a"]), json!(["a", null]), json!(["a", null, null])];
+    let maps = [json!({"text": "a"}), json!({"note": null, "text": "a"}), json!({"text": "a", "z": null})];
+    let others = [json!([null, "a"]), json!(["a", [null]]), json!(["a", 246]), json!({"text": "a", "z": [null]})];
+    for (form, arguments) in [arrays, maps].iter().enumerate() {
+        for (index, first) in arguments.iter().enumerate() {
+            let mut run_append = |argument| {
+                run_keyed(&mut cluster, &format!("{form} {index}"), &build_call(&service, "append", argument))
+            };
+            let expected = run_append(first);
+            arguments.iter().for_each(|retry| assert_eq!(run_append(retry), expected, "{first} and {retry}"));
+            for other in &others {
+                assert_eq!(expect_rejection(&run_append(other)), RejectionReason::IdempotencyKeyReused, "{other}");
+            }
+        }
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn other_device_learns_that_an_update_found_no_space_to_start() {
+    let (mut cluster, [service]) =
+        Cluster::with_services(Limits { max_idempotency_bytes: 8192, ..build_limits() }, [0]);
+    let terms = build_terms(&cluster, USER);
+    let find_refused_request = |index: u32| {
+        let mut request = build_delegated(&mut cluster, &terms, Action::Update(build_call(&service, "append", ("x",))));
+        request.authentication.as_mut().unwrap().options.as_mut().unwrap().idempotency_key =
+            index.to_string().parse().ok();
+        matches!(cluster.run_request(GROUP, &request), RequestOutcome::Completed(CallOutcome::Failed(_)))
+            .then_some(request)
+    };
+    let request = (0..200).find_map(find_refused_request).unwrap();
+    let other_terms = DelegationTerms { scope: "dev/weather".parse().unwrap(), ..terms };
+    let lookup = build_delegated(&mut cluster, &other_terms, Action::Lookup(request.compute_reference()));
+    let outcome = cluster.run_request(GROUP, &lookup);
+    assert_eq!(expect_failure(&outcome), (FailureReason::StorageFull, false));
+    assert!(!format!("{outcome:?}").contains(&service), "{outcome:?}");
     cluster.finish_test();
 }
 

@@ -228,5 +228,13 @@ mod tests {
             *index.get_mut(&mut encoded) = byte;
             let _ = decode::<Sample>(&encoded);
         }
+
+        #[test]
+        fn item_of_any_depth_is_what_a_dynamic_accepts(
+            bytes in prop::collection::vec(prop::sample::select(b"\x01\x61\x80\x81\x82\x9f\xa1\xbf\xc1\xff\xff"), 0..8)
+        ) {
+            let is_item = Reader::new(&bytes).read_item_of_any_depth() == Ok(&bytes[..]);
+            prop_assert_eq!(is_item, crate::Dynamic::from_bytes(&bytes).is_ok());
+        }
     }
 }

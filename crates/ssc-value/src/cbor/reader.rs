@@ -227,6 +227,33 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// Like [`Self::read_item`], without a limit on the depth and without recursion.
+    pub fn read_item_of_any_depth(&mut self) -> Result<&'a [u8], Error> {
+        // For each open container that a break ends: the items that follow it, and the items per element or entry.
+        let (start, mut missing_count, mut containers) = (self.input, 1u64, Vec::new());
+        loop {
+            while missing_count > 0 {
+                missing_count -= 1;
+                match self.read_untagged_head()? {
+                    Head::Array(Some(count)) => missing_count += count as u64,
+                    Head::Map(Some(count)) => missing_count += 2 * count as u64,
+                    Head::Array(None) => containers.push((std::mem::take(&mut missing_count), 1)),
+                    Head::Map(None) => containers.push((std::mem::take(&mut missing_count), 2)),
+                    _ => {}
+                }
+            }
+            let Some((following_count, item_count)) = containers.pop() else {
+                return Ok(&start[..start.len() - self.input.len()]);
+            };
+            missing_count = if self.skip_byte(BREAK) {
+                following_count
+            } else {
+                containers.push((following_count, item_count));
+                item_count
+            };
+        }
+    }
+
     /// Skips one item with all that it contains, and returns its encoding.
     pub fn read_item(&mut self) -> Result<&'a [u8], Error> {
         let start = self.input;

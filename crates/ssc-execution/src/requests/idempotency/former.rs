@@ -11,8 +11,8 @@ use ssc_types::{
 };
 
 use super::{
-    GROUP_ID, KeyRecord, KeyState, KeyStore, RECORD_FUEL, RECORD_OVERHEAD_BYTES, Section, compute_call_digest,
-    compute_key_digest, open_key_store, reject_reused_key,
+    GROUP_ID, KeyRecord, KeyState, KeyStore, RECORD_FUEL, RECORD_OVERHEAD_BYTES, Section, compute_key_digest,
+    is_same_call, open_key_store, reject_reused_key,
 };
 use crate::block::context::BlockContext;
 use crate::state::expiring_usage::ExpiringUsage;
@@ -161,7 +161,7 @@ pub(super) fn look_up_former_key(
     let former_ids = open_key_store(context).list_former_ids(&call.service)?;
     context.charge_fuel(former_ids.len() as u64 * RECORD_FUEL);
     let former_key = open_key_store(context).find_former_key(&call.service, &former_ids, account, key, current)?;
-    Ok(former_key.map(|(provenance, call_digest)| call_digest == compute_call_digest(&provenance, call)))
+    Ok(former_key.map(|(provenance, call_digest)| is_same_call(&provenance, call, call_digest)))
 }
 
 /// Returns the outcome of an update for which [`look_up_former_key`] has returned `is_same_call`.

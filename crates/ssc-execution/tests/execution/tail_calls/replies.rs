@@ -73,6 +73,33 @@ fn reply_of_a_wrong_type_does_not_hide_the_value() {
 }
 
 #[test]
+fn callee_cannot_make_the_reply_malformed() {
+    let echo = r#"(module
+      (import "ssc" "reply" (func $reply (param i32 i32 i32)))
+      (memory (export "memory") 1)
+      (data (i32.const 0) "\f5\f5\82\01\ff\bf\01\ff")
+      (func (export "ssc_update_empty") (call $reply (i32.const 0) (i32.const 0) (i32.const 0)))
+      (func (export "ssc_update_surplus") (call $reply (i32.const 0) (i32.const 2) (i32.const 0)))
+      (func (export "ssc_update_truncated") (call $reply (i32.const 2) (i32.const 2) (i32.const 0)))
+      (func (export "ssc_update_break") (call $reply (i32.const 4) (i32.const 1) (i32.const 0)))
+      (func (export "ssc_update_odd_map") (call $reply (i32.const 5) (i32.const 3) (i32.const 0))))"#;
+    let (mut cluster, mut names) = Cluster::with_services(build_limits(), [0, 1, 2]);
+    let module = cluster.upload_module(wat::parse_str(echo).unwrap().leak());
+    names[2] = cluster.find_name(2, "dev/malformed");
+    let id = cluster.submit_deploy(&names[2], module, ());
+    cluster.wait_for_reply::<()>(id);
+    for method in ["empty", "surplus", "truncated", "break", "odd_map"] {
+        let id = cluster.submit_tail_call(&names, "value", method, ());
+        let shortcut_reply = cluster.wait_for_reply::<Forwarded<bool>>(id).unwrap();
+        let client_reply = cluster.call_update(&names[1], "make_tail_call", ("value", &names[2], method, ()));
+        assert_eq!(shortcut_reply, client_reply);
+        assert!(matches!(&client_reply, (text, Err(CallError::InvalidReply(_))) if text == "value"), "{method}");
+    }
+    assert_eq!(cluster.count_shortcut_replies(), 5);
+    cluster.finish_tail_call_test();
+}
+
+#[test]
 fn tail_call_counts_towards_the_call_depth_and_its_refusal_is_its_result() {
     let (mut cluster, names) = Cluster::with_services(Limits { max_call_depth: 2, ..build_limits() }, [0, 1, 2]);
     let id = cluster.submit_tail_call(&names, "first", "make_tail_call", ("second", &names[0], "append", ("third",)));

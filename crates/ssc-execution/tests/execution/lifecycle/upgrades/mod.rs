@@ -4,6 +4,7 @@ mod arguments;
 mod drains;
 mod earlier_arguments;
 mod guest;
+mod held_requests;
 mod hidden_data;
 mod notation;
 mod random;

@@ -1,0 +1,47 @@
+//! The form in which a retry's argument is compared.
+//!
+//! A method cannot tell a null parameter from an absent one. Within a parameter, only the type says whether they differ.
+
+use ssc_types::Bytes;
+use ssc_value::cbor::{Head, NULL, Reader};
+
+const ARRAY: u8 = 0x80;
+const MAP: u8 = 0xa0;
+
+/// Returns `argument` without the nulls at the end of its array, or without the null entries of its map.
+pub fn remove_absent_parameters(argument: &Bytes) -> Bytes {
+    rewrite_argument(argument).map_or_else(|| argument.clone(), Bytes::from)
+}
+
+/// Returns `None` if `argument` is no array or map, or has no parameter to remove.
+fn rewrite_argument(argument: &[u8]) -> Option<Vec<u8>> {
+    let mut reader = Reader::new(argument);
+    let (is_map, mut remaining_count) = match reader.read_head().ok()? {
+        Head::Array(count) if argument.ends_with(NULL) => (false, count),
+        Head::Map(count) if argument.contains(&NULL[0]) => (true, count),
+        _ => return None,
+    };
+    let (mut items, mut item_count, mut null_count) = (Vec::new(), 0, 0);
+    while reader.has_next(&mut remaining_count) {
+        let name = if is_map { reader.read_item().ok()? } else { &[] };
+        let value = reader.read_item().ok()?;
+        if value == NULL {
+            null_count += 1;
+            continue;
+        }
+        if !is_map {
+            items.resize(items.len() + null_count, NULL[0]);
+            item_count += std::mem::take(&mut null_count);
+        }
+        items.extend_from_slice(name);
+        items.extend_from_slice(value);
+        item_count += 1;
+    }
+    if null_count == 0 || !reader.is_at_end() {
+        return None;
+    }
+    // A head differs from the integer with its argument only in the major type.
+    let mut head = ssc_value::cbor::encode(&item_count);
+    head[0] |= if is_map { MAP } else { ARRAY };
+    Some([head, items].concat())
+}
