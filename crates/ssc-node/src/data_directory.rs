@@ -180,11 +180,15 @@ pub fn open_data_directory(path: &Path) -> io::Result<OsFileSystem> {
 /// As [`open_data_directory`], but also for a directory of an earlier version that can upgrade. It changes no marker.
 pub(crate) fn lock_data_directory(path: &Path) -> io::Result<OsFileSystem> {
     let file_system = OsFileSystem::open(path)?;
-    if !matches!(read_directory_version(path)?, DirectoryVersion::Upgradable(version) if version < get_build_version())
-    {
-        check_directory_version(path)?;
+    check_upgradable_version(path).map(|()| file_system)
+}
+
+/// Fails unless this build may open the data directory at `path`, or take it over from an earlier version.
+pub(crate) fn check_upgradable_version(path: &Path) -> io::Result<()> {
+    match read_directory_version(path)? {
+        DirectoryVersion::Upgradable(version) if version < get_build_version() => Ok(()),
+        _ => check_directory_version(path).map(drop),
     }
-    Ok(file_system)
 }
 
 /// Gives the locked directory at `path` the marker of this build, which atomically replaces that of an earlier version.

@@ -65,8 +65,10 @@ fn run_own_version(arguments: NodeArguments, id: ReplicaId) -> Result<(), NodeEr
         .map_err(|cause| NodeError::from_system("handle signals", cause))?;
     raise_address_space_limit()?;
     let (mut config, history) = load_config(&arguments, id)?;
-    if release::run_requested_trial(&mut config, &arguments.get_data_path(id))? {
-        return Ok(());
+    if let Some(trial_path) = release::find_trial_path() {
+        create_endpoint(&mut config)?;
+        arguments.metrics_port.map(|_| load_metrics_token(&arguments)).transpose()?;
+        return Ok(release::run_requested_trial(&mut config, &arguments.get_data_path(id), &trial_path)?);
     }
     let mut version =
         release::find_key_version(&config.keys, &config).max(history.get_registry().get_group_version(id.group));
@@ -314,6 +316,11 @@ fn open_replica(
         .map_err(|error| NodeError::from_replica(error, |error| FileError::new(data_path, error).into()))
 }
 
+fn load_metrics_token(arguments: &NodeArguments) -> Result<BearerToken, FileError> {
+    let default_path = || get_cluster_directory(arguments).join("metrics.token");
+    BearerToken::load_or_create(&arguments.metrics_token_file.clone().unwrap_or_else(default_path))
+}
+
 /// Accepts replicas and clients, starts the monitoring server if there is one, and returns its requests.
 fn start_listeners(
     arguments: &NodeArguments,
@@ -330,8 +337,7 @@ fn start_listeners(
 
     let start_server = |port| {
         let address = (arguments.metrics_ip, port).into();
-        let default_path = || get_cluster_directory(arguments).join("metrics.token");
-        let token = BearerToken::load_or_create(&arguments.metrics_token_file.clone().unwrap_or_else(default_path))?;
+        let token = load_metrics_token(arguments)?;
         let start = || start_monitoring_server(address, Arc::clone(registry), token.clone(), endpoint.get_waker());
         retry_while_held(ErrorKind::AddrInUse, start)
             .map_err(|cause| NodeError::from_system(format!("serve metrics at {address}"), cause))

@@ -15,11 +15,13 @@ use std::time::{Duration, Instant};
 
 use ssc_client::{Client, ClientSettings, FileError};
 use ssc_crypto::RegistryHistory;
-use ssc_replica::{MemberKeys, Replica, ReplicaConfig, ReplicaError, get_build_version};
-use ssc_store::{OsFileSystem, is_blob_name};
+use ssc_replica::{KeyFallback, MemberKeys, Replica, ReplicaConfig, ReplicaError, get_build_version};
+use ssc_store::{OsFileSystem, is_blob_name, is_log_name};
 use ssc_transport::Waker;
 use ssc_types::Release;
 
+use crate::data_directory::check_upgradable_version;
+use crate::write_check::check_data_directory;
 use crate::{NodeArguments, NodeError, get_execution_fingerprint};
 
 /// The protocol version that the started binary must have. Without it, a misnamed binary would start itself for ever.
@@ -49,18 +51,29 @@ pub(crate) fn check_expected_version() -> Result<(), FileError> {
     }
 }
 
-/// Runs the trial if this process was started for one, and returns whether it was. The running replica has `data_path`.
-pub(crate) fn run_requested_trial(config: &mut ReplicaConfig, data_path: &Path) -> Result<bool, FileError> {
-    let Some(path) = std::env::var_os(TRIAL_VARIABLE).map(PathBuf::from) else { return Ok(false) };
+/// Returns the directory of the trial, if this process was started for one.
+pub(crate) fn find_trial_path() -> Option<PathBuf> {
+    std::env::var_os(TRIAL_VARIABLE).map(PathBuf::from)
+}
+
+/// Reads all files of the running replica at `data_path` that a start needs, and converts the checkpoint at `path`.
+///
+/// The handover is irreversible, so whatever can refuse a start must refuse here.
+pub(crate) fn run_requested_trial(config: &mut ReplicaConfig, data_path: &Path, path: &Path) -> Result<(), FileError> {
     crate::process::lower_thread_priority(TRIAL_NICE_INCREMENT);
+    let build_error = |error| FileError::new(data_path, error);
+    check_upgradable_version(data_path).map_err(build_error)?;
+    link_files(data_path, path, |name| is_log_name(name) || name == KeyFallback::FILE_NAME).map_err(build_error)?;
+    let file_system = Arc::new(OsFileSystem::open(path).map_err(|error| FileError::new(path, error))?);
+    check_data_directory(path, &*file_system)?;
+    let fallback_keys = KeyFallback::new(file_system.clone(), &config.keys).load_keys();
+    fallback_keys.map_err(|error| FileError::new(&data_path.join(KeyFallback::FILE_NAME), error))?;
     config.settings.modules.code_cache = crate::code_directory::open_code_cache(data_path, config.id);
-    let file_system = OsFileSystem::open(&path).map_err(|error| FileError::new(&path, error))?;
     let deadline = Instant::now() + TRIAL_TIMEOUT / 2;
-    Replica::try_upgrade(config, Arc::new(file_system), || Instant::now() < deadline)
-        .map_err(|error| FileError::new(&path, error))?;
+    Replica::try_upgrade(config, file_system, || Instant::now() < deadline)
+        .map_err(|error| FileError::new(path, error))?;
     let fingerprint = format!("{:016x}", get_execution_fingerprint());
-    fs::write(path.join(FINGERPRINT_NAME), fingerprint).map_err(|error| FileError::new(&path, error))?;
-    Ok(true)
+    fs::write(path.join(FINGERPRINT_NAME), fingerprint).map_err(|error| FileError::new(path, error))
 }
 
 /// Gives the keys of `config` the handover to the version of this binary, if they lack it. Returns whether they did.
@@ -181,7 +194,7 @@ impl Releases {
 
 /// Returns whether this process only runs a trial, for the replica that has started it.
 pub fn is_trial_process() -> bool {
-    std::env::var_os(TRIAL_VARIABLE).is_some()
+    find_trial_path().is_some()
 }
 
 /// Deletes the links of a trial, which would keep obsolete state files on the disk.
@@ -194,21 +207,30 @@ pub(crate) fn remove_trial_directory(data_path: &Path) {
     }
 }
 
+fn ignore_missing<T>(error: io::Error) -> io::Result<Option<T>> {
+    if error.kind() == ErrorKind::NotFound { Ok(None) } else { Err(error) }
+}
+
+/// Links the selected files of the running replica into `trial_path`, unless it has just deleted them.
+fn link_files(data_path: &Path, trial_path: &Path, is_selected: fn(&str) -> bool) -> io::Result<()> {
+    for entry in fs::read_dir(data_path)? {
+        let name = entry?.file_name();
+        if is_selected(&name.to_string_lossy()) {
+            fs::hard_link(data_path.join(&name), trial_path.join(&name)).map(Some).or_else(ignore_missing)?;
+        }
+    }
+    Ok(())
+}
+
 /// Gives `trial_path` the durable checkpoint of the running replica. It has all files of that checkpoint if the pointer is
 /// the same before and after the links are made.
 fn link_checkpoint(data_path: &Path, trial_path: &Path) -> io::Result<()> {
-    let ignore_missing = |error: io::Error| if error.kind() == ErrorKind::NotFound { Ok(None) } else { Err(error) };
     let read_pointer = || fs::read(data_path.join("checkpoint")).map(Some).or_else(ignore_missing);
     for _ in 0..MAX_COPY_ATTEMPT_COUNT {
         remove_trial_directory(data_path);
         fs::create_dir(trial_path)?;
         let Some(pointer) = read_pointer()? else { return Ok(()) };
-        for entry in fs::read_dir(data_path)? {
-            let name = entry?.file_name();
-            if is_blob_name(&name.to_string_lossy()) {
-                fs::hard_link(data_path.join(&name), trial_path.join(&name)).map(|()| None).or_else(ignore_missing)?;
-            }
-        }
+        link_files(data_path, trial_path, is_blob_name)?;
         if read_pointer()?.as_ref() == Some(&pointer) {
             return fs::write(trial_path.join("checkpoint"), pointer);
         }

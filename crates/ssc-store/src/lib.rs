@@ -27,6 +27,7 @@ pub use file_system::{
 };
 pub use log::{
     Log, LogJob, LogJobResult, LogPosition, LogRecovery, LogSettings, MAX_RECORD_BYTES, is_log_name, is_spare_name,
+    scan_log,
 };
 pub use sync::{BlobPart, ServeJob, StateSync, SyncJob, SyncJobResult, SyncRequest, SyncResponse, SyncSettings};
 pub use table::{DiskWaitObserver, count_disk_waits, get_thread_disk_wait, set_disk_wait_observer};

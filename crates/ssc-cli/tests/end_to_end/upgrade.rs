@@ -380,3 +380,29 @@ fn no_upgrade_stays_pending_during_a_move() {
     run_upgrade("--group 1").assert_error(1, "after the end of an unfinished move from group 0, which is down");
     assert!(runtime.block_on(client.fetch_registry()).groups[1].next_release.is_none());
 }
+
+#[test]
+fn trial_refuses_the_files_that_the_start_would_refuse() {
+    let cluster = Cluster::start(1, 1);
+    let run_trial = |data_path: &str, options: &[&str]| -> Output {
+        let (trial_directory, mut command) = (tempfile::tempdir().unwrap(), cluster.build_command());
+        command.args(["node", "run", "--cluster=.ssc/cluster.toml", "--replica=0.0", "--data-dir", data_path]);
+        command.env("SSC_TEST_RELEASE", "1").env("SSC_TRIAL_DIRECTORY", trial_directory.path());
+        command.args(options).output().unwrap().into()
+    };
+    assert_eq!(run_trial(".ssc/data/0.0", &[]).exit_code, Some(0));
+    fs::write(cluster.get_path("empty.token"), "").unwrap();
+    run_trial(".ssc/data/0.0", &["--metrics-port=1", "--metrics-token-file=empty.token"])
+        .assert_error(1, "empty.token");
+
+    let file_system = ssc_node::open_data_directory(&cluster.get_path("other")).unwrap();
+    let mut log = ssc_store::Log::open(std::sync::Arc::new(file_system), Default::default(), |_, _| {}).unwrap().0;
+    log.append(&[b"\x7f a record of another format"]);
+    let job = log.take_write_job(true).unwrap();
+    log.handle_job_result(job.run()).unwrap();
+    run_trial("other", &[]).assert_error(1, "the log has a record that this release cannot read");
+    fs::create_dir(cluster.get_path("unmigrated")).unwrap();
+    fs::write(cluster.get_path("unmigrated/protocol-3-1e6c2f9adebdd702"), "").unwrap();
+    run_trial("unmigrated", &[]).assert_error(1, "it has protocol version 3");
+    assert_eq!(cluster.deploy("counter", 0, COUNTER_MODULE).call("add", json!([1])), 1);
+}

@@ -122,6 +122,17 @@ impl BlockLog {
         Ok(log.handle_job_result(job.run())?)
     }
 
+    /// Checks that [`Self::open`] would accept each record of the log, and writes nothing.
+    pub fn check_records(file_system: Arc<dyn FileSystem>, config: &ReplicaConfig) -> Result<(), ReplicaError> {
+        let (mut scan, mut result) = (Scan::new(Owner::new(config.registry.cluster, config.id)), Ok(()));
+        ssc_store::scan_log(file_system, |position, bytes| {
+            if result.is_ok() {
+                result = scan.add_record(position, &bytes);
+            }
+        })?;
+        result
+    }
+
     /// Opens the log of a replica whose state is at the header `checkpoint`.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
@@ -131,17 +142,7 @@ impl BlockLog {
         checkpoint: &Header,
     ) -> Result<(Self, RecoveredLog), ReplicaError> {
         let owner = Owner::new(cluster, replica);
-        let (index, view_starts, peer_votes) = Default::default();
-        let mut scan = Scan {
-            owner,
-            index,
-            safety: None,
-            highest_certificate: None,
-            view_starts,
-            peer_votes,
-            has_initial_state: false,
-            forced_rejoin_height: None,
-        };
+        let mut scan = Scan::new(owner);
         let mut scan_result = Ok(());
         let (log, recovery) = Log::open(file_system, settings, |position, bytes| {
             if scan_result.is_ok() {
@@ -456,6 +457,20 @@ struct Scan {
 }
 
 impl Scan {
+    fn new(owner: Owner) -> Self {
+        let (index, view_starts, peer_votes) = Default::default();
+        Self {
+            owner,
+            index,
+            safety: None,
+            highest_certificate: None,
+            view_starts,
+            peer_votes,
+            has_initial_state: false,
+            forced_rejoin_height: None,
+        }
+    }
+
     fn add_record(&mut self, position: LogPosition, bytes: &[u8]) -> Result<(), ReplicaError> {
         let record = decode_record(bytes)?;
         index_record(&mut self.index, &record, position, bytes.len());

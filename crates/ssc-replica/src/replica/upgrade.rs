@@ -13,6 +13,7 @@ use super::Replica;
 use crate::action::Action;
 use crate::config::ReplicaConfig;
 use crate::error::ReplicaError;
+use crate::log::block_log::BlockLog;
 use crate::membership::release_trials::{ReleaseTrials, Requester};
 use crate::pipeline::Command;
 
@@ -42,13 +43,14 @@ impl Upgrade {
 }
 
 impl Replica {
-    /// Checks that the binary of `config` can take over the checkpoint in `file_system` from the previous protocol
-    /// version. It may write there, so that must be a copy. While `may_compile` returns true, it then fills the code cache.
+    /// Checks that the binary of `config` can take over the log and the checkpoint in `file_system` from the previous
+    /// protocol version. It may add and delete files there, but changes none. While `may_compile` returns true, it then fills the code cache.
     pub fn try_upgrade(
         config: &ReplicaConfig,
         file_system: Arc<dyn FileSystem>,
         may_compile: impl Fn() -> bool,
     ) -> Result<(), ReplicaError> {
+        BlockLog::check_records(file_system.clone(), config)?;
         let tree = StateTree::open(file_system, config.settings.tree.clone(), &config.registry.limits)?;
         if let Some(error) = tree.get_open_error() {
             return Err(ReplicaError::DamagedCheckpoint(error.to_string()));

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use format::{RECORD_HEADER_BYTES, RecordHeader, RecordKind, SEGMENT_HEADER_BYTES, compute_record_size, decode_record};
 pub use job::{LogJob, LogJobResult};
 use job::{Output, Task};
-pub use recovery::is_log_name;
+pub use recovery::{is_log_name, scan_log};
 use segment::Segment;
 pub use segment::is_spare_name;
 

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -13,8 +14,8 @@ use super::segment::{
     Segment, format_segment_name, is_spare_name, parse_segment_name, prepare_segment, read_segment, write_zeros,
 };
 use super::{LogPosition, LogRecovery, LogSettings};
-use crate::StoreError;
 use crate::file_system::{Directory, NamedFile};
+use crate::{FileSystem, StoreError};
 
 /// Exists from the discovery of damage until the next synced append, so that a crash cannot hide the damage.
 pub(super) const DAMAGE_MARKER_NAME: &str = "log-damaged";
@@ -46,6 +47,13 @@ struct LoadedSegment {
 /// Returns whether `name` is that of a segment of the log, or of its damage marker.
 pub fn is_log_name(name: &str) -> bool {
     name == DAMAGE_MARKER_NAME || parse_segment_name(name).is_some()
+}
+
+/// Visits the records of the intact prefix of the log. It writes nothing, so another process may have the log open.
+pub fn scan_log(file_system: Arc<dyn FileSystem>, mut visit: impl FnMut(LogPosition, Bytes)) -> Result<(), StoreError> {
+    let directory = Directory(file_system);
+    let first_sequence = directory.list_files()?.iter().find_map(|name| parse_segment_name(name));
+    read_prefix(&directory, first_sequence.unwrap_or(0), &mut None, &mut visit).map(drop)
 }
 
 pub(super) fn recover_log(

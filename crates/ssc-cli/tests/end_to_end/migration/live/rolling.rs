@@ -20,8 +20,8 @@ use crate::harness::{Cluster, Process, SSC, wait_until};
 use crate::hosts::Hosts;
 use crate::upgrade::install_script;
 
-/// A group retires soon, and a few calls use up the credit for a service.
-const LIMITS: &str = "outcome_retention_ms = 2000, callee_credit_count = 768";
+/// A group retires soon, checkpoints are frequent, and a few calls use up the credit for a service.
+const LIMITS: &str = "outcome_retention_ms = 2000, flush_log_bytes = 1048576, callee_credit_count = 768";
 const MODULES: [&str; 8] = [
     "counter",
     "external-service",
@@ -220,4 +220,5 @@ fn released_version_upgrades_under_load_and_loses_nothing() {
     install_clock_offset(cluster, 2 * 3600);
     cluster.start_dev(&[]);
     works.iter().for_each(|work| work.finish_timed_work(cluster));
+    print_step("the timers have run");
 }
