@@ -1,0 +1,22 @@
+# suspects-15, the upgrade: it waits silently while the source of a move to its group is down
+
+**Found by** a model tester, on real processes of version 4.
+
+**Symptom.** `ssc cluster upgrade` neither ends nor names the move, and the pending upgrade delays the draws of the group.
+
+**Cause.** A move copies records without converting them, so the freeze waits for it. Only the source ends a batch, because it may have handed it off.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| Ask the destination for its incoming batches | Version 4 has no inspection, status field or metric for them |
+| Fail the trial if the checkpoint has a batch | The checkpoint can predate the move or outlast it, on an idle group for any time |
+| Refuse while any group is down | An outage would block the upgrade of all others without a reason |
+| List the moves of all groups that answer, and recognize the other case by a complete key that does not hand over | Chosen |
+
+**Fix.** The command refuses before it signs if the source lists the move and the destination is down. If the source is down, it withdraws the upgrade once the complete key has waited for 10 s, and names the groups that do not answer. The group still cannot upgrade before that source returns.
+
+**Test.** `no_upgrade_stays_pending_during_a_move`.
+
+**Cost.** In that case two registry updates, and in version 4 draws wait for those 10 s.
