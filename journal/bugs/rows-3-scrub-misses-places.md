@@ -22,6 +22,7 @@ groups, and depended on work that began after the scrub.
 **Tests.** `scrub_random::no_file_has_a_marker_that_was_deleted_before_a_scrub` mixes removals, deletions, exports, moves, cancellations, stalled streams and growth, starts the groups'
 scrubs at different times, and searches all files. `scrub.rs` has a test for each row. With the earlier condition and copy, seven of these tests fail. Each single step, the rule of the copy
 and the larger budget were also disabled in turn, and each made a test fail. The simulator scrubs beside faults, moves, exports, growth and upgrades (`run_scrub_seed`), and searches logs too.
+Seeds 0 to 59 passed; without the full merge and the retirement of the log, 2 of the first 24 failed.
 `scrub_neither_deletes_nor_ignores_copies_of_the_files_of_a_replica` covers the directories.
 
 **Cost.** A move first erases the dead rows of a service instead of copying them. The state has two new records, and requests the action `StartHostedScrub`.
