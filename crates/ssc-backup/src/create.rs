@@ -265,8 +265,10 @@ async fn pin_checkpoint(source: &GroupSource<'_, impl ClusterAccess>, mut rotati
     let request_pin = async |rotation| {
         let certificate: Certificate =
             codec::decode(&source.run_command(rotation, BackupCommand::PinCheckpoint, 0).await?)?;
-        let registry = source.cluster.get_history().get_registry().clone();
-        GroupKeys::new(&registry, &registry.clone().into()).verify_certificate(source.group, &certificate)?;
+        let history = source.cluster.get_history();
+        let registry = history.get_registry();
+        GroupKeys::new(registry, &registry.clone().into()).verify_certificate(source.group, &certificate)?;
+        check_checkpoint_version(&history, source.group, certificate.header.checkpoint)?;
         Ok(certificate.header.checkpoint)
     };
     Ok(Pin { checkpoint: source.try_members(&mut rotation, request_pin).await?, rotation })
@@ -283,12 +285,22 @@ fn check_versions(history: &ssc_crypto::RegistryHistory, pins: &[Pin]) -> Result
             "group {group} runs protocol version {version}, but this binary has version {build_version}; finish the \
              upgrade, and use the `ssc` of the new version"
         );
-        if history.find_upgrade(group).is_some_and(|upgrade| pin.checkpoint.height <= upgrade.checkpoint.height) {
-            anyhow::bail!(
-                "group {group} has no checkpoint of protocol version {version} yet; repeat the backup in 10 s"
-            );
-        }
+        check_checkpoint_version(history, group, pin.checkpoint).context(SourceFailure(group))?;
     }
+    Ok(())
+}
+
+/// Fails for a checkpoint of an earlier protocol version. Another member may have a later one.
+fn check_checkpoint_version(
+    history: &ssc_crypto::RegistryHistory,
+    group: GroupId,
+    checkpoint: CheckpointId,
+) -> Result<()> {
+    ensure!(
+        history.find_upgrade(group).is_none_or(|upgrade| checkpoint.height > upgrade.checkpoint.height),
+        "group {group} has no checkpoint of protocol version {} yet; repeat the backup in 10 s",
+        history.get_registry().get_group_version(group)
+    );
     Ok(())
 }
 
@@ -364,4 +376,80 @@ async fn copy_logs<C: ClusterAccess>(
     }
     Err(anyhow::anyhow!("each of {MAX_WINDOW_COUNT} attempts to find a cut has met a view change; see `ssc status`")
         .into())
+}
+
+#[cfg(test)]
+mod tests {
+    use ssc_crypto::RegistryHistory;
+    use ssc_types::{BrokenStream, Handover, Header, MonotonicTime, Purpose, RegistryRecord, ReplicaId};
+
+    use super::*;
+
+    const UPGRADE_HEIGHT: u64 = 10;
+
+    /// An upgraded group, whose member 0 still has the last checkpoint of the earlier version.
+    struct UpgradedGroup {
+        history: RegistryHistory,
+        key: SigningKey,
+    }
+
+    fn build_header(checkpoint_height: u64) -> Header {
+        Header { checkpoint: CheckpointId { height: checkpoint_height, ..Default::default() }, ..Header::default() }
+    }
+
+    impl ClusterAccess for UpgradedGroup {
+        fn get_time(&self) -> MonotonicTime {
+            MonotonicTime::ZERO
+        }
+
+        async fn sleep_until(&self, _: MonotonicTime) {}
+
+        fn get_history(&self) -> RegistryHistory {
+            self.history.clone()
+        }
+
+        async fn certify_new_block(&self, _: GroupId) -> Result<HeaderSummary> {
+            unreachable!("a pin needs no block")
+        }
+
+        async fn list_broken_streams(&self, _: ReplicaId) -> Result<Vec<BrokenStream>> {
+            unreachable!("a pin needs no stream")
+        }
+
+        async fn list_stream_heads(&self, _: GroupId) -> Result<Vec<(GroupId, Bytes)>> {
+            unreachable!("a pin needs no stream")
+        }
+
+        async fn find_broken_stream(&self, _: GroupId, _: Vec<(GroupId, Bytes)>) -> Result<Option<GroupId>> {
+            unreachable!("a pin needs no stream")
+        }
+
+        async fn run_command(&self, replica: ReplicaId, _: BackupCommand) -> Result<Bytes> {
+            let header = Header { epoch: 1, ..build_header(UPGRADE_HEIGHT + u64::from(replica.member)) };
+            let scope = self.history.get_registry().get_scope(replica.group);
+            let signature = self.key.sign(&scope.build_statement(Purpose::Header, &header.compute_digest()));
+            Ok(codec::encode(&Certificate { header, signature }))
+        }
+    }
+
+    #[tokio::test]
+    async fn pin_skips_a_member_whose_checkpoint_precedes_the_upgrade() {
+        let (genesis, key) =
+            (ssc_crypto::deal_cluster(&[4], |_| String::new(), [1; 32]).0, SigningKey::from_seed([2; 32]));
+        let members = genesis.groups[0].members.clone();
+        let handover =
+            Handover { height: 20, view: 0, block_digest: Digest::default(), key: key.get_public_key(), members };
+        let header = Header {
+            handover: Some(handover.into()),
+            reply_root: ssc_types::FROZEN_REPLY_ROOT,
+            ..build_header(UPGRADE_HEIGHT)
+        };
+        let mut history = RegistryHistory::from(std::sync::Arc::new(genesis));
+        history.restore_record(
+            RegistryRecord::Handover(GroupId(0), Certificate { header, signature: [0; 64].into() }).into(),
+        );
+        let cluster = UpgradedGroup { history, key };
+        let pin = pin_checkpoint(&GroupSource::new(&cluster, GroupId(0), 4, NonZeroU64::MAX), 0).await.unwrap();
+        assert_eq!((pin.rotation, pin.checkpoint.height), (1, UPGRADE_HEIGHT + 1));
+    }
 }

@@ -21,6 +21,7 @@ mod restore;
 mod source;
 mod store;
 mod threads;
+mod upload;
 
 pub use create::{BackupSettings, create_backup};
 pub use extract::ServiceInTransit;

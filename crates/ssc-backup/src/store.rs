@@ -14,27 +14,35 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{FutureExt, TryStreamExt};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt};
 use ssc_store::StateFile;
 use ssc_types::{Bytes, Digest, Registry};
 use tokio::runtime::Handle;
 
+use crate::upload::Uploader;
+
 /// Twice the size of the largest table. A larger object is not read.
 pub(crate) const MAX_OBJECT_BYTES: u64 = 512 << 20;
+const FIRST_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+const READ_TIMEOUT: &str = "30s";
+/// Beside the options from the environment, `object_store` cannot disable a timeout.
+const UNLIMITED_TIMEOUT: &str = "365days";
 
 /// The backups of one cluster.
 #[derive(Clone)]
 pub struct BackupStore {
     objects: Arc<dyn ObjectStore>,
+    /// Set for a bucket, whose `objects` wait only 30 s for an answer. That would include the upload.
+    uploader: Option<Arc<Uploader>>,
     pub(crate) genesis: Arc<Registry>,
     /// The directory or the URL of the objects.
     pub(crate) location: String,
@@ -66,13 +74,24 @@ impl BackupStore {
         );
         ensure!(!location.is_empty(), "the location of the store is empty");
         let location = format!("{}/{}", location.trim_end_matches('/'), genesis.cluster);
+        let mut uploader = None;
         let (objects, directory): (Arc<dyn ObjectStore>, _) = match location.split_once(":/") {
             Some(("s3", path))
                 if let Some((bucket, prefix)) = path.strip_prefix('/').and_then(|path| path.split_once('/'))
                     && !bucket.is_empty() =>
             {
-                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
-                (Arc::new(PrefixStore::new(bucket, Path::parse(prefix)?)), None)
+                // No request has a total timeout. That of a read starts again with each part of the answer.
+                let open_bucket = |read_timeout: &str| {
+                    let builder = AmazonS3Builder::from_env()
+                        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), UNLIMITED_TIMEOUT)
+                        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), read_timeout);
+                    anyhow::Ok(Arc::new(PrefixStore::new(
+                        builder.with_bucket_name(bucket).build()?,
+                        Path::parse(prefix)?,
+                    )))
+                };
+                uploader = Some(Arc::new(Uploader::new(open_bucket(UNLIMITED_TIMEOUT)?, FIRST_UPLOAD_TIMEOUT)));
+                (open_bucket(&std::env::var("AWS_TIMEOUT").unwrap_or(READ_TIMEOUT.into()))?, None)
             }
             Some(_) => bail!("the store must be a directory or s3://BUCKET/PREFIX"),
             None => {
@@ -88,6 +107,7 @@ impl BackupStore {
         };
         Ok(Self {
             objects,
+            uploader,
             genesis,
             location,
             directory,
@@ -100,6 +120,7 @@ impl BackupStore {
     pub fn create_in_memory(genesis: Arc<Registry>) -> Self {
         Self {
             objects: Arc::new(InMemory::new()),
+            uploader: None,
             genesis,
             location: "memory".into(),
             directory: None,
@@ -114,8 +135,11 @@ impl BackupStore {
     }
 
     pub(crate) async fn write_object(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let result = self.objects.put(&name.into(), bytes.into()).await;
-        result.map(drop).map_err(|error| self.describe_error("write", name, error))
+        let result = match self.uploader.as_ref().filter(|_| !bytes.is_empty()) {
+            Some(uploader) => uploader.upload_object(name, bytes).await,
+            None => self.objects.put(&name.into(), bytes.into()).await.map(drop).map_err(Into::into),
+        };
+        result.map_err(|error| self.describe_error("write", name, error))
     }
 
     pub(crate) async fn read_object(&self, name: &str) -> Result<Bytes> {
@@ -219,8 +243,6 @@ fn create_private_directory(path: &str) -> std::io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
     use super::*;
