@@ -108,6 +108,8 @@ pub(crate) struct Connection {
     pub(crate) dial: Option<Dial>,
     /// `None` for an accepted connection.
     pub(crate) dialed_replica: Option<ReplicaId>,
+    /// Set for an accepted connection.
+    pub(crate) source_ip: Option<std::net::IpAddr>,
     /// `None` until the hello has arrived.
     hello: Option<(Claim, RecordCursor)>,
     /// `None` until the hello is verified, which may need the records that follow it.
@@ -160,6 +162,7 @@ impl Connection {
             queue: SendQueue::default(),
             dial: None,
             dialed_replica,
+            source_ip: None,
             hello: None,
             remote: None,
             is_readable: false,
@@ -189,6 +192,11 @@ impl Connection {
     /// Returns whether this accepted socket has sent neither a complete ClientHello nor any unread input.
     pub(crate) fn is_silent(&self) -> bool {
         matches!(self.session, Session::Accepting(_)) && !self.is_readable
+    }
+
+    /// Returns whether it was accepted, and its handshake waits for the remote side.
+    pub(crate) fn awaits_handshake(&self) -> bool {
+        self.dialed_replica.is_none() && self.remote.is_none() && !self.is_readable
     }
 
     /// Reads once into `buffer` and appends the resulting events. Returns the number of bytes read.

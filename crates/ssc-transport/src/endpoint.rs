@@ -57,6 +57,8 @@ pub struct Endpoint {
     is_listener_ready: bool,
     /// Ticks since the backlog of the listener was last seen empty.
     backlog_ticks: u32,
+    /// Whether most handshakes have stalled since the backlog was last empty.
+    has_stalled_handshakes: bool,
     /// Whether accepting is suspended until the next tick, for example because no descriptor was available.
     has_accept_failed: bool,
     resolver: Resolver,
@@ -126,6 +128,7 @@ impl Endpoint {
             listener: None,
             is_listener_ready: false,
             backlog_ticks: 0,
+            has_stalled_handshakes: false,
             has_accept_failed: false,
             unresolved_dials: Vec::new(),
             connections: HashMap::default(),

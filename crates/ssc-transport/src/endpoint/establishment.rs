@@ -145,12 +145,13 @@ impl Endpoint {
                         self.close(replaced);
                     }
                     let id = self.allocate_id();
-                    if let Err(error) = self.insert_connection(id, socket, None) {
-                        tracing::debug!("cannot set up the connection from {address}: {error}");
+                    match self.insert_connection(id, socket, None) {
+                        Ok(connection) => connection.source_ip = Some(address.ip()),
+                        Err(error) => tracing::debug!("cannot set up the connection from {address}: {error}"),
                     }
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    (self.is_listener_ready, self.backlog_ticks) = (false, 0)
+                    (self.is_listener_ready, self.backlog_ticks, self.has_stalled_handshakes) = (false, 0, false)
                 }
                 Err(error) if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::ConnectionAborted) => {}
                 Err(error) => {

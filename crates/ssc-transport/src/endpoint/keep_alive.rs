@@ -48,6 +48,7 @@ impl Endpoint {
                 idle_connections.push(id);
             }
         }
+        self.detect_stalled_handshakes();
         for id in idle_connections {
             self.queue_frame(id, Frame::Control(KEEP_ALIVE_CODE), Priority::High);
         }

@@ -257,6 +257,36 @@ fn backlog_of_silent_sockets_delays_a_client_by_less_than_its_timeout() {
 }
 
 #[test]
+fn backlog_of_sockets_that_stall_after_a_client_hello_delays_a_client_by_less_than_its_timeout() {
+    let mut fixture = Fixture::new(EndpointSettings { max_handshake_count: 4, ..Default::default() });
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut registry = fixture.registry.clone();
+    registry.groups[0].members[0].address = listener.local_addr().unwrap().to_string();
+    let mut recorded_client = Side::new(&registry, None, EndpointSettings::default());
+    recorded_client.endpoint.dial(SERVER);
+    listener.set_nonblocking(true).unwrap();
+    let (mut recording_socket, mut client_hello) = (None, vec![0; 1 << 16]);
+    let length = loop {
+        recorded_client.endpoint.wait(Some(Duration::from_millis(1))).unwrap();
+        recorded_client.endpoint.poll_event();
+        recorded_client.endpoint.flush();
+        recording_socket = recording_socket.or_else(|| Some(listener.accept().ok()?.0));
+        if let Some(socket) = &mut recording_socket
+            && let Ok(length) = socket.set_nonblocking(true).and_then(|()| socket.read(&mut client_hello))
+        {
+            break length;
+        }
+    };
+    // With a timeout for each four of them, these would take 45 s.
+    let mut sockets = Vec::from_iter((0..120).map(|_| TcpStream::connect(fixture.address).unwrap()));
+    sockets.iter_mut().for_each(|socket| socket.write_all(&client_hello[..length]).unwrap());
+    let mut client = fixture.create_client();
+    client.endpoint.dial(SERVER);
+    fixture.run_until(&mut client, |client, _| !client.events.is_empty());
+    assert!(matches!(client.events[0].kind, EventKind::Connected), "{:?}", client.find_error());
+}
+
+#[test]
 fn client_limit_does_not_block_replicas() {
     let mut fixture = Fixture::new(EndpointSettings { max_client_count: 1, ..Default::default() });
     let mut client = fixture.create_client();
