@@ -55,7 +55,11 @@ impl ClusterArguments {
 
     pub fn create_client(&self, settings: ClientSettings) -> Result<Client> {
         let (registry, history) = self.load_history()?;
-        let client = Client::new(registry, ClientSettings { max_thread_count: 1, ..settings })?;
+        static FIRST_WAIT: std::sync::Once = std::sync::Once::new();
+        let report_wait = |cause| {
+            FIRST_WAIT.call_once(|| crate::output::print_diagnostic(format_args!("waiting: {cause}; see `ssc status`")))
+        };
+        let client = Client::new(registry, ClientSettings { max_thread_count: 1, report_wait, ..settings })?;
         client.merge_history(&history);
         Ok(client)
     }

@@ -31,6 +31,8 @@ pub struct ClientSettings {
     pub max_pending_bytes: usize,
     /// The key that each connection proves, for [`crate::Client::run_admin_command`]. It signs no request.
     pub admin_key: Option<SigningKey>,
+    /// Gets the cause each time that a command is sent again because it must wait for another group. It runs on an I/O thread.
+    pub report_wait: fn(ssc_types::UnknownReason),
 }
 
 impl Default for ClientSettings {
@@ -47,6 +49,7 @@ impl Default for ClientSettings {
             max_thread_count: core_count.div_ceil(2).min(4),
             max_pending_bytes: 256 << 20,
             admin_key: None,
+            report_wait: |_| {},
         }
     }
 }

@@ -217,7 +217,12 @@ impl Credits {
 
     /// Returns the part of a budget of `total_bytes` that each source group gets.
     pub fn divide_among_sources(&self, total_bytes: u64) -> u64 {
-        total_bytes.div_ceil((self.groups.len() as u64).max(MIN_BYTE_DIVISOR))
+        total_bytes.div_ceil(self.count_budget_parts())
+    }
+
+    /// Returns the divisor of [`Self::divide_among_sources`].
+    pub fn count_budget_parts(&self) -> u64 {
+        (self.groups.len() as u64).max(MIN_BYTE_DIVISOR)
     }
 
     /// Returns the size that the open calls to one destination can reach under a grant of `window_bytes`.

@@ -352,7 +352,7 @@ fn diagnose_unsettled_moves(streams: &[StreamReport]) -> Vec<Problem> {
     let build_problem = |streams: &[&StreamReport]| {
         let (group, peers) = (streams[0].source, format_list("group", streams.iter().map(|stream| stream.destination)));
         let message = format!(
-            "moves to group {group} are unsettled and wait for {peers}; until then, their names cannot move again"
+            "moves to group {group} are unsettled and wait for {peers}; until then, their names can move again only to disks with room for the calls of those groups"
         );
         Problem { severity: Severity::Warning, group: Some(group), message }
     };

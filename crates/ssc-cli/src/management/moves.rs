@@ -1,5 +1,7 @@
 //! `ssc service move`, and the choice of a group at creation.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -8,7 +10,10 @@ use ssc_client::{Client, SigningKey};
 use ssc_types::{DEFAULT_MOVE_BYTES_PER_SECOND, GroupId, MoveOrder, MovePhase, MoveScope, MoveStatus, ServiceName};
 
 use super::service::ServiceArguments;
-use crate::output::{ExitStatus, Printer};
+use crate::output::{ExitStatus, Printer, print_diagnostic};
+
+/// Each move waits for some round trips.
+const MIN_REPORTED_WAIT: Duration = Duration::from_secs(1);
 
 /// The context of an error after the start of a move. Whatever that error proves about a poll, the move has no outcome yet.
 #[derive(Debug)]
@@ -52,8 +57,19 @@ pub async fn complete_move(
 ) -> Result<MoveStatus> {
     let style = ProgressStyle::with_template("{msg} {wide_bar} {bytes}/{total_bytes}").expect("the template is valid");
     let (progress, mut has_started) = (ProgressBar::new(0).with_style(style), false);
+    // The awaited group, since when it is awaited, and whether that is reported.
+    let mut wait = None::<(GroupId, Instant, bool)>;
     let show_status = |status: &MoveStatus| {
         has_started = true;
+        wait.take_if(|(group, ..)| status.phase != MovePhase::Waiting(*group));
+        if let MovePhase::Waiting(group) = status.phase
+            && let (_, start_time, is_reported @ false) = wait.get_or_insert((group, Instant::now(), false))
+            && progress.is_hidden()
+            && start_time.elapsed() >= MIN_REPORTED_WAIT
+        {
+            *is_reported = true;
+            print_diagnostic(format_args!("waiting: the move needs an answer of group {group}; see `ssc status`"));
+        }
         progress.set_length(status.total_bytes.max(status.copied_bytes));
         progress.set_position(status.copied_bytes);
         progress.set_message(describe_phase(status));

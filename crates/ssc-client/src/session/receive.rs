@@ -165,6 +165,7 @@ impl Session {
                         self.get_operation(id).overloaded_members = !0;
                     }
                     if is_newest && reason == UnknownReason::ServiceMoving {
+                        (self.settings.report_wait)(reason);
                         self.start_backoff(now, id);
                     } else if is_newest {
                         self.retry_operation(now, endpoint, id, is_overloaded);

@@ -282,12 +282,21 @@ pub fn send_grants(context: &mut BlockContext) {
     }
 }
 
-/// Returns an available group that may still send calls within a larger window than `destination` grants to this group.
-pub fn find_larger_window(context: &BlockContext, destination: GroupId) -> Option<GroupId> {
+/// Returns the disk capacity that the grant from `peer` proves it to have.
+pub fn compute_min_capacity(context: &BlockContext, peer: GroupId) -> u64 {
+    let credits = &context.state.credits;
+    let window_bytes =
+        context.state.call_windows.0[peer.to_index()].received_bytes.min(credits.get_full_window_bytes());
+    window_bytes * credits.count_budget_parts() * CAPACITY_DIVISOR
+}
+
+/// Returns a group that may still send calls within a larger window than `destination` grants to this group, among the available
+/// or the unavailable ones.
+pub fn find_larger_window(context: &BlockContext, destination: GroupId, is_available: bool) -> Option<GroupId> {
     let CallWindows(windows) = &context.state.call_windows;
     context.registry.iter_groups().map(|(peer, _)| peer).filter(|peer| *peer != context.group).find(|peer| {
         windows[peer.to_index()].reserved_bytes > windows[destination.to_index()].received_bytes
-            && !context.state.counters.unavailable_groups.contains(peer)
+            && context.state.counters.unavailable_groups.contains(peer) != is_available
     })
 }
 

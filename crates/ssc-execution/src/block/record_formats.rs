@@ -159,6 +159,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         PendingUpgrade => Single, lifecycle::PendingUpgrade;
         Settlement.batch if |key| key[8] == 0 => Single, moves::settlement::UnsettledBatch;
         Settlement.request if |key| key[8] == 1 => Single, HashRanges;
+        Settlement.deleted_name if |key| key[8] == 2 => Single, ServiceName;
         Hold => Single, moves::holds::Hold;
         HeldCall => Single, moves::routes::RoutedCall;
         CallDeadline => Single, ();

@@ -4,6 +4,7 @@ use ssc_types::{Caller, Command, RequestOutcome, ServiceName, StateError, Unknow
 
 use super::{Instruction, may_manage};
 use crate::block::context::BlockContext;
+use crate::moves::{is_deleted_name_reserved, reserve_deleted_name};
 use crate::scheduler::task::{QueuedCall, RequestOrigin};
 
 impl Instruction {
@@ -33,10 +34,13 @@ fn must_await_arrival(
     caller: &Caller,
     instruction: &Instruction,
 ) -> Result<bool, StateError> {
-    Ok(context.state.moves.is_arriving(name)
-        && instruction.depends_on_queue()
-        && context.state.services.find_service(context.tree, name)?.is_some()
-        && may_manage(context, caller, name)?)
+    if !context.state.moves.is_arriving(name) || !may_manage(context, caller, name)? {
+        return Ok(false);
+    }
+    Ok(match context.state.services.find_service(context.tree, name)? {
+        Some(_) => instruction.depends_on_queue(),
+        None => is_deleted_name_reserved(context, name)?,
+    })
 }
 
 /// Forgets the request `origin` and returns `true`, if its `instruction` needs calls that have yet to arrive. Its client sends it again.
@@ -48,6 +52,11 @@ pub fn withdraw_during_arrival(
     instruction: &Instruction,
 ) -> Result<bool, StateError> {
     let must_wait = must_await_arrival(context, name, caller, instruction)?;
+    // It rejects all calls anyway, also those that arrive later.
+    if must_wait && matches!(instruction, Instruction::Command(Command::ForceDelete)) {
+        reserve_deleted_name(context, name);
+        return Ok(false);
+    }
     if must_wait {
         context.state.requests.remove_request(&origin);
         context.output.replies.push_reply(&origin, RequestOutcome::Unknown(UnknownReason::ServiceMoving));

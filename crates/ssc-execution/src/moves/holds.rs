@@ -354,7 +354,11 @@ fn release_hold(
         context.state.scheduler.continue_calls(context.tree, |name| callees.contains_hash(name.compute_hash()));
     }
     let fences = std::mem::take(&mut hold.fences);
+    let is_arrival = hold.kind == HoldKind::Arrival;
     store_hold(context, hold_id, hold);
+    if is_arrival {
+        super::settlement::release_deleted_names(context, &callees)?;
+    }
     release_calls(context, &callees, host.is_none())?;
     fences.into_iter().try_for_each(|fence| dispatch_fence(context, context.group, fence))
 }

@@ -1,26 +1,31 @@
 //! The end of the calls that reach a new host within the windows of the previous one.
 //!
 //! A batch is *settled* once every group has confirmed that it has no call to its names on an earlier path or in a hold. Until
-//! then, its destination reserves disk space for all grants of its source, and does not offer those names to a third host.
+//! then, its destination reserves disk space for all grants of its source. It offers those names to a third host only if it waits
+//! for nothing but unavailable groups. That host then reserves the grants too, until the same groups have confirmed its own batch.
 //! The queues that follow a handoff also have calls without a grant, so they keep the reservation of the offer until they arrive.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
-use ssc_types::{GroupId, HashRanges, StateError, StateWrite};
+use ssc_types::{GroupId, HashRanges, ServiceName, StateError, StateWrite};
 
 use super::destination::IncomingBatch;
 use super::holds::refresh_routes;
 use super::messages::{DestinationMessage, MoveMessage, send_move_message};
+use super::space::GRANT_SHARE_DIVISOR;
 use super::trust::{may_host_names, may_speak_for};
 use super::{Moves, read_records};
+use crate::block::call_windows::compute_min_capacity;
 use crate::block::context::BlockContext;
-use crate::state::keys::{Key, Table, read_key_number};
+use crate::state::keys::{Key, Table, join_key, read_key_number, read_record};
 
-/// The first number of a key in [`Table::Settlement`]: that of an [`UnsettledBatch`], and that of a request.
+/// The first number of a key in [`Table::Settlement`]: that of an [`UnsettledBatch`], that of a request, and that of a name
+/// whose service was deleted during its arrival.
 const BATCH_SECTION: u64 = 0;
 const REQUEST_SECTION: u64 = 1;
+const DELETED_NAME_SECTION: u64 = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct UnsettledBatch {
@@ -64,7 +69,7 @@ impl Settlements {
     }
 
     /// Returns a group for which the settlement of one of `names` in `own_group` waits.
-    pub fn find_awaited_group(&self, names: &HashRanges, own_group: GroupId) -> Option<GroupId> {
+    fn find_awaited_group(&self, names: &HashRanges, own_group: GroupId) -> Option<GroupId> {
         let batch = self.batches.values().find(|batch| batch.names.has_overlap(names))?;
         // The fences of all groups pass the source.
         let awaits_source = [own_group, batch.source].iter().any(|group| batch.awaited_groups.contains(group));
@@ -77,6 +82,63 @@ impl Moves {
     pub fn count_unsettled_batches(&self, peer: GroupId) -> u64 {
         self.settlements.batches.values().filter(|batch| batch.awaited_groups.contains(&peer)).count() as u64
     }
+}
+
+/// Returns the `grant_bytes` of an offer of `names` to `destination`, or the group whose confirmation it must await.
+pub(super) fn compute_offered_grants(
+    context: &BlockContext,
+    names: &HashRanges,
+    destination: GroupId,
+) -> Result<u64, GroupId> {
+    let (state, settlements) = (&context.state, &context.state.moves.settlements);
+    let own_bytes: u64 =
+        state.call_windows.iter_reservations(&state.credits, context.group).map(|(_, bytes)| bytes).sum();
+    let Some(awaited_group) = settlements.find_awaited_group(names, context.group) else { return Ok(own_bytes) };
+    let is_unavailable = |group: &GroupId| state.counters.unavailable_groups.contains(group);
+    let batches = settlements.batches.values().filter(|batch| batch.names.has_overlap(names));
+    if !batches.flat_map(|batch| &batch.awaited_groups).all(is_unavailable) {
+        return Err(awaited_group);
+    }
+    // A host reserves only the largest offer of each source, so this one covers the other unsettled batches too.
+    let mut grants = BTreeMap::<GroupId, u64>::new();
+    settlements
+        .iter_grants()
+        .for_each(|(source, bytes)| _ = grants.entry(source).and_modify(|max| *max = bytes.max(*max)).or_insert(bytes));
+    // However often the names move, an awaited group has at most one full window to each group.
+    let awaited_count = BTreeSet::from_iter(settlements.batches.values().flat_map(|batch| &batch.awaited_groups)).len();
+    let max_bytes =
+        (awaited_count * context.registry.groups.len()) as u64 * state.credits.compute_max_open_bytes(u64::MAX);
+    let bytes = own_bytes + grants.into_values().fold(0, u64::saturating_add).min(max_bytes);
+    if bytes <= compute_min_capacity(context, destination) / GRANT_SHARE_DIVISOR {
+        Ok(bytes)
+    } else {
+        Err(awaited_group)
+    }
+}
+
+fn build_deleted_name_key(name: &ServiceName) -> Key {
+    join_key(&Table::Settlement.build_key(&[DELETED_NAME_SECTION, name.compute_hash()]), name.as_str().as_bytes())
+}
+
+/// Keeps the arriving `name` free until the calls to its deleted service have arrived, so that none runs on a successor.
+pub fn reserve_deleted_name(context: &mut BlockContext, name: &ServiceName) {
+    context.tree.put_record(&build_deleted_name_key(name), name, false);
+}
+
+/// Returns whether [`reserve_deleted_name`] still holds for `name`.
+pub fn is_deleted_name_reserved(context: &BlockContext, name: &ServiceName) -> Result<bool, StateError> {
+    Ok(read_record::<ServiceName>(context.tree, &build_deleted_name_key(name))?.is_some())
+}
+
+/// Completes the deletions among `names`, whose calls have all arrived.
+pub(super) fn release_deleted_names(context: &mut BlockContext, names: &HashRanges) -> Result<(), StateError> {
+    for (key, name) in read_records::<ServiceName>(context.tree, Table::Settlement, &[DELETED_NAME_SECTION])? {
+        if names.contains_hash(name.compute_hash()) {
+            context.tree.delete(&key);
+            context.reject_queued_calls(&name)?;
+        }
+    }
+    Ok(())
 }
 
 fn build_request_key((host, id): (GroupId, u64)) -> Key {

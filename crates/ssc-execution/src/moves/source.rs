@@ -21,6 +21,7 @@ use super::key_expiry::{are_keys_staged, convert_key_expiries, resume_key_retent
 use super::retained_batch::release_batch;
 use super::retirement::{advance_closures, find_closure_conflict};
 use super::retransmission::{release_messages, retain_message};
+use super::settlement::compute_offered_grants;
 use super::space::{build_reservation_key, find_awaited_handoff};
 use super::trust::{add_successor, exchange_successors};
 use crate::block::call_windows::find_larger_window;
@@ -246,21 +247,23 @@ pub(super) fn list_live_members(
 
 fn offer_batch(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepResult {
     add_successor(context, outgoing.status.destination);
-    let awaited_peer = exchange_successors(context)
-        .or_else(|| context.state.moves.settlements.find_awaited_group(&outgoing.batch.names, context.group))
-        .or_else(|| find_larger_window(context, outgoing.status.destination));
-    if let Some(peer) = awaited_peer {
-        outgoing.status.phase = MovePhase::Waiting(peer);
-        return Ok(Ok(()));
-    }
+    let destination = outgoing.status.destination;
+    let grant_bytes = exchange_successors(context)
+        .map_or_else(|| compute_offered_grants(context, &outgoing.batch.names, destination), Err)
+        .and_then(|bytes| find_larger_window(context, destination, true).map_or(Ok(bytes), Err));
+    let grant_bytes = match grant_bytes {
+        Ok(bytes) => bytes,
+        Err(peer) => {
+            outgoing.status.phase = MovePhase::Waiting(peer);
+            return Ok(Ok(()));
+        }
+    };
     if let Some(last) = find_last_handoff_hash(context, &outgoing.batch)? {
         outgoing.batch.truncate_names(last);
         write_members(context, outgoing);
     }
     let (range, names) = (outgoing.range, outgoing.batch.names.clone());
     let timer_time = context.state.clock.timer_time;
-    let reservations = context.state.call_windows.iter_reservations(&context.state.credits, context.group);
-    let grant_bytes = reservations.map(|(_, bytes)| bytes).sum();
     let mut offer =
         Offer { range, names, storage_bytes: 0, idempotency_bytes: 0, pending_bytes: 0, timer_time, grant_bytes };
     outgoing.batch.unserved_ms = context.state.clock.compute_unserved_ms();
@@ -397,7 +400,18 @@ pub(super) fn handle_destination_message(
             }
         }
         (DestinationMessage::Refusal(cause), _) => {
-            return abort_move(context, outgoing, format!("group {peer} refused it: {cause}"));
+            let describe_outage = |group| {
+                format!(
+                    ". Group {group} is unavailable, so it cannot return its share of that space; repeat the move once it serves"
+                )
+            };
+            let lacks_grant_space = cause.starts_with(super::space::GRANT_REFUSAL_PREFIX);
+            let remedy = find_larger_window(context, peer, false).filter(|_| lacks_grant_space).map(describe_outage);
+            return abort_move(
+                context,
+                outgoing,
+                format!("group {peer} refused it: {cause}{}", remedy.unwrap_or_default()),
+            );
         }
         (DestinationMessage::Installed, Stage::HandedOff) if outgoing.names.is_empty() => batch.stage = Stage::Arriving,
         (DestinationMessage::Installed, Stage::HandedOff) | (DestinationMessage::Arrived, Stage::Arriving) => {

@@ -20,7 +20,9 @@ use crate::state::keys::{Key, Table, decode_record, read_record, scan_records};
 pub(super) const MAX_UNRESERVED_HANDOFF_BYTES: u64 = 256 << 10;
 
 /// The grants of several sources may take this fraction of the capacity of their destination. Further sources wait.
-const GRANT_SHARE_DIVISOR: u64 = 4;
+pub(super) const GRANT_SHARE_DIVISOR: u64 = 4;
+/// The source recognizes the refusal of its grants by this text.
+pub(super) const GRANT_REFUSAL_PREFIX: &str = "it cannot reserve";
 /// A bound on the sizes in offers, which keeps their sums from overflowing.
 const MAX_OFFERED_BYTES: u64 = 1 << 50;
 
@@ -77,8 +79,9 @@ pub(super) fn reserve_grants(context: &mut BlockContext, batch: &IncomingBatch) 
     if !grants.is_empty() && (exceeds_share || result.is_err()) {
         return Ok(false);
     }
-    result
-        .map_err(|cause| format!("it cannot reserve {bytes} bytes for the calls that may follow the move: {cause}"))?;
+    result.map_err(|cause| {
+        format!("{GRANT_REFUSAL_PREFIX} {bytes} bytes for the calls that may follow the move: {cause}")
+    })?;
     context.state.disk.reserve_handoff_bytes(added_bytes);
     Ok(true)
 }

@@ -35,16 +35,11 @@ impl Cluster {
         self.wait_for_reply::<serde::de::IgnoredAny>(id);
     }
 
-    /// Returns whether `service` was deleted. Otherwise, its queued calls are still arriving.
+    /// Returns whether `service` was deleted. Otherwise, it has just moved.
     fn try_forced_deletion(&mut self, service: &str) -> bool {
-        match self.run_command(service, Command::ForceDelete) {
-            RequestOutcome::Moved(_) => false,
-            outcome if is_replied(&outcome) => true,
-            outcome => {
-                assert_eq!(outcome, SERVICE_MOVING);
-                false
-            }
-        }
+        let outcome = self.run_command(service, Command::ForceDelete);
+        assert!(is_replied(&outcome) || matches!(outcome, RequestOutcome::Moved(_)), "{outcome:?}");
+        is_replied(&outcome)
     }
 
     /// Moves `service` up to its installation in `destination`. Its queued calls follow with one message per block.
@@ -164,12 +159,31 @@ fn lifecycle_call_waits_without_blocks_until_the_queue_behind_it_has_arrived() {
         cluster.run_checked_rounds(200);
         assert_eq!(cluster.describe_moved_service(&child).queued_call_count, 1);
         assert!(cluster.groups[0].replica.executor.get_next_work_time() > Some(cluster.time));
-        assert!(!cluster.try_forced_deletion(&child));
+        assert_eq!(cluster.run_command(&child, Command::StartExport { allows_incomplete: false }), SERVICE_MOVING);
         cluster.groups[1].is_down = false;
         cluster.drain_work();
         cluster.deploy_guest(&child);
         cluster.expect_final_runs(&child, expected_count);
     }
+}
+
+#[test]
+fn forced_deletion_needs_no_previous_host_and_no_arriving_call_reaches_a_successor() {
+    let (mut cluster, [_, callee, caller]) = start_cluster([0, 1, 1], &[]);
+    cluster.call_command::<()>(&callee, Command::Pause);
+    assert_eq!(cluster.send_one_way_calls(&caller, &callee, 5, VALUE_BYTES), 5);
+    cluster.start_arrival(&callee, 0);
+    cluster.groups[1].is_down = true;
+    assert!(cluster.try_forced_deletion(&callee));
+    let outcomes = std::iter::repeat_with(|| {
+        let id = cluster.submit_deploy(&callee, compute_guest_digest(), ());
+        let outcome = cluster.wait_for_checked_outcome(id);
+        cluster.groups[1].is_down = false;
+        outcome
+    });
+    let wait_count = outcomes.take(1000).take_while(|outcome| *outcome == SERVICE_MOVING).count();
+    assert!((1..1000).contains(&wait_count), "the creation has waited {wait_count} times");
+    cluster.expect_final_runs(&callee, 0);
 }
 
 const GROUP_COUNT: usize = 4;
@@ -248,8 +262,6 @@ impl Workload {
                 self.cluster.run_checked_rounds(1);
             } else if self.cluster.try_forced_deletion(&self.child) {
                 return;
-            } else {
-                self.conflict_count += 1;
             }
         }
         panic!("{} cannot be deleted", self.child);
@@ -265,6 +277,7 @@ impl Workload {
                 let id = self.cluster.submit_deploy(&self.child, compute_guest_digest(), ());
                 match self.cluster.wait_for_checked_outcome(id) {
                     RequestOutcome::Moved(_) => {}
+                    outcome if outcome == SERVICE_MOVING => self.conflict_count += 1,
                     outcome if is_replied(&outcome) => break,
                     outcome => panic!("the creation has ended with {outcome:?}"),
                 }

@@ -40,6 +40,42 @@ fn name_stays_in_its_new_host_until_a_stopped_group_has_sent_its_calls_there() {
 }
 
 #[test]
+fn name_keeps_moving_between_large_disks_while_a_group_with_calls_to_it_is_stopped() {
+    let (mut cluster, [callee, _, _, caller]) = start_cluster([0, 1, 2, 3], &[]);
+    [1, 2, 0, 2, 1, 0].into_iter().for_each(|destination| cluster.move_service(&callee, destination));
+    for destinations in [&[1, 0][..], &[1, 2], &[1, 0, 1, 2, 0, 1, 2, 0, 1, 2, 0]] {
+        cluster.drain_work();
+        let run_count = cluster.count_runs(&callee);
+        let expected_count = run_count + cluster.send_one_way_calls(&caller, &callee, 10, VALUE_BYTES);
+        cluster.groups[3].is_down = true;
+        destinations.iter().for_each(|destination| cluster.move_service(&callee, *destination));
+        assert!(cluster.count_runs(&callee) < expected_count, "no call is in transit");
+        cluster.groups[3].is_down = false;
+        let expected_count = expected_count + cluster.send_one_way_calls(&caller, &callee, 10, 0);
+        cluster.drain_work();
+        assert_eq!(cluster.count_runs(&callee), expected_count);
+        assert!((0..4).all(|group| cluster.list_awaited_groups(group).is_empty()));
+    }
+    cluster.finish_test();
+}
+
+#[test]
+fn third_host_reserves_the_grants_of_an_unsettled_move() {
+    let value_counts = [true, false].map(|is_settled| {
+        let (mut cluster, [callee, _, store, _]) = start_cluster([0, 1, 2, 3], &[0, 1]);
+        cluster.set_group_capacity(2, 2 * CAPACITY_BYTES);
+        [1, 2, 0].into_iter().for_each(|destination| cluster.move_service(&callee, destination));
+        for (destination, is_down) in [(1, !is_settled), (2, true)] {
+            cluster.run_checked_rounds(20);
+            cluster.groups[3].is_down = is_down;
+            cluster.move_service(&callee, destination);
+        }
+        cluster.fill_storage(&store)
+    });
+    assert!(value_counts[0] > value_counts[1] + 10, "{value_counts:?}");
+}
+
+#[test]
 fn sources_whose_grants_exceed_the_disks_of_their_destination_move_in_turn() {
     let (mut cluster, [_, services @ ..]) = start_cluster([0, 1, 2, 3, 4, 5], &[]);
     // Its own windows and those of each source reserve 7.5 MB.
@@ -69,10 +105,24 @@ fn move_fails_if_a_stopped_group_may_use_a_window_that_exceeds_the_destination()
     cluster.groups[2].is_down = true;
     let status = cluster.start_move(GroupId(1), build_order(build_scope(&service), 0));
     expect_failed_move(&mut cluster, &status, "for the calls that may follow the move");
+    let phase = cluster.describe_move(&status).phase;
+    assert!(matches!(&phase, MovePhase::Failed(cause) if cause.contains("Group 2 is unavailable")), "{phase:?}");
     cluster.groups[2].is_down = false;
     cluster.run_checked_rounds(20);
     cluster.move_service(&service, 0);
     cluster.finish_test();
+}
+
+/// The expected failure of suspects-14.
+#[test]
+#[should_panic(expected = "Group 2 is unavailable")]
+fn empty_service_moves_to_small_disks_while_a_third_group_is_stopped() {
+    let (mut cluster, [_, service, _]) = start_cluster([0, 1, 2], &[0]);
+    [0, 1].into_iter().for_each(|destination| cluster.move_service(&service, destination));
+    cluster.drain_work();
+    cluster.groups[2].is_down = true;
+    let status = cluster.start_move(GroupId(1), build_order(build_scope(&service), 0));
+    assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
 }
 
 #[test]

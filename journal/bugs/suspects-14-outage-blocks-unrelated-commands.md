@@ -1,0 +1,22 @@
+# suspects-14: a group that is down blocks commands that do not need it
+
+**Found by** a model, as the tester "suspects", from recorded-21.
+
+**Symptom.** (a) While the previous host of a moved service was down, its forced deletion and its upgrade expired without a reason. (b) While any group was down, a moved
+service could not move again. (c) A move to small disks failed, and the message did not name that group.
+
+**Cause.** (a) Each such command waited for the queued calls. (b) Only the first destination reserved space for the calls that the silent group may still send.
+(c) That group cannot return its window, which the destination must reserve.
+
+**Fix.** (a) A forced deletion runs at once. A record keeps the name from a new service until the calls have arrived, and they are then rejected, so none reaches a successor.
+The other commands need those calls, and print at once what they wait for. (b) If a settlement waits only for unavailable groups, the next offer includes its grants. The next host
+asks the same groups, so it keeps the reservation long enough. The sum is bounded by the full windows of those groups. If it exceeds a quarter of the destination's disks, the move
+still waits, and the command names the group. (c) The refusal names the group.
+
+**Open.** (c) still fails; `empty_service_moves_to_small_disks_while_a_third_group_is_stopped` is its expected failure. No fix was built. The source would have to keep the
+forwarded calls and release them within the destination's window, which changes the order and the fences of all forwarding. Reserving less would let those calls block the stream on full disks.
+
+**Test.** `forced_deletion_needs_no_previous_host_and_no_arriving_call_reaches_a_successor`, `name_keeps_moving_between_large_disks_while_a_group_with_calls_to_it_is_stopped`
+and `third_host_reserves_the_grants_of_an_unsettled_move`. In the random deletions, the creation now waits instead of the deletion.
+
+**Cost.** One new kind of record, which exists only during an arrival. A repeated move reserves up to 1.3 GiB more for each silent group.
