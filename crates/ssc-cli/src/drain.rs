@@ -48,10 +48,12 @@ struct Targets {
 }
 
 pub async fn run_drain(arguments: DrainArguments, printer: Printer) -> Result<ExitStatus> {
-    let directory = HostDirectory::open(&arguments.cluster, None)?;
+    let directory = HostDirectory::open_partially(&arguments.cluster, None)?;
     let (mut targets, mut results) = (Targets { clients: BTreeMap::new(), holder: rand::random() }, BTreeMap::new());
     for &id in arguments.replica.as_ref().map_or(directory.get_replicas(), std::slice::from_ref) {
-        match directory.create_admin_client(id)? {
+        // The replica may run, so a drain of the host that skipped it could cost the quorum of its group.
+        let describe_failure = || format!("cannot drain replica {id}; drain the others with --replica");
+        match directory.create_admin_client(id).with_context(describe_failure)? {
             Some(client) => drop(targets.clients.insert(id, client)),
             None => drop(results.insert(id.to_string(), "not a member")),
         }

@@ -48,7 +48,7 @@ pub struct ClusterUnitsArguments {
     /// Gets one directory per host
     #[arg(long, value_name = "DIRECTORY", default_value = "units")]
     output_dir: PathBuf,
-    /// The cluster file of a cluster that has grown, whose registry then says which host has which replica
+    /// The cluster file of a cluster that has grown, shrunk or been restored, whose registry then says which host has which replica
     #[arg(long, value_name = "FILE")]
     grown: Option<PathBuf>,
     #[command(flatten)]
@@ -123,6 +123,12 @@ fn print_placement(path: &Path, origin: Option<Registry>, printer: Printer) -> R
             "warning: the inventory does not list the namespace {namespace:?} of the backup. Its services run, but it has no \
              owner, controller or worker until `ssc registry set-namespace` names its keys"
         ));
+    }
+    if inventory.origin.as_ref().is_some_and(|origin| origin.groups.iter().any(ssc_types::Group::is_retired)) {
+        print_diagnostic(
+            "warning: the backup has retired groups, so the inventory alone does not say which host has which replica; pass the \
+             new cluster file to `ssc cluster units` with --grown",
+        );
     }
     Ok(print_hosts(&inventory, inventory.place_replicas().with_context(|| path.display().to_string())?, printer))
 }

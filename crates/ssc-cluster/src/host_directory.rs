@@ -111,13 +111,30 @@ pub struct HostDirectory {
 impl HostDirectory {
     /// Opens the directory of `cluster_path`. `data_path` holds the data directories, and defaults to `data` in it.
     pub fn open(cluster_path: &Path, data_path: Option<&Path>) -> Result<Self, FileError> {
+        let directory = Self::open_unchecked(cluster_path, data_path)?;
+        directory.replicas.iter().try_for_each(|id| directory.load_config(*id).map(drop))?;
+        Ok(directory)
+    }
+
+    /// Like [`Self::open`], for a command that treats each replica by itself. It needs only one usable key file.
+    pub fn open_partially(cluster_path: &Path, data_path: Option<&Path>) -> Result<Self, FileError> {
+        let directory = Self::open_unchecked(cluster_path, data_path)?;
+        // A replica repairs a damaged history file when it starts.
+        let check_keys = |&id: &ReplicaId| match load_replica_history(cluster_path, &directory.get_key_path(id)) {
+            Err(error) if error.path != cluster_path => Ok(()),
+            _ => directory.load_config(id).map(drop),
+        };
+        let results = directory.replicas.iter().map(check_keys);
+        results.reduce(|first, second| first.or_else(|error| second.map_err(|_| error))).transpose()?;
+        Ok(directory)
+    }
+
+    fn open_unchecked(cluster_path: &Path, data_path: Option<&Path>) -> Result<Self, FileError> {
         let registry = Arc::new(load_registry(cluster_path)?);
         let path = cluster_path.parent().unwrap_or(Path::new("")).to_owned();
         let replicas = list_key_owners(&path.join("keys"))?;
         let data_path = data_path.map_or_else(|| path.join("data"), Path::to_owned);
-        let directory = Self { path, data_path, cluster_path: cluster_path.into(), registry, replicas };
-        directory.replicas.iter().try_for_each(|id| directory.load_config(*id).map(drop))?;
-        Ok(directory)
+        Ok(Self { path, data_path, cluster_path: cluster_path.into(), registry, replicas })
     }
 
     /// Returns the registry.
@@ -150,8 +167,15 @@ impl HostDirectory {
 
     /// Returns a client that proves the identity key of `replica`, unless that key is not that of the current member.
     pub fn create_admin_client(&self, replica: ReplicaId) -> Result<Option<Client>, ClusterError> {
-        let identity = self.load_config(replica)?.keys.identity;
         let (_, history) = load_replica_history(&self.cluster_path, &build_key_path(&self.path, replica))?;
+        // `ssc node join` of version 4 leaves a key without the history of its group.
+        if history.get_registry().get_group(replica.group).is_none()
+            && ssc_client::load_secret_file::<ssc_replica::MemberKeys>(&self.get_key_path(replica))
+                .is_ok_and(|keys| keys.group_share.is_none() && keys.handovers.is_empty())
+        {
+            return Ok(None);
+        }
+        let identity = self.load_config(replica)?.keys.identity;
         if history.get_registry().get_member(replica).is_none_or(|member| member.key != identity.get_public_key()) {
             return Ok(None);
         }

@@ -40,7 +40,7 @@ struct SupervisedReplica {
 pub(crate) fn supervise_replicas(arguments: &NodeArguments) -> Result<(), NodeError> {
     let mut signals =
         Signals::new([SIGINT, SIGTERM]).map_err(|cause| NodeError::from_system("handle signals", cause))?;
-    let mut directory = HostDirectory::open(&arguments.cluster, arguments.host.data_dir.as_deref())?;
+    let mut directory = HostDirectory::open_partially(&arguments.cluster, arguments.host.data_dir.as_deref())?;
     // Once the file is replaced, Linux appends " (deleted)" to this path.
     let executable =
         std::env::current_exe().map_err(|cause| NodeError::from_system("find the own executable", cause))?;

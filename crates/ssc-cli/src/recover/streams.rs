@@ -103,7 +103,9 @@ impl Recovery {
         }
         let (group, report) = (self.group, self.collect_report().await?);
         let mut stopped_peers = collect_stopped_peers(&report, group);
-        for &GroupReport { group: peer, quorum_size, ref replicas, .. } in &report.groups {
+        for &GroupReport { group: peer, quorum_size, ref replicas, .. } in
+            report.groups.iter().filter(|peer| !peer.is_retired())
+        {
             let details = replicas.iter().filter_map(|replica| replica.details.as_deref());
             let details = details.filter(|details| details.status.phase.counts_for_quorum());
             let peer_counts = Vec::from_iter(details.map(|details| MessageCounts::from_details(details, group)));

@@ -236,6 +236,11 @@ pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result
     members[usize::from(id.member)].address.clone_from(&address);
     preview.validate_addresses()?;
 
+    // Each command on this host needs the group of each key file.
+    if stored_registry.get_group(id.group).is_none() {
+        ssc_node::create_directory(key_path.parent().unwrap_or(std::path::Path::new("")), 0o700)?;
+        save_history(&build_history_path(&key_path), &history)?;
+    }
     let key = ssc_node::load_or_create_identity(&key_path)?;
     let is_listed = |registry: &Registry| registry.find_peer(&key).map(ReplicaId::strip_offset) == Some(id);
     ensure!(

@@ -155,3 +155,21 @@ fn a_drain_and_its_cancellation_skip_a_halted_replica() {
         assert_eq!(report["replicas"], json!({ "0.3": "halted", "1.3": expected }));
     }
 }
+
+#[test]
+fn unusable_key_file_keeps_no_other_replica_of_its_host_from_a_start_or_a_drain() {
+    let hosts = Hosts::create();
+    let mut processes = hosts.start_all_hosts();
+    let get_key_path = |name: &str| hosts.cluster.get_path(&format!(".ssc/hosts/h3/keys/{name}.key"));
+    // The cluster file lacks group 2, as it lacks an added one.
+    ssc_node::load_or_create_identity(&get_key_path("2.3")).unwrap();
+    let report = hosts.run_on_host(3, &["node", "drain"]).parse_json(0);
+    assert_eq!(report["replicas"], json!({ "0.3": "drained", "1.3": "drained", "2.3": "not a member" }));
+    processes[3].take().unwrap().stop(Signal::TERM);
+
+    fs::write(get_key_path("0.3"), "damaged").unwrap();
+    let _process = hosts.start_host(3);
+    wait_until("replica 1.3 serves", || hosts.cluster.fetch_statuses(1)[3]["phase"] == "serving");
+    hosts.run_on_host(3, &["node", "drain"]).assert_error(1, "cannot drain replica 0.3");
+    hosts.run_on_host(3, &["node", "drain", "--replica", "1.3"]).parse_json(0);
+}

@@ -3,6 +3,7 @@
 mod backup;
 mod bad_input;
 mod calls;
+mod changed_cluster;
 mod clock;
 mod code_cache;
 mod commands;

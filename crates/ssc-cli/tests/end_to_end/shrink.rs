@@ -190,7 +190,16 @@ async fn a_shrunk_cluster_grows_rebalances_and_is_restored() {
     );
     fs::write(hosted.get_path("inventory.toml"), inventory).unwrap();
     let origin = format!("{id} --store {store} --source {source}");
-    hosted.run_line(&format!("cluster deal inventory.toml --output-dir dealt --restore {origin}")).parse_json(0);
+    hosted
+        .run_line(&format!("cluster deal inventory.toml --output-dir dealt --restore {origin}"))
+        .assert_error(0, "with --grown");
+    let units =
+        hosted.run_line("cluster units inventory.toml --grown dealt/cluster.toml").parse_json(0)["units"].to_string();
+    assert_eq!(
+        [0, 1, 4].map(|group| units.contains(&format!("h0/ssc-{group}.0.service"))),
+        [true, false, true],
+        "{units}"
+    );
     let line = format!("cluster init inventory.toml --listen {address} --restore {origin}");
     let coordinator = Process::spawn(hosted.build_command().args(line.split(' ')));
     let options = format!("--cluster .ssc/cluster.toml --inventory inventory.toml --coordinator {address}");
