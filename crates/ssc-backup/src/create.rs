@@ -440,7 +440,7 @@ mod tests {
         let handover =
             Handover { height: 20, view: 0, block_digest: Digest::default(), key: key.get_public_key(), members };
         let header = Header {
-            handover: Some(handover.into()),
+            handover: Some(handover),
             reply_root: ssc_types::FROZEN_REPLY_ROOT,
             ..build_header(UPGRADE_HEIGHT)
         };
