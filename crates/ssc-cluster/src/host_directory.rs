@@ -290,6 +290,16 @@ pub(crate) fn initialize_replica(
     } else if may_have_voted {
         return Ok(Initialization::Recovers);
     }
+    // The binary of the group could not open a directory with a later marker.
+    let (group_version, build_version) = (config.registry.get_group_version(config.id.group), config.protocol_version);
+    if group_version < build_version {
+        let cause = format_args!(
+            "group {} starts with protocol version {group_version}, but this binary has version {build_version}; repeat the \
+             command with ssc-v{group_version}",
+            config.id.group
+        );
+        return Err(FileError::new(path, cause));
+    }
     let file_system = open_data_directory(path).map_err(|error| FileError::new(path, error))?;
     match Replica::initialize(Arc::new(file_system), config) {
         Ok(()) => Ok(Initialization::Initialized),

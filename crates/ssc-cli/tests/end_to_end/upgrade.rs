@@ -406,3 +406,14 @@ fn trial_refuses_the_files_that_the_start_would_refuse() {
     run_trial("unmigrated", &[]).assert_error(1, "it has protocol version 3");
     assert_eq!(cluster.deploy("counter", 0, COUNTER_MODULE).call("add", json!([1])), 1);
 }
+
+#[test]
+fn next_release_initializes_no_replica_of_the_previous_version() {
+    let hosts = Hosts::create();
+    let mut command = hosts.cluster.build_command();
+    command.args(["node", "init", "--cluster=.ssc/hosts/h0/cluster.toml"]).env("SSC_TEST_RELEASE", "1");
+    Output::from(command.output().unwrap())
+        .assert_error(1, &format!("repeat the command with ssc-v{PROTOCOL_VERSION}"));
+    let report = hosts.run_on_host(0, &["node", "init"]).parse_json(0);
+    assert_eq!(report["replicas"], json!({ "0.0": "initialized", "1.0": "initialized" }));
+}
