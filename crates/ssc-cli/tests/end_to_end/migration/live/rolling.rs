@@ -133,19 +133,36 @@ fn upgrade_group(old: &OldCluster, group: u16, release: Release, calls: &CallLoa
 fn exchange_exports(cluster: &Cluster) {
     for (source, release) in [0, 1].into_iter().flat_map(|group| [(group, VERSION_4), (group, CURRENT_VERSION)]) {
         let run = |line: String| release.run_line(cluster, &line);
-        let [original, copy] = [("original", source), ("copy", 1 - source)]
-            .map(|(role, group)| cluster.find_name(&format!("{role}-v{}-", release.version), group));
+        let find_names = |role: &str| {
+            [source, 1 - source]
+                .map(|group| cluster.find_name(&format!("{role}-v{}-from{source}-", release.version), group))
+        };
+        let copy_service = |original: &str, copy: &str| {
+            run(format!("service export {original} service.export"));
+            run(format!("service import {copy} service.export"));
+            fs::remove_file(cluster.get_path("service.export")).unwrap();
+        };
+        let [original, copy] = find_names("job");
         run(format!("deploy {original} job-service.wasm"));
         let rows_call = r#"change_rows [[{"Fill":[0,300,1,7]},{"Get":299}],true] --idempotency-key rows"#;
         let reply = run(format!("call {original} {rows_call}"))["reply"].take();
         run(format!(r#"call {original} change_rows [[{{"RemoveRange":[2,300]}}],true]"#));
         run(format!("call {original} set_job [[3600000,true],null,3,[1,null]]"));
-        run(format!("service export {original} service.export"));
-        run(format!("service import {copy} service.export"));
-        fs::remove_file(cluster.get_path("service.export")).unwrap();
+        copy_service(&original, &copy);
         assert_eq!(run(format!("call {copy} {rows_call}"))["reply"], reply);
         assert_eq!(run(format!("query {copy} scan_rows [0,300,300,false]"))["reply"], json!([[0, 7], [1, 7]]));
         assert_eq!(run(format!("call {copy} cancel_job"))["reply"], true);
+
+        // The export has the record of a hidden member.
+        let [original, copy] = find_names("notebook");
+        for module in ["notebook-v1.wasm", "notebook-v2.wasm"] {
+            run(format!("deploy {original} {module}"));
+        }
+        run(format!(r#"call {original} add_tag [1,"hidden"]"#));
+        run(format!("deploy {original} notebook-v2.wasm --undo"));
+        copy_service(&original, &copy);
+        run(format!("deploy {copy} notebook-v2.wasm"));
+        assert_eq!(run(format!("query {copy} get_note [1]"))["reply"]["tags"], json!(["hidden"]));
     }
 }
 
