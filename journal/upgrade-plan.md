@@ -40,9 +40,8 @@ Queued calls have no such hook. If the scan does not gain on them, it holds all 
 
 ## Limits
 
-- A module names the method of a timer at run time. So an upgrade that removes an update drains every suspended module that has it and imports `set_timer`, also in an undo.
-- Hidden members are recorded by name, not by position. Equal names in unrelated types cause a scan and a drain that are not needed.
-- An import trusts that its values fit its module.
+Version 4 drained for each timer that a module could set, recorded hidden members by name alone, and trusted the values of an import.
+[Earlier types](earlier-types.md) replaces the first two, and an import now checks its values.
 
 ## The cases of the earlier bugs
 

@@ -41,10 +41,19 @@ pub fn generate_array(record: &Record) -> TokenStream {
     }
 }
 
+/// Returns a constant reference to the table of `names`.
+fn generate_name_table<'a>(names: impl Iterator<Item = &'a String>) -> TokenStream {
+    let names = Vec::from_iter(names);
+    let bucket_count = (names.len() * 3 / 2 + 1).next_power_of_two();
+    quote!(const {
+        &__ssc::NameTable { names: &[#(#names),*], buckets: &__ssc::build_buckets::<#bucket_count>(&[#(#names),*]) }
+    })
+}
+
 /// The loop decodes the fields in one iteration if they are in the order of their declaration.
 fn generate_map(record: &Record, owner_name: &str) -> TokenStream {
     let (count, variables) = (record.fields.len(), record.list_variables());
-    let names = record.fields.iter().map(|field| &field.name);
+    let names = generate_name_table(record.fields.iter().map(|field| &field.name));
     let read_name = |index: usize| match record.fields.get(index).map(|field| encode_name(&[], &field.name)) {
         Some(key) => quote!(__decoder.read_field_name(&mut __cursor, #key, #index)?),
         None => quote!(__decoder.read_struct_end(&mut __cursor)?),
@@ -81,7 +90,7 @@ fn generate_map(record: &Record, owner_name: &str) -> TokenStream {
         let mut __cursor = __ssc::FieldCursor {
             remaining_count: __decoder.begin_map(#count)?,
             depth: __decoder.enter_container(__depth)?,
-            names: &[#(#names),*],
+            names: #names,
             slot: ::core::option::Option::#slot,
         };
         let __depth = __cursor.depth;
@@ -119,10 +128,8 @@ fn generate_record(record: &Record, path: &TokenStream, owner_name: &str) -> Tok
 }
 
 fn generate_enum(name: &str, variants: &[Variant], slot: Option<&Variant>) -> TokenStream {
-    let entries = variants.iter().map(|Variant { name, record, .. }| {
-        let has_content = record.layout != Layout::Unit;
-        quote!((#name, #has_content))
-    });
+    let names = generate_name_table(variants.iter().map(|variant| &variant.name));
+    let has_content = variants.iter().map(|variant| variant.record.layout != Layout::Unit);
     let (starts, indices) = (variants.iter().map(Variant::encode_start), 0..MAX_INLINE_VARIANT_COUNT);
     let arms = variants.iter().enumerate().map(|(index, Variant { identifier, record, .. })| {
         if record.layout == Layout::Unit {
@@ -140,7 +147,8 @@ fn generate_enum(name: &str, variants: &[Variant], slot: Option<&Variant>) -> To
     };
     quote! {
         let __index = #(if __decoder.skip_literal(#starts) { #indices } else)* {
-            __decoder.read_variant_name(&__ssc::EnumNames { variants: &[#(#entries),*], is_open: #is_open }, __depth)?
+            let __names = const { &__ssc::EnumNames { names: #names, has_content: &[#(#has_content),*], is_open: #is_open } };
+            __decoder.read_variant_name(__names, __depth)?
         };
         match __index {
             #(#arms)*

@@ -4,7 +4,7 @@ use proc_macro2::{Literal, TokenStream};
 use quote::{quote, quote_spanned};
 use syn::spanned::Spanned;
 
-use super::definition::{Body, Layout, Record};
+use super::definition::{Body, FieldDefault, Layout, Record};
 use super::{ARRAY, MAP, encode_head, encode_name, generate_owner};
 
 fn generate_nesting() -> TokenStream {
@@ -29,7 +29,19 @@ fn generate_record(record: &Record, owner_name: &str) -> TokenStream {
         Layout::Map => {
             let (head, owner) = (Literal::byte_string(&encode_head(MAP, count)), generate_owner(owner_name));
             let keys = record.fields.iter().map(|field| encode_name(&[], &field.name));
-            let entries = quote!(#(__encoder.write_raw(#keys); #writes)*);
+            let omissions = record.fields.iter().zip(record.list_variables()).map(|(field, variable)| {
+                let field_type = &field.field_type;
+                let (is_optional, default) = match &field.default {
+                    Some(FieldDefault { expression, .. }) => (quote!(true), quote!(Some(|| #expression))),
+                    None => (quote_spanned!(field_type.span()=> <#field_type as __ssc::Encode>::IS_NULLABLE), quote!(None)),
+                };
+                let omit = quote_spanned!(field_type.span()=> omit_default_field::<#field_type>);
+                quote!(#is_optional && __encoder.omits_defaults && __encoder.#omit(__head_end, #variable, ::core::option::Option::#default))
+            });
+            let entries = quote! {
+                let __head_end = __encoder.get_length();
+                #(if !(#omissions) { __encoder.write_raw(#keys); #writes })*
+            };
             match record.slot {
                 None => quote!(#nesting __encoder.write_raw(#head); #entries),
                 Some(_) => quote! {

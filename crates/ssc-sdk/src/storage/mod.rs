@@ -25,6 +25,9 @@ use crate::codec::{self, Destination, ValueSource};
 pub use crate::codec::{SlotFreeValue, StoredValue, Value};
 use crate::host;
 
+/// The limit of `storage_put`.
+const MAX_VALUE_BYTES: usize = (1 << 20) + 4096;
+
 /// The type of a field of a service struct.
 #[diagnostic::on_unimplemented(note = "memory does not persist, so a field of a service is a `Cell`, `Map` or `Log`")]
 pub trait Field {
@@ -73,6 +76,18 @@ fn read_value<T: Value>(key: &[u8]) -> Option<T> {
 #[inline(never)]
 fn write_value<T: Value>(key: &[u8], value: &T) {
     match codec::encode_into(value, Destination::Storage, &mut host::OutputBuffer::uninit()) {
+        Ok(encoded) if encoded.len() <= MAX_VALUE_BYTES => return host::put_value(key, &encoded),
+        Ok(_) => {}
+        Err(error) => abort_access(key, "cannot store the value", &error),
+    }
+    write_large_value(key, value);
+}
+
+/// The optional fields that an upgrade has added must not make a stored value too large to rewrite.
+#[cold]
+#[inline(never)]
+fn write_large_value<T: Value>(key: &[u8], value: &T) {
+    match codec::encode_without_defaults(value) {
         Ok(encoded) => host::put_value(key, &encoded),
         Err(error) => abort_access(key, "cannot store the value", &error),
     }

@@ -189,3 +189,33 @@ fn mutual_subtypes_store_the_values_of_each_other_without_loss() {
     }
     assert!(pair_count >= 8, "{pair_count}");
 }
+
+#[test]
+fn value_without_its_defaults_is_no_larger_than_before_its_type_gained_optional_fields() {
+    use ssc_value::codec::{Destination, ValueSource, decode, encode, encode_without_defaults};
+
+    #[derive(Debug, PartialEq, ssc_sdk::Value)]
+    struct Follower {
+        note: Option<Option<String>>,
+        id: u32,
+        #[value(default = 19)]
+        tax: u8,
+        #[value(default)]
+        friends: Vec<Follower>,
+        unknown: ssc_sdk::UnknownFields,
+    }
+    let slot_entries = (0..255).map(|index| (format!("field_{index}"), serde_json::json!(1)));
+    let mut wide = serde_json::Map::from_iter(slot_entries);
+    wide.insert("id".into(), 1.into());
+    let stored = crate::encode_json!([{"id": 1}, {"id": 2, "tax": 0, "friends": [{"id": 3, "note": "text"}]}, wide]);
+    let mut followers: Vec<Follower> = decode(&stored, ValueSource::Storage).unwrap();
+    assert!(encode(&followers, Destination::Storage).unwrap().len() > stored.len());
+    assert_eq!(encode_without_defaults(&followers).unwrap().len(), stored.len());
+    followers[0].note = Some(None);
+    // Its count of entries falls below 256.
+    wide.retain(|name, _| !name.ends_with('7'));
+    (0..23).for_each(|index| _ = wide.insert(format!("other_{index}"), 1.into()));
+    followers.push(decode(&crate::encode_json!(wide), ValueSource::Storage).unwrap());
+    let rewritten = encode_without_defaults(&followers).unwrap();
+    assert_eq!(decode::<Vec<Follower>>(&rewritten, ValueSource::Storage).unwrap(), followers);
+}

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::mem::{ManuallyDrop, MaybeUninit};
 
 use super::{Destination, Encode, ValueError};
-use crate::cbor::{BYTES, NEGATIVE, NEGATIVE_BIGNUM_TAG, POSITIVE_BIGNUM_TAG, TAG, UNSIGNED};
+use crate::cbor::{BYTES, NEGATIVE, NEGATIVE_BIGNUM_TAG, NULL, POSITIVE_BIGNUM_TAG, TAG, UNSIGNED};
 
 const MAX_HEAD_BYTES: usize = 9;
 
@@ -17,6 +17,8 @@ pub struct Encoder {
     /// Whether the buffer is the allocation of a `Vec<u8>` that the encoder owns.
     is_allocated: bool,
     pub(super) destination: Destination,
+    /// See [`encode_without_defaults`](super::encode_without_defaults).
+    pub omits_defaults: bool,
     error: ManuallyDrop<Option<ValueError>>,
 }
 
@@ -117,7 +119,7 @@ impl Encoder {
     #[inline(always)]
     fn with_buffer(start: *mut u8, capacity: usize, destination: Destination) -> Self {
         let (end, error) = (start.wrapping_add(capacity), ManuallyDrop::new(None));
-        Self { position: start, end, start, is_allocated: false, destination, error }
+        Self { position: start, end, start, is_allocated: false, destination, omits_defaults: false, error }
     }
 
     /// Returns all output, or the first error.
@@ -196,6 +198,52 @@ impl Encoder {
             self.grow_output(byte_count);
         }
         self.position
+    }
+
+    /// Returns the size of the output.
+    #[inline(always)]
+    pub fn get_length(&self) -> usize {
+        self.get_output().len()
+    }
+
+    /// If the field `value` equals `default`, or is null without one, it removes one entry from the head of the map that ends at
+    /// `head_end`, and returns `true`.
+    #[cold]
+    #[inline(never)]
+    pub fn omit_default_field<T: Encode>(&mut self, head_end: usize, value: &T, default: Option<fn() -> T>) -> bool {
+        if default.is_none() && !value.needs_some_tag() {
+            return false;
+        }
+        let (start, depth) = (self.get_length(), self.destination.get_max_depth());
+        // A default may contain the field that has it.
+        self.omits_defaults = false;
+        value.encode_item(self, depth);
+        let value_end = self.get_length();
+        match default {
+            Some(build_default) => build_default().encode_item(self, depth),
+            None => self.write_raw(NULL),
+        }
+        self.omits_defaults = true;
+        self.finish_omission(head_end, start, value_end)
+    }
+
+    /// Removes the two items from `start` on, of which the first ends at `value_end`, and returns whether they were equal.
+    #[inline(never)]
+    fn finish_omission(&mut self, head_end: usize, start: usize, value_end: usize) -> bool {
+        let mut output = self.take_output();
+        let is_equal = output[start..value_end] == output[value_end..];
+        output.truncate(start);
+        if is_equal {
+            // The head ends with its count in big-endian order, which is not 0.
+            for byte in output[..head_end].iter_mut().rev() {
+                *byte = byte.wrapping_sub(1);
+                if *byte != u8::MAX {
+                    break;
+                }
+            }
+        }
+        self.set_output(output);
+        is_equal
     }
 
     /// Appends `bytes`, which are already encoded.

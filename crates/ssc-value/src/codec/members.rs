@@ -1,7 +1,8 @@
 //! The steps with which generated code decodes the members of a struct, a tuple or an enum.
 
 use super::error::format_name;
-use super::support::{Decoded, Decoder, Failed, SlotOwner};
+use super::name_table::MAX_SHORT_BYTES;
+use super::support::{Decoded, Decoder, Failed, NameTable, SlotOwner};
 use super::{Decode, Destination, Encode, UnknownFields, UnknownVariant, encode};
 use crate::cbor::{ARRAY, MAP, NULL, TEXT};
 use crate::schema::SchemaWriter;
@@ -12,7 +13,7 @@ pub const END_OF_STRUCT: usize = usize::MAX;
 /// The progress through the map of a struct.
 pub struct FieldCursor<'s> {
     /// The encoded names of the known fields.
-    pub names: &'static [&'static str],
+    pub names: &'static NameTable,
     /// The slot of an open struct.
     pub slot: Option<(&'s mut UnknownFields, &'static SlotOwner)>,
     /// The levels that a field may have.
@@ -23,8 +24,10 @@ pub struct FieldCursor<'s> {
 
 /// The variants of an enum.
 pub struct EnumNames {
-    /// The encoded name of each known variant, and whether it has content.
-    pub variants: &'static [(&'static str, bool)],
+    /// The encoded names of the known variants.
+    pub names: &'static NameTable,
+    /// Whether each of them has content.
+    pub has_content: &'static [bool],
     /// Whether the enum has a slot.
     pub is_open: bool,
 }
@@ -60,10 +63,25 @@ impl<'a> Decoder<'a> {
 
     #[inline(never)]
     fn find_next_field(&mut self, cursor: &mut FieldCursor) -> Decoded<usize> {
+        // Most fields that are out of order take this path, which needs less fuel.
+        if cursor.remaining_count > 0
+            && let Some([head, bytes @ ..]) = self.get_remainder().first_chunk::<{ 1 + MAX_SHORT_BYTES }>()
+            && let length = usize::from(head ^ TEXT)
+            && let Some(index) = cursor.names.find_short_name(bytes, length)
+        {
+            cursor.remaining_count = cursor.remaining_count.wrapping_sub(1);
+            self.take_bytes(length.wrapping_add(1));
+            return Ok(index);
+        }
+        self.read_other_fields(cursor)
+    }
+
+    #[inline(never)]
+    fn read_other_fields(&mut self, cursor: &mut FieldCursor) -> Decoded<usize> {
         while self.has_next(&mut cursor.remaining_count) {
             let entry = self.get_remainder();
             let name = self.read_expected("a field name", |decoder| decoder.take_string(TEXT))?;
-            if let Some(index) = cursor.names.iter().position(|known| known.as_bytes() == name) {
+            if let Some(index) = cursor.names.find_index(name) {
                 return Ok(index);
             }
             if self.skip_null() {
@@ -75,7 +93,7 @@ impl<'a> Decoder<'a> {
                     slot.append_entry(owner, &entry[..entry.len() - self.get_remaining_bytes()], level_count);
                 }
                 (Some(is_from_client), _) if !is_from_client() => _ = self.read_any_item(cursor.depth)?,
-                _ => return Err(self.refuse_name(entry.len(), "field", name, &mut cursor.names.iter().copied())),
+                _ => return Err(self.refuse_name(entry.len(), "field", name, cursor.names.names)),
             }
         }
         Ok(END_OF_STRUCT)
@@ -88,9 +106,9 @@ impl<'a> Decoder<'a> {
         remaining_bytes: usize,
         kind: &str,
         name: &[u8],
-        known_names: &mut dyn Iterator<Item = &str>,
+        known_names: &[&str],
     ) -> Failed {
-        let (name, known_names) = (format_name(name), Vec::from_iter(known_names).join(", "));
+        let (name, known_names) = (format_name(name), known_names.join(", "));
         self.fail_at(remaining_bytes, format_args!("unknown {kind} `{name}`; the {kind}s are ({known_names})"))
     }
 
@@ -183,16 +201,18 @@ impl<'a> Decoder<'a> {
         let start = self.get_remaining_bytes();
         let mut known = Decoder::new(self.get_remainder(), None);
         let (name, has_content) = self.read_expected("a variant", |_| known.take_variant_name())?;
-        let Some(index) = names.variants.iter().position(|(known, _)| known.as_bytes() == name) else {
+        let Some(index) = names.names.find_index(name) else {
             return match names.is_open {
-                true => Ok(names.variants.len()),
-                false => Err(self.refuse_name(start, "variant", name, &mut names.variants.iter().map(|entry| entry.0))),
+                true => Ok(names.has_content.len()),
+                false => Err(self.refuse_name(start, "variant", name, names.names.names)),
             };
         };
         self.take_bytes(start - known.get_remaining_bytes());
-        match (names.variants[index], has_content) {
-            ((name, true), false) => Err(self.fail_at(start, format_args!("the variant `{name}` lacks its content"))),
-            ((_, false), true) => {
+        match (names.has_content[index], has_content) {
+            (true, false) => {
+                Err(self.fail_at(start, format_args!("the variant `{}` lacks its content", names.names.names[index])))
+            }
+            (false, true) => {
                 let depth = self.enter_container(depth)?;
                 <()>::decode_item(self, depth).map(|()| index)
             }

@@ -10,6 +10,7 @@ mod dynamic;
 mod encoder;
 mod error;
 mod members;
+mod name_table;
 mod parameters;
 mod rules;
 mod scalars;
@@ -37,6 +38,7 @@ pub mod support {
     pub use super::decoder::{Decoded, Decoder, Failed};
     pub use super::encoder::Encoder;
     pub use super::members::{END_OF_STRUCT, EnumNames, FieldCursor, describe_default_field};
+    pub use super::name_table::{NameTable, build_buckets};
     pub use super::parameters::{decode_parameters, normalize_argument};
     pub use super::rules::{OpenType, UndeclaredEnum, UndeclaredStruct};
     pub use super::slots::SlotOwner;
@@ -125,6 +127,14 @@ impl Destination {
 pub fn encode<T: Encode + ?Sized>(value: &T, destination: Destination) -> Result<Vec<u8>, ValueError> {
     let mut encoder = Encoder::new(destination);
     value.encode_item(&mut encoder, destination.get_max_depth());
+    encoder.into_bytes()
+}
+
+/// Like [`encode`] for storage, without the struct fields that are null or have their default. It takes more fuel, also to decode.
+pub fn encode_without_defaults<T: Encode + ?Sized>(value: &T) -> Result<Vec<u8>, ValueError> {
+    let mut encoder = Encoder::new(Destination::Storage);
+    encoder.omits_defaults = true;
+    value.encode_item(&mut encoder, MAX_STORED_DEPTH);
     encoder.into_bytes()
 }
 

@@ -43,7 +43,7 @@ fn convert_map(map: &[u8], names: &[&str]) -> Result<Vec<u8>, ValueError> {
                     return Err(decoder.fail_at(map.len(), format_args!("duplicate parameter `{}`", format_name(name))));
                 }
                 None if value == NULL => {}
-                None => return Err(decoder.refuse_name(map.len(), "parameter", name, &mut names.iter().copied())),
+                None => return Err(decoder.refuse_name(map.len(), "parameter", name, names)),
             }
         }
         Ok(())

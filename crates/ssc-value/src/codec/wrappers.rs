@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use super::rules::implement_ordered;
-use super::support::{Decoded, Decoder, Encoder, EnumNames};
+use super::support::{Decoded, Decoder, Encoder, EnumNames, NameTable, build_buckets};
 use super::{Decode, Encode, OrderedValue};
 use crate::cbor::{ARRAY, NULL, SOME_HEAD};
 use crate::schema::{SchemaWriter, TypeTag};
@@ -205,15 +205,24 @@ fn decode_error<'a, E: Decode<'a>>(decoder: &mut Decoder<'a>, depth: u32) -> Dec
 impl<'a, T: Decode<'a>, E: Decode<'a>> Decode<'a> for Result<T, E> {
     #[inline]
     fn decode_item(decoder: &mut Decoder<'a>, depth: u32) -> Decoded<Self> {
-        const NAMES: &EnumNames = &EnumNames { variants: &[("Ok", true), ("Err", true)], is_open: false };
+        const VARIANTS: &[&str] = &["Ok", "Err"];
+        const NAMES: &EnumNames = &EnumNames {
+            names: &NameTable { names: VARIANTS, buckets: &build_buckets::<4>(VARIANTS) },
+            has_content: &[true; 2],
+            is_open: false,
+        };
         let is_ok = decoder.skip_literal(OK_KEY) || decoder.read_variant_name(NAMES, depth)? == 0;
         let depth = decoder.enter_container(depth)?;
         if is_ok { T::decode_item(decoder, depth).map(Ok) } else { decode_error(decoder, depth).map(Err) }
     }
 }
 
-const BOUND_NAMES: &EnumNames =
-    &EnumNames { variants: &[("Included", true), ("Excluded", true), ("Unbounded", false)], is_open: false };
+const BOUND_VARIANTS: &[&str] = &["Included", "Excluded", "Unbounded"];
+const BOUND_NAMES: &EnumNames = &EnumNames {
+    names: &NameTable { names: BOUND_VARIANTS, buckets: &build_buckets::<8>(BOUND_VARIANTS) },
+    has_content: &[true, true, false],
+    is_open: false,
+};
 
 impl<T: Encode> Encode for Bound<T> {
     type Markers = T::Markers;
@@ -230,8 +239,8 @@ impl<T: Encode> Encode for Bound<T> {
     }
 
     fn describe_type(schema: &mut SchemaWriter) {
-        if schema.begin_enum(typeid::of::<Self>(), "Bound", "", BOUND_NAMES.variants.len()) {
-            for &(name, has_content) in BOUND_NAMES.variants {
+        if schema.begin_enum(typeid::of::<Self>(), "Bound", "", BOUND_VARIANTS.len()) {
+            for (name, &has_content) in BOUND_VARIANTS.iter().zip(BOUND_NAMES.has_content) {
                 schema.begin_variant(name, has_content);
                 if has_content {
                     T::describe_type(schema);

@@ -152,13 +152,12 @@ impl TypeGraph {
         schema: &Schema,
         budget: &mut StepBudget,
     ) -> Result<BTreeMap<String, NodeIndex>, Mismatch> {
-        let mut roots = BTreeMap::new();
-        // A member that one method has lost is no member of another one, so the methods share no node.
-        for method in schema.methods.iter().filter(|method| method.kind.is_callable()) {
-            let indices =
-                self.insert_types(schema, method.parameters.iter().map(|field| field.node).enumerate(), budget)?;
-            let fields = method.parameters.iter().cloned().zip(indices.into_values());
-            let fields = fields.map(|(field, node)| Field { node, ..field }).collect();
+        let methods = schema.methods.iter().filter(|method| method.kind.is_callable());
+        let nodes = methods.clone().flat_map(|method| &method.parameters).map(|field| (field.node, field.node));
+        let (indices, mut roots) = (self.insert_types(schema, nodes, budget)?, BTreeMap::new());
+        for method in methods {
+            let fields =
+                method.parameters.iter().map(|field| Field { node: indices[&field.node], ..field.clone() }).collect();
             roots.insert(method.name.clone(), self.0.nodes.len());
             self.0.nodes.push(Node::Struct(Struct { name: String::new(), layout: StructLayout::Array, fields }));
         }
