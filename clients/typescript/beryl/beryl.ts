@@ -4,7 +4,7 @@ import * as ssc from "ssc-client";
 
 import { type Delivery, ProfileCalls, type Error as ServiceError } from "./bindings/profile.js";
 import { type Entry, EntryCodec, RoomCalls } from "./bindings/room.js";
-import { UserError, describeError } from "./errors.js";
+import { RefusalError, UserError, describeError } from "./errors.js";
 import type { PendingMessage, PendingTransfer, PendingUpdate, Storage, TransferName } from "./storage.js";
 
 const NAME_PAGE = 0;
@@ -66,7 +66,7 @@ function generateId(): bigint {
 
 function unwrapResult<T>(result: ssc.Result<T, ServiceError>): T {
   if ("Ok" in result) return result.Ok;
-  throw new UserError(SERVICE_ERROR_TEXTS[result.Err]);
+  throw new RefusalError(SERVICE_ERROR_TEXTS[result.Err]);
 }
 
 export function abbreviateKey(key: Uint8Array): string {
@@ -274,7 +274,7 @@ export class Beryl {
     const { recipient, amount } = transfer;
     const send = () => this.client.query(this.findProfile(recipient).hasAccount(recipient), PUBLIC_READ);
     const hasAccount = await this.retryUpdate(transfer, send, `The transfer of ${amount} was not sent.`, reportDelay);
-    if (!hasAccount) throw new UserError(SERVICE_ERROR_TEXTS.NoSuchUser);
+    if (!hasAccount) throw new RefusalError(SERVICE_ERROR_TEXTS.NoSuchUser);
   }
 
   private async finishTransfer(

@@ -5,6 +5,9 @@ import * as ssc from "ssc-client";
 /** Its message is written for the user. */
 export class UserError extends Error {}
 
+/** It is certified that the action has changed nothing. */
+export class RefusalError extends UserError {}
+
 /** Returns one or more sentences about the `error` of an action. */
 export function describeError(error: unknown): string {
   if (error instanceof UserError) return error.message;

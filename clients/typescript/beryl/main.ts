@@ -4,7 +4,7 @@ import * as ssc from "ssc-client";
 
 import { Beryl, type Configuration, type Message, abbreviateKey, waitForRetry } from "./beryl.js";
 import { Chat } from "./chat.js";
-import { UserError, describeError, describeReadError } from "./errors.js";
+import { RefusalError, UserError, describeError, describeReadError } from "./errors.js";
 import { MessageList } from "./message_list.js";
 import { type PendingMessage, Storage } from "./storage.js";
 
@@ -69,6 +69,12 @@ function showPendingMessages(messages: PendingMessage[], error?: Error): void {
 
 function showFormError(form: string, text: string): void {
   Object.assign(findElement(`${form} output`), { className: "is-error", textContent: text });
+}
+
+/** Refuses a text that is too long. With `maxlength`, a browser would cut a pasted one without a notice. */
+function checkLength(input: HTMLInputElement): void {
+  const [{ length }, maxLength] = [input.value, Number(input.dataset.maxLength)];
+  input.setCustomValidity(length > maxLength ? `The text has ${length} characters. The limit is ${maxLength}.` : "");
 }
 
 /** Only the first edit removes the result, so that one which arrives while the user types can be read. */
@@ -153,6 +159,7 @@ class Poller {
 }
 
 class View {
+  isGranted = false;
   private pollCount = 0;
   private readonly poller = new Poller("balance");
   /** The profiles of authors may be in an unavailable group, which must not delay the balance. */
@@ -162,6 +169,8 @@ class View {
 
   bindForm(form: string, action: () => Promise<string>): void {
     findElement(form).addEventListener("input", () => handleFormEdit(form));
+    // The action may end between the two clicks of a double click.
+    findElement(`${form} button`).addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
     findElement(form).addEventListener("submit", (event) => {
       event.preventDefault();
       void runFormAction(form, action).then(() => this.poller.requestPoll());
@@ -169,9 +178,10 @@ class View {
     findElement<HTMLFieldSetElement>(`${form} fieldset`).disabled = false;
   }
 
-  pollForever(): Promise<never> {
+  /** The first balance follows `nameLoad`, whose delay the header then reports too. */
+  pollForever(nameLoad: Promise<void>): Promise<never> {
     return Promise.race([
-      this.poller.pollForever(() => this.refreshBalance()),
+      this.poller.pollForever(() => nameLoad.then(() => this.refreshBalance())),
       this.namePoller.pollForever(() =>
         this.refreshNames(this.pollCount++ % NAME_POLL_PERIOD === 0 ? "bdi" : "bdi:empty"),
       ),
@@ -192,7 +202,9 @@ class View {
   }
 
   private async refreshBalance(): Promise<void> {
-    findElement("#balance").textContent = (await this.beryl.readBalance()).toLocaleString("en");
+    const [isGranted, balance] = [this.isGranted, await this.beryl.readBalance()];
+    // A new user has no balance until the grant has opened the account.
+    if (isGranted || balance > 0n) findElement("#balance").textContent = balance.toLocaleString("en");
   }
 
   private async refreshNames(selector: string): Promise<void> {
@@ -294,13 +306,16 @@ async function startApp(): Promise<void> {
   const beryl = new Beryl(configuration, client, storage, signer.publicKey);
   const publicKey = ssc.encodeHex(signer.publicKey);
   findElement("#public-key").textContent = publicKey;
-  void retryAction(() => fetchResource(`grants/${publicKey}`, "PUT"));
   const loadName = async () => {
     const name = await retryAction(() => beryl.readName(signer.publicKey));
     findInput("display-name").value ||= name;
   };
 
   const view = new View(beryl);
+  void retryAction(() => fetchResource(`grants/${publicKey}`, "PUT")).then(() => (view.isGranted = true));
+  for (const input of document.querySelectorAll<HTMLInputElement>("[data-max-length]")) {
+    input.addEventListener("input", () => checkLength(input));
+  }
   const chatPoller = new Poller("chat");
   const chat = new Chat(beryl, clusterKeys.cluster, view, () => chatPoller.requestPoll());
   const showProgress = (text: string) => void (findElement("#transfer-form output").textContent = text);
@@ -308,7 +323,8 @@ async function startApp(): Promise<void> {
   view.bindForm("#profile-form", () => beryl.saveName(findInput("display-name").value).then(() => "Saved."));
   bindChatForm(beryl);
   view.bindForm("#transfer-form", async () => {
-    const [recipient, amount] = [ssc.decodeHex(findInput("recipient").value), BigInt(findInput("amount").value)];
+    const [recipient, amountText] = [ssc.decodeHex(findInput("recipient").value.trim()), findInput("amount").value];
+    const amount = BigInt(amountText.replaceAll(",", ""));
     findInput("amount").value = "";
     showProgress("Saving…");
     const reportStored = () => {
@@ -317,13 +333,17 @@ async function startApp(): Promise<void> {
     };
     return beryl
       .sendTransfer(recipient, amount, reportStored, reportDelay)
+      .catch((error: unknown) => {
+        if (error instanceof RefusalError) findInput("amount").value ||= amountText;
+        throw error;
+      })
       .finally(() => void showPendingTransfers(beryl));
   });
   void runFormAction("#transfer-form", () =>
     beryl.resumeTransfers(reportDelay).finally(() => void showPendingTransfers(beryl)),
   );
   await Promise.all([
-    loadName().then(() => view.pollForever()),
+    view.pollForever(loadName()),
     sendMessagesForever(beryl),
     showPendingTransfersForever(beryl),
     resumeOrphanedTransfers(beryl, reportDelay),

@@ -78,6 +78,41 @@ test("a room counts as empty only while it answers", async (context) => {
   assert.doesNotMatch(await page.locator("body").innerText(), /No messages|raw text|400/);
 });
 
+test("the forms take what the page prints, and lose no input", async (context) => {
+  const [alice, bob] = [await openApp(context), await openApp(context)];
+  await alice.getByLabel("Recipient").fill(`${await readKey(bob)} `);
+  await submitField(alice, "Amount", "1,001");
+  await waitForText(alice, "#transfer-form output", "The balance is too low.");
+  assert.equal(await alice.getByLabel("Amount").inputValue(), "1,001");
+  await submitField(alice, "Amount", "1,000");
+  await waitForTransfer(alice, 1000);
+  const isValidated = await alice.locator("#transfer-form").evaluate((form) => {
+    let hasInvalidEvent = false;
+    form.addEventListener("invalid", () => (hasInvalidEvent = true), { capture: true });
+    form.querySelector("button")!.dispatchEvent(new MouseEvent("click", { detail: 2, cancelable: true }));
+    return hasInvalidEvent;
+  });
+  assert.equal(isValidated, false);
+
+  await alice.getByLabel("Message").focus();
+  await alice.keyboard.insertText("a".repeat(1001));
+  await alice.keyboard.press("Enter");
+  assert.equal((await alice.locator("#chat-form input:invalid").inputValue()).length, 1001);
+});
+
+test("a new user sees no balance before the grant, and sees why its own group does not answer", async (context) => {
+  const page = await browser.newPage();
+  context.after(() => page.close());
+  page.setDefaultTimeout(120_000);
+  await page.route("**/grants/*", () => {});
+  await page.goto(cluster.ready.app);
+  await waitForText(page, "#connection", /^Every reply/);
+  assert.equal(await page.locator("#balance").innerText(), "–");
+  await page.route("**/v1/**", () => {});
+  await page.reload();
+  await waitForText(page, "#connection", /The balance is not up to date/);
+});
+
 test("two users set names, chat and transfer", async (context) => {
   const [alice, bob] = [await openApp(context), await openApp(context)];
   for (const [page, name] of [

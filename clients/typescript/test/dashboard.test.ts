@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { type TestContext, after, test } from "node:test";
+import { setTimeout as delay } from "node:timers/promises";
 
 import { type Page, chromium } from "playwright-core";
 
@@ -72,6 +73,42 @@ test("the data needs the token", async (context) => {
   await page.goto(url.origin);
   await waitForText(page, "#verdict", "Wrong token");
   assert.equal(await page.locator("main").isVisible(), false);
+});
+
+test("the groups 0, 1 and 3 each have their tile, their replicas and their cells", async (context) => {
+  const page = await openPage(context);
+  await page.route("**/snapshot.json", async (route) => {
+    const snapshot = (await (await route.fetch()).json()) as { groups: object[] };
+    const groups = [0, 1, 3].map((group) => ({ ...snapshot.groups[0], group, has_details: true }));
+    const problems = [{ severity: "warning", group: 3, message: "a problem" }];
+    await route.fulfill({ json: { ...snapshot, groups, streams: [[0, 3, 5, 9000, true]], problems } });
+  });
+  await page.goto(url.href);
+  await waitForText(page, "#updated", "Updated");
+  assert.deepEqual(await page.locator("#groups button b").allInnerTexts(), ["Group 0", "Group 1", "Group 3"]);
+  await waitForText(page, "#replicas h2", "Group 3");
+  for (const group of ["Group 1", "Group 3"]) {
+    await page.getByRole("button", { name: group }).click();
+    await waitForText(page, "#replicas h2", group);
+  }
+  assert.equal(await inspectCell(page, 3, 0, 2), true);
+  await waitForText(page, "output", /^group 0 → group 3: 5 messages/);
+  assert.equal(await inspectCell(page, 3, 2, 1), false);
+  await waitForText(page, "output", "group 3 → group 1: unused");
+});
+
+test("connections that the replicas have closed during a suspension are no outage", async () => {
+  // A replica closes a connection that has been silent for this long.
+  process.kill(dashboard.pid, "SIGSTOP");
+  await delay(9000);
+  process.kill(dashboard.pid, "SIGCONT");
+  const headers = { Authorization: `Bearer ${url.hash.slice(1)}` };
+  for (let count = 0; count < 15; count++, await delay(200)) {
+    assert.doesNotMatch(
+      await (await fetch(new URL("snapshot.json", url), { headers })).text(),
+      /closed the connection/,
+    );
+  }
 });
 
 test("142 groups fit the page, a sync shows its progress, and text stays text", async (context) => {

@@ -4,7 +4,13 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
-import { type RequestListener, createServer } from "node:http";
+import {
+  type IncomingMessage,
+  type RequestListener,
+  type ServerResponse,
+  createServer,
+  request as sendRequest,
+} from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
@@ -49,7 +55,7 @@ export async function startServer(directory: string, commandArguments: string[])
     child.kill("SIGTERM");
     await exit;
   };
-  return { line: line as string, stopServer };
+  return { line: line as string, pid: child.pid!, stopServer };
 }
 
 export class Cluster {
@@ -87,6 +93,13 @@ export class Cluster {
     return SigningKey.fromSeed(decodeHex(/secret_key = "(\w+)"/.exec(text)![1]!));
   }
 
+  /** Runs `operation` while `groups`, which the cluster had at its start, are silent. */
+  async runWithPausedGroups(groups: number[], operation: () => Promise<void>): Promise<void> {
+    const replicas = this.ready.replicas.filter(({ replica }) => groups.includes(parseInt(replica)));
+    replicas.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+    await operation().finally(() => replicas.forEach(({ pid }) => process.kill(pid, "SIGCONT")));
+  }
+
   /** Returns the process ID of the leader of `group`. */
   async findLeader(group: number): Promise<number> {
     type Report = { groups: { replicas: { status?: { leader: number } | null }[] }[] };
@@ -97,7 +110,11 @@ export class Cluster {
 }
 
 /** What a proxy does with a request: respond, or close the connection with `undefined`. */
-export type ProxyHandler = (relayRequest: () => Promise<Uint8Array>, body: Buffer) => Promise<Response | undefined>;
+export type ProxyHandler = (
+  relayRequest: () => Promise<Uint8Array>,
+  body: Buffer,
+  url: string,
+) => Promise<Response | undefined>;
 
 /** Returns the URL of a proxy in front of `gateway`. The checks of routes go to `handleRouteCheck`, which relays them by default. */
 export function startProxy(
@@ -116,7 +133,7 @@ export function startProxy(
         return upstream.status > 500 ? relayRequest() : bytes;
       };
       const isRouteCheck = request.url!.startsWith("/v1/routes?");
-      const result = await (isRouteCheck ? handleRouteCheck : handleRequest)(relayRequest, body);
+      const result = await (isRouteCheck ? handleRouteCheck : handleRequest)(relayRequest, body, request.url!);
       if (!result) return response.destroy();
       return response.writeHead(result.status, [...result.headers].flat()).end(Buffer.from(await result.arrayBuffer()));
     };
@@ -145,6 +162,15 @@ export function startEventProxy(context: TestContext, gateway: string, handleFra
     };
     relayFrames().catch(() => response.destroy());
   });
+}
+
+/** Relays `request` to `gateway`, and its answer to `response`. */
+export function forwardRequest(gateway: string, request: IncomingMessage, response: ServerResponse): void {
+  const { method, headers } = request;
+  const upstream = sendRequest(gateway + request.url!, { method, headers }, (answer) =>
+    answer.pipe(response.writeHead(answer.statusCode!, answer.headers)),
+  );
+  request.pipe(upstream.on("error", () => response.destroy()));
 }
 
 export async function startHttpServer(context: TestContext, listener: RequestListener): Promise<string> {

@@ -155,7 +155,7 @@ async fn fetch_report(
 ) -> ReplicaReport {
     let mut report = ReplicaReport { replica: id.to_string(), address, ..Default::default() };
     let start_time = Timestamp::from(SystemTime::now());
-    let fetch_status = async {
+    let mut fetch_status = async || {
         if has_key {
             match client.get_details(id).await {
                 Err(ClientError::Admin { error, .. }) => report.error = Some(error.to_string()),
@@ -164,7 +164,14 @@ async fn fetch_report(
         }
         client.get_status(id).await
     };
-    let result = tokio::time::timeout(timeout, fetch_status).await;
+    let retry_status = async {
+        match fetch_status().await {
+            // The replica may have closed an earlier connection, for example while this process was suspended.
+            Err(ClientError::Unreachable { .. }) => fetch_status().await,
+            result => result,
+        }
+    };
+    let result = tokio::time::timeout(timeout, retry_status).await;
     report.is_at_client_limit = matches!(&result, Ok(Err(error)) if error.is_client_limit());
     match result {
         Ok(Ok(status)) => {

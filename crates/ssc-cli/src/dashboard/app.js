@@ -138,9 +138,9 @@ function renderGroups({ groups, problems }) {
     columns[isDense ? 1 : 0].append(findElement("#services"));
   }
   // The problems are sorted by severity.
-  const shownGroup = groups[selectedGroup ?? problems[0]?.group] ?? groups[0];
-  for (const { group, serving_count, transactions_per_s, replicas } of groups) {
-    const button = container.children[group];
+  const shownGroup = groups.find(({ group }) => group === (selectedGroup ?? problems[0]?.group)) ?? groups[0];
+  for (const [index, { group, serving_count, transactions_per_s, replicas }] of groups.entries()) {
+    const button = container.children[index];
     button.className = problems.find((problem) => problem.group === group)?.severity ?? "good";
     button.title = `Group ${group}: ${serving_count} of ${replicas.length} replicas serving`;
     button.ariaPressed = group === shownGroup.group;
@@ -216,10 +216,11 @@ function describeStream({ source, destination, backlog, lagMs, isStalled }) {
   return `group ${source} → group ${destination}: ${formatCount(backlog, "message")}${age}${isStalled ? ", stalled" : ""}`;
 }
 
-function describeCell({ groups, streams }, source, destination) {
+function describeCell({ groups, streams }, row, column) {
+  const [source, destination] = [groups[row].group, groups[column].group];
   const stream = streams.find((stream) => stream.source === source && stream.destination === destination);
   if (stream) return describeStream(stream);
-  return `group ${source} → group ${destination}: ${groups[source].has_details ? "unused" : "unknown"}`;
+  return `group ${source} → group ${destination}: ${groups[row].has_details ? "unused" : "unknown"}`;
 }
 
 function renderHeatMap({ groups, streams }) {
@@ -233,35 +234,39 @@ function renderHeatMap({ groups, streams }) {
   canvas.style.width = canvas.style.height = `${canvas.width / scale}px`;
   const [context, style] = [canvas.getContext("2d"), getComputedStyle(canvas)];
   const getColor = (name) => style.getPropertyValue(`--${name}`);
-  const getOffset = (group) => AXIS_WIDTH_PX + group * cellPx;
+  const getOffset = (index) => AXIS_WIDTH_PX + index * cellPx;
   const gapPx = cellPx >= 24 ? 2 : cellPx >= 7 ? 1 : 0;
   const fillCell = (row, column) => context.fillRect(getOffset(column), getOffset(row), cellPx - gapPx, cellPx - gapPx);
   context.scale(scale, scale);
   Object.assign(context, { font: "11px system-ui, sans-serif", textAlign: "center", textBaseline: "middle" });
 
   const labelStep = [1, 2, 5, 10, 20, 50, 100].find((step) => step * cellPx >= 26) ?? 200;
-  for (const { group, has_details } of groups) {
+  for (const [index, { group, has_details }] of groups.entries()) {
     context.fillStyle = getColor(has_details ? "unused" : "unknown");
-    groups.forEach((_, column) => column !== group && fillCell(group, column));
-    if (group % labelStep !== 0) continue;
+    groups.forEach((_, column) => column !== index && fillCell(index, column));
+    if (index % labelStep !== 0) continue;
     context.fillStyle = getColor("muted");
-    context.fillText(group, getOffset(group + 0.5), AXIS_WIDTH_PX - 9);
-    context.fillText(group, AXIS_WIDTH_PX / 2 - 2, getOffset(group + 0.5));
+    context.fillText(group, getOffset(index + 0.5), AXIS_WIDTH_PX - 9);
+    context.fillText(group, AXIS_WIDTH_PX / 2 - 2, getOffset(index + 0.5));
   }
 
   const largest = streams.reduce((a, b) => (b.backlog > (a?.backlog ?? 0) ? b : a), undefined);
   const scaleEnd = Math.max(MIN_SCALE_END, 10 ** Math.ceil(Math.log10(largest?.backlog ?? 1)));
   const [cold, hot, critical, panel, text] = ["cold", "hot", "critical", "panel", "text"].map(getColor);
   context.font = "600 13px system-ui, sans-serif";
+  // Retired groups leave gaps in the IDs.
+  const indices = new Map(groups.map(({ group }, index) => [group, index]));
   for (const { source, destination, backlog, isStalled } of streams) {
+    const [row, column] = [indices.get(source), indices.get(destination)];
+    if (row === undefined || column === undefined) continue;
     const heat = Math.log1p(backlog) / Math.log1p(scaleEnd);
     for (const [fillStyle, globalAlpha] of [[cold, 1], isStalled ? [critical, 1] : [hot, heat]]) {
       Object.assign(context, { fillStyle, globalAlpha });
-      fillCell(source, destination);
+      fillCell(row, column);
     }
     if (cellPx < 36) continue;
     Object.assign(context, { fillStyle: isStalled || heat > 0.55 ? panel : text, globalAlpha: 1 });
-    context.fillText(formatCompact(backlog), getOffset(destination + 0.5) - 1, getOffset(source + 0.5));
+    context.fillText(formatCompact(backlog), getOffset(column + 0.5) - 1, getOffset(row + 0.5));
   }
   findElement("#scale-end").textContent = `${formatCompact(scaleEnd)}, logarithmic`;
 
