@@ -32,8 +32,8 @@ A retirement is in fact the last repair of its streams, so one that is signed to
 - **Requests.** Only a group can prove that a request to it never ran. The update has the last expiry of a request that it may have run. A later one gets `Moved` from
   the Rust client itself. The group stays until the outcomes of the earlier ones have expired, so no promise is shortened.
 - **Routes for browsers.** The TypeScript client verifies no update. A signed last statement of the group would have needed a gateway endpoint and a second
-  verifier. But other groups already store its route pages for outages, so a closed group sends all 64, and nothing else changes. The cost is one route check after 4 idle minutes. With a
-  shorter `outcome_retention_ms`, one update of such a client can end unknown. Neither design protects old exported keys against 2f + 1 shares that were not erased.
+  verifier. But other groups already store its route pages for outages, so a closed group sends all 64, and nothing else changes. The cost is one route check after 4 idle minutes. An
+  update that reaches a retired group anyway gets [its proof from the new host](finding-services.md). Neither design protects old exported keys against 2f + 1 shares that were not erased.
 - **Its ID.** State, streams and backups are indexed by group. A retired group keeps its entry without members, so every loop over replicas skips it without a change.
   Its position in a history counts as the last possible epoch, or a handover that raced with the retirement would be missing from some histories forever.
 

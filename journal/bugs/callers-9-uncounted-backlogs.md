@@ -9,6 +9,6 @@
 **Fix.** A backlog and its text count against the share of their address, after the first grant and after each later one. Without memory, a new stream
 gets 503. An open one ends, and its client resumes from its last ID.
 
-**Test.** `backlogs_of_event_streams_count_against_the_memory_of_their_address`.
+**Test.** `backlogs_of_event_streams_count_against_the_memory_of_their_address` failed before.
 
 **Cost.** One address can have about 200 unread backlogs.

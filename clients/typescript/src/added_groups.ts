@@ -5,16 +5,10 @@
  * names that it sends there anyway, and it gains no power over the names of other groups.
  */
 
-import { encodeUint, joinBytes } from "./bytes.js";
-import { decodeCbor } from "./cbor.js";
-import type { ClientClock } from "./clock.js";
 import { VerificationError } from "./errors.js";
-import type { Gateways, OperationLimits } from "./gateways.js";
-import { type ClusterKeys, SigningKey } from "./keys.js";
-import { ActionKind, prepareRequest } from "./request.js";
-
-/** The variant index of `Inspection::GetFirstGroupKey`. */
-const GET_FIRST_GROUP_KEY = 7;
+import type { OperationLimits } from "./gateways.js";
+import { InspectionKind, type Inspector } from "./inspection.js";
+import type { ClusterKeys } from "./keys.js";
 
 export class AddedGroups {
   private readonly exportedCount: number;
@@ -22,8 +16,7 @@ export class AddedGroups {
 
   constructor(
     private readonly keys: ClusterKeys,
-    private readonly gateways: Gateways,
-    private readonly clock: ClientClock,
+    private readonly inspector: Inspector,
   ) {
     this.exportedCount = keys.groups.length;
   }
@@ -35,7 +28,8 @@ export class AddedGroups {
    */
   async learnGroup(group: number, certifier: number, limits: OperationLimits): Promise<boolean> {
     if (!this.isAdded(group) || this.entries.get(group)?.certifiers.has(certifier)) return true;
-    return this.addGroup(group, certifier, await this.fetchFirstKey(group, certifier, limits).catch(() => undefined));
+    const reply = await this.inspector.inspectGroup(certifier, InspectionKind.GetFirstGroupKey, group, limits);
+    return this.addGroup(group, certifier, reply?.value);
   }
 
   /** Returns whether the exported keys lack `group`. */
@@ -68,21 +62,5 @@ export class AddedGroups {
     const certifiers =
       host === undefined ? exportedGroups.filter((id) => this.keys.groups[id]!.successor === undefined) : [host];
     return (await Promise.all(certifiers.map((certifier) => this.learnGroup(group, certifier, limits)))).every(Boolean);
-  }
-
-  private async fetchFirstKey(group: number, certifier: number, limits: OperationLimits): Promise<unknown> {
-    // Any key may ask, and the client may have none.
-    const signer = await SigningKey.generateKey();
-    const action = joinBytes([[ActionKind.Inspect, GET_FIRST_GROUP_KEY], encodeUint(group)]);
-    const prepareRead = () => {
-      const expiryMs = Math.floor(this.clock.readCorrectedTimeMs(certifier) + this.keys.max_request_lifetime_ms / 2);
-      return prepareRequest(this.keys, certifier, { signer }, action, expiryMs);
-    };
-    for (let attemptCount = 0; attemptCount < 2; attemptCount++) {
-      const { outcome } = await this.gateways.sendRequest(await prepareRead(), { ...limits, prepareRead });
-      if (outcome.kind === "replied") return decodeCbor(outcome.value);
-      this.clock.setCorrection(certifier, outcome.timeMs);
-    }
-    return undefined;
   }
 }

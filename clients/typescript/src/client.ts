@@ -18,13 +18,13 @@ import {
   UnknownOutcomeError,
 } from "./errors.js";
 import {
-  DEFAULT_ATTEMPT_TIMEOUT_MS,
   type ConnectionOptions,
   DEFAULT_TIMEOUT_MS,
   Gateways,
   type OperationLimits,
   type VerifiedResponse,
 } from "./gateways.js";
+import { InspectionKind, Inspector } from "./inspection.js";
 import { type Signer, validateClusterKeys } from "./keys.js";
 import { type OptionTypes, checkOptions } from "./options.js";
 import type { CertifiedOutcome } from "./outcome.js";
@@ -41,10 +41,11 @@ import {
   readService,
   routeService,
 } from "./request.js";
+import type { CertifiedRoute } from "./route_certificate.js";
 import { Routes, computeHopDelayMs } from "./routes.js";
 import { type SubscribeOptions, Subscription } from "./subscription.js";
 import { waitForDelay } from "./transport.js";
-import { setTypeTag } from "./type_tags.js";
+import { isMap, setTypeTag } from "./type_tags.js";
 
 export interface ClientOptions extends ConnectionOptions {
   /** Signs updates, queries, subscriptions and lookups. Without it, the client is anonymous and cannot update. */
@@ -185,8 +186,24 @@ interface Operation {
   action: Uint8Array;
   isSigned: boolean;
   idempotencyKey?: string;
-  /** The service of an update that is signed and sent in one call. */
+  /** The service that the action calls. */
   service?: string;
+  /** Whether the request has expired, so that its group only checks the route. */
+  isProbe?: boolean;
+  /** The update that a lookup asks for. */
+  update?: PreparedRequest;
+}
+
+/** Returns the operation whose outcome is `moved`, or else shows that its group hosts `service`. */
+function buildProbe(service: string, group: number): Operation & { service: string } {
+  const action = encodeCall(ActionKind.Query, service, "authorize_subscription", new Uint8Array());
+  return { group, action, isSigned: false, service, isProbe: true };
+}
+
+/** Returns the last expiry of a request that a retired group may have run, if `status` is its `RetirementStatus`. */
+function readMaxRequestExpiryMs(status: CborValue | undefined): number {
+  const readField = (value: unknown, name: string) => (isMap(value) ? value.get(name) : undefined);
+  return Number(readField(readField(status, "Drained"), "max_request_expiry") ?? Infinity);
 }
 
 export class Client {
@@ -196,6 +213,7 @@ export class Client {
 
   private readonly gateways: Gateways;
   private readonly routes: Routes;
+  private readonly inspector: Inspector;
   private readonly addedGroups: AddedGroups;
   /** The requests that this client has routed, so that it trusts the keys of their groups. */
   private readonly ownRequests = new WeakSet<PreparedRequest>();
@@ -218,7 +236,8 @@ export class Client {
     this.stepTimeoutMs = Math.min(this.timeoutMs, DEFAULT_TIMEOUT_MS) / STEP_TIMEOUT_DIVISOR;
     this.gateways = new Gateways(this.options);
     this.routes = new Routes(this.options.clusterKeys);
-    this.addedGroups = new AddedGroups(this.options.clusterKeys, this.gateways, this.clock);
+    this.inspector = new Inspector(this.options.clusterKeys, this.gateways, this.clock);
+    this.addedGroups = new AddedGroups(this.options.clusterKeys, this.inspector);
   }
 
   /** Returns the local time, corrected if a group has shown that it is wrong. */
@@ -230,7 +249,7 @@ export class Client {
   async update<T>(call: Call<"update", T>, options: UpdateOptions = {}): Promise<T> {
     checkOptions("update", options, UPDATE_OPTION_TYPES);
     const limits = this.createLimits(options);
-    const operation = { ...(await this.describeUpdate(call, options.idempotencyKey, limits)), service: call.service };
+    const operation = await this.describeUpdate(call, options.idempotencyKey);
     const { request, outcome } = await this.runOperation(operation, { ...limits, onPrepared: options.onPrepared });
     return decodeReply(request, outcome, call.reply);
   }
@@ -262,8 +281,10 @@ export class Client {
   /** Signs an update for `submit`. */
   async prepareUpdate(call: Call<"update", unknown>, idempotencyKey?: string): Promise<PreparedRequest> {
     const limits = this.createLimits({});
-    const operation = await this.describeUpdate(call, idempotencyKey, limits);
-    if (this.isDelegationUntimely(operation.group)) await this.refreshCorrection(operation.group, limits);
+    const operation = await this.describeUpdate(call, idempotencyKey);
+    // If no group answers, `submit` learns the outcome once this one returns or is retired.
+    await this.routeUpdate(operation, this.createStepLimits(limits));
+    await this.refreshCorrection(operation.group, limits);
     return this.signOperation(operation);
   }
 
@@ -272,7 +293,10 @@ export class Client {
     checkOptions("submit", options, REQUEST_OPTION_TYPES);
     const limits = this.createLimits(options);
     await this.learnRequestGroup(request, limits);
-    const response = await this.gateways.sendRequest(request, limits);
+    const proveMove = () => this.proveMove(request, request.expiryMs, limits);
+    const response = await this.gateways.sendRequest(request, { ...limits, proveMove });
+    // A group retains the outcomes of expired requests after their services have left it.
+    if (response.outcome.timeMs <= request.expiryMs) this.gateways.recordHost(response.outcome);
     this.correctClock(response);
     await this.learnRoute(response.outcome, limits);
     return response.outcome;
@@ -293,7 +317,8 @@ export class Client {
     }
     await this.learnRequestGroup(request, limits);
     try {
-      return (await this.runOperation({ group: request.group, action, isSigned: true }, limits)).outcome;
+      return (await this.runOperation({ group: request.group, action, isSigned: true, update: request }, limits))
+        .outcome;
     } catch (error) {
       // The error must name the update, which is what the caller would submit again.
       throw error instanceof UnknownOutcomeError ? new UnknownOutcomeError(request, error.cause) : error;
@@ -306,73 +331,82 @@ export class Client {
 
   /** Returns the limits of a step that must leave time for another one. */
   private createStepLimits({ signal, deadlineMs }: OperationLimits): OperationLimits {
-    const { gateways, attemptTimeoutMs = DEFAULT_ATTEMPT_TIMEOUT_MS } = this.options;
+    const [{ gateways }, { attemptTimeoutMs }] = [this.options, this.gateways];
     // A long timeout leaves time for an attempt at each gateway.
     const attemptsMs = Math.min(gateways.length * attemptTimeoutMs, this.timeoutMs / STEP_TIMEOUT_DIVISOR);
     return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + Math.max(this.stepTimeoutMs, attemptsMs)) };
   }
 
-  private async describeUpdate(
-    call: Call<"update", unknown>,
-    idempotencyKey: string | undefined,
-    limits: OperationLimits,
-  ): Promise<Operation> {
-    const action = encodeAction(ActionKind.Update, call);
-    const group = await this.checkUpdateRoute(call.service, await this.routes.routeService(call.service), limits);
-    return { group, action, isSigned: true, idempotencyKey };
+  private async describeUpdate(call: Call<"update", unknown>, idempotencyKey: string | undefined): Promise<Operation> {
+    const [{ service }, action] = [call, encodeAction(ActionKind.Update, call)];
+    if (!this.options.signer) throw new TypeError("an update needs the client option signer");
+    return { group: await this.routes.routeService(service), action, isSigned: true, idempotencyKey, service };
   }
 
   private async runRead(service: string, action: Uint8Array, options: QueryOptions) {
     const [limits, isSigned] = [this.createLimits(options), !options.isAnonymous && !!this.options.signer];
-    const group = await this.routes.routeService(service);
-    if (this.gateways.failedGroups.has(group)) {
-      return this.runOperation({ group: await this.checkRoute(service, group, limits), action, isSigned }, limits);
-    }
-    // A slow read continues while its route is checked. Only another group replaces it.
-    const [operation, readController, checkController] = [
-      { group, action, isSigned },
-      new AbortController(),
-      new AbortController(),
-    ];
-    let nextGroup: number | undefined;
-    const abortStaleRead = async () => {
-      const [{ signal }, stepMs] = [checkController, this.stepTimeoutMs];
-      let delayMs = this.gateways.answeredGroups.has(group) ? stepMs : Math.min(stepMs, FIRST_CHECK_DELAY_MS);
-      for (; nextGroup === undefined; delayMs = Math.min(2 * delayMs, stepMs)) {
-        await waitForDelay(delayMs, signal);
-        if (signal.aborted) return;
-        const checkedGroup = operation.group;
-        const host = await this.checkRoute(service, checkedGroup, { ...limits, signal });
-        if (host !== operation.group && host !== checkedGroup && !signal.aborted) nextGroup = host;
+    let group = await this.routes.routeService(service);
+    if (this.gateways.failedGroups.has(group)) ({ group } = await this.checkRoute(service, group, limits));
+    return this.runRoutedRead({ group, action, isSigned, service }, limits);
+  }
+
+  /** Runs a read, which continues while its route is checked. Only another group replaces it. */
+  private async runRoutedRead(read: Operation & { service: string }, limits: OperationLimits) {
+    const stepMs = this.stepTimeoutMs;
+    // It grows across groups, so that old certificates from a faulty gateway cannot replace each request.
+    let delayMs = this.gateways.answeredGroups.has(read.group) ? stepMs : Math.min(stepMs, FIRST_CHECK_DELAY_MS);
+    for (let nextGroup: number | undefined = read.group; ;) {
+      const operation = { ...read, group: nextGroup };
+      const [readController, checkController] = [new AbortController(), new AbortController()];
+      nextGroup = undefined;
+      const abortStaleRead = async () => {
+        const { signal } = checkController;
+        for (; nextGroup === undefined; delayMs = Math.min(2 * delayMs, stepMs)) {
+          await waitForDelay(delayMs, signal);
+          if (signal.aborted) return;
+          const checkedGroup = operation.group;
+          const { group: host } = await this.checkRoute(read.service, checkedGroup, { ...limits, signal });
+          if (host !== operation.group && host !== checkedGroup && !signal.aborted) nextGroup = host;
+        }
+        readController.abort();
+      };
+      abortStaleRead().catch((error: unknown) => readController.abort(error));
+      // In Node 20, `AbortSignal.any` would leave an entry in the signal of the caller for each read.
+      const forwardAbort = () => readController.abort(limits.signal?.reason);
+      if (limits.signal?.aborted) forwardAbort();
+      limits.signal?.addEventListener("abort", forwardAbort);
+      try {
+        const response = await this.runOperation(operation, { ...limits, signal: readController.signal });
+        response.exchange.setSignal(limits.signal);
+        if (nextGroup === undefined) return response;
+        response.exchange.close();
+      } catch (error) {
+        if (nextGroup === undefined) throw error;
+      } finally {
+        limits.signal?.removeEventListener("abort", forwardAbort);
+        checkController.abort();
       }
-      readController.abort();
-    };
-    abortStaleRead().catch((error: unknown) => readController.abort(error));
-    // In Node 20, `AbortSignal.any` would leave an entry in the signal of the caller for each read.
-    const forwardAbort = () => readController.abort(limits.signal?.reason);
-    if (limits.signal?.aborted) forwardAbort();
-    limits.signal?.addEventListener("abort", forwardAbort);
-    try {
-      const response = await this.runOperation(operation, { ...limits, signal: readController.signal });
-      response.exchange.setSignal(limits.signal);
-      if (nextGroup === undefined) return response;
-      response.exchange.close();
-    } catch (error) {
-      if (nextGroup === undefined) throw error;
-    } finally {
-      limits.signal?.removeEventListener("abort", forwardAbort);
-      checkController.abort();
     }
-    return this.runOperation({ group: nextGroup, action, isSigned }, limits);
   }
 
   /**
-   * Returns the group for an update of `service`, whose route leads to `group`. Only its group can prove that an update which
-   * was sent never runs, so the route is checked unless that group is known to answer.
+   * Sets the group of the update `operation`. Only its group can prove that an update which was sent never runs, so this waits
+   * until a group is known to answer. Otherwise it returns why none has.
    */
-  private async checkUpdateRoute(service: string, group: number, limits: OperationLimits): Promise<number> {
-    const isAnswering = this.gateways.isInService(group) && !this.gateways.failedGroups.has(group);
-    return isAnswering ? group : this.checkRoute(service, group, limits);
+  private async routeUpdate(operation: Operation, limits: OperationLimits): Promise<Error | undefined> {
+    const { group, service = "" } = operation;
+    if (this.gateways.isInService(group) && !this.gateways.failedGroups.has(group)) return undefined;
+    const checked = await this.checkRoute(service, group, limits);
+    operation.group = checked.group;
+    if (checked.isAnswering) return undefined;
+    try {
+      operation.group = (await this.runRoutedRead(buildProbe(service, checked.group), limits)).outcome.group;
+      return undefined;
+    } catch (error) {
+      if (!(error instanceof UnknownOutcomeError)) throw error;
+      operation.group = error.request.group;
+      return error.cause;
+    }
   }
 
   /**
@@ -380,37 +414,64 @@ export class Client {
    * has answered or failed, the client follows the routes from the group to which the name hashes. The learned route
    * stays unless they pass `group` or end at a host.
    */
-  private async checkRoute(service: string, group: number, operationLimits: OperationLimits): Promise<number> {
+  private async checkRoute(service: string, group: number, operationLimits: OperationLimits) {
     const [keys, { answeredGroups, failedGroups }] = [this.options.clusterKeys, this.gateways];
-    const action = encodeCall(ActionKind.Query, service, "authorize_subscription", new Uint8Array());
     const [limits, visitedGroups] = [this.createStepLimits(operationLimits), new Set<number>()];
     let host = answeredGroups.has(group) || failedGroups.has(group) ? await routeService(keys, service) : group;
-    let isHosted = false;
+    let isAnswering = false;
     while (!visitedGroups.has(host)) {
       visitedGroups.add(host);
-      const certified = await this.gateways.fetchRoute(host, service, limits);
-      if (certified && this.addedGroups.addGroup(certified.route.group, host, certified.firstKey)) {
-        this.routes.learnRoute(host, certified.route);
-        host = certified.route.group;
+      const answer = await this.gateways.fetchRoute(host, service, limits);
+      if (typeof answer === "object" && this.learnCertifiedRoute(host, answer)) {
+        host = answer.route.group;
         continue;
       }
-      if (host === group) break;
-      // The query has expired, so it does not run. A group checks the route first.
-      const probe = await prepareRequest(keys, host, undefined, action, 0);
-      const outcome = (await this.gateways.sendRequest(probe, limits).catch(() => undefined))?.outcome;
-      isHosted = outcome !== undefined && outcome.kind !== "moved";
-      if (outcome?.kind !== "moved" || !(await this.learnRoute(outcome, limits))) break;
-      host = outcome.route.group;
+      if (host === group) return { group, isAnswering: answer === "answering" };
+      const probe = await this.signOperation(buildProbe(service, host));
+      const proveMove = () => this.proveMove(probe, undefined, limits);
+      const response = await this.gateways.sendRequest(probe, { ...limits, proveMove }).catch(() => undefined);
+      if (!response) break;
+      this.gateways.recordHost(response.outcome);
+      isAnswering = response.outcome.kind !== "moved";
+      if (response.outcome.kind !== "moved" || !(await this.learnRoute(response.outcome, limits))) break;
+      host = response.outcome.route.group;
     }
-    if (host === group || !(isHosted || visitedGroups.has(group))) return group;
+    if (host === group || !(isAnswering || visitedGroups.has(group))) return { group, isAnswering };
     const hash = await computeNameHash(service);
     this.routes.learnRoute(group, { group: host, firstHash: hash, lastHash: hash });
-    return host;
+    return { group: host, isAnswering };
+  }
+
+  /** Returns whether the client can follow the route that `source` has certified. */
+  private learnCertifiedRoute(source: number, { route, firstKey }: CertifiedRoute): boolean {
+    if (route.group === source || !this.addedGroups.addGroup(route.group, source, firstKey)) return false;
+    this.routes.learnRoute(source, route);
+    return true;
+  }
+
+  /**
+   * Returns the outcome `moved` for `request`, whose group may be retired. An update, which has `updateExpiryMs`, needs the proof
+   * that it never ran. That comes from the host to which the routes of the retired group lead, which could forge replies anyway.
+   */
+  private async proveMove(
+    request: PreparedRequest,
+    updateExpiryMs: number | undefined,
+    operationLimits: OperationLimits,
+  ): Promise<CertifiedOutcome | undefined> {
+    const [{ group }, service, limits] = [request, readService(request), this.createStepLimits(operationLimits)];
+    const answer = service && (await this.gateways.fetchRoute(group, service, limits));
+    if (typeof answer !== "object" || !this.learnCertifiedRoute(group, answer)) return undefined;
+    const outcome = { kind: "moved", route: answer.route, group, height: 0, timeMs: 0 } as const;
+    if (updateExpiryMs === undefined) return outcome;
+    const host = (await this.runRoutedRead(buildProbe(service!, answer.route.group), limits)).outcome.group;
+    const status = await this.inspector.inspectGroup(host, InspectionKind.DescribeRetirement, group, limits);
+    const maxExpiryMs = readMaxRequestExpiryMs(status?.value);
+    return host !== group && updateExpiryMs > maxExpiryMs ? { ...outcome, timeMs: maxExpiryMs } : undefined;
   }
 
   private computeExpiryMs(group: number): number {
-    const { clusterKeys, requestLifetimeMs = 30_000 } = this.options;
-    const lifetimeMs = Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2);
+    const { clusterKeys, requestLifetimeMs } = this.options;
+    const lifetimeMs = Math.min(requestLifetimeMs ?? 30_000, clusterKeys.max_request_lifetime_ms / 2);
     return Math.floor(this.clock.readCorrectedTimeMs(group) + lifetimeMs);
   }
 
@@ -425,7 +486,13 @@ export class Client {
     return isTooLong || expiryMs < this.clock.readCorrectedTimeMs(group);
   }
 
-  private async signOperation({ group, action, isSigned, idempotencyKey }: Operation): Promise<PreparedRequest> {
+  private async signOperation({
+    group,
+    action,
+    isSigned,
+    idempotencyKey,
+    isProbe,
+  }: Operation): Promise<PreparedRequest> {
     const { clusterKeys, signer, delegation } = this.options;
     if (isSigned && !signer) throw new TypeError("the operation needs the client option signer");
     const timeMs = this.clock.readCorrectedTimeMs(group);
@@ -433,17 +500,14 @@ export class Client {
       throw new DelegationExpiredError(delegation.expiry_ms);
     }
     const authentication = isSigned && signer ? { signer, delegation, idempotencyKey } : undefined;
-    const request = await prepareRequest(clusterKeys, group, authentication, action, this.computeExpiryMs(group));
+    const expiryMs = isProbe ? 0 : this.computeExpiryMs(group);
+    const request = await prepareRequest(clusterKeys, group, authentication, action, expiryMs);
     this.ownRequests.add(request);
     return request;
   }
 
   /** Signs and sends `operation`, and does so once more if the first request has only shown that the clock was wrong. */
   private async runOperation(operation: Operation, options: OperationOptions): Promise<VerifiedResponse> {
-    const { group, isSigned } = operation;
-    if (isSigned && (this.clock.isCorrectionStale(group) || this.isDelegationUntimely(group))) {
-      await this.refreshCorrection(group, options);
-    }
     const [kind, sendRequest] = [operation.action[0], () => this.sendOperation(operation, options)];
     const response = await sendRequest();
     const skew = this.correctClock(response, kind === ActionKind.Lookup);
@@ -471,13 +535,18 @@ export class Client {
     ];
     const hopDeadlineMs = limits.deadlineMs - this.timeoutMs / LAST_HOP_DIVISOR;
     for (let hopCount = 0; ; hopCount++) {
-      if (operation.service !== undefined && hopCount > 0) {
-        operation.group = await this.checkUpdateRoute(operation.service, operation.group, limits);
-      }
+      const routeError = kind === ActionKind.Update ? await this.routeUpdate(operation, limits) : undefined;
+      if (operation.isSigned && !routeError) await this.refreshCorrection(operation.group, limits);
       const request = await signRequest();
       await onPrepared?.(request);
-      const response = await this.gateways.sendRequest(request, { ...limits, prepareRead, isStreamed });
-      if (response.outcome.kind !== "moved" || kind === ActionKind.Lookup) return response;
+      // The request is never sent, but the caller may submit it.
+      if (routeError) throw new UnknownOutcomeError(request, routeError);
+      const update = kind === ActionKind.Update ? request : operation.update;
+      const proveMove = () => this.proveMove(update ?? request, update?.expiryMs, limits);
+      const response = await this.gateways.sendRequest(request, { ...limits, prepareRead, isStreamed, proveMove });
+      if (kind === ActionKind.Lookup) return response;
+      this.gateways.recordHost(response.outcome);
+      if (response.outcome.kind !== "moved") return response;
       if (!(await this.learnRoute(response.outcome, limits))) return response;
       operation.group = response.outcome.route.group;
       const delayMs = computeHopDelayMs(hopCount);
@@ -503,7 +572,7 @@ export class Client {
       const host =
         service === undefined
           ? undefined
-          : await this.checkRoute(service, await routeService(this.options.clusterKeys, service), limits);
+          : (await this.checkRoute(service, await routeService(this.options.clusterKeys, service), limits)).group;
       if (host === request.group || (await this.addedGroups.learnStoredGroup(request.group, host, limits))) return;
     } catch (error) {
       throw new UnknownOutcomeError(request, error as Error);
@@ -511,10 +580,10 @@ export class Client {
     throw new UnknownOutcomeError(request, new Error(`the key of group ${request.group} is not certified`));
   }
 
-  /** Certifies the time of `group` with an expired lookup. After an error, the correction stays. */
+  /** Certifies the time of `group` with an expired lookup, if the correction may be wrong. After an error, the correction stays. */
   private async refreshCorrection(group: number, limits: OperationLimits): Promise<void> {
     const { clusterKeys, signer } = this.options;
-    if (!signer) return;
+    if (!signer || !(this.clock.isCorrectionStale(group) || this.isDelegationUntimely(group))) return;
     const action = joinBytes([[ActionKind.Lookup], new Uint8Array(MIN_REFERENCE_BYTES)]);
     const request = await prepareRequest(clusterKeys, group, { signer }, action, 0);
     const response = await this.gateways.sendRequest(request, limits).catch(() => undefined);

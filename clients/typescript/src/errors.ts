@@ -120,7 +120,7 @@ export class EventGapError extends Error {
   }
 }
 
-/** A new grant holds events that the previous response should have delivered. They are late, and not lost. */
+/** Events have arrived long after their block, or only with the next grant. They are late, and not lost. */
 export class EventsWithheldError extends Error {
   override name = "EventsWithheldError";
 
@@ -164,4 +164,12 @@ export function isRefusal(error: Error): boolean {
   return (
     error instanceof GatewayError && error.status >= 400 && error.status < 500 && ![408, 429].includes(error.status)
   );
+}
+
+/** The errors of the requests that every gateway has refused. */
+export const refusedRequestErrors = new WeakSet<Error>();
+
+/** Returns whether a gateway claims that the group of a request is retired. */
+export function claimsRetirement(error: Error): boolean {
+  return error instanceof GatewayError && error.message.includes('"group_retired"');
 }

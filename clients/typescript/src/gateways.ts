@@ -3,7 +3,7 @@
  * gateway says only decides about the next attempt.
  */
 
-import { GatewayError, UnknownOutcomeError, isRefusal } from "./errors.js";
+import { GatewayError, UnknownOutcomeError, claimsRetirement, isRefusal, refusedRequestErrors } from "./errors.js";
 import { followHandovers } from "./handover.js";
 import type { ClusterKeys } from "./keys.js";
 import type { CertifiedOutcome } from "./outcome.js";
@@ -14,11 +14,13 @@ import { convertToError } from "./type_tags.js";
 import { verifyResponse } from "./verification.js";
 
 export const DEFAULT_TIMEOUT_MS = 60_000;
-export const DEFAULT_ATTEMPT_TIMEOUT_MS = 15_000;
+const DEFAULT_ATTEMPT_TIMEOUT_MS = 15_000;
 const INITIAL_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
 /** It keeps one gateway from stalling an operation that another could serve. */
 const MAX_RETRY_AFTER_MS = 5000;
+/** The growth of the attempt timeout after a round in which it has interrupted a body. */
+const SLOW_LINK_FACTOR = 3;
 /** How long the search for a route waits for a gateway before it also asks the next one. */
 const MAX_HEDGE_DELAY_MS = 3000;
 
@@ -47,6 +49,8 @@ interface SendOptions extends OperationLimits {
   prepareRead?: () => Promise<PreparedRequest>;
   /** Whether the request is a subscription, whose exchange stays open after a reply. */
   isStreamed?: boolean;
+  /** Runs when a gateway claims that the group is retired. Returns the outcome that other groups prove instead. */
+  proveMove?: () => Promise<CertifiedOutcome | undefined>;
 }
 
 export interface VerifiedResponse {
@@ -58,20 +62,30 @@ export interface VerifiedResponse {
   reportFault: (error: Error) => void;
 }
 
+/** It is `undefined` if the gateways have neither an answer of the group nor its route. */
+type RouteAnswer = CertifiedRoute | "answering" | undefined;
+
 /** An empty group is retired after `outcome_retention_ms` at the earliest, whose default is longer. */
 const MAX_HOSTING_AGE_MS = 240_000;
 
 export class Gateways {
   private index = 0;
+  readonly attemptTimeoutMs: number;
   /** The groups whose last request has ended without a certified outcome. */
   readonly failedGroups = new Set<number>();
   /** The groups that have certified an outcome since a signal last ended one of their requests. */
   readonly answeredGroups = new Set<number>();
-  /** When each group has last certified an outcome other than a route. */
+  /** When each group has last certified that it hosts a service. */
   private readonly hostingTimesMs = new Map<number, number>();
 
   constructor(private readonly options: ConnectionOptions) {
     if (options.gateways.length === 0) throw new RangeError("gateways must contain at least one URL");
+    this.attemptTimeoutMs = options.attemptTimeoutMs ?? DEFAULT_ATTEMPT_TIMEOUT_MS;
+  }
+
+  /** `outcome` is that of a new call, which only the host of its service answers without a route. */
+  recordHost(outcome: CertifiedOutcome): void {
+    if (outcome.kind !== "moved") this.hostingTimesMs.set(outcome.group, Date.now());
   }
 
   /** Returns whether `group` has answered, and cannot have been retired since it last hosted a service. */
@@ -82,14 +96,14 @@ export class Gateways {
   }
 
   async sendRequest(request: PreparedRequest, options: SendOptions): Promise<VerifiedResponse> {
-    const { gateways, attemptTimeoutMs = DEFAULT_ATTEMPT_TIMEOUT_MS } = this.options;
-    const { signal, deadlineMs, prepareRead, isStreamed = false } = options;
+    const { gateways } = this.options;
+    const { signal, deadlineMs, prepareRead, isStreamed = false, proveMove } = options;
     const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
     if (getRemainingMs() <= 0) {
       throw new UnknownOutcomeError(request, new Error("timeoutMs has passed before the request was sent"));
     }
     const refusingIndices = new Set<number>();
-    let retryAfterMs = 0;
+    let [retryAfterMs, attemptTimeoutMs, hasInterruptedBody] = [0, this.attemptTimeoutMs, false];
     for (let attemptCount = 1, index = this.index; ; attemptCount++, index = (index + 1) % gateways.length) {
       const exchange = new Exchange(signal);
       const attempt = { gateway: gateways[index]!, timeoutMs: Math.min(attemptTimeoutMs, getRemainingMs()), signal };
@@ -99,7 +113,6 @@ export class Gateways {
         const outcome = await this.runAttempt(exchange, attempt, request, isStreamed);
         this.failedGroups.delete(request.group);
         this.answeredGroups.add(request.group);
-        if (outcome.kind !== "moved") this.hostingTimesMs.set(request.group, Date.now());
         if (!isStreamed || outcome.kind !== "replied") exchange.close();
         const isTransient =
           outcome.kind === "unknown" &&
@@ -109,6 +122,13 @@ export class Gateways {
       } catch (cause) {
         exchange.close();
         error = convertToError(cause);
+      }
+      const outcome = claimsRetirement(error) ? await proveMove?.().catch(() => undefined) : undefined;
+      if (outcome) {
+        this.answeredGroups.delete(request.group);
+        // A faulty gateway could repeat that claim for each group, with old routes.
+        this.index = (index + 1) % gateways.length;
+        return { request, outcome, exchange, reportFault: (error) => this.reportFault(index, error) };
       }
       if (signal?.aborted) {
         // The signal may be the timeout of the caller, so the next operation checks its route.
@@ -125,32 +145,40 @@ export class Gateways {
       const roundCount = attemptCount / gateways.length;
       const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (roundCount - 1), MAX_BACKOFF_MS);
       const delayMs = Number.isInteger(roundCount) ? Math.max(backoffMs, retryAfterMs) * (1 + Math.random() / 2) : 0;
-      if (refusingIndices.size === gateways.length || delayMs >= getRemainingMs()) {
+      const isRefused = refusingIndices.size === gateways.length;
+      if (isRefused || delayMs >= getRemainingMs()) {
         this.failedGroups.add(request.group);
-        throw new UnknownOutcomeError(request, error);
+        const failure = new UnknownOutcomeError(request, error);
+        if (isRefused) refusedRequestErrors.add(failure);
+        throw failure;
       }
       await waitForDelay(delayMs, signal);
-      if (delayMs > 0) retryAfterMs = 0;
+      hasInterruptedBody ||= exchange.hasInterruptedBody;
+      if (delayMs > 0) {
+        // On a slow link, the next round could not finish that body either.
+        if (hasInterruptedBody) attemptTimeoutMs *= SLOW_LINK_FACTOR;
+        [retryAfterMs, hasInterruptedBody] = [0, false];
+      }
       request = (await prepareRead?.()) ?? request;
     }
   }
 
   /**
-   * Returns the route that `group` has certified for `service`, if a gateway gets no answer from that group. It tries each
-   * gateway once at most. A slow attempt continues beside the next ones, so that all start before half of the time has passed.
+   * Returns "answering" if a gateway gets an answer from `group`, or else the route that the group has certified for `service`.
+   * It tries each gateway once at most. A slow attempt continues beside the next ones, so that all start before half of the time has passed.
    */
-  async fetchRoute(group: number, service: string, limits: OperationLimits): Promise<CertifiedRoute | undefined> {
-    const { gateways, attemptTimeoutMs = DEFAULT_ATTEMPT_TIMEOUT_MS } = this.options;
+  async fetchRoute(group: number, service: string, limits: OperationLimits): Promise<RouteAnswer> {
+    const [{ gateways }, { attemptTimeoutMs }] = [this.options, this];
     const getRemainingMs = () => Math.ceil(limits.deadlineMs - performance.now());
     const delayMs = Math.min(MAX_HEDGE_DELAY_MS, getRemainingMs() / (2 * gateways.length));
     const [controller, firstIndex, attempts] = [new AbortController(), this.index, new Map<number, Promise<void>>()];
     const [{ signal }, endSearch] = [controller, () => controller.abort()];
-    let route: CertifiedRoute | undefined;
+    let route: RouteAnswer;
     const askGateway = async (index: number) => {
       const attempt = { gateway: gateways[index]!, timeoutMs: Math.min(attemptTimeoutMs, getRemainingMs()), signal };
       try {
         const answer = await this.requestRoute(attempt, group, service);
-        if (answer === "inconclusive" || signal.aborted) return;
+        if (answer === undefined || signal.aborted) return;
         for (const earlierIndex of attempts.keys()) {
           if (earlierIndex === index) break;
           this.reportFault(earlierIndex, new Error(`a later attempt at ${attempt.gateway} has ended first`));
@@ -178,15 +206,14 @@ export class Gateways {
     return route;
   }
 
-  /** Returns `undefined` if `group` has answered the gateway, and "inconclusive" if that has neither an answer nor a route. */
-  private async requestRoute(attempt: Attempt, group: number, service: string) {
+  private async requestRoute(attempt: Attempt, group: number, service: string): Promise<RouteAnswer> {
     const [{ clusterKeys }, exchange] = [this.options, new Exchange(attempt.signal)];
     exchange.setTimeout(attempt.timeoutMs);
     try {
       const path = `/v1/routes?group=${group}&service=${service}`;
       const headers = await exchange.postRequest(attempt.gateway, path, new Uint8Array());
       const certificate = await exchange.readBody();
-      if (certificate.length === 0) return headers.get("Retry-After") !== null ? "inconclusive" : undefined;
+      if (certificate.length === 0) return headers.get("Retry-After") !== null ? undefined : "answering";
       await followHandovers(clusterKeys, group, await skipSourceGroup(certificate), attempt);
       return await verifyRouteCertificate(clusterKeys, group, await computeNameHash(service), certificate);
     } finally {

@@ -43,6 +43,8 @@ export function startRequest(url: string, body: Uint8Array<ArrayBuffer>): HttpRe
   return {
     response: new Promise((resolve, reject) => {
       request.on("error", reject).on("response", (response) => resolve(wrapResponse((message = response))));
+      // Status 101 causes neither of those events.
+      request.on("close", () => message ?? reject(new Error("the connection closed without a response")));
       request.end(body);
     }),
     abort() {

@@ -11,7 +11,7 @@ export interface HttpResponse {
 
 export interface HttpRequest {
   response: Promise<HttpResponse>;
-  /** Frees the connection, and ends the wait for the response or for a chunk. */
+  /** Frees the connection. */
   abort(reason: unknown): void;
 }
 

@@ -16,7 +16,7 @@ import {
   MovedError,
   UnknownOutcomeError,
   VerificationError,
-  isRefusal,
+  refusedRequestErrors,
 } from "./errors.js";
 import type { ClusterKeys } from "./keys.js";
 import { Domain, computeHash } from "./statement.js";
@@ -135,8 +135,32 @@ export function verifyEvents(keys: ClusterKeys, group: number, service: string, 
 
 /** Returns whether a new subscription request may succeed after `error`. */
 function isTemporaryFailure(error: unknown): boolean {
-  if (error instanceof UnknownOutcomeError) return !isRefusal(error.cause);
+  if (error instanceof UnknownOutcomeError) return !refusedRequestErrors.has(error);
   return error instanceof ExpiredError || error instanceof MovedError;
+}
+
+/** When a subscriber has waited for the frames of a lease. The time that its application takes is no delay of a gateway. */
+class WaitLog {
+  /** In the time of `performance.now`, oldest first. */
+  private readonly waits: { startMs: number; endMs: number }[] = [];
+
+  constructor(private readonly lease: Lease) {}
+
+  /** Adds a wait that ends now. */
+  addWait(startMs: number): void {
+    const [last, endMs] = [this.waits.at(-1), performance.now()];
+    if (last && startMs - last.endMs < 1) last.endMs = endMs;
+    else this.waits.push({ startMs, endMs });
+  }
+
+  /** Reports the gateway and returns `true`, if the subscriber has waited too long since the block of the first event of `batch`. */
+  reportDelay({ firstIndex, events }: EventBatch): boolean {
+    const blockMs = this.lease.startMs + (events[0]?.timeMs ?? Infinity) - this.lease.timeMs;
+    const laterWaits = this.waits.slice(this.waits.findLastIndex(({ endMs }) => endMs <= blockMs) + 1);
+    const delayMs = laterWaits.reduce((sum, { startMs, endMs }) => sum + endMs - Math.max(startMs, blockMs), 0);
+    if (delayMs > MAX_DELIVERY_DELAY_MS) this.lease.reportFault(new EventsWithheldError(firstIndex, delayMs));
+    return delayMs > MAX_DELIVERY_DELAY_MS;
+  }
 }
 
 /** The events of one service, in order and without a silent gap. Iterate over it once, or close it. */
@@ -209,7 +233,8 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
     try {
       while (lease) {
         let batch: EventBatch | undefined = lease.backlog;
-        let [silenceMs, hasFailed] = [0, false];
+        const waits = new WaitLog(lease);
+        let [hasFailed, isLate] = [false, false];
         while (batch) {
           for (const { timeMs, value } of batch.events) {
             if (signal.aborted) return;
@@ -217,6 +242,7 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
             this.index = event.index + 1;
             yield event;
           }
+          if (isLate) break;
           const waitStartMs = performance.now();
           try {
             batch = await this.receiveBatch(lease);
@@ -224,21 +250,21 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
             [batch, hasFailed] = [undefined, true];
             if (!signal.aborted) lease.reportFault(convertToError(error));
           }
-          silenceMs = performance.now() - waitStartMs;
+          waits.addWait(waitStartMs);
+          isLate = batch !== undefined && waits.reportDelay(batch);
         }
         lease.exchange.close();
         const endedLease: Lease = lease;
-        const endTimeMs = lease.timeMs + performance.now() - lease.startMs;
         const isShort = !hasFailed && endedLease.hasLeaseEnd && performance.now() - lease.startMs < MIN_POLL_DELAY_MS;
         shortLeaseCount = isShort ? shortLeaseCount + 1 : 0;
+        if (shortLeaseCount > 2) lease.reportFault(new Error(`${shortLeaseCount} leases in a row have ended at once`));
         if (shortLeaseCount > 1) {
           const backoffMs = Math.min(MIN_POLL_DELAY_MS * 2 ** (shortLeaseCount - 2), MAX_POLL_DELAY_MS);
           await waitForDelay((backoffMs * (1 + Math.random())) / 2, signal);
         }
         lease = await this.renewLease(hasFailed);
         if (lease?.backlog.revocationCount !== endedLease.backlog.revocationCount) shortLeaseCount = 0;
-        const delayMs = Math.min(silenceMs, endTimeMs - (lease?.backlog.events[0]?.timeMs ?? Infinity));
-        if (delayMs > MAX_DELIVERY_DELAY_MS) endedLease.reportFault(new EventsWithheldError(this.nextIndex, delayMs));
+        if (lease && !isLate) waits.reportDelay(lease.backlog);
       }
     } finally {
       this.close();

@@ -26,6 +26,10 @@ export class Exchange {
   private response: HttpResponse | undefined;
   private chunks: Uint8Array[] = [];
   private bufferedBytes = 0;
+  /** Fails the wait for the response or for a chunk. */
+  private rejectWait: ((reason: unknown) => void) | undefined;
+  /** Whether the timeout has passed while a body with status 200 was arriving. */
+  hasInterruptedBody = false;
   private readonly forwardAbort = () => this.close(this.signal?.reason);
 
   constructor(private signal: AbortSignal | undefined) {
@@ -45,8 +49,11 @@ export class Exchange {
   setTimeout(timeoutMs: number): void {
     clearTimeout(this.timer);
     if (this.closure) return;
-    const error = () => new Error(`the response did not end within ${timeoutMs} ms`);
-    this.timer = setTimeout(() => this.close(error()), Math.min(timeoutMs, MAX_DELAY_MS));
+    const handleTimeout = () => {
+      this.hasInterruptedBody = this.response?.status === 200 && this.bufferedBytes > 0;
+      this.close(new Error(`the response did not end within ${timeoutMs} ms`));
+    };
+    this.timer = setTimeout(handleTimeout, Math.min(timeoutMs, MAX_DELAY_MS));
   }
 
   close(reason: unknown = "closed"): void {
@@ -54,20 +61,29 @@ export class Exchange {
     this.signal?.removeEventListener("abort", this.forwardAbort);
     if (this.closure) return;
     this.closure = { reason };
+    this.rejectWait?.(reason);
     this.request?.abort(reason);
   }
 
-  /** Replaces the outcome of a wait during which the exchange was closed. */
-  private readonly throwIfClosed = () => {
+  private throwIfClosed(): void {
     if (this.closure) throw this.closure.reason;
-  };
+  }
+
+  /** Ends with `promise` or with the closure. An HTTP library may never settle the promise of an aborted request. */
+  private waitUntilClosed<T>(promise: Promise<T>): Promise<T> {
+    return new Promise((resolve, reject) => {
+      this.rejectWait = reject;
+      promise.then(resolve, reject);
+      this.throwIfClosed();
+    });
+  }
 
   /** Returns the headers of the response, which has status 200. */
   async postRequest(gateway: string, path: string, body: Uint8Array): Promise<HttpResponse["headers"]> {
     this.signal?.throwIfAborted();
     this.throwIfClosed();
     this.request = startRequest(gateway.replace(/\/+$/, "") + path, joinBytes([body]));
-    const response = (this.response = await this.request.response.finally(this.throwIfClosed));
+    const response = (this.response = await this.waitUntilClosed(this.request.response));
     if (response.status === 200) return response.headers;
     const detail = new TextDecoder().decode((await this.readBody()).subarray(0, MAX_DETAIL_BYTES));
     const retryAfterMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
@@ -93,7 +109,7 @@ export class Exchange {
   /** Returns `false` if the body ends before `length` bytes are buffered. */
   private async fillBuffer(length: number): Promise<boolean> {
     while (this.bufferedBytes < length) {
-      const chunk = await this.response?.readChunk().finally(this.throwIfClosed);
+      const chunk = this.response && (await this.waitUntilClosed(this.response.readChunk()));
       if (!chunk) return false;
       this.chunks.push(chunk);
       this.bufferedBytes += chunk.length;

@@ -1,14 +1,11 @@
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { createServer, request as sendRequest } from "node:http";
-import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 
 import * as ssc from "ssc-client";
 
 import { CounterCalls } from "./bindings/counter.js";
-import { Cluster, ROOT } from "./harness.js";
+import { Cluster, ROOT, forwardRequest, startHttpServer } from "./harness.js";
 
 test("a client with old keys follows a service into an added group that has changed its key", async (context) => {
   const cluster = await Cluster.startCluster("dev", "--groups=1", "--replicas=1");
@@ -52,12 +49,26 @@ test("clients with old and new keys find the services of retired groups", async 
   const addToAll = async (client: ssc.Client, expectedCount: bigint) => {
     for (const name of names) assert.equal(await client.update(new CounterCalls(name).add(1n)), expectedCount);
   };
-  const idleClient = createClient();
+  const [idleClient, recentClient] = [createClient(), createClient()];
   await addToAll(idleClient, 1n);
+  for (const name of names) await recentClient.query(new CounterCalls(name).getCount());
+
+  const earlyRequest = await recentClient.prepareUpdate(new CounterCalls(names[groups.indexOf(1)]!).add(0n));
+  assert.equal((await recentClient.submit(earlyRequest)).kind, "replied");
 
   await cluster.runCommand("registry", "rotate-key", "2");
   await cluster.runCommand("cluster", "shrink", "1", "2");
   await addToAll(createClient(), 2n);
+
+  // This client takes the retired groups for hosts. The new host certifies that its request never ran.
+  const lateRequest = await recentClient.prepareUpdate(new CounterCalls(names[groups.indexOf(1)]!).add(1n));
+  assert.equal(lateRequest.group, 1);
+  assert.equal((await createClient().lookup(lateRequest)).kind, "moved");
+  assert.equal((await createClient().submit(lateRequest)).kind, "moved");
+  const earlyClient = new ssc.Client({ clusterKeys: oldKeys, gateways: [cluster.ready.gateway], timeoutMs: 3000 });
+  await assert.rejects(earlyClient.submit(earlyRequest), ssc.UnknownOutcomeError);
+  for (const name of names) assert.equal(await recentClient.update(new CounterCalls(name).add(0n)), 2n);
+
   const newKeys = await cluster.exportKeys();
   assert.equal(await ssc.routeService(newKeys, names[groups.indexOf(2)]!), 0);
   await addToAll(createClient(newKeys), 3n);
@@ -77,23 +88,20 @@ test("clients with old and new keys find the services of retired groups", async 
 
   // An outage fails the first route checks of a read. At one check per quarter of the timeout, none would follow.
   let routeRequestCount = 0;
-  const proxy = createServer((request, response) => {
-    if (request.url!.startsWith("/v1/routes") && ++routeRequestCount <= 4) return void response.writeHead(503).end();
-    const { method, headers } = request;
-    const upstream = sendRequest(cluster.ready.gateway + request.url!, { method, headers }, (answer) =>
-      answer.pipe(response.writeHead(answer.statusCode!, answer.headers)),
-    );
-    request.pipe(upstream.on("error", () => response.destroy()));
-  });
-  context.after(() => proxy.close().closeAllConnections());
-  await once(proxy.listen(0, "127.0.0.1"), "listening");
-  const gateways = [`http://127.0.0.1:${(proxy.address() as AddressInfo).port}`];
+  const gateways = [
+    await startHttpServer(context, (request, response) => {
+      if (request.url!.startsWith("/v1/routes") && ++routeRequestCount <= 4) response.writeHead(503).end();
+      else forwardRequest(cluster.ready.gateway, request, response);
+    }),
+  ];
   assert.equal(await new ssc.Client({ clusterKeys: oldKeys, gateways }).query(counter.getCount()), 5n);
 
   // The service has left the added group of a stored request, and the retired group of its slot cannot certify that key.
   await cluster.runCommand("cluster", "grow", "--groups=4");
   await cluster.runCommand("service", "move", name, "--group=3");
   assert.equal(await idleClient.query(counter.getCount()), 5n);
+  // The added group has the routes of the retired ones from their successor.
+  await cluster.runWithPausedGroups([0], async () => assert.equal(await createClient().query(counter.getCount()), 5n));
   const storedRequest = structuredClone(await idleClient.prepareUpdate(counter.add(1n)));
   await cluster.runCommand("service", "move", name, "--group=0");
   assert.equal((await createClient().submit(storedRequest)).group, 3);

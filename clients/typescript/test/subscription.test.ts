@@ -90,3 +90,11 @@ test("a service ID of null, as from JSON or SQL, binds no index", async () => {
   }
   assert.deepEqual(flags, [true, true, false]);
 });
+
+test("an error that is only the last of several gateways does not end a subscription", async () => {
+  const error = new ssc.UnknownOutcomeError({ group: 0 } as ssc.PreparedRequest, new ssc.GatewayError(404, 0, ""));
+  let requestCount = 0;
+  const requestGrant = (index = 0) => (++requestCount === 2 ? Promise.reject(error) : buildGrant(index));
+  for await (const { value } of await startSubscription(requestGrant)) if (value === 4) break;
+  assert.equal(requestCount, 3);
+});

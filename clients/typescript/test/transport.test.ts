@@ -98,3 +98,21 @@ test("consecutive exchanges share a connection, also if a body stays unread", { 
   }
   assert.equal(sockets.size, 1);
 });
+
+testTransports("status 101 fails an exchange", async (context) => {
+  const gateway = await startHttpServer(context, (request) => {
+    request.socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: other\r\n\r\n");
+  });
+  await assert.rejects(new Exchange(undefined).postRequest(gateway, "/", new Uint8Array()));
+});
+
+test("a timeout ends the wait for a socket of the agent", { timeout: 60_000 }, async (context) => {
+  const gateway = await startHttpServer(context, (_, response) => response.writeHead(200).flushHeaders());
+  const [first, second, { maxSockets }] = [new Exchange(undefined), new Exchange(undefined), globalAgent];
+  context.after(() => void (globalAgent.maxSockets = maxSockets));
+  globalAgent.maxSockets = 1;
+  await first.postRequest(gateway, "/", new Uint8Array());
+  second.setTimeout(1);
+  await assert.rejects(second.postRequest(gateway, "/", new Uint8Array()), /did not end within 1 ms/);
+  first.close();
+});

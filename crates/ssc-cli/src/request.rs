@@ -144,8 +144,10 @@ pub async fn run_call(arguments: UpdateArguments, printer: Printer) -> Result<Ex
 pub fn run_sign(SignArguments { update, output, group }: SignArguments, printer: Printer) -> Result<ExitStatus> {
     let UpdateArguments { call: arguments, idempotency_key } = update;
     let (call, client) = (arguments.build_call()?, arguments.request.create_client()?);
-    let (key, group) =
-        (arguments.request.load_key()?, group.map_or(client.route_service(&call.service), ssc_types::GroupId));
+    let (key, registry) = (arguments.request.load_key()?, client.get_current_registry());
+    let group = group.map_or(registry.resolve_group(client.route_service(&call.service)), ssc_types::GroupId);
+    let successor = registry.resolve_group(group);
+    anyhow::ensure!(successor == group, "group {group} is retired; pass --group {successor}");
     let request = client.prepare_keyed_request(Some(&key), group, Action::Update(call), idempotency_key);
     std::fs::write(&output, codec::encode(request.get_request()))
         .with_context(|| format!("cannot write {}", output.display()))?;

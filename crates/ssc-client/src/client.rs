@@ -281,19 +281,22 @@ impl Client {
 
     /// Sends `request` for a third party, and returns its verified outcome as the only reply, with tag 0, of a message
     /// that [`crate::verify_replies`] accepts. Any certified outcome is a result, `Expired` and `Unknown` included.
+    /// A retired group certifies nothing, so its `Moved` is an error.
     pub async fn relay(&self, request: PreparedRequest) -> Result<CertifiedReplies, ClientError> {
-        let ((proof_responder, proof), group, reference) =
-            (oneshot::channel(), request.get_group(), request.get_reference());
-        self.run_operation(
-            request,
-            None,
-            Responders { proof: Some(proof_responder), lease: None },
-            self.compute_deadline(),
-        )
-        .await?;
-        proof.await.map_err(|error| match self.get_current_registry().is_retired(group) {
-            true => ClientError::Unavailable { group, reference, cause: "it is retired".into() },
-            false => build_worker_error(error),
+        self.relay_with_lease(request, None).await
+    }
+
+    async fn relay_with_lease(
+        &self,
+        request: PreparedRequest,
+        lease: Option<oneshot::Sender<crate::EventLease>>,
+    ) -> Result<CertifiedReplies, ClientError> {
+        let ((proof_responder, proof), group) = (oneshot::channel(), request.get_group());
+        let responders = Responders { proof: Some(proof_responder), lease };
+        let certified = self.run_operation(request, None, responders, self.compute_deadline()).await?;
+        proof.await.map_err(|error| match certified.outcome {
+            RequestOutcome::Moved(route) => ClientError::Moved { group, next_group: route.group },
+            _ => build_worker_error(error),
         })
     }
 

@@ -96,14 +96,19 @@ impl PreparedRequest {
         RequestReference { nonce: self.request.nonce, expiry: self.request.expiry, action_digest: self.action_digest }
     }
 
+    /// Returns whether the signatures of the request and of its delegation, as far as it has those, are valid in `cluster`.
+    pub fn is_signature_valid(&self, cluster: ClusterId) -> bool {
+        let mut statements = self.request.iter_signed_statements(cluster, self.group, &self.id);
+        statements.all(|statement| ssc_crypto::verify_signature(&statement))
+    }
+
     /// Returns why every honest member of `cluster` declines this request as invalid.
     pub(crate) fn find_defect(&self, cluster: ClusterId) -> Option<String> {
         if let Err(error) = ssc_types::validate_request(&self.request) {
             return Some(error.to_string());
         }
-        let mut statements = self.request.iter_signed_statements(cluster, self.group, &self.id);
-        let is_signed = statements.all(|statement| ssc_crypto::verify_signature(&statement));
-        (!is_signed).then(|| format!("a signature is not valid for group {} of cluster {cluster}", self.group))
+        (!self.is_signature_valid(cluster))
+            .then(|| format!("a signature is not valid for group {} of cluster {cluster}", self.group))
     }
 
     /// Returns the error for this request, which is invalid in the cluster of `registry`. A restore changes the cluster

@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use serde_json::{Value, json};
 use ssc_client::ClientError;
+use ssc_types::{GroupId, Registry};
 
 /// Why a gateway cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -72,6 +73,16 @@ pub(crate) enum HttpError {
     Unavailable(String),
     #[error("{0}")]
     OutcomeUnknown(String),
+    #[error("group {group} is retired, and {}", match .next_group {
+        Some(next_group) => format!("has never run the request; sign a new one for group {next_group}"),
+        None => "retains no outcome".into(),
+    })]
+    GroupRetired {
+        group: GroupId,
+        next_group: Option<GroupId>,
+        /// A verifying client gets status 503, because it retries while it looks for a certified route.
+        is_verifying: bool,
+    },
 }
 
 impl From<ClientError> for HttpError {
@@ -93,6 +104,18 @@ impl From<ClientError> for HttpError {
 }
 
 impl HttpError {
+    /// Converts the `error` of a request that its sender has addressed to `group`.
+    pub(crate) fn from_relay(error: ClientError, registry: &Registry, group: GroupId, is_verifying: bool) -> Self {
+        match error {
+            _ if !registry.is_retired(group) => error.into(),
+            ClientError::Moved { next_group, .. } => {
+                Self::GroupRetired { group, next_group: Some(next_group), is_verifying }
+            }
+            ClientError::Unknown { .. } => Self::GroupRetired { group, next_group: None, is_verifying },
+            _ => error.into(),
+        }
+    }
+
     /// Returns the status, the JSON body and, for a transient error, the delay in seconds before the next attempt.
     pub(crate) fn describe_error(&self) -> (StatusCode, Value, Option<u64>) {
         let (status, code, retry_after_s) = match self {
@@ -109,8 +132,16 @@ impl HttpError {
             Self::InvalidResponse(_) => (StatusCode::BAD_GATEWAY, "invalid_response", None),
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable", Some(1)),
             Self::OutcomeUnknown(_) => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", Some(1)),
+            Self::GroupRetired { is_verifying: true, .. } => {
+                (StatusCode::SERVICE_UNAVAILABLE, "group_retired", Some(1))
+            }
+            Self::GroupRetired { .. } => (StatusCode::GONE, "group_retired", None),
         };
-        (status, json!({ "error": code, "message": self.to_string() }), retry_after_s)
+        let mut body = json!({ "error": code, "message": self.to_string() });
+        if let Self::GroupRetired { next_group: Some(next_group), .. } = self {
+            body["next_group"] = json!(next_group);
+        }
+        (status, body, retry_after_s)
     }
 }
 

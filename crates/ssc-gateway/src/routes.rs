@@ -15,9 +15,7 @@ use axum::{Extension, Router};
 use serde::{Deserialize, Serialize};
 use ssc_client::json::{Outcome, convert_to_cbor};
 use ssc_client::{Client, PreparedRequest};
-use ssc_types::{
-    Bytes, CertifiedReplies, GroupId, Height, MAX_LIST_LENGTH, MethodCall, Registry, RequestOutcome, codec,
-};
+use ssc_types::{Bytes, CertifiedReplies, GroupId, Height, MAX_LIST_LENGTH, MethodCall, RequestOutcome, codec};
 use tokio::sync::Semaphore;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
@@ -254,9 +252,12 @@ async fn relay_request(
 ) -> Result<Response, HttpError> {
     let body = read_body(body, &context, address).await?;
     let group = parameters.map_err(build_invalid_error)?.group.map(GroupId);
-    let (request, permit) = decode_request(context.client.get_registry(), group, body)?;
+    let (request, permit) = decode_request(&context, group, body).await?;
     let group = request.get_group();
-    let replies = context.client.relay(request.with_flow(context.clients.compute_flow(address))).await?;
+    let replies = context.client.relay(request.with_flow(context.clients.compute_flow(address))).await;
+    let replies = replies.map_err(|error| {
+        HttpError::from_relay(error, &context.client.get_current_registry(), group, response_type == BINARY_TYPE)
+    })?;
     drop(permit);
     if response_type == JSON_TYPE {
         return describe_replies(&context, address, group, replies, None).await;
@@ -267,8 +268,8 @@ async fn relay_request(
 
 /// Checks the signature here, so that an invalid one costs no replica anything. The permit counts the memory of
 /// the decoded request.
-pub(crate) fn decode_request(
-    registry: &Registry,
+pub(crate) async fn decode_request(
+    context: &Context,
     group: Option<GroupId>,
     body: BufferedBody,
 ) -> Result<(PreparedRequest, BodyPermit), HttpError> {
@@ -278,19 +279,32 @@ pub(crate) fn decode_request(
         ))
     })?;
     let permit = body.into_permit(request.measure_list_bytes())?;
-    let group = group.or_else(|| Some(registry.route_service(request.action.get_service()?)));
-    let group = group.ok_or_else(|| build_invalid_error("the request names no service; add ?group=N"))?;
-    let prepared = PreparedRequest::from_request(registry.cluster, group, request);
-    let request = prepared.get_request();
-    let mut statements = request.iter_signed_statements(registry.cluster, group, &prepared.get_id());
-    if !statements.all(|statement| ssc_crypto::verify_signature(&statement)) {
-        let cluster = registry.cluster;
-        return Err(build_invalid_error(format!("a signature is invalid for group {group} of cluster {cluster}")));
+    let registry = context.client.get_registry();
+    let first_group = group.or_else(|| Some(registry.route_service(request.action.get_service()?)));
+    let first_group = first_group.ok_or_else(|| build_invalid_error("the request names no service; add ?group=N"))?;
+    let mut prepared = PreparedRequest::from_request(registry.cluster, first_group, request);
+    while !prepared.is_signature_valid(registry.cluster) {
+        // Without `group`, the signer has chosen the first group that it does not know as retired.
+        let (cluster, last_group) = (registry.cluster, prepared.get_group());
+        let successor = if group.is_none() { Box::pin(find_successor(context, last_group)).await } else { None };
+        let successor = successor.ok_or_else(|| {
+            build_invalid_error(format!("a signature is invalid for group {last_group} of cluster {cluster}"))
+        })?;
+        prepared = PreparedRequest::from_request(cluster, successor, prepared.get_request().clone());
     }
+    let request = prepared.get_request();
     if request.authentication.is_none() && request.action.requires_signature() {
         return Err(build_invalid_error("only a query, a subscription or an HTTP request may be unsigned"));
     }
     Ok((prepared, permit))
+}
+
+/// Returns the successor of `group` if that is retired. A signer may have learned that before the gateway.
+async fn find_successor(context: &Context, group: GroupId) -> Option<GroupId> {
+    if !context.client.get_current_registry().is_retired(group) {
+        let _ = tokio::time::timeout(context.settings.timeout, context.client.fetch_registry()).await;
+    }
+    context.client.get_current_registry().get_group(group).filter(|entry| entry.is_retired())?.successor
 }
 
 #[derive(Serialize)]

@@ -151,13 +151,15 @@ pub(crate) async fn relay_subscription(
 ) -> Result<Response, HttpError> {
     let body = read_body(body, &context, address).await?;
     let group = parameters.map_err(build_invalid_error)?.group.map(ssc_types::GroupId);
-    let (request, _body_permit) = decode_request(context.client.get_registry(), group, body)?;
+    let (request, _body_permit) = decode_request(&context, group, body).await?;
     if !request.get_request().action.is_subscription() {
         return Err(build_invalid_error("the request is not a subscription; send it to /v1/requests"));
     }
     let permit = admit_subscriber(&context)?;
+    let group = request.get_group();
+    let result = context.client.relay_subscription(request.with_flow(context.clients.compute_flow(address))).await;
     let (replies, lease) =
-        context.client.relay_subscription(request.with_flow(context.clients.compute_flow(address))).await?;
+        result.map_err(|error| HttpError::from_relay(error, &context.client.get_current_registry(), group, true))?;
     let first_frame = charge_response(&context, address, encode_frame(&replies).into())?;
     Ok(build_response(BINARY_TYPE, build_writes(context, permit, first_frame, lease)))
 }

@@ -24,7 +24,7 @@ pub enum RetirementStatus {
     Blocked(String),
     /// The answering group does not depend on the closed one.
     Independent,
-    /// The answering group is the closed one, and has nothing left to do.
+    /// The answering group is the closed one and has nothing left to do, or its registry has this retirement.
     Drained(Retirement),
 }
 

@@ -222,6 +222,22 @@ fn a_group_grows_and_shrinks_despite_crashes_in_each_phase() {
 }
 
 #[test]
+fn a_client_with_the_first_file_gets_the_routes_of_a_silent_group_from_a_resized_one() {
+    let cluster = Cluster::start_with_limits(&[7, 1], Default::default());
+    std::fs::copy(cluster.get_path(".ssc/cluster.toml"), cluster.get_path(".ssc/first.toml")).unwrap();
+    let service = cluster.deploy("counter", 1, crate::harness::COUNTER_MODULE);
+    cluster.run_line(&format!("service move {} --group 0", service.name)).parse_json(0);
+    let mut group = Group::adopt_members(&cluster, 7);
+    cluster.run_line("cluster resize 0 4").parse_json(0);
+    group.wait_for_dropped_members(4);
+    group.wait_for_members(0..4);
+    rustix::process::kill_process(cluster.replica_pids[7], Signal::STOP).unwrap();
+    let output = cluster.run_line(&format!("call {} add [1] --cluster .ssc/first.toml", service.name));
+    rustix::process::kill_process(cluster.replica_pids[7], Signal::CONT).unwrap();
+    assert_eq!(output.parse_json(0)["reply"], 1);
+}
+
+#[test]
 fn a_group_takes_each_size_and_tolerates_its_number_of_faults() {
     let cluster = Cluster::start_with_limits(&[4, 4], Default::default());
     let counters = deploy_counters(&cluster);

@@ -145,7 +145,7 @@ async fn a_shrunk_cluster_grows_rebalances_and_is_restored() {
     // The client has answers from both groups, and knows neither a move nor the retirement.
     assert_eq!(client.update(&key, build_addition(2)).await.unwrap().decode_reply::<u64>().unwrap(), 2);
     let relayed_request = client.prepare_request(Some(&key), GroupId(2), ssc_types::Action::Update(build_addition(2)));
-    assert!(matches!(client.relay(relayed_request).await, Err(ClientError::Unavailable { group: GroupId(2), .. })));
+    assert!(matches!(client.relay(relayed_request).await, Err(ClientError::Moved { group: GroupId(2), .. })));
     assert!(matches!(client.submit(old_request).await, Err(ClientError::Unknown { group: GroupId(1), .. })));
 
     assert_eq!(cluster.run_line("cluster grow --groups 5").parse_json(0)["moved"]["slot_count"], 21_845);

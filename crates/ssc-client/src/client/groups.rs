@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use futures_util::future::{ready, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use ssc_types::{ClientMessage, GroupId, Registry, ReplicaId};
+use ssc_types::{ClientMessage, Group, GroupId, Registry, ReplicaId};
 
 use super::Client;
 use crate::{ClientError, Hops, PreparedRequest};
@@ -45,16 +45,29 @@ impl Client {
 
     /// Returns whether a quorum of the known `group` has answered.
     pub(super) async fn fetch_records(&self, group: GroupId) -> bool {
-        self.fetch_member_records(group, self.get_current_registry().groups[group.to_index()].get_quorum_size()).await
+        self.fetch_member_records(group, Group::get_quorum_size).await
     }
 
-    /// Returns whether `member_count` members of the known `group` have answered. A retired group has none.
-    pub(super) async fn fetch_member_records(&self, group: GroupId, member_count: usize) -> bool {
-        let registry = self.get_current_registry();
-        let entry = &registry.groups[group.to_index()];
-        let ask_member = |member| self.ask_known_replica(ReplicaId { group, member }, ClientMessage::GetStatus);
-        let answers = FuturesUnordered::from_iter((0..).take(entry.members.len()).map(ask_member));
-        answers.filter(|answer| ready(answer.is_ok())).skip(member_count - 1).next().await.is_some()
+    /// Returns whether `count_members` members of the known `group` have answered. A retired group has none.
+    pub(super) async fn fetch_member_records(&self, group: GroupId, count_members: fn(&Group) -> usize) -> bool {
+        'members: loop {
+            let registry = self.get_current_registry();
+            let entry = &registry.groups[group.to_index()];
+            let ask_member = |member| self.ask_known_replica(ReplicaId { group, member }, ClientMessage::GetStatus);
+            let mut answers = FuturesUnordered::from_iter((0..).take(entry.members.len()).map(ask_member));
+            let mut answer_count = 0;
+            while let Some(answer) = answers.next().await {
+                // The records before an answer may have replaced the members that are being asked.
+                if self.get_current_registry().groups[group.to_index()].members != entry.members {
+                    continue 'members;
+                }
+                answer_count += usize::from(answer.is_ok());
+                if answer_count == count_members(entry) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 
     /// Returns whether `group` exists, or `None` if an unreachable group may know it. If it is unknown, `informant` is asked first.

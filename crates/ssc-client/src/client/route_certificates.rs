@@ -71,7 +71,7 @@ impl Client {
                     && !std::mem::replace(&mut has_asked_source, true)
                     && !self.has_answered(source) =>
                 {
-                    self.run_until_deadline(deadline, self.fetch_member_records(source, 1)).await;
+                    self.run_until_deadline(deadline, self.fetch_member_records(source, |_| 1)).await;
                 }
                 None => return newest,
             }

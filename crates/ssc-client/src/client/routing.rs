@@ -122,7 +122,7 @@ impl Client {
         let is_single_group = || self.get_current_registry().groups.len() == 1;
         if is_single_group() {
             // The cluster may have grown since its file was written.
-            self.run_until_deadline(self.compute_step_deadline(deadline), self.fetch_member_records(GroupId(0), 1))
+            self.run_until_deadline(self.compute_step_deadline(deadline), self.fetch_member_records(GroupId(0), |_| 1))
                 .await;
             if is_single_group() {
                 return group;

@@ -13,9 +13,8 @@ use ssc_types::{
 };
 use tokio::sync::oneshot;
 
+use super::Client;
 use super::signing::Attachments;
-use super::{Client, build_worker_error};
-use crate::session::Responders;
 use crate::{ClientError, EventLease, PreparedRequest, ReplyError, VerifiedEvents};
 
 /// A replica without capacity ends a lease at once. The subscription then polls, with a backoff between these bounds.
@@ -269,10 +268,8 @@ impl Client {
         &self,
         request: PreparedRequest,
     ) -> Result<(CertifiedReplies, Option<EventLease>), ClientError> {
-        let ((proof_responder, proof), (lease_responder, lease)) = (oneshot::channel(), oneshot::channel());
-        let responders = Responders { proof: Some(proof_responder), lease: Some(lease_responder) };
-        self.run_operation(request, None, responders, self.compute_deadline()).await?;
-        Ok((proof.await.map_err(build_worker_error)?, lease.await.ok()))
+        let (lease_responder, lease) = oneshot::channel();
+        Ok((self.relay_with_lease(request, Some(lease_responder)).await?, lease.await.ok()))
     }
 }
 

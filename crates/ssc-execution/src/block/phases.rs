@@ -68,7 +68,7 @@ pub fn execute_payloads(
     }
     let BlockStatistics { fuel_used, query_fuel_used, .. } = context.output.statistics;
     context.tree.add_replay_fuel(fuel_used + if must_replay_reads { query_fuel_used } else { 0 });
-    answer_move_peers(context, payloads.iter().find_map(|payload| payload.loaded_module_id));
+    answer_move_peers(context, payloads.iter().find_map(|payload| payload.loaded_module_id))?;
     send_grants(context);
     context.state.write_changes(context.tree, context.limits);
     mirror_writes(context)?;

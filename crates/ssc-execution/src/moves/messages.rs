@@ -13,6 +13,7 @@ use super::former_states::MovedFormerState;
 use super::handoff::MovedService;
 use super::holds::{Fence, handle_fence, handle_fence_answer, refresh_routes};
 use super::retransmission::{answer_repairs, finish_repair};
+use super::route_pages::store_retired_page;
 use super::settlement::{handle_settlement_confirmation, handle_settlement_request};
 use super::source::handle_destination_message;
 use super::space::MAX_UNRESERVED_HANDOFF_BYTES;
@@ -64,6 +65,8 @@ pub enum MoveMessage {
     SettlementRequest(u64, HashRanges),
     /// The sender has no further call to those names within the window of their previous host.
     SettlementConfirmation(u64),
+    /// A route page of this retired group, with the proof under which the sender stores it.
+    RetiredPage(GroupId, Box<ssc_messaging::MessageCertificate>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -206,6 +209,7 @@ pub fn induct_move_message(context: &mut BlockContext, peer: GroupId, message: &
         Ok(MoveMessage::Repair(batches)) => finish_repair(context, peer, batches)?,
         Ok(MoveMessage::SettlementRequest(id, names)) => handle_settlement_request(context, peer, id, names),
         Ok(MoveMessage::SettlementConfirmation(id)) => handle_settlement_confirmation(context, peer, id),
+        Ok(MoveMessage::RetiredPage(source, certificate)) => store_retired_page(context, source, &certificate)?,
         Ok(MoveMessage::Retired) | Err(_) => {}
     }
     Ok(())

@@ -208,11 +208,12 @@ impl Moves {
 }
 
 /// Answers the groups whose calls this block has forwarded, and the sources of moves.
-pub fn answer_move_peers(context: &mut BlockContext, loaded_module_id: Option<u64>) {
+pub fn answer_move_peers(context: &mut BlockContext, loaded_module_id: Option<u64>) -> Result<(), StateError> {
     send_redirects(context);
-    publish_all_routes(context);
+    publish_all_routes(context)?;
     confirm_settlements(context);
     answer_sources(context, loaded_module_id);
+    Ok(())
 }
 
 /// Ends all that relied on the streams with `peer`, which a repair has just discarded, and repeats the handoffs.

@@ -176,7 +176,9 @@ fn find_dependency(context: &BlockContext, peer: GroupId) -> Result<Option<&'sta
 /// Returns whether `group` can be retired, as far as this group is concerned.
 pub fn describe_retirement(context: &BlockContext, group: GroupId) -> Result<RetirementStatus, StateError> {
     let own_group = context.group;
-    Ok(if !context.state.moves.closures.groups.contains(&group) {
+    Ok(if let Some(retirement) = context.registry.get_group(group).and_then(|entry| entry.retirement.clone()) {
+        RetirementStatus::Drained(retirement)
+    } else if !context.state.moves.closures.groups.contains(&group) {
         RetirementStatus::Blocked(format!("group {own_group} has not applied its closure"))
     } else if group == own_group {
         describe_own_retirement(context)?.map_or_else(RetirementStatus::Blocked, RetirementStatus::Drained)

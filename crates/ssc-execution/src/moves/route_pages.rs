@@ -6,18 +6,20 @@
 //! A page is sent when the group starts or stops hosting one of its names. All pages that differ from the slots are sent to a new
 //! peer, after a repair, and under each new key. A route that has changed otherwise still leads to a later host.
 //!
-//! A closed group sends all pages. After its retirement, they guide the clients that cannot verify an update of the registry.
+//! A closed group sends all pages. After its retirement, they guide the clients that cannot verify an update of the registry. Its
+//! successor passes them on to the groups that were added later.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use ssc_messaging::{MessageCertificate, Slice, StreamIndex};
 use ssc_types::{
-    Bytes, GroupId, HashRange, HashRanges, Registry, RoutePage, RoutePageIndex, RouteTable, Scope, StateError,
+    Bytes, GroupId, HashRange, HashRanges, Registry, RoutePage, RoutePageIndex, RouteTable, Scope, Slot, StateError,
     StateWrite, codec,
 };
 
 use super::holds::refresh_routes;
+use super::messages::{MoveMessage, send_move_message};
 use super::{Moves, read_records};
 use crate::block::context::BlockContext;
 use crate::resources::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
@@ -27,36 +29,45 @@ use crate::state::keys::{Key, Table, read_key_number, read_record};
 /// unless concurrent moves have exceeded that.
 const MAX_PAGE_ROUTE_COUNT: usize = 1 << 16;
 
+/// A group of an earlier version drops a [`MoveMessage::RetiredPage`].
+const FIRST_FORWARDING_VERSION: u32 = 5;
+/// The verification of one signature.
+const CERTIFICATE_FUEL: u64 = 100_000;
+
 /// Which groups have been sent the pages of this group.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RoutePublication {
-    /// The cluster and the epoch in which `peers` were sent all pages.
+    /// The result of [`compute_publication_round`] when `peers` were sent all pages.
     cluster_epoch: (ssc_types::ClusterId, ssc_types::Epoch),
     peers: BTreeSet<GroupId>,
     /// The [`RoutePage::version`] of the last page.
     version: u64,
 }
 
+/// Returns what changes with each key of `group` and with each complete upgrade, after which peers accept further messages.
+fn compute_publication_round(registry: &Registry, group: GroupId) -> (ssc_types::ClusterId, ssc_types::Epoch) {
+    let Scope { cluster, epoch, .. } = registry.get_scope(group);
+    (cluster, epoch + ssc_types::Epoch::from(registry.get_protocol_version()))
+}
+
 impl Moves {
     /// Iterates over the groups that lack the pages of `own_group` under its current key.
     pub fn iter_uninformed_peers(&self, registry: &Registry, own_group: GroupId) -> impl Iterator<Item = GroupId> {
-        let Scope { cluster, epoch, .. } = registry.get_scope(own_group);
         let RoutePublication { cluster_epoch, peers, .. } = &self.publication;
-        let is_current = *cluster_epoch == (cluster, epoch);
+        let is_current = *cluster_epoch == compute_publication_round(registry, own_group);
         self.trust.iter_page_receivers(own_group).filter(move |peer| !(is_current && peers.contains(peer)))
     }
 }
 
 /// Sends all pages that differ from the slots to the groups that lack them.
-pub(super) fn publish_all_routes(context: &mut BlockContext) {
+pub(super) fn publish_all_routes(context: &mut BlockContext) -> Result<(), StateError> {
     let peers = Vec::from_iter(context.state.moves.iter_uninformed_peers(context.registry, context.group));
     if peers.is_empty() {
-        return;
+        return Ok(());
     }
-    let Scope { cluster, epoch, .. } = context.registry.get_scope(context.group);
     let is_closed = super::retirement::is_closed(context, context.group);
     let moves = &mut context.state.moves;
-    moves.publication.cluster_epoch = (cluster, epoch);
+    moves.publication.cluster_epoch = compute_publication_round(context.registry, context.group);
     moves.publication.peers.extend(&peers);
     let slot_routes = RouteTable::from_registry(context.registry);
     let indices = Vec::from_iter(RoutePageIndex::iter_overlapping(HashRange::ALL).filter(|index| {
@@ -64,6 +75,53 @@ pub(super) fn publish_all_routes(context: &mut BlockContext) {
         is_closed || moves.routes.split_by_group(&names) != slot_routes.split_by_group(&names)
     }));
     send_pages(context, indices, &peers);
+    forward_retired_pages(context, &peers)
+}
+
+/// Sends the pages of the retired groups that this one succeeds to those `peers` that may have been added too late for them.
+fn forward_retired_pages(context: &mut BlockContext, peers: &[GroupId]) -> Result<(), StateError> {
+    let (registry, own_group) = (context.registry, context.group);
+    if registry.get_protocol_version() < FIRST_FORWARDING_VERSION {
+        return Ok(());
+    }
+    for (source, entry) in registry.iter_groups().filter(|(id, _)| registry.resolve_group(*id) == own_group) {
+        let Some(retirement) = &entry.retirement else { continue };
+        let last_known_group = source.max(registry.route_slot(Slot::MAX));
+        let last_known_group = retirement.destinations.iter().copied().fold(last_known_group, GroupId::max);
+        let receivers =
+            Vec::from_iter(peers.iter().filter(|peer| **peer > last_known_group && !registry.is_retired(**peer)));
+        if receivers.is_empty() {
+            continue;
+        }
+        for (_, certificate) in read_records(context.tree, Table::RouteCertificate, &[source.0.into()])? {
+            let message = MoveMessage::RetiredPage(source, Box::new(certificate));
+            for peer in &receivers {
+                let bytes = send_move_message(context, **peer, &message);
+                context.charge_fuel(STATE_ENTRY_FUEL + bytes * DATA_BYTE_FUEL);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Stores `certificate` if it has a page of the retired group `source` that is newer than the stored one.
+pub(super) fn store_retired_page(
+    context: &mut BlockContext,
+    source: GroupId,
+    certificate: &MessageCertificate,
+) -> Result<(), StateError> {
+    let decode_page =
+        |certificate: &MessageCertificate| RoutePage::decode_message(certificate.get_unverified_message()?);
+    let Some(page) = decode_page(certificate).filter(|_| context.registry.is_retired(source)) else { return Ok(()) };
+    context.charge_fuel(STATE_ENTRY_FUEL + CERTIFICATE_FUEL);
+    let key = build_certificate_key(source, page.get_index());
+    let stored_page = read_record(context.tree, &key)?.as_ref().and_then(decode_page);
+    if stored_page.is_none_or(|stored_page| stored_page.version < page.version)
+        && certificate.verify_message(context.registry, source).is_some()
+    {
+        context.tree.put_record(&key, certificate, false);
+    }
+    Ok(())
 }
 
 /// Sends the pages of `names`, which this group has just handed off or installed.

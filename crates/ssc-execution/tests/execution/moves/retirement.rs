@@ -29,7 +29,7 @@ fn group_that_is_added_after_a_retirement_accepts_the_calls_of_a_service_that_ha
     cluster.run_rounds(50);
     cluster.groups[2].is_down = true;
     let retirement = Retirement { max_request_expiry: cluster.time, destinations: [GroupId(1)].into() };
-    cluster.order_change(RegistryChange::RetireGroup { group, epoch: 0, retirement });
+    cluster.order_change(RegistryChange::RetireGroup { group, epoch: 0, retirement: retirement.clone() });
 
     let (other, _) = ssc_crypto::deal_cluster(&[1], |id| format!("added-{id}"), [4; 32]);
     let Group { key, members, .. } = other.groups[0].clone();
@@ -38,6 +38,12 @@ fn group_that_is_added_after_a_retirement_accepts_the_calls_of_a_service_that_ha
     cluster.start_added_group();
     cluster.move_service(&callee, 3);
     assert_eq!(cluster.call_update::<Result<u32, ssc_sdk::CallError>>(&caller, "count_hops", ([&callee],)), Ok(1));
+
+    // The harness signs no certificate, so the added group must refuse the pages that the successor forwards.
+    let published_groups = [0, 3].map(|observer| cluster.find_published_group(GroupId(observer), group, &caller));
+    assert_eq!(published_groups, [Some(GroupId(1)), None]);
+    let status = cluster.run_as_operator(GroupId(3), Action::Inspect(Inspection::DescribeRetirement(group)));
+    assert_eq!(decode_reply::<RetirementStatus>(&status), RetirementStatus::Drained(retirement));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::registry::{build_payload, sign_change};
 
 impl Cluster {
     /// Returns the group to which `source` routes `service`, by the page that `observer` stores.
-    fn find_published_group(&mut self, observer: GroupId, source: GroupId, service: &str) -> Option<GroupId> {
+    pub fn find_published_group(&mut self, observer: GroupId, source: GroupId, service: &str) -> Option<GroupId> {
         let hash = service.parse::<ServiceName>().unwrap().compute_hash();
         let outcome = self.run_as_operator(observer, Action::Inspect(Inspection::GetRouteCertificate(source, hash)));
         let certificate: MessageCertificate = codec::decode(&decode_reply::<Option<Bytes>>(&outcome)?).unwrap();
