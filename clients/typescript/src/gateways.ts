@@ -19,7 +19,7 @@ const INITIAL_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
 /** It keeps one gateway from stalling an operation that another could serve. */
 const MAX_RETRY_AFTER_MS = 5000;
-/** The growth of the attempt timeout after a round in which it has interrupted a body. */
+/** The growth of the attempt timeout after a round in which it has interrupted a body from each gateway. */
 const SLOW_LINK_FACTOR = 3;
 /** How long the search for a route waits for a gateway before it also asks the next one. */
 const MAX_HEDGE_DELAY_MS = 3000;
@@ -103,7 +103,7 @@ export class Gateways {
       throw new UnknownOutcomeError(request, new Error("timeoutMs has passed before the request was sent"));
     }
     const refusingIndices = new Set<number>();
-    let [retryAfterMs, attemptTimeoutMs, hasInterruptedBody] = [0, this.attemptTimeoutMs, false];
+    let [retryAfterMs, attemptTimeoutMs, isLinkSlow] = [0, this.attemptTimeoutMs, true];
     for (let attemptCount = 1, index = this.index; ; attemptCount++, index = (index + 1) % gateways.length) {
       const exchange = new Exchange(signal);
       const attempt = { gateway: gateways[index]!, timeoutMs: Math.min(attemptTimeoutMs, getRemainingMs()), signal };
@@ -153,11 +153,11 @@ export class Gateways {
         throw failure;
       }
       await waitForDelay(delayMs, signal);
-      hasInterruptedBody ||= exchange.hasInterruptedBody;
+      isLinkSlow &&= exchange.hasInterruptedBody;
       if (delayMs > 0) {
-        // On a slow link, the next round could not finish that body either.
-        if (hasInterruptedBody) attemptTimeoutMs *= SLOW_LINK_FACTOR;
-        [retryAfterMs, hasInterruptedBody] = [0, false];
+        // One slow gateway must not get the time of the others.
+        if (isLinkSlow) attemptTimeoutMs *= SLOW_LINK_FACTOR;
+        [retryAfterMs, isLinkSlow] = [0, true];
       }
       request = (await prepareRead?.()) ?? request;
     }
