@@ -177,6 +177,8 @@ pub struct ExecutedBlock {
     pub history: ssc_crypto::RegistryHistory,
     /// The key generation that is in progress after the block.
     pub key_generation: Option<Arc<crate::KeyGenerationAttempt>>,
+    /// The clock of the group after the block.
+    pub clock: ssc_types::ClockStatus,
     /// The statistics.
     pub statistics: BlockStatistics,
     /// The first lines that services logged.

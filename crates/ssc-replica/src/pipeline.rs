@@ -40,6 +40,8 @@ pub(crate) struct Pipeline {
     applied_header: Header,
     /// The key generation that is in progress after that block.
     pub applied_key_generation: Option<Arc<KeyGenerationAttempt>>,
+    /// The clock of the group after that block.
+    pub applied_clock: ssc_types::ClockStatus,
     /// The executed descendants of the applied block. Nothing that depends on them leaves the replica, except shares.
     executed_blocks: VecDeque<ExecutedBlock>,
     /// The executed blocks above this height are speculative.
@@ -66,6 +68,7 @@ impl Pipeline {
         Ok(Self {
             applied_header: executor.get_header().clone(),
             applied_key_generation: executor.get_key_generation(),
+            applied_clock: executor.get_clock_status(),
             executed_blocks: VecDeque::new(),
             locked_height: executor.get_header().height,
             mispredicted_view: None,
@@ -171,6 +174,7 @@ impl Pipeline {
         let block = self.executed_blocks.pop_front().expect("a block is executed before it is applied");
         self.applied_header = block.header.clone();
         self.applied_key_generation = block.key_generation.clone();
+        self.applied_clock = block.clock;
         self.executor.send_command(Command::Commit(Box::new(self.applied_header.clone())));
         block
     }

@@ -320,6 +320,7 @@ impl Executor {
             replies,
             events: event_leaves,
             leases: events.leases,
+            clock: self.get_clock_status(),
             reply_tree,
             streams: self.streams.clone(),
             history: self.history.clone(),

@@ -1,18 +1,24 @@
 //! Detects a forward step of the wall clock by comparing it with the monotonic clock.
 //!
-//! A leader marks its blocks while its clock is stepped, and block time then does not follow the step. Only a member that
-//! has seen a step too votes for such a block. A process that starts after a step cannot detect it.
+//! A leader marks its blocks while its clock is stepped, and block time then does not follow the step. A process that starts
+//! after a step cannot detect it. So a member that has seen the step votes only for marked blocks, and the others vote for
+//! those only while the group ignores a step. The group thus adopts a step once a quorum has restarted and one of those leads.
 //!
 //! **Invariant:** the reference never follows a clock backward. So the correction of a backward step is never a forward step.
 
 use std::time::Duration;
 
-use ssc_types::{MIN_CLOCK_STEP_MS, Now, Timestamp};
+use ssc_types::{ClockStatus, MIN_CLOCK_STEP_MS, MonotonicTime, Now, Timestamp};
+
+/// How long a member refuses unmarked blocks while no marked one commits. No quorum has then seen the step, so none can.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct StepDetector {
     /// The plausible reading whose wall time was furthest ahead of the monotonic clock.
     reference: Option<Now>,
+    /// When this member first refused an unmarked block during the present step.
+    first_refusal_time: Option<MonotonicTime>,
 }
 
 impl StepDetector {
@@ -29,7 +35,19 @@ impl StepDetector {
         if !is_stepped && !is_behind && !is_far_ahead(block_time, now.wall) {
             self.reference = Some(now);
         }
+        self.first_refusal_time.take_if(|_| !is_stepped);
         is_stepped
+    }
+
+    /// Observes `now`, and returns whether this member votes for a block that `is_marked` or not. `clock` is that of its state.
+    pub fn accepts_block(&mut self, now: Now, clock: ClockStatus, is_marked: bool) -> bool {
+        let is_stepped = self.observe_clocks(now, clock.wall_time.add_offset_ms(clock.block_time_offset_ms));
+        let is_step_ignored = clock.block_time_offset_ms <= -(MIN_CLOCK_STEP_MS as i64) / 2;
+        if is_marked || !is_stepped {
+            return !is_marked || is_stepped || is_step_ignored;
+        }
+        !is_step_ignored
+            && now.monotonic >= *self.first_refusal_time.get_or_insert(now.monotonic) + MAX_REFUSAL_DURATION
     }
 
     /// Records that the monotonic clock has stood still for `duration`.

@@ -57,7 +57,8 @@ impl Replica {
 
     fn perform_action(&mut self, now: Now, action: Action) -> Result<(), ReplicaError> {
         match action {
-            Action::Send { message: Message::Vote { vote, .. }, .. } if self.reports_unseen_step(now, vote.block) => {}
+            Action::Send { message: Message::Vote { vote, .. }, .. } if self.misreports_clock_step(now, vote.block) => {
+            }
             Action::Send { to, message, after_persist: false } => self.send_consensus_message(now, to, message),
             Action::Send { to, message, after_persist: true } => {
                 self.log_writer.hold_message(&self.log.log, to, message)
@@ -263,15 +264,21 @@ impl Replica {
         })
     }
 
+    /// A block executes even if this replica withholds its vote, so only a certified one is evidence of the group's time.
+    fn get_applied_clock(&self) -> ssc_types::ClockStatus {
+        self.state.get_pipeline().map(|pipeline| pipeline.applied_clock).unwrap_or_default()
+    }
+
     fn detect_clock_step(&mut self, now: Now) -> bool {
-        let clock = self.get_clock_status();
+        let clock = self.get_applied_clock();
         self.step_detector.observe_clocks(now, clock.wall_time.add_offset_ms(clock.block_time_offset_ms))
     }
 
-    /// Returns whether `block` would hold block time back for a clock step that this replica has not seen (C6).
-    fn reports_unseen_step(&mut self, now: Now, block: ssc_consensus::BlockId) -> bool {
-        let entry = self.window.blocks.get(&(block.rank.height, block.digest));
-        entry.is_some_and(|entry| entry.list.is_clock_stepped) && !self.detect_clock_step(now)
+    /// Returns whether `block` would hold block time back without a clock step (C6), or let it follow one.
+    fn misreports_clock_step(&mut self, now: Now, block: ssc_consensus::BlockId) -> bool {
+        let Some(entry) = self.window.blocks.get(&(block.rank.height, block.digest)) else { return false };
+        let (is_marked, clock) = (entry.list.is_clock_stepped, self.get_applied_clock());
+        !self.step_detector.accepts_block(now, clock, is_marked)
     }
 
     pub(super) fn propose_block(&mut self, now: Now) {

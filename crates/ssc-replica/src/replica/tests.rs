@@ -41,6 +41,8 @@ type MessageRewriter = Box<dyn FnMut(usize, usize, &mut PeerMessage)>;
 struct Group {
     replicas: Vec<Replica>,
     time: MonotonicTime,
+    /// By how much all wall clocks have stepped forward.
+    clock_step_ms: u64,
     is_dropped: MessageFilter,
     dropped_message_count: usize,
     rewrite_message: MessageRewriter,
@@ -83,6 +85,7 @@ impl Group {
         let mut group = Self {
             replicas: Vec::new(),
             time: Duration::ZERO,
+            clock_step_ms: 0,
             is_dropped: |_, _, _| false,
             dropped_message_count: 0,
             rewrite_message: Box::new(|_, _, _| {}),
@@ -116,7 +119,7 @@ impl Group {
     }
 
     fn get_now(&self) -> Now {
-        Now { monotonic: self.time, wall: Timestamp(1_000_000 + self.time.as_millis() as u64) }
+        Now { monotonic: self.time, wall: Timestamp(1_000_000 + self.clock_step_ms + self.time.as_millis() as u64) }
     }
 
     fn get_height(&self, index: usize) -> Height {

@@ -1,4 +1,4 @@
-//! A leader that reports a clock step which no other member has seen.
+//! Clock steps that only some members have seen.
 
 use super::*;
 
@@ -20,4 +20,43 @@ fn one_leader_cannot_hold_block_time_back_after_an_outage() {
     assert!(group.run_until(20 * SECOND, |group| group.get_height(1) > height));
     let lag_ms = now.wall.get_ms_since(group.replicas[1].get_status(group.get_now()).block_time);
     assert_eq!(lag_ms, 0);
+}
+
+const DAY_MS: u64 = 86_400_000;
+
+impl Group {
+    /// Lets the members `indices` forget their clock readings, as a restart does.
+    fn forget_clock_step(&mut self, indices: std::ops::Range<usize>) {
+        self.replicas[indices].iter_mut().for_each(|replica| replica.step_detector = Default::default());
+    }
+
+    /// Waits for further blocks, and returns whether their time has followed the step.
+    fn is_step_adopted(&mut self) -> bool {
+        let height = self.get_height(3);
+        assert!(self.run_until(90 * SECOND, |group| group.get_height(3) > height + 1), "no block commits");
+        self.get_now().wall.get_ms_since(self.replicas[3].get_status(self.get_now()).block_time) < DAY_MS / 2
+    }
+}
+
+#[test]
+fn group_adopts_a_clock_step_only_after_a_quorum_has_restarted() {
+    for has_marked_block in [false, true] {
+        let mut group = Group::start();
+        group.commit_blocks(1, 0);
+        group.clock_step_ms = DAY_MS;
+        assert!(!has_marked_block || !group.is_step_adopted());
+        for restarted_count in [1, 2, 4] {
+            group.forget_clock_step(0..restarted_count);
+            assert_eq!(group.is_step_adopted(), restarted_count == 4, "{restarted_count} members have restarted");
+        }
+    }
+}
+
+#[test]
+fn group_commits_if_neither_those_that_have_seen_a_step_nor_the_others_are_a_quorum() {
+    let mut group = Group::start();
+    group.commit_blocks(1, 0);
+    group.clock_step_ms = DAY_MS;
+    group.forget_clock_step(0..2);
+    assert!(group.is_step_adopted());
 }
