@@ -8,6 +8,7 @@ pub(crate) mod event_head;
 pub(crate) mod expiring_usage;
 pub(crate) mod key_owner;
 pub(crate) mod keys;
+pub(crate) mod lineage;
 pub(crate) mod outcomes;
 pub(crate) mod protocol_version;
 pub(crate) mod restoration;

@@ -4,7 +4,7 @@ use crate::timer::encode_argument;
 use crate::{Delivery, Encode, Refusal, host};
 
 /// When a named timer runs, and how it is retried. `NameClient::from(schedule).method(..)` sets the timer, and replaces a
-/// pending timer of that name.
+/// pending timer of that name. If that one has the same interval or expression, it keeps its due time.
 ///
 /// The timer stays pending until [`cancel_timer`](crate::cancel_timer) or its last run, whatever its runs do. Its runs never
 /// overlap. The transaction fails if the schedule is invalid.

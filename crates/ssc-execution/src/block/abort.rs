@@ -75,7 +75,7 @@ fn end_invocation(
     }
     context.charge_fuel(invocation.slots.entries.len() as u64 * SLOT_FUEL);
     let last_handle = invocation.slots.last_handle;
-    let timer_run = invocation.slots.copy_timer_run();
+    let timer_run = invocation.slots.get_timer_run().cloned();
     let sleep_change = context.settle_slots(key, &mut invocation.slots, last_handle, true);
     let name = &invocation.service;
     if let Some(mut service) = context.state.services.find_same_service(context.tree, name, key.service_id)? {

@@ -14,6 +14,7 @@ use crate::moves::dispatch_call;
 use crate::resources::cost::CALL_FUEL;
 use crate::scheduler::task::{CallOrigin, InvocationKey, QueuedCall, Task, compute_task_bytes};
 use crate::scheduler::waits::Timer;
+use crate::state::lineage::Lineage;
 use crate::state::services::Service;
 
 impl BlockContext<'_> {
@@ -34,7 +35,8 @@ impl BlockContext<'_> {
         if effects.has_only_storage_effects() {
             return Ok(service);
         }
-        let effects = std::mem::take(effects);
+        let mut effects = std::mem::take(effects);
+        effects.timers.set_lineage(Lineage::split_depth(depth).0);
 
         let mut one_way_key = key;
         if effects.one_way_slots.live_count > 0 {
@@ -98,7 +100,7 @@ impl BlockContext<'_> {
         last_old_handle: Handle,
         is_ended: bool,
     ) -> i64 {
-        let mut sleep_change = 0;
+        let (mut sleep_change, mut keeps_drawn_value) = (0, false);
         slots.entries.retain_mut(|slot| {
             slot.is_dropped |= is_ended;
             let (handle, is_new) = (slot.handle, slot.handle > last_old_handle);
@@ -109,9 +111,15 @@ impl BlockContext<'_> {
                     slot.state.clear_shortcut();
                     return true;
                 }
-                (&mut SlotState::Sleep(timer_key), true, false) => {
+                (SlotState::DrawnValue(_), _, true) if !is_ended && !keeps_drawn_value => {
+                    keeps_drawn_value = true;
+                    return true;
+                }
+                // The sleep of a postponed resumption is dropped and awaited.
+                (&mut SlotState::Sleep(timer_key), true, is_dropped) if !is_dropped || slot.is_awaited => {
                     self.insert_timer(timer_key, &Timer::Sleep(key, handle));
                     sleep_change += 1;
+                    return true;
                 }
                 (SlotState::Sleep(timer_key), false, true) => {
                     Timer::Sleep(key, handle).delete_records(self.tree, *timer_key);
@@ -143,7 +151,7 @@ impl BlockContext<'_> {
             }
             !slot.is_dropped
         });
-        slots.live_count = slots.entries.len() as u32;
+        slots.live_count = slots.entries.len() as u32 - u32::from(keeps_drawn_value);
         sleep_change
     }
 }

@@ -47,6 +47,8 @@ pub struct BlockOutput {
     pub started_timer_sequence: u64,
     /// The block time at which the request that has started last was accepted.
     pub request_accepted_time: Timestamp,
+    /// That of the running request or timer.
+    pub task_lineage: crate::state::lineage::Lineage,
     /// The run of a scheduled timer, until its invocation takes it.
     pub started_timer_run: Option<Box<crate::calls::invocation::TimerRun>>,
     /// The names of the signals that the running transaction has committed.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use ssc_crypto::CoinId;
-use ssc_types::{CallOutcome, Digest, Domain, Epoch, StateError, StateWrite};
+use ssc_types::{Digest, Domain, Epoch, StateError, StateWrite};
 
 use crate::Payload;
 use crate::block::context::BlockContext;
@@ -41,8 +41,8 @@ impl BlockContext<'_> {
                 let bytes =
                     Digest::hash_value(Domain::Coin, &("draw", value, service_id, slot.invocation_id, slot.handle));
                 self.output.statistics.draw_count += 1;
-                let outcome = CallOutcome::Replied([&VALUE_HEAD[..], &bytes.0].concat().into());
-                self.replace_draw(address, Some(&coin), outcome.into())?;
+                let state = SlotState::DrawnValue([&VALUE_HEAD[..], &bytes.0].concat().into());
+                self.replace_draw(address, Some(&coin), state)?;
             }
         }
         Ok(())

@@ -232,6 +232,13 @@ impl GroupState {
         self.key_generations.has_waiting_key() && !(group.next_release.is_some() && self.moves.has_unfinished_batch())
     }
 
+    /// Advances the timer time to `time`, by at most `max_advance_ms`. The pending timers are postponed, so none fires early.
+    pub fn advance_timer_time(&mut self, time: Timestamp, max_advance_ms: u64) {
+        let previous = self.clock;
+        self.clock.advance_timer_time(time, max_advance_ms);
+        self.timer_jumps.begin_block(&previous, &self.clock, self.counters.last_sequence);
+    }
+
     /// Returns the block time at which the timer `key` fires.
     pub fn compute_due_block_time(&self, key: TimerKey) -> Timestamp {
         self.clock.convert_to_block_time(self.timer_jumps.compute_due_time(&self.clock, key))

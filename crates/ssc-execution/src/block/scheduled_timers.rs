@@ -1,8 +1,10 @@
 //! The runs of timers that recur or have retries.
 //!
 //! **Invariant:** such a timer stays stored under its name until it is cancelled, replaced or has no further run. The group
-//! changes its due time before and after each run, outside the transactions of that run, so no failure removes it and no
-//! two of its runs overlap. Quotas, upgrades, exports and moves treat it like any other pending timer.
+//! changes its due time before and after each run, outside the transactions of that run, so no failure removes it.
+//! Quotas, upgrades, exports and moves treat it like any other pending timer.
+//!
+//! **Invariant:** no run starts while one with the same timer name is suspended, even if that timer was replaced or cancelled.
 
 use ssc_types::{Caller, ServiceName, StateError};
 
@@ -11,16 +13,18 @@ use crate::block::context::BlockContext;
 use crate::calls::invocation::TimerRun;
 use crate::lifecycle::{check_timer_during_upgrade, save_preimages};
 use crate::resources::cost::{DATA_BYTE_FUEL, RESCHEDULE_FUEL};
+use crate::scheduler::schedule::WAITING_RUN_KEY;
 use crate::scheduler::task::Origin;
 use crate::scheduler::timers::{MethodTimer, TimerEffects, find_named_timer};
 use crate::scheduler::waits::TimerKey;
+use crate::state::lineage::Lineage;
 use crate::state::services::Service;
 
 /// The delay of a timer while it runs: 35 years.
 const RUNNING_DELAY_MS: u64 = 1 << 40;
 
 impl BlockContext<'_> {
-    /// Starts a run of the due `timer`, which has a schedule.
+    /// Starts a run of the due `timer`, which has a schedule, or lets it wait for the run of its predecessor.
     #[cold]
     pub fn start_timer_run(
         &mut self,
@@ -29,7 +33,12 @@ impl BlockContext<'_> {
         key: TimerKey,
         mut timer: MethodTimer,
     ) -> Result<(), ExecutionError> {
-        timer.schedule.as_mut().expect("the timer has a schedule").run_key = Some(key);
+        let schedule = timer.schedule.as_mut().expect("the timer has a schedule");
+        if self.state.invocations.has_timer_run(service.id, &timer.name) {
+            schedule.run_key = Some(WAITING_RUN_KEY);
+            return Ok(self.replace_timer(name, service, timer, Some(RUNNING_DELAY_MS)).map(drop)?);
+        }
+        self.charge_fuel(schedule.start_run(key, self.time));
         self.replace_timer(name, service, timer.clone(), Some(RUNNING_DELAY_MS))?;
         self.output.started_timer_run = Some(Box::new(TimerRun { timer_name: timer.name, key }));
         self.start_method(name, Origin::Timer, Caller::Service(name.clone()), 0, &timer.method, &timer.argument)?;
@@ -38,7 +47,7 @@ impl BlockContext<'_> {
         Ok(run.map_or(Ok(()), |run| self.finish_timer_run(name, service.id, &run, true))?)
     }
 
-    /// Sets the next due time of the timer of `run`, unless that timer was cancelled or replaced meanwhile.
+    /// Sets the next due time of the timer of `run`, or of a successor that waits for it.
     #[cold]
     pub fn finish_timer_run(
         &mut self,
@@ -48,10 +57,14 @@ impl BlockContext<'_> {
         has_failed: bool,
     ) -> Result<(), StateError> {
         if let Some(service) = self.state.services.find_same_service(self.tree, name, service_id)?
-            && let Some(mut timer) = find_named_timer(self.tree, service_id, &run.timer_name)?
-            && let Some(schedule) = timer.schedule.as_mut().filter(|schedule| schedule.run_key == Some(run.key))
+            && let Some((_, mut timer)) = find_named_timer(self.tree, service_id, &run.timer_name)?
+            && let Some(schedule) = timer.schedule.as_mut()
+            && [Some(run.key), Some(WAITING_RUN_KEY)].contains(&schedule.run_key)
         {
             let delay_ms = schedule.finish_charged_run(has_failed, self.time, |fuel| self.charge_fuel(fuel));
+            if schedule.awaits_occurrence(self.time) {
+                timer.lineage = Lineage::for_cluster(self.registry);
+            }
             let queued_count = self.replace_timer(name, service, timer, delay_ms)?;
             self.add_cancelled_tasks(service_id, queued_count as i64)?;
         }

@@ -36,7 +36,7 @@ impl BlockContext<'_> {
             && let Some(request) = call.new_request.take()
         {
             // A sequence number alone is repeated after a restore or a rollback of the group.
-            let position = (call.cluster, self.group, self.state.outbox.get_block_digest(), timer.sequence);
+            let position = (self.registry.cluster, self.group, self.state.outbox.get_block_digest(), timer.sequence);
             let digest = Digest::hash_value(Domain::ExternalCall, &position);
             call.id = ExternalCallId(*digest.0.first_chunk().expect("a digest is longer than an ID"));
             self.tree.put_new(&build_request_key(key, handle), request);

@@ -26,6 +26,12 @@ impl BlockContext<'_> {
             }
             self.state.counters.timer_count -= 1;
         }
+        for (key, timer) in effects.continued.into_values() {
+            self.tree.put(&key.build_method_key(service_id), timer.encode());
+            if let Some((name_key, value)) = timer.build_name_record(service_id, key) {
+                self.tree.put(&name_key, value);
+            }
+        }
         for (key, timer) in effects.unnamed.into_iter().chain(effects.named.into_values()) {
             self.tree.put_new(&key.build_method_key(service_id), timer.encode());
             if let Some((name_key, value)) = timer.build_name_record(service_id, key) {
@@ -41,6 +47,7 @@ impl BlockContext<'_> {
         let (timer_key, key) = (key, key.build_method_key(service_id));
         let Some(record) = self.tree.get(&key)? else { return Ok(self.add_cancelled_tasks(service_id, -1)?) };
         let timer = MethodTimer::decode(&key, &record)?;
+        self.output.task_lineage = timer.lineage;
         let mut service = self.state.services.find_same_service(self.tree, name, service_id)?;
         if let Some(service) = service.filter(|_| timer.schedule.is_some()) {
             return self.start_timer_run(name, service, timer_key, timer);

@@ -1,5 +1,6 @@
 //! One transaction of an invocation: it runs the guest, decides the [`Verdict`], and applies that.
 
+mod postponement;
 mod space;
 
 use std::collections::BTreeMap;
@@ -8,6 +9,7 @@ use ssc_runtime::{End, Entry};
 use ssc_store::count_disk_waits;
 use ssc_types::{CallOutcome, FailureReason, ServiceName, StateWrite};
 
+use self::postponement::{lacks_space, needs_suspension_space};
 use crate::ExecutionError;
 use crate::block::abort::abort_invocation;
 use crate::block::context::BlockContext;
@@ -36,9 +38,26 @@ pub struct Step<'a> {
     pub argument: &'a [u8],
 }
 
+/// The state of an invocation after a transaction.
+enum StepEnd {
+    Ended(CallOutcome),
+    Suspended,
+    /// The transaction has this frame, and was discarded to be [repeated](postponement).
+    Postponed(Frame),
+}
+
+impl StepEnd {
+    fn into_outcome(self) -> Option<CallOutcome> {
+        if let Self::Ended(outcome) = self { Some(outcome) } else { None }
+    }
+}
+
 impl BlockContext<'_> {
     /// Returns whether the first transaction has replied.
-    pub fn start_invocation(&mut self, step: Step) -> Result<bool, ExecutionError> {
+    pub fn start_invocation(&mut self, mut step: Step) -> Result<bool, ExecutionError> {
+        if !matches!(step.frame.origin, Origin::Call(_)) {
+            step.frame.depth = self.output.task_lineage.build_root_depth();
+        }
         let mut key = InvocationKey { service_id: step.service.id, invocation_id: 0 };
         let origin = step.frame.origin;
         let mut invocation = Invocation { service: step.name.clone(), suspension: None, slots: Slots::default() };
@@ -46,7 +65,8 @@ impl BlockContext<'_> {
             invocation.slots.push_slot(SlotState::TimerRun(run), false);
         }
         let method_index = if let Entry::Method(method) = step.entry { method.index } else { 0 };
-        let outcome = self.run_step(step, Start { time: self.time, method_index }, &mut key, &mut invocation)?;
+        let outcome =
+            self.run_step(step, Start { time: self.time, method_index }, &mut key, &mut invocation)?.into_outcome();
         if !invocation.is_finished() {
             self.state.invocations.put_entry(self.tree, key, InvocationEntry::new(invocation));
         }
@@ -65,33 +85,39 @@ impl BlockContext<'_> {
             return Ok(abort_invocation(self, key)?);
         };
         let Some(mut entry) = self.state.invocations.take_suspended(self.tree, key)? else { return Ok(()) };
-        let Suspension { frame, start, continuation, .. } =
+        let Suspension { frame, start, continuation, bytes, .. } =
             entry.invocation.suspension.take().expect("it is suspended");
-        let continuation = match continuation {
-            Some(continuation) => continuation,
-            None => {
-                let blob_key = build_blob_key(key, CONTINUATION_HANDLE);
-                let continuation = read_required(self.tree, &blob_key)?;
-                self.tree.delete(&blob_key);
-                continuation
-            }
+        let blob_key = continuation.is_none().then(|| build_blob_key(key, CONTINUATION_HANDLE));
+        let continuation = match &blob_key {
+            Some(blob_key) => read_required(self.tree, blob_key)?,
+            None => continuation.expect("it is in no blob"),
         };
         let origin = frame.origin;
         let step = Step { name, service, frame, entry: Entry::Resume(&continuation), argument: &[] };
-        let outcome = self.run_step(step, start, &mut key, &mut entry.invocation)?;
+        let outcome = match self.run_step(step, start, &mut key, &mut entry.invocation)? {
+            StepEnd::Postponed(frame) => {
+                let continuation = blob_key.is_none().then_some(continuation);
+                entry.invocation.suspension = Some(Suspension { frame, start, continuation, missing_count: 1, bytes });
+                None
+            }
+            end => {
+                blob_key.iter().for_each(|blob_key| self.tree.delete(blob_key));
+                end.into_outcome()
+            }
+        };
         self.state.invocations.put_entry(self.tree, key, entry);
         self.wake_signal_waiters(key.service_id)?;
         Ok(outcome.map_or(Ok(()), |outcome| self.send_outcome(origin, outcome))?)
     }
 
-    /// Runs one transaction, updates `invocation`, and returns its outcome if it has ended.
+    /// Runs one transaction, and updates `invocation`.
     fn run_step(
         &mut self,
         step: Step,
         start: Start,
         key: &mut InvocationKey,
         invocation: &mut Invocation,
-    ) -> Result<Option<CallOutcome>, ExecutionError> {
+    ) -> Result<StepEnd, ExecutionError> {
         let Step { name, service, frame, entry, argument } = step;
         self.charge_module_load(frame.module_id)?;
         let last_old_handle = invocation.slots.last_handle;
@@ -99,6 +125,8 @@ impl BlockContext<'_> {
             Entry::Resume(continuation) => Some(invocation.slots.compute_bytes_without_outcomes(continuation)),
             _ => None,
         };
+        let may_postpone = invocation.slots.has_drawn_value() && invocation.slots.get_tail_call().is_none();
+        let drawn_slots = may_postpone.then(|| invocation.slots.clone());
         let mut transaction = TransactionState {
             name,
             service,
@@ -124,6 +152,7 @@ impl BlockContext<'_> {
         transaction.effects.events.revokes_subscriptions |= entry == Entry::PostUpgrade;
         let earlier_sequence = self.find_earlier_sequence(frame.origin, *key)?;
         let limits = self.compute_work_limits(earlier_sequence);
+        let is_suspension = needs_suspension_space(&end, &frame, &limits);
         let verdict = self.compute_verdict(&limits, &mut transaction, entry, &frame, previous_bytes, end);
         let verdict = self.limit_idempotency_keys(&transaction, &frame, verdict)?;
         let verdict = self.limit_space(&transaction, &frame, verdict)?;
@@ -135,12 +164,16 @@ impl BlockContext<'_> {
             *key = transaction.key;
         } else {
             self.discard_effects(&mut transaction, last_old_handle);
+            if let Some(slots) = drawn_slots.filter(|_| lacks_space(&verdict, is_suspension)) {
+                invocation.slots = self.postpone_resumption((name, service), *key, start.time, slots);
+                return Ok(StepEnd::Postponed(frame));
+            }
         }
         if frame.await_count > 0 {
             new_service.one_way_failure_count +=
                 self.report_unread_responses(name, *key, &invocation.slots, is_ended)?;
         }
-        let timer_run = if frame.origin == Origin::Timer { invocation.slots.copy_timer_run() } else { None };
+        let timer_run = invocation.slots.get_timer_run().cloned();
         let sleep_change = self.settle_slots(*key, &mut invocation.slots, last_old_handle, is_ended);
         new_service.timer_count = new_service.timer_count.strict_add_signed(sleep_change);
         if new_service != service || (is_committed && matches!(entry, Entry::Init | Entry::PostUpgrade)) {
@@ -157,13 +190,13 @@ impl BlockContext<'_> {
                 if let Some(run) = timer_run {
                     self.finish_timer_run(name, service.id, &run, describe_error(&outcome).is_some())?;
                 }
-                Ok(Some(outcome))
+                Ok(StepEnd::Ended(outcome))
             }
             Verdict::Suspend { continuation, missing_count, bytes } => {
                 let frame = Frame { await_count: frame.await_count + 1, ..frame };
                 let suspension = Suspension { frame, start, continuation: Some(continuation), missing_count, bytes };
                 self.record_suspension(name, *key, invocation.suspension.insert(suspension), earlier_sequence);
-                Ok(None)
+                Ok(StepEnd::Suspended)
             }
         }
     }

@@ -12,6 +12,7 @@ use crate::resources::cost::{COOLDOWN_TASK_DIVISOR, TASK_FUEL};
 use crate::resources::service_meter::TurnTimer;
 use crate::scheduler::QueueIndex;
 use crate::scheduler::task::Task;
+use crate::state::lineage::Lineage;
 
 const MAX_PREFETCHED_ARGUMENT_BYTES: usize = 256;
 
@@ -98,6 +99,9 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
         let (start_fuel, write_mark) = (context.output.statistics.fuel_used, context.mark_writes());
         context.output.warm_read_fuel = 0;
         context.charge_fuel(TASK_FUEL);
+        if let Task::Request(request) = &task {
+            context.output.task_lineage = Lineage::for_request(context.registry, request.accepted_time);
+        }
         match task {
             Task::Resume(key) if context.defer_resumption(&service, key)? => {}
             task if context.state.upgrades.contains_service(&service) => {

@@ -66,6 +66,8 @@ pub enum SlotState {
     },
     /// A draw of random bytes, with its coin once a block has assigned one.
     Draw(Option<Box<Coin>>),
+    /// The value of a draw, as a reply. The first one stays until the invocation ends, also once the guest has taken it.
+    DrawnValue(Bytes),
 }
 
 /// Identifies one run of a scheduled timer, also after a move.
@@ -138,7 +140,7 @@ impl SlotState {
 
     fn is_call(&self) -> bool {
         self.get_open_call().is_some()
-            || matches!(self, Self::Outcome(_) | Self::StoredOutcome { .. } | Self::ShortReply(_))
+            || matches!(self, Self::Outcome(_) | Self::StoredOutcome { .. } | Self::ShortReply(_) | Self::DrawnValue(_))
     }
 
     /// Returns the size of the outcome in this slot, wherever it is stored.
@@ -170,6 +172,7 @@ pub struct Frame {
     pub caller: Caller,
     /// The module on which the invocation started.
     pub module_id: u64,
+    /// It includes a [`Lineage`](crate::state::lineage::Lineage).
     pub depth: u32,
     /// The number of its committed transactions.
     pub await_count: u32,
@@ -199,7 +202,7 @@ pub struct Suspension {
 pub struct Slots {
     /// Most invocations await one call, whose slot needs no allocation.
     pub entries: SmallVec<[HandleSlot; 1]>,
-    /// The number of entries that are not [`SlotState::Released`].
+    /// The number of entries that are not [`SlotState::Released`] or a dropped [`SlotState::DrawnValue`].
     pub live_count: u32,
     pub last_handle: Handle,
 }
@@ -253,9 +256,15 @@ impl Slots {
         if let SlotState::TailCall(handle) = self.entries.last()?.state { Some(handle) } else { None }
     }
 
-    /// Returns a copy of the run of a scheduled timer that the invocation is.
-    pub fn copy_timer_run(&self) -> Option<Box<TimerRun>> {
-        if let SlotState::TimerRun(run) = &self.entries.first()?.state { Some(run.clone()) } else { None }
+    /// Returns the run of a scheduled timer that the invocation is.
+    #[inline]
+    pub fn get_timer_run(&self) -> Option<&TimerRun> {
+        if let SlotState::TimerRun(run) = &self.entries.first()?.state { Some(run) } else { None }
+    }
+
+    /// Returns whether the invocation has got the value of a draw.
+    pub fn has_drawn_value(&self) -> bool {
+        self.entries.iter().any(|slot| matches!(slot.state, SlotState::DrawnValue(_)))
     }
 
     /// Returns whether `handle` is a call whose outcome the guest has not taken or dropped.

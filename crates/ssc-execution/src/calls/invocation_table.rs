@@ -218,6 +218,11 @@ impl InvocationTable {
         self.suspended.iter_modules(service_id).any(|id| id == module_id)
     }
 
+    /// Returns whether a run of the scheduled timer `timer_name` of the service `service_id` is suspended.
+    pub fn has_timer_run(&self, service_id: u64, timer_name: &ssc_types::Bytes) -> bool {
+        self.suspended.has_timer_run(service_id, timer_name)
+    }
+
     /// Iterates over the modules on which invocations of the service `service_id` are suspended, in a local order.
     pub fn iter_suspended_modules(&self, service_id: u64) -> impl Iterator<Item = u64> {
         self.suspended.iter_modules(service_id)

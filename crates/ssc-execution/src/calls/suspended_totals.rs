@@ -1,9 +1,11 @@
 //! The number and the size of the suspended invocations. They are not stored: a load of the invocation table rebuilds them.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
+use ssc_types::Bytes;
 
 use crate::calls::invocation::Invocation;
 use crate::state::description::{DescribeState, StateDescription, describe_fields};
@@ -21,6 +23,8 @@ pub struct SuspendedTotals {
     total_bytes: u64,
     /// By service ID. Only a service with a suspended invocation has an entry.
     services: HashMap<u64, ServiceTotals>,
+    /// The number of runs of scheduled timers, by service ID and name. Only protocol version 4 has started a second one.
+    timer_run_counts: BTreeMap<(u64, Bytes), u64>,
 }
 
 impl SuspendedTotals {
@@ -44,6 +48,10 @@ impl SuspendedTotals {
         self.services.get(&service_id).into_iter().flat_map(|service| &service.module_counts).map(|(id, _)| *id)
     }
 
+    pub fn has_timer_run(&self, service_id: u64, timer_name: &Bytes) -> bool {
+        self.timer_run_counts.contains_key(&(service_id, timer_name.clone()))
+    }
+
     /// Counts `invocation` if it is suspended.
     pub fn add_invocation(&mut self, service_id: u64, invocation: &Invocation) {
         let Some(suspension) = &invocation.suspension else { return };
@@ -51,6 +59,9 @@ impl SuspendedTotals {
         self.invocation_count += 1;
         self.total_bytes += suspension.bytes;
         service.bytes += suspension.bytes;
+        if let Some(run) = invocation.slots.get_timer_run() {
+            *self.timer_run_counts.entry((service_id, run.timer_name.clone())).or_default() += 1;
+        }
         if let Some(module_id) = invocation.get_resumed_module() {
             match service.module_counts.iter_mut().find(|(id, _)| *id == module_id) {
                 Some((_, count)) => *count += 1,
@@ -77,6 +88,11 @@ impl SuspendedTotals {
         self.invocation_count -= 1;
         self.total_bytes -= bytes;
         service.bytes -= bytes;
+        if let Some(run) = invocation.slots.get_timer_run() {
+            let key = (service_id, run.timer_name.clone());
+            let count = self.timer_run_counts.remove(&key).expect("the run is counted");
+            self.timer_run_counts.extend((count > 1).then(|| (key, count - 1)));
+        }
         if service.bytes == 0 {
             entry.remove();
         } else if let Some(module_id) = invocation.get_resumed_module() {
@@ -95,7 +111,7 @@ impl DescribeState for SuspendedTotals {
         describe_fields!(
             description,
             SuspendedTotals = self,
-            loaded: [invocation_count, total_bytes],
+            loaded: [invocation_count, total_bytes, timer_run_counts],
             custom: [services],
         );
         let services = services.iter().map(|(id, ServiceTotals { bytes, module_counts })| {

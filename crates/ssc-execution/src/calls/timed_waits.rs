@@ -36,7 +36,7 @@ pub struct ExternalCall {
     pub new_request: Option<Bytes>,
     pub request_bytes: u32,
     pub id: ExternalCallId,
-    /// The cluster that has committed the call.
+    /// The cluster that has committed the call. It is 0 if the call [descends from a backup](crate::state::lineage).
     pub cluster: ClusterId,
     pub lease_count: u32,
     /// The timer time from which it can be leased.
@@ -73,7 +73,7 @@ impl ExternalCall {
     /// its leases have sent nothing.
     ///
     /// A rejection proves that no server has received the request. The cluster from which this one was restored may have
-    /// granted leases after the backup.
+    /// granted leases, or made the same call, after the backup.
     pub fn build_error(
         &self,
         cluster: ClusterId,

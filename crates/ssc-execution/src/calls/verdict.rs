@@ -72,8 +72,10 @@ impl<MeasureUsage: Fn() -> SuspendedUsage> VerdictInput<'_, MeasureUsage> {
             End::TailCall { handle, .. } if !slots.has_untaken_call(handle) => {
                 discard(FailureReason::Trapped, format!("handle {handle} is not an open call"))
             }
-            // The call is dropped, so the group reports its error.
-            End::TailCall { .. } if !origin.receives_reply() => Verdict::Commit(CallOutcome::Replied(Bytes::new())),
+            // The call is dropped, so the group reports its error. The run of a scheduled timer lasts until its response.
+            End::TailCall { .. } if !origin.receives_reply() && slots.get_timer_run().is_none() => {
+                Verdict::Commit(CallOutcome::Replied(Bytes::new()))
+            }
             End::TailCall { prefix, handle } => {
                 slots.set_tail_call(handle);
                 self.check_suspension(slots, prefix, &[handle], WaitMode::All)

@@ -33,14 +33,15 @@ use crate::guest::query_cache::QueryLimits;
 use crate::guest::refusals::Refusals;
 use crate::guest::run_cost::{GuestRun, RunCost};
 use crate::guest::storage::{StorageEffects, StorageView};
-use crate::guest::tail_reply::build_tail_reply;
-use crate::resources::cost::{INVALID_SCHEDULE_FUEL, TOMBSTONE_SEARCH_FUEL};
+use crate::guest::tail_reply::{build_run_end, build_tail_reply};
+use crate::resources::cost::{DATA_BYTE_FUEL, INVALID_SCHEDULE_FUEL, TOMBSTONE_SEARCH_FUEL};
 use crate::scheduler::schedule::Schedule;
 use crate::scheduler::task::{CallPayload, InvocationKey, compute_task_bytes};
 use crate::scheduler::timers::{MethodTimer, TimerEffects};
 use crate::scheduler::waits::TimerKey;
 use crate::state::keys::Key;
 use crate::state::keys::{decode_record, read_required};
+use crate::state::lineage::Lineage;
 use crate::state::row_cache::KeyRange;
 use crate::state::services::Service;
 
@@ -298,12 +299,16 @@ impl TransactionHost<'_, '_> {
         self.transaction.effects.storage = self.storage.finish_transaction();
         self.transaction.requested_method = None;
         let (Transaction { fuel_used, end }, effects) = (result?, &self.transaction.effects);
-        Ok(GuestRun { end, cost: RunCost::new(fuel_used, &effects.storage, effects.schedule_fuel) })
+        let timer_fuel = effects.schedule_fuel + effects.timers.read_bytes * DATA_BYTE_FUEL;
+        Ok(GuestRun { end, cost: RunCost::new(fuel_used, &effects.storage, timer_fuel) })
     }
 
     /// Replies with `prefix` and the outcome of the call `handle`, instead of the guest.
     fn finish_tail_call(&mut self, prefix: &[u8], handle: Handle) -> Result<Transaction, RuntimeError> {
         let end = match self.take_result(handle) {
+            Ok(Some(HandleResult::Outcome(outcome))) if self.transaction.slots.get_timer_run().is_some() => {
+                build_run_end(outcome)
+            }
             Ok(Some(HandleResult::Outcome(outcome))) => {
                 End::Replied { value: build_tail_reply(prefix, &outcome), is_error: false }
             }
@@ -382,7 +387,7 @@ impl TransactionHost<'_, '_> {
             injections.check_call(&service, &method, earlier_count)?;
         }
         let transaction = &*self.transaction;
-        if u64::from(transaction.depth) >= self.block.registry.limits.max_call_depth {
+        if u64::from(Lineage::split_depth(transaction.depth).1) >= self.block.registry.limits.max_call_depth {
             return Err(Refusal::LimitExceeded);
         }
         self.check_handle_limit(if is_one_way { &transaction.effects.one_way_slots } else { transaction.slots })?;
@@ -629,7 +634,16 @@ impl Host for TransactionHost<'_, '_> {
         let first_delay_ms = schedule.get_occurrence_time().get_ms_since(self.block.time);
         let declared_delay_ms = delay_ms.max(schedule.get_max_delay_ms());
         let timer = MethodTimer { schedule: Some(Box::new(schedule)), ..MethodTimer::new(name, method, argument) };
-        self.accept_timer(timer, first_delay_ms, declared_delay_ms)
+        let (limits, timers) = (&self.block.registry.limits, &mut self.transaction.effects.timers);
+        if timers.read_bytes * DATA_BYTE_FUEL > limits.max_transaction_fuel {
+            return Err(HostError::Trap(FailureReason::OutOfFuel, "the replaced timers are too large to read".into()));
+        } else if declared_delay_ms > limits.max_timer_delay_ms {
+            return Ok(Err(Refusal::LimitExceeded));
+        }
+        match timers.continue_timer(&self.block.tree, self.transaction.service.id, timer)? {
+            Some(timer) => self.accept_timer(timer, first_delay_ms, declared_delay_ms),
+            None => Ok(Ok(())),
+        }
     }
 
     fn cancel_timer(&mut self, name: &[u8]) -> Result<bool, HostError> {
@@ -691,6 +705,10 @@ impl Host for TransactionHost<'_, '_> {
                 let blob = read_required(&self.block.tree, &key).map_err(HostError::State);
                 let blob = convert_read_error(blob, self.ledgers.is_none(), &mut self.transaction.effects)?;
                 HandleResult::Outcome(decode_record(&key, &blob)?)
+            }
+            SlotState::DrawnValue(value) => {
+                slot.state = SlotState::DrawnValue(value.clone());
+                HandleResult::Outcome(ssc_types::CallOutcome::Replied(value))
             }
             SlotState::Refused(refusal) => HandleResult::Refused(refusal),
             _ => HandleResult::Ready,

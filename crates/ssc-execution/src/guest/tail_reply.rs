@@ -5,7 +5,7 @@
 //! callee can make that malformed.
 
 use serde::Serialize;
-use ssc_runtime::MAX_REPLY_PREFIX_BYTES;
+use ssc_runtime::{End, MAX_REPLY_PREFIX_BYTES};
 use ssc_types::{Bytes, CallOutcome, Failure, FailureReason, MAX_PAYLOAD_BYTES, Rejection, RejectionReason};
 use ssc_value::cbor;
 
@@ -73,4 +73,14 @@ pub fn build_tail_reply(prefix: &[u8], outcome: &CallOutcome) -> Bytes {
     );
     let failure = Failure { reason: FailureReason::LimitExceeded, has_committed: true, message };
     append_result(prefix, &CallOutcome::Failed(failure)).into()
+}
+
+/// Returns the end of a scheduled timer's run whose tail call has `outcome`. An error of that call is one of the run.
+pub fn build_run_end(outcome: CallOutcome) -> End {
+    let message = match outcome {
+        CallOutcome::Replied(value) => return End::Replied { value, is_error: false },
+        CallOutcome::Rejected(rejection) => format!("its tail call was rejected: {}", rejection.message),
+        CallOutcome::Failed(failure) => format!("its tail call failed: {}", failure.message),
+    };
+    End::Failed { reason: FailureReason::Aborted, message }
 }

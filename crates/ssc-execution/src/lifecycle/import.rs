@@ -191,7 +191,7 @@ pub(super) fn import_page(
                 let due_time = context.state.clock.convert_to_timer_time(due_time);
                 let key = TimerKey { due_time, sequence: context.state.counters.allocate_sequence() };
                 import.timers.push(key);
-                let timer = MethodTimer { method, argument, name: timer_name, schedule };
+                let timer = MethodTimer { method, argument, name: timer_name, schedule, lineage: Default::default() };
                 growth_bytes += timer.measure_size();
                 writes.push((key.build_method_key(import.service.id), timer.encode()));
                 if let Some((name_key, value)) = timer.build_name_record(import.service.id, key) {
@@ -341,7 +341,7 @@ fn skip_repeated_runs(
     for key in overdue_keys.iter().take(MAX_ADVANCED_TIMER_COUNT).map(|key| key.build_method_key(service_id)) {
         let mut timer = MethodTimer::decode(&key, &read_required(context.tree, &key)?)?;
         context.charge_fuel(RESCHEDULE_FUEL + timer.measure_size() * DATA_BYTE_FUEL);
-        let namesake = find_named_timer(context.tree, replaced.id, &timer.name)?.and_then(|timer| timer.schedule);
+        let namesake = find_named_timer(context.tree, replaced.id, &timer.name)?.and_then(|(_, timer)| timer.schedule);
         let Some((schedule, namesake)) = timer.schedule.as_mut().zip(namesake) else { break };
         let Some(time) = schedule.skip_runs_of(&namesake) else { break };
         advanced_timers.push((context.state.clock.convert_to_timer_time(time), timer));

@@ -128,7 +128,7 @@ pub(super) fn accept_conditions(
     let key_bytes = if conditions.idempotency_bytes > 0 { key_bytes } else { 0 };
     let result = open_key_store(context).check_imported_keys(key_bytes)?;
     if result.is_ok() {
-        context.state.clock.advance_timer_time(conditions.timer_time, MAX_TIMER_ADVANCE_MS);
+        context.state.advance_timer_time(conditions.timer_time, MAX_TIMER_ADVANCE_MS);
         batch.conditions = conditions;
         context.tree.put_record(&batch.build_conditions_key(), &conditions, false);
     }

@@ -216,12 +216,9 @@ pub(super) fn handle_source_message(
             counters.last_service_id = counters.last_service_id.max(last_service_id);
             let own_sequence = counters.allocate_sequence();
             counters.allocate_sequences(last_sequence.saturating_sub(own_sequence));
-            // The time of the services must not decrease, and their timers keep the remaining delay.
-            let clock = &mut context.state.clock;
-            let timer_offset_ms =
-                clock.convert_to_timer_time(block_time).min(clock.timer_time).get_ms_since(timer_time);
-            clock.advance_timer_time(timer_time, batch.conditions.compute_validity_ms());
-            install_batch(context, &batch, services, timer_offset_ms)?;
+            // The time of the services must not decrease.
+            context.state.advance_timer_time(timer_time, batch.conditions.compute_validity_ms());
+            install_batch(context, &batch, services, (block_time, timer_time))?;
             write_permit(context, batch.offer.range);
             record_installation(context, source, id, &batch.offer.names);
             send_to_source(context, &batch, DestinationMessage::Installed);

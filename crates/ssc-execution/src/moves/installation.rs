@@ -1,7 +1,7 @@
 //! The step at which the destination becomes the host of a batch. Every ID and time is translated into its own.
 
 use ssc_messaging::Callee;
-use ssc_types::{HashRange, Refusal, StateError, StateWrite, Timestamp};
+use ssc_types::{HashRange, MAX_CLOCK_SKEW_MS, Refusal, StateError, StateWrite, Timestamp};
 
 use super::destination::{IncomingBatch, read_staged_service};
 use super::ended_calls::take_ended_calls;
@@ -15,6 +15,7 @@ use super::single_names::record_single_names;
 use crate::block::context::BlockContext;
 use crate::calls::invocation::SlotState;
 use crate::calls::invocation_table::{InvocationEntry, build_blob_key};
+use crate::calls::timed_waits::WaitSubject;
 use crate::lifecycle::install_moved_records;
 use crate::requests::idempotency::open_key_store;
 use crate::resources::cost::{DEPLOYMENT_FUEL, STATE_ENTRY_FUEL, SUSPENSION_FUEL};
@@ -23,21 +24,27 @@ use crate::scheduler::timers::{MethodTimer, TimerEffects};
 use crate::state::keys::Table;
 use crate::state::services::Service;
 
-/// `timer_offset_ms` is added to the timer times of the source.
+/// `block_time` and `timer_time` are those of the handoff in the source.
+///
+/// **Invariant:** each wait keeps the delay that remained at the handoff. No group can tell the transit time of the handoff
+/// from a difference of the clocks, so a wait is late by that time, and never early.
 pub(super) fn install_batch(
     context: &mut BlockContext,
     batch: &IncomingBatch,
     mut services: Vec<MovedService>,
-    timer_offset_ms: u64,
+    (block_time, timer_time): (Timestamp, Timestamp),
 ) -> Result<(), StateError> {
     let (names, mut open_callees) = (&batch.offer.names, Vec::new());
+    let timer_offset_ms = context.state.clock.timer_time.get_ms_since(timer_time);
     translate_timer_keys(context, &mut services, timer_offset_ms);
+    // Between clocks that agree, an interval keeps its phase, which each move would otherwise shift for good.
+    let phase_offset_ms = Some(context.time.get_ms_since(block_time)).filter(|ms| *ms > MAX_CLOCK_SKEW_MS).unwrap_or(0);
     for moved in services {
         // A correct source sends no other service.
         if names.contains_hash(moved.name.compute_hash())
             && moved.iter_module_ids().all(|id| batch.module_ids.contains_key(&id))
         {
-            install_service(context, batch, moved, &mut open_callees)?;
+            install_service(context, batch, moved, phase_offset_ms, &mut open_callees)?;
         }
     }
     let ended_calls = take_ended_calls(context, names)?;
@@ -54,6 +61,7 @@ fn install_service(
     context: &mut BlockContext,
     batch: &IncomingBatch,
     moved: MovedService,
+    phase_offset_ms: u64,
     open_callees: &mut Vec<HashRange>,
 ) -> Result<(), StateError> {
     let MovedService { name, service: previous, records, provenance, timers, invocations } = moved;
@@ -63,7 +71,9 @@ fn install_service(
     context.tree.delete(&staged_key);
     let mut effects = TimerEffects::default();
     for (key, value) in timers {
-        effects.add_timer(key, MethodTimer::decode(&staged_key, &value)?);
+        let mut timer = MethodTimer::decode(&staged_key, &value)?;
+        timer.schedule.iter_mut().for_each(|schedule| schedule.shift_interval(phase_offset_ms));
+        effects.add_timer(key, timer);
     }
     let service = Service {
         id: staged.id,
@@ -94,7 +104,11 @@ fn translate_timer_keys(context: &mut BlockContext, services: &mut [MovedService
         keys.extend(timers.iter_mut().map(|(key, _)| (&mut key.sequence, &mut key.due_time)));
         let slots = invocations.iter_mut().flat_map(|moved| &mut moved.invocation.slots.entries);
         keys.extend(slots.filter_map(|slot| match &mut slot.state {
-            SlotState::Sleep(key) | SlotState::TimedWait { timer: key, .. } => {
+            SlotState::Sleep(key) => Some((&mut key.sequence, &mut key.due_time)),
+            SlotState::TimedWait { timer: key, subject } => {
+                if let WaitSubject::External(call) = &mut **subject {
+                    call.available_time = call.available_time.add_ms(timer_offset_ms);
+                }
                 Some((&mut key.sequence, &mut key.due_time))
             }
             SlotState::CreditWait(wait) => Some((&mut wait.sequence, &mut wait.deadline)),

@@ -142,7 +142,7 @@ fn reinstall_services(
         // The handoff has dropped the tasks of its cancelled timers.
         context.add_cancelled_tasks(service.id, i64::MIN)?;
     }
-    install_batch(context, &batch, services, 0)?;
+    install_batch(context, &batch, services, (context.time, context.state.clock.timer_time))?;
     end_refreshes(context, &retained.names, context.group)?;
     end_moved_calls(context, peer)
 }

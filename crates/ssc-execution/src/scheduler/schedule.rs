@@ -14,6 +14,8 @@ const MAX_CRON_BYTES: usize = 128;
 const CALENDAR_CYCLE_MS: u64 = 146_097 * 86_400_000;
 /// The start of the year 4560. The cron library searches until the year 5000, and no two matches are over 40 years apart.
 const SEARCH_START_MS: u64 = 945_978 * 86_400_000;
+/// The `run_key` of a timer that is due, and waits for the run of an earlier timer of its name. No timer has the sequence 0.
+pub const WAITING_RUN_KEY: TimerKey = TimerKey { due_time: Timestamp(0), sequence: 0 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Recurrence {
@@ -29,11 +31,11 @@ pub struct Schedule {
     max_retry_count: u64,
     initial_backoff_ms: u64,
     max_backoff_ms: u64,
-    /// The occurrence that the pending or current run is for.
+    /// The occurrence that the pending or current run is for. For a late cron run, it may be a later minute before the next match.
     occurrence_time: Timestamp,
     /// The retries of that occurrence so far.
     retry_count: u64,
-    /// The key that the timer had when its current run started.
+    /// The key that the timer had when its current run started, or [`WAITING_RUN_KEY`].
     pub run_key: Option<TimerKey>,
 }
 
@@ -41,7 +43,10 @@ fn parse_cron(expression: &str) -> Result<Cron, String> {
     if expression.len() > MAX_CRON_BYTES || !expression.is_ascii() {
         return Err(format!("the cron expression is not ASCII text of at most {MAX_CRON_BYTES} bytes"));
     }
-    let parser = CronParser::builder().seconds(Seconds::Disallowed).year(Year::Disallowed).build();
+    // As in Vixie cron, the day and the weekday must both match if one starts with `*`. The library counts only a plain `*`.
+    let has_star = expression.split_whitespace().skip(2).step_by(2).any(|field| field.starts_with('*'));
+    let parser =
+        CronParser::builder().seconds(Seconds::Disallowed).year(Year::Disallowed).dom_and_dow(has_star).build();
     parser.parse(expression).map_err(|error| format!("invalid cron expression {expression:?}: {error}"))
 }
 
@@ -146,10 +151,58 @@ impl Schedule {
         if self.recurrence != later.recurrence || self.recurrence == Recurrence::Once {
             return None;
         }
-        let has_started = later.run_key.is_some() || later.retry_count > 0;
+        let has_started = later.run_key.is_some_and(|key| key != WAITING_RUN_KEY) || later.retry_count > 0;
         let time = if has_started { later.find_next_time(later.occurrence_time)? } else { later.occurrence_time };
         (self.occurrence_time, self.retry_count) = (time, 0);
         Some(time)
+    }
+
+    /// Takes over the progress of `previous` and returns `true`, if both recur in the same way.
+    pub fn continue_schedule(&mut self, previous: &Self) -> bool {
+        let is_same = self.recurrence != Recurrence::Once && self.recurrence == previous.recurrence;
+        if is_same {
+            (self.occurrence_time, self.retry_count, self.run_key) =
+                (previous.occurrence_time, previous.retry_count, previous.run_key);
+        }
+        is_same
+    }
+
+    /// Returns whether its next run is the first one of a future occurrence at `time`.
+    pub fn awaits_occurrence(&self, time: Timestamp) -> bool {
+        self.retry_count == 0 && self.occurrence_time > time
+    }
+
+    /// Postpones the occurrences of an interval by `offset_ms`. Those of a cron expression are calendar times.
+    pub fn shift_interval(&mut self, offset_ms: u64) {
+        if let Recurrence::Interval { .. } = self.recurrence {
+            self.occurrence_time = self.occurrence_time.add_ms(offset_ms);
+        }
+    }
+
+    /// Makes the last occurrence up to `time` the current one, unless that is earlier.
+    fn skip_occurrences(&mut self, time: Timestamp) {
+        let period_ms = match self.recurrence {
+            Recurrence::Once => return,
+            Recurrence::Interval { interval_ms } => interval_ms,
+            Recurrence::Cron(_) => 60_000,
+        };
+        let elapsed_ms = time.get_ms_since(self.occurrence_time);
+        self.occurrence_time = self.occurrence_time.add_ms(elapsed_ms - elapsed_ms % period_ms);
+    }
+
+    /// Starts the run `key` at `time`, and returns the fuel of its search. A retry that starts after the next occurrence
+    /// is the first run of that one.
+    pub fn start_run(&mut self, key: TimerKey, time: Timestamp) -> u64 {
+        let mut fuel = 0;
+        if self.retry_count > 0 {
+            let next_time = self.find_next_time(self.occurrence_time);
+            fuel = self.compute_search_fuel(self.occurrence_time, next_time);
+            if next_time.is_some_and(|next_time| next_time <= time) {
+                self.retry_count = 0;
+            }
+        }
+        self.run_key = Some(key);
+        fuel
     }
 
     /// Ends the current run at `time`, and returns the delay until the next one, if there is one.
@@ -164,7 +217,9 @@ impl Schedule {
         time: Timestamp,
         charge_fuel: impl FnOnce(u64),
     ) -> Option<u64> {
-        self.run_key = None;
+        if self.run_key.take() == Some(WAITING_RUN_KEY) {
+            return Some(0);
+        }
         let next_time = self.find_next_time(time);
         charge_fuel(self.compute_search_fuel(time, next_time));
         let factor = 1 << self.retry_count.min(63);
@@ -172,6 +227,7 @@ impl Schedule {
         let precedes_next_run = next_time.is_none_or(|next_time| time.add_ms(backoff_ms) < next_time);
         if has_failed && self.retry_count < self.max_retry_count && precedes_next_run {
             self.retry_count += 1;
+            self.skip_occurrences(time);
             return Some(backoff_ms);
         }
         (self.occurrence_time, self.retry_count) = (next_time?, 0);
@@ -206,6 +262,11 @@ mod tests {
             ("0 0 * * 7", "2027-01-10T00:00:00Z"),
             ("30 9 * mar MON-FRI", "2027-03-01T09:30:00Z"),
             ("0 0 20 * 1", "2027-01-11T00:00:00Z"),
+            ("0 0 20 * */1", "2027-01-20T00:00:00Z"),
+            ("0 0 */1 * 3", "2027-01-13T00:00:00Z"),
+            ("0 0 */2 * 4", "2027-01-21T00:00:00Z"),
+            ("0 0 15-21 * */7", "2027-01-17T00:00:00Z"),
+            ("0 0 1-31/2 * 4", "2027-01-11T00:00:00Z"),
             ("0 0 L * *", "2027-01-31T00:00:00Z"),
             ("0 0 29 2 *", "2028-02-29T00:00:00Z"),
             ("0 0 * 2 1#5", "2044-02-29T00:00:00Z"),
@@ -250,6 +311,18 @@ mod tests {
         assert_eq!(schedule.finish_run(false, Timestamp(59_000)), Some(61_000));
     }
 
+    #[test]
+    fn retry_that_starts_after_the_next_occurrence_has_the_retries_of_that_one() {
+        for (words, expression) in [([1, 180_000, 2, 1000, 9000], ""), ([2, 0, 2, 1000, 9000], "*/3 * * * *")] {
+            let mut schedule = parse_schedule(words, expression, Timestamp(0)).unwrap();
+            let delays_ms = [180_000, 240_000, 545_000, 546_000, 548_000].map(|time_ms| {
+                schedule.start_run(TimerKey { due_time: Timestamp(time_ms), sequence: 1 }, Timestamp(time_ms));
+                schedule.finish_run(true, Timestamp(time_ms)).unwrap()
+            });
+            assert_eq!(delays_ms, [1000, 2000, 1000, 2000, 172_000], "{expression}");
+        }
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(5000))]
 
@@ -281,6 +354,7 @@ mod tests {
             let mut schedule = parse_schedule([1, interval_ms, max_retry_count, 10, 25], "", time).unwrap();
             let mut retry_count = 0;
             for (has_failed, scale, duration_ms) in runs {
+                schedule.start_run(TimerKey { due_time: time, sequence: 1 }, time);
                 time = time.add_ms(duration_ms * (scale / 2));
                 let remaining_ms = interval_ms - (time.0 - 7) % interval_ms;
                 let backoff_ms = [10, 20, 25, 25][retry_count as usize];

@@ -84,7 +84,7 @@ impl Origin {
 pub struct QueuedCall {
     pub origin: CallOrigin,
     pub caller: ServiceName,
-    /// The number of calls in the chain that ends with this one.
+    /// The number of calls in the chain that ends with this one, and its [`Lineage`](crate::state::lineage::Lineage).
     pub depth: u32,
     pub payload: CallPayload,
 }

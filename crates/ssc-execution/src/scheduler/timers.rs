@@ -11,9 +11,13 @@ use crate::scheduler::schedule::Schedule;
 use crate::scheduler::task::compute_task_bytes;
 use crate::scheduler::waits::TimerKey;
 use crate::state::keys::{Key, Table, build_record_error, join_key, read_record, read_required};
+use crate::state::lineage::Lineage;
 
 /// An upper bound of the size of a stored [`crate::scheduler::task::Task::Timer`].
 pub const TIMER_TASK_BYTES: u64 = 32;
+
+/// A schedule starts with the bytes 0 and 1 instead.
+const LINEAGE_PREFIX: [u8; 2] = [0, 2];
 
 /// The call that a timer makes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,33 +28,50 @@ pub struct MethodTimer {
     pub name: Bytes,
     /// Present if the timer recurs or has retries. It then has a name.
     pub schedule: Option<Box<Schedule>>,
+    /// That of the transaction that has set it. An occurrence that is scheduled after a restore has that of its cluster.
+    pub lineage: Lineage,
 }
 
 impl MethodTimer {
     pub fn new(name: &[u8], method: MethodName, argument: &[u8]) -> Self {
-        Self { method, argument: Bytes::copy_from_slice(argument), name: Bytes::copy_from_slice(name), schedule: None }
+        let [argument, name] = [argument, name].map(Bytes::copy_from_slice);
+        Self { method, argument, name, schedule: None, lineage: Lineage::default() }
     }
 
     /// Decodes a record of [`Table::MethodTimer`]: the method and the argument, followed by the bytes of the name. A schedule
-    /// precedes them after the byte 0, which is the length of no method name.
+    /// precedes them after the byte 0, which is the length of no method name. A lineage precedes all after [`LINEAGE_PREFIX`].
     pub fn decode(key: &[u8], value: &[u8]) -> Result<Self, StateError> {
         let build_error = |error| build_record_error(key, error);
+        let (lineage, value) = match value.strip_prefix(&LINEAGE_PREFIX) {
+            Some(value) => postcard::take_from_bytes(value).map_err(build_error)?,
+            None => (Lineage::default(), value),
+        };
         let (schedule, value) = match value.strip_prefix(&[0]) {
             Some(value) => postcard::take_from_bytes(value).map_err(build_error)?,
             None => (None, value),
         };
         let ((method, argument), name) = postcard::take_from_bytes(value).map_err(build_error)?;
-        Ok(Self { method, argument, name: Bytes::copy_from_slice(name), schedule })
+        Ok(Self { method, argument, name: Bytes::copy_from_slice(name), schedule, lineage })
     }
 
     pub fn encode(&self) -> Bytes {
         let mut value = Vec::with_capacity(self.method.as_str().len() + self.argument.len() + self.name.len() + 4);
+        if self.lineage != Lineage::default() {
+            codec::encode_into(&(LINEAGE_PREFIX, self.lineage), &mut value);
+        }
         if self.schedule.is_some() {
             codec::encode_into(&(0u8, &self.schedule), &mut value);
         }
         codec::encode_into(&(&self.method, &self.argument), &mut value);
         value.extend_from_slice(&self.name);
         value.into()
+    }
+
+    /// Takes over the progress of `previous` and returns `true`, if both recur in the same way.
+    fn continue_timer(&mut self, previous: &Self) -> bool {
+        self.lineage = previous.lineage;
+        let schedules = self.schedule.as_mut().zip(previous.schedule.as_ref());
+        schedules.is_some_and(|(schedule, previous)| schedule.continue_schedule(previous))
     }
 
     /// Returns its record in [`Table::TimerName`], if it has a name.
@@ -67,7 +88,7 @@ impl MethodTimer {
 
     /// Returns its entry in an export at the block time `time`. No export has invocations, so a current run counts as failed.
     pub fn export_entry(self, mut due_time: Timestamp, time: Timestamp) -> Option<StateEntry> {
-        let Self { method, argument, name, schedule } = self;
+        let Self { method, argument, name, schedule, lineage: _ } = self;
         Some(match schedule {
             None if name.is_empty() => StateEntry::Timer { due_time, method, argument },
             None => StateEntry::NamedTimer { due_time, method, argument, name },
@@ -85,17 +106,17 @@ pub fn build_name_key(service_id: u64, name: &[u8]) -> Key {
     join_key(&Table::TimerName.build_key(&[service_id]), name)
 }
 
-/// Returns the pending timer `name`.
+/// Returns the pending timer `name` and its key.
 pub fn find_named_timer(
     state: &impl StateRead,
     service_id: u64,
     name: &[u8],
-) -> Result<Option<MethodTimer>, StateError> {
+) -> Result<Option<(TimerKey, MethodTimer)>, StateError> {
     let Some((key, _)) = read_record::<(TimerKey, u64)>(state, &build_name_key(service_id, name))? else {
         return Ok(None);
     };
-    let key = key.build_method_key(service_id);
-    MethodTimer::decode(&key, &read_required(state, &key)?).map(Some)
+    let method_key = key.build_method_key(service_id);
+    Ok(Some((key, MethodTimer::decode(&method_key, &read_required(state, &method_key)?)?)))
 }
 
 #[derive(Debug)]
@@ -110,14 +131,18 @@ pub struct CancelledTimer {
 pub struct TimerEffects {
     pub unnamed: Vec<(TimerKey, MethodTimer)>,
     pub named: BTreeMap<Bytes, (TimerKey, MethodTimer)>,
+    /// Stored timers that keep their key, and get another call or other retries.
+    pub continued: BTreeMap<Bytes, (TimerKey, MethodTimer)>,
     /// Stored timers, by their key in [`Table::TimerName`].
     pub cancelled: BTreeMap<Key, CancelledTimer>,
     pub growth_bytes: i64,
+    /// The size of the stored timers that were read to compare their schedules.
+    pub read_bytes: u64,
 }
 
 impl TimerEffects {
     pub fn is_empty(&self) -> bool {
-        self.unnamed.is_empty() && self.named.is_empty() && self.cancelled.is_empty()
+        self.unnamed.is_empty() && self.named.is_empty() && self.continued.is_empty() && self.cancelled.is_empty()
     }
 
     /// Returns by how much a commit changes the number of timers.
@@ -125,9 +150,10 @@ impl TimerEffects {
         (self.unnamed.len() + self.named.len()) as i64 - self.cancelled.len() as i64
     }
 
-    /// Iterates over the keys in [`Table::MethodTimer`] that a commit deletes.
+    /// Iterates over the keys in [`Table::MethodTimer`] that a commit deletes or overwrites.
     pub fn iter_deleted_keys(&self, service_id: u64) -> impl Iterator<Item = Key> {
-        self.cancelled.values().map(move |timer| timer.key.build_method_key(service_id))
+        let keys = self.cancelled.values().map(|timer| timer.key).chain(self.continued.values().map(|(key, _)| *key));
+        keys.map(move |key| key.build_method_key(service_id))
     }
 
     /// Returns the number of cancelled timers that have become tasks.
@@ -136,11 +162,16 @@ impl TimerEffects {
     }
 
     pub fn iter_new_timers(&self) -> impl Iterator<Item = &MethodTimer> {
-        self.unnamed.iter().chain(self.named.values()).map(|(_, timer)| timer)
+        self.unnamed.iter().chain(self.named.values()).chain(self.continued.values()).map(|(_, timer)| timer)
     }
 
     pub fn iter_new_keys(&mut self) -> impl Iterator<Item = &mut TimerKey> {
         self.unnamed.iter_mut().chain(self.named.values_mut()).map(|(key, _)| key)
+    }
+
+    /// Sets the lineage of the timers that continue no stored one.
+    pub fn set_lineage(&mut self, lineage: Lineage) {
+        self.unnamed.iter_mut().chain(self.named.values_mut()).for_each(|(_, timer)| timer.lineage = lineage);
     }
 
     /// Adds `timer`, whose name no pending timer has.
@@ -151,6 +182,38 @@ impl TimerEffects {
         } else {
             self.named.insert(timer.name.clone(), (key, timer));
         }
+    }
+
+    /// Lets `timer` continue the pending timer of its name, with its due time and its current run, if both recur in the
+    /// same way. Otherwise returns `timer`.
+    pub fn continue_timer(
+        &mut self,
+        state: &impl StateRead,
+        service_id: u64,
+        mut timer: MethodTimer,
+    ) -> Result<Option<MethodTimer>, StateError> {
+        let name = timer.name.clone();
+        if let Some((_, pending)) = self.named.get_mut(&name).or(self.continued.get_mut(&name)) {
+            if !timer.continue_timer(pending) {
+                return Ok(Some(timer));
+            }
+            self.growth_bytes += timer.measure_size() as i64 - pending.measure_size() as i64;
+            *pending = timer;
+            return Ok(None);
+        }
+        if self.cancelled.contains_key(&build_name_key(service_id, &name)) {
+            return Ok(Some(timer));
+        }
+        let Some((key, stored)) = find_named_timer(state, service_id, &name)? else { return Ok(Some(timer)) };
+        self.read_bytes += stored.measure_size();
+        if !timer.continue_timer(&stored) {
+            return Ok(Some(timer));
+        }
+        if timer != stored {
+            self.growth_bytes += timer.measure_size() as i64 - stored.measure_size() as i64;
+            self.continued.insert(name, (key, timer));
+        }
+        Ok(None)
     }
 
     /// Returns whether the timer `name` was pending.
@@ -165,7 +228,7 @@ impl TimerEffects {
         }
         let Some((key, bytes)) = read_record::<(TimerKey, u64)>(state, &name_key)? else { return Ok(false) };
         self.cancelled.insert(name_key, CancelledTimer { key, is_queued: state.get(&key.build_key())?.is_none() });
-        self.growth_bytes -= bytes as i64;
+        self.growth_bytes -= self.continued.remove(name).map_or(bytes, |(_, timer)| timer.measure_size()) as i64;
         Ok(true)
     }
 }

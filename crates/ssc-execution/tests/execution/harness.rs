@@ -158,6 +158,8 @@ pub struct TestGroup {
     pub payload: Payload,
     /// Whether the group makes no blocks and serves no slices.
     pub is_down: bool,
+    /// How far its clocks are ahead of [`Cluster::time`].
+    pub clock_offset_ms: u64,
     /// The statistics of the last block.
     pub statistics: BlockStatistics,
     streams: Option<CertifiedStreams>,
@@ -183,7 +185,7 @@ pub struct Cluster {
 impl TestGroup {
     fn new(replica: Replica) -> Self {
         let (payload, statistics) = Default::default();
-        Self { replica, payload, is_down: false, statistics, streams: None, blocks: Vec::new() }
+        Self { replica, payload, is_down: false, clock_offset_ms: 0, statistics, streams: None, blocks: Vec::new() }
     }
 
     /// Executes all recorded blocks on the fresh `replica`, and compares the results.
@@ -296,7 +298,8 @@ impl Cluster {
     }
 
     pub fn submit_action(&mut self, group: GroupId, sender: Option<PublicKey>, action: Action) -> RequestId {
-        let request = self.build_request(sender, action);
+        let mut request = self.build_request(sender, action);
+        request.expiry = request.expiry.add_ms(self.groups[group.to_index()].clock_offset_ms);
         self.submit_request(group, &request)
     }
 
@@ -453,7 +456,8 @@ impl Cluster {
     }
 
     pub fn run_block(&mut self, index: usize, payload: Option<Payload>) {
-        let block = self.groups[index].replica.execute_block(self.time, payload.as_ref());
+        let group = &mut self.groups[index];
+        let block = group.replica.execute_block(self.time.add_ms(group.clock_offset_ms), payload.as_ref());
         self.certify_block(index, payload, block);
     }
 
@@ -470,7 +474,7 @@ impl Cluster {
         }
         if self.is_recording {
             let next_work_time = group.replica.executor.get_next_work_time();
-            let (wall_time, time_quality) = (self.time, group.replica.time_quality);
+            let (wall_time, time_quality) = (self.time.add_ms(group.clock_offset_ms), group.replica.time_quality);
             group.blocks.push(RecordedBlock { payload, wall_time, time_quality, header, statistics, next_work_time });
         }
     }

@@ -1,7 +1,7 @@
 //! Raffles whose winner neither the administrator, a user nor f replicas can predict or choose.
 //!
 //! Replicas see the random bytes before the service does. So a raffle closes in the transaction that starts its draw, and
-//! never draws again.
+//! never draws again. That transaction also reserves the storage of the prize, so a full group refuses it or lets the draw end.
 
 use beryl_common::{Error, authorize_administrator, authorize_user, set_administrator};
 use rand::rngs::StdRng;
@@ -17,6 +17,8 @@ pub struct Raffles {
     ticket_numbers: Map<(u64, PublicKey), u64>,
     /// The user of each ticket number, by raffle.
     tickets: Map<(u64, u64), PublicKey>,
+    /// An entry that is larger than the prize, for each raffle that awaits its draw.
+    reservations: Map<u64, Prize>,
 }
 
 #[derive(Default, Value)]
@@ -66,6 +68,8 @@ impl Raffles {
         let mut raffle = self.raffles.get(&id).filter(|raffle| !raffle.is_closed).ok_or(Error::InvalidArgument)?;
         raffle.is_closed = true;
         self.raffles.overwrite(&id, &raffle);
+        let winner = self.tickets.get(&(id, 0)).expect("a raffle has a ticket");
+        self.reservations.overwrite(&id, &Prize { ticket_number: u64::MAX, winner, id: Uuid::max() });
 
         let mut generator = StdRng::from_seed(draw_random_bytes().await.map_err(|_| Error::Busy)?);
         let ticket_number = generator.random_range(0..raffle.ticket_count);
@@ -74,6 +78,7 @@ impl Raffles {
         // Nothing changes a closed raffle, so `raffle` is still current.
         let winner = self.tickets.get(&(id, ticket_number)).expect("each number has a ticket");
         let prize = Prize { ticket_number, winner, id: prize_id };
+        self.reservations.remove(&id);
         self.raffles.overwrite(&id, &Raffle { prize: Some(prize.clone()), ..raffle });
         Ok(prize)
     }

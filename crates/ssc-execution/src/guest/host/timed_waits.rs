@@ -8,6 +8,7 @@ use ssc_types::{Bytes, EndpointName, Refusal};
 use super::TransactionHost;
 use crate::calls::invocation::SlotState;
 use crate::calls::timed_waits::{ExternalCall, MAX_SIGNAL_WAITER_COUNT, WaitSubject};
+use crate::state::lineage::Lineage;
 
 /// The signals and the timed waits of one transaction.
 #[derive(Debug, Default)]
@@ -48,12 +49,14 @@ impl TransactionHost<'_, '_> {
         request: &[u8],
         timeout_ms: u64,
     ) -> Result<Handle, Refusal> {
+        let registry = self.block.registry;
+        let is_new_work = Lineage::split_depth(self.transaction.depth).0 == Lineage::for_cluster(registry);
         let call = ExternalCall {
             endpoint,
             new_request: Some(Bytes::copy_from_slice(request)),
             request_bytes: request.len() as u32,
             id: Default::default(),
-            cluster: self.block.registry.cluster,
+            cluster: if is_new_work { registry.cluster } else { Default::default() },
             lease_count: 0,
             available_time: self.block.timer_time,
             last_cause: None,

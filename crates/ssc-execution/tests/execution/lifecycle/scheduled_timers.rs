@@ -148,6 +148,124 @@ fn end_of_a_run_does_not_change_the_timer_that_has_replaced_its_own() {
 }
 
 #[test]
+fn same_schedule_keeps_the_due_run_and_takes_the_new_argument() {
+    for (cron, timing) in [(None, (1000, true)), (Some("* * * * *"), (0, false))] {
+        let mut jobs = Jobs::new();
+        let set_job = |jobs: &mut Jobs, tag: u64| {
+            jobs.cluster.submit_update(&jobs.name, "set_job", (timing, cron, 0, (tag, ())));
+            jobs.cluster.run_rounds(1);
+        };
+        set_job(&mut jobs, 0);
+        jobs.cluster.time = jobs.cluster.time.add_ms(if cron.is_some() { 60_000 } else { 0 });
+        // The longer tags change the size of the timer.
+        (1..=100).for_each(|tag| set_job(&mut jobs, tag));
+        let tags = Vec::from_iter(jobs.list_runs().into_iter().map(|(tag, _)| tag));
+        let period = 1000 / BLOCK_INTERVAL_MS;
+        let expected_count = if cron.is_some() { 1 } else { 100 / period };
+        assert_eq!(tags.len() as u64, expected_count, "{tags:?}");
+        assert!(cron.is_some() || (1..).zip(&tags).all(|(index, tag)| tag.abs_diff(index * period) <= 1), "{tags:?}");
+        jobs.finish_test(true);
+    }
+}
+
+#[test]
+fn same_schedule_keeps_the_pending_retry() {
+    let mut jobs = Jobs::new();
+    jobs.set_failure(Some("Panic"));
+    jobs.set_job((1000, true), 2, (0, Some(50)));
+    let start_time = jobs.start_time;
+    jobs.run_until_ms(1075);
+    jobs.set_job((1000, true), 2, (1, Some(50)));
+    jobs.start_time = start_time;
+    jobs.run_until_ms(1900);
+    assert_eq!(jobs.list_run_offsets(), [1000, 1150, 1400]);
+    jobs.finish_test(true);
+}
+
+#[test]
+fn retry_that_an_outage_delays_past_an_occurrence_has_new_retries() {
+    let mut jobs = Jobs::new();
+    jobs.set_failure(Some("Panic"));
+    jobs.set_job((1000, true), 1, (0, Some(50)));
+    jobs.run_until_ms(1075);
+    jobs.cluster.time = jobs.start_time.add_ms(2075);
+    jobs.run_until_ms(2900);
+    assert_eq!(jobs.list_run_offsets(), [1000, 2100, 2250]);
+    jobs.finish_test(true);
+}
+
+#[test]
+fn runs_of_one_name_never_overlap_and_the_last_timer_runs() {
+    for seed in read_seeds(12) {
+        let (mut jobs, mut random) = (Jobs::new(), ChaCha8Rng::seed_from_u64(seed));
+        // The tag of a run is the duration of its sleep.
+        let set_job = |jobs: &mut Jobs, random: &mut ChaCha8Rng, sleep_ms| {
+            let timing = (random.random_range(1..3) * 100, random.random_bool(0.7));
+            jobs.set_job(timing, random.random_range(0..2), (sleep_ms, Some(sleep_ms)));
+        };
+        for step in 0..24 {
+            match random.random_range(0..8) {
+                0 => _ = jobs.cancel_job(),
+                1 => jobs.cluster.move_service(&jobs.name, 1 - jobs.cluster.route_name(&jobs.name).0),
+                2 => jobs.cluster.deploy_services(&[jobs.name.clone()], copy_module(JOB_SERVICE, step % 2), ()),
+                _ => set_job(&mut jobs, &mut random, 300 + u64::from(step) * 25),
+            }
+            jobs.cluster.run_rounds(random.random_range(0..12));
+        }
+        set_job(&mut jobs, &mut random, 1);
+        jobs.run_until_ms(2000);
+        let runs = jobs.list_runs();
+        assert!(runs.windows(2).all(|pair| pair[0].1 + pair[0].0 <= pair[1].1), "seed {seed}: {runs:?}");
+        assert_eq!(runs.last().map(|(tag, _)| *tag), Some(1), "seed {seed}: {runs:?}");
+        jobs.cancel_job();
+        jobs.cluster.finish_test();
+    }
+}
+
+#[test]
+fn run_lasts_until_the_response_of_its_tail_call_and_fails_with_it() {
+    use crate::program::{Instruction, Operand::*, encode_programs};
+    let sleep = [Instruction::new("sleep", [Number(2500)]), Instruction::new("suspend", [Handles(1), Number(0)])];
+    // The runs of a rejected call are at 1,000, 1,100 and 1,300 ms. A slow call covers the next two occurrences.
+    for (method, duration_ms, expected_counts) in [("missing", 1900, (3, 3)), ("run", 4500, (2, 0))] {
+        let mut cluster = Cluster::new(1, build_limits());
+        let [service, callee] = cluster.deploy_program_services();
+        let call = [callee.as_str().into(), method.into(), Data(encode_programs(&[], &sleep)), Number(0), Number(0)];
+        let prefix = Data(Bytes::from_static(b"\x82\xf6"));
+        let run = [Instruction::new("call", call), Instruction::new("reply_with_call", [prefix, LastHandle])];
+        let schedule = Data([1, 1000, 2, 100, 200].map(u64::to_le_bytes).concat().into());
+        let operands = ["job".into(), "run".into(), Data(encode_programs(&[], &run)), schedule, Number(1000)];
+        cluster.run_program(&service, &[Instruction::new("set_scheduled_timer", operands)]);
+        cluster.run_rounds(duration_ms / BLOCK_INTERVAL_MS);
+        let call_count = cluster.sum_statistic(|statistics| statistics.sent_call_count);
+        assert_eq!((call_count, cluster.sum_statistic(|statistics| statistics.failed_timer_count)), expected_counts);
+        cluster.run_program(&service, &[Instruction::new("cancel_timer", ["job".into()])]);
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn no_run_is_early_after_a_move_between_groups_whose_clocks_differ() {
+    // The offsets of the clocks of both groups, and the group of the timer before the move.
+    for (offsets_ms, group) in [([0, 30_000], 0), ([0, 3000], 0), ([10_000, 0], 0), ([10_000, 0], 1)] {
+        let (mut cluster, names) = Cluster::with_module(build_limits(), [0, 1], JOB_SERVICE);
+        cluster.groups.iter_mut().zip(offsets_ms).for_each(|(group, offset_ms)| group.clock_offset_ms = offset_ms);
+        let mut jobs = Jobs { start_time: cluster.time, cluster, name: names[group].clone() };
+        jobs.set_job((45_000, true), 0, (0, None));
+        jobs.cluster.move_service(&names[0], 1);
+        // Between clocks that agree, the later occurrences follow the clocks of the destination.
+        let skew_ms = if offsets_ms[1] <= MAX_CLOCK_SKEW_MS { offsets_ms[1] } else { 0 };
+        for (run_count, time_ms) in [45_000, 90_000 - skew_ms].into_iter().enumerate() {
+            jobs.run_until_ms(time_ms - 100);
+            assert_eq!(jobs.list_runs().len(), run_count, "{offsets_ms:?} in group {group}, after {time_ms} ms");
+        }
+        jobs.run_until_ms(105_000);
+        assert_eq!(jobs.list_runs().len(), 2, "{offsets_ms:?} in group {group}");
+        assert!(jobs.cancel_job());
+    }
+}
+
+#[test]
 fn deletion_removes_a_running_timer() {
     let mut jobs = Jobs::new();
     jobs.set_job((100, true), 1, (0, Some(1000)));

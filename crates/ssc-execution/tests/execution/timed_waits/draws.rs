@@ -172,3 +172,60 @@ fn draws_of_all_services_and_invocations_take_turns() {
     heavy_ids.into_iter().for_each(|id| _ = count_blocks(id));
     finish_test(cluster);
 }
+
+#[test]
+fn drawn_value_outlasts_a_full_group_and_a_move() {
+    use crate::program::{Instruction, Operand::*};
+    let suspend = || Instruction::new("suspend", [Handles(1), Number(0)]);
+    for (has_second_await, has_move) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut cluster = Cluster::new(2, Limits { group_storage_bytes: 4 << 20, ..build_limits() });
+        let [service, neighbour] = cluster.deploy_program_services();
+        let await_sleep = [Instruction::new("sleep", [Number(1)]), suspend()];
+        let mut program = vec![
+            Instruction::new("draw_random_bytes", []),
+            suspend(),
+            Instruction::new("take_result", [LastHandle, Buffer]),
+        ];
+        program.extend(await_sleep.iter().filter(|_| has_second_await).cloned());
+        program.push(Instruction::new("storage_put", ["prize".into(), Filler(100_000)]));
+        program.push(Instruction::new("reply", [Buffer, Number(0)]));
+        let id = cluster.submit_program(&service, &program);
+        for index in 0..60 {
+            let write = Instruction::new("storage_put", [format!("{index}").as_str().into(), Filler(90_000)]);
+            let id = cluster.submit_program(&neighbour, &[&await_sleep[..], &[write]].concat());
+            cluster.wait_for_outcome(id);
+        }
+        reveal_coins(&mut cluster, 0);
+        cluster.run_rounds(5000 / BLOCK_INTERVAL_MS);
+        assert_eq!((cluster.outcomes.get(&id), list_coins(&cluster, 0)), (None, vec![]));
+        if has_move {
+            cluster.move_service(&service, 1);
+        } else {
+            cluster.submit_delete(&neighbour);
+        }
+        let outcome = cluster.wait_for_outcome(id);
+        assert!(
+            matches!(&outcome, RequestOutcome::Completed(CallOutcome::Replied(bytes)) if bytes[..3] == [0, 0x58, 32])
+        );
+        assert_eq!(cluster.sum_statistic(|statistics| statistics.draw_count), 1);
+        finish_test(cluster);
+    }
+}
+
+#[test]
+fn drawn_value_waits_for_the_space_of_its_next_suspension_until_a_deletion() {
+    use crate::program::{Instruction, Operand::*};
+    let mut cluster = Cluster::new(1, Limits { max_suspended_bytes: 1 << 20, ..build_limits() });
+    let [service] = cluster.deploy_program_services();
+    let suspend = || Instruction::new("suspend", [Handles(1), Number(0)]);
+    let calls = Instruction::new("call_external", ["cards".into(), Filler(60_000), Number(100)]).with_repetitions(20);
+    let id =
+        cluster.submit_program(&service, &[Instruction::new("draw_random_bytes", []), suspend(), calls, suspend()]);
+    cluster.run_rounds(2);
+    reveal_coins(&mut cluster, 0);
+    cluster.run_rounds(5000 / BLOCK_INTERVAL_MS);
+    assert_eq!(cluster.outcomes.get(&id), None);
+    cluster.submit_delete(&service);
+    assert_eq!(expect_failure(&cluster.wait_for_outcome(id)), (FailureReason::Aborted, true));
+    finish_test(cluster);
+}

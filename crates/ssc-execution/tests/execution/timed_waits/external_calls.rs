@@ -342,3 +342,16 @@ fn random_workers_give_each_call_one_justified_result() {
         finish_test(cluster);
     }
 }
+
+#[test]
+fn lease_lasts_after_a_move_to_a_group_whose_time_is_ahead() {
+    let (mut cluster, service) = create_cluster(build_limits());
+    cluster.groups[1].clock_offset_ms = 600_000;
+    start_update(&mut cluster, &service, "call", "charge");
+    let id = submit_command(&mut cluster, &service, WorkerCommand::Lease { max_count: 1, duration_ms: 5000 });
+    assert_eq!(cluster.wait_for_reply::<Vec<LeasedCall>>(id).len(), 1);
+    cluster.move_service(&service, 1);
+    assert_eq!(lease_calls(&mut cluster, &service), []);
+    cluster.run_rounds(5000 / BLOCK_INTERVAL_MS);
+    assert_eq!(lease_call(&mut cluster, &service).lease_number, 2);
+}

@@ -2,6 +2,7 @@
 
 mod draws;
 mod external_calls;
+mod restores;
 mod signals;
 
 use std::sync::LazyLock;
