@@ -332,8 +332,7 @@
     (i32.const 912) (i32.const 5))
 
   ;; The argument is the ID, the number of runs, the duration of their sleep, the interval and the number of retries.
-  ;; `check_timer_runs` describes the stored entry. The reply is 0, or 1 after a refusal.
-  (func (export "ssc_update_start_timer")
+  (func $set_recurring_timer (param $delay_ms i64) (result i32)
     (call $build_timer_key)
     (i64.store (i32.const 256) (i64.const 1))
     (i64.store (i32.const 264) (i64.load32_u (i32.const 1036)))
@@ -341,13 +340,33 @@
     (i64.store (i32.const 280) (i64.const 10))
     (i64.store (i32.const 288) (i64.const 40))
     (call $set_scheduled_timer (i32.const 917) (i32.const 4) (i32.const 1024) (i32.const 20) (i32.const 256) (i32.const 40)
-      (i64.load32_u (i32.const 1036)))
-    (if (i32.eqz)
+      (local.get $delay_ms)))
+
+  ;; `check_timer_runs` describes the stored entry. The reply is 0, or 1 after a refusal.
+  (func (export "ssc_update_start_timer")
+    (call $build_timer_key) drop drop
+    (if (i32.eqz (call $set_recurring_timer (i64.load32_u (i32.const 1036))))
       (then
         (i64.store32 (i32.const 16392) (call $get_block_time_ms))
         (call $storage_put (i32.const 912) (i32.const 5) (i32.const 16384) (i32.const 12)))
       (else (i32.store (i32.const 112) (i32.const 1))))
     (call $reply (i32.const 112) (i32.const 4) (i32.const 0)))
+
+  ;; Returns whether the timer has started, and its last run has not.
+  (func $is_timer_pending (result i32)
+    (i32.lt_u (i32.sub (call $storage_get (call $build_timer_key) (i32.const 16384) (i32.const 1024)) (i32.const 12))
+      (i32.shl (i32.load (i32.const 1028)) (i32.const 2))))
+
+  ;; The same schedule keeps its due time, so the delay of a day must have no effect.
+  (func (export "ssc_update_ensure_timer")
+    (if (call $is_timer_pending) (then (drop (call $set_recurring_timer (i64.const 86400000)))))
+    (call $reply (i32.const 0) (i32.const 0) (i32.const 0)))
+
+  (func (export "ssc_update_restart_timer")
+    (if (call $is_timer_pending) (then
+      (drop (call $cancel_timer (call $build_timer_key)))
+      (if (call $set_recurring_timer (i64.load32_u (i32.const 1036))) (then unreachable))))
+    (call $reply (i32.const 0) (i32.const 0) (i32.const 0)))
 
   (func (export "ssc_update_tick")
     (local $length i32) (local $time i32)

@@ -12,6 +12,7 @@ use crate::workload::Operation;
 
 const ROW_UPDATE_COUNT: usize = 8;
 const PURGE_COUNT: usize = 2;
+const TIMER_UPDATE_COUNT: usize = 3;
 /// A removal deletes 128 rows at once, and a block about 2,000. So only the larger count leaves dead rows for later blocks.
 const ROW_COUNTS: [u32; 2] = [400, 4096];
 /// The fuel of a block that the rows need, for each of them. With less, or with slow reads, they would delay
@@ -35,6 +36,14 @@ pub struct RecurringTimer {
     pub run_count: u32,
     sleep_ms: u32,
     max_retry_count: u32,
+    /// Whether updates cancel it before they set it again, which changes its phase.
+    is_restarted: bool,
+}
+
+impl RecurringTimer {
+    fn build_argument(self, id: InvocationId) -> [u32; 5] {
+        [id, self.run_count, self.sleep_ms, self.interval_ms, self.max_retry_count]
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -51,6 +60,8 @@ pub enum LocalIntent {
         kept_count: u32,
     },
     StartTimer(RecurringTimer),
+    /// Sets the timer of this step ID again, if it is pending.
+    SetTimerAgain(InvocationId, RecurringTimer),
     /// Reads the runs of the timer of this step ID.
     ReadRuns(InvocationId),
 }
@@ -78,8 +89,10 @@ impl LocalStep {
             }
             LocalIntent::CompareRows => Action::Query(build("compare_rows", &[])),
             LocalIntent::PurgeEvents { kept_count } => Action::Update(build("purge_events", &[kept_count])),
-            LocalIntent::StartTimer(RecurringTimer { interval_ms, run_count, sleep_ms, max_retry_count }) => {
-                Action::Update(build("start_timer", &[self.id, run_count, sleep_ms, interval_ms, max_retry_count]))
+            LocalIntent::StartTimer(timer) => Action::Update(build("start_timer", &timer.build_argument(self.id))),
+            LocalIntent::SetTimerAgain(id, timer) => {
+                let method = if timer.is_restarted { "restart_timer" } else { "ensure_timer" };
+                Action::Update(build(method, &timer.build_argument(id)))
             }
             LocalIntent::ReadRuns(id) => Action::Query(build("read_runs", &[id])),
         }
@@ -145,9 +158,14 @@ impl Simulation {
                 as u32,
             sleep_ms: self.random.draw_scaled(1, 2 * u64::from(interval_ms)) as u32,
             max_retry_count: self.random.draw_item(&[0, 3]),
+            is_restarted: self.random.draw_bool(0.3),
         };
         let delay = self.random.draw_up_to(duration / 2);
         let step = self.schedule_local_step(delay, service, LocalIntent::StartTimer(timer));
+        for _ in 0..TIMER_UPDATE_COUNT {
+            let delay = delay + self.random.draw_up_to(Duration::from_millis((interval_ms * timer.run_count).into()));
+            self.schedule_local_step(delay, service, LocalIntent::SetTimerAgain(step.id, timer));
+        }
         self.workload.recurring_timers.push((step, timer));
     }
 
@@ -158,6 +176,9 @@ impl Simulation {
                 matches!(&record.operation, Operation::LocalStep(step) if step.id == id)
                     && record.get_reply().is_some_and(|reply| reply[..] == [0; 4])
             });
+            // A move whose handoff is delayed also changes the phase.
+            let moves = &self.scenario.moves;
+            let keeps_phase = !(timer.is_restarted || moves.moves_slots || moves.services.contains(&service));
             for audit_index in 0.. {
                 let index = self.clients.records.len();
                 let delay = AUDIT_INTERVAL * u32::from(audit_index > 0);
@@ -167,7 +188,7 @@ impl Simulation {
                 if entry.is_empty() && !has_started {
                     break;
                 }
-                if check_timer_runs(timer, &entry)? {
+                if check_timer_runs(timer, keeps_phase, &entry)? {
                     self.count_occurrence("recurring_timer");
                     break;
                 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use ssc_types::{
-    Action, Attempt, AttemptResult, Bytes, ClusterId, ExternalCallId, IdempotencyKey, LeasedCall, RejectionReason,
-    WorkerCommand, WorkerRequest,
+    Action, Attempt, AttemptResult, Bytes, ClusterId, ExternalCallId, GroupId, IdempotencyKey, LeasedCall,
+    RejectionReason, WorkerCommand, WorkerRequest,
 };
 
 use crate::checker::{Violation, check_draws, check_external_call, check_signal_counts};
@@ -125,6 +125,17 @@ impl Simulation {
             let (delay, count) =
                 (self.random.draw_up_to(self.scenario.fault_phase_duration), self.random.draw_scaled(1, 40) as u8);
             self.schedule_wait_step(delay, service, WaitIntent::Draw { count });
+        }
+    }
+
+    /// Schedules draws in `group`, whose upgrade starts now.
+    pub fn schedule_upgrade_draws(&mut self, group: GroupId) {
+        let mut services = 0..self.scenario.permanent_service_count;
+        let Some(service) = services.find(|service| self.scenario.get_known_host(*service) == group) else { return };
+        self.count_occurrence("draw_beside_upgrade");
+        for _ in 0..2 {
+            let delay = self.random.draw_duration_ms(1, 1000);
+            self.schedule_wait_step(delay, service, WaitIntent::Draw { count: 20 });
         }
     }
 

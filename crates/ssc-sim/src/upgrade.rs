@@ -68,6 +68,7 @@ impl Simulation {
         let entry = self.operator.get_group(group).clone();
         if entry.next_members.is_none() || self.random.draw_bool(0.03) {
             self.sign_upgrade(group);
+            self.schedule_upgrade_draws(group);
         } else if entry.next_release.is_some() && self.random.draw_bool(0.05) {
             self.count_occurrence("cancelled_upgrade");
             self.sign_change(RegistryChange::CancelReplacement { group, epoch: entry.epoch });

@@ -49,7 +49,7 @@ pub fn compute_purge_bounds(records: &[Record], service: ServiceIndex, read: &Re
 /// `entry` has the number of active runs, its maximum, and the low 32 bits of the block times at which `timer` was set and
 /// at which each run committed. While timer time is ahead, a run may precede its occurrence and has the time 0. Returns whether
 /// the last run has ended.
-pub fn check_timer_runs(timer: RecurringTimer, entry: &[u8]) -> Result<bool, Violation> {
+pub fn check_timer_runs(timer: RecurringTimer, keeps_phase: bool, entry: &[u8]) -> Result<bool, Violation> {
     let words = decode_words(entry);
     let [active_count, max_active_count, start_ms, ref run_times_ms @ ..] = words[..] else {
         return Err(Violation { property: Property::Timers, message: format!("{timer:?} has stored {entry:?}") });
@@ -60,8 +60,16 @@ pub fn check_timer_runs(timer: RecurringTimer, entry: &[u8]) -> Result<bool, Vio
     );
     // The first occurrence is one interval after the start.
     let occurrences = [0].into_iter().chain(delays_ms.iter().map(|delay_ms| delay_ms / timer.interval_ms));
+    // Whatever the phases are, occurrences are at least one interval apart, and each follows the previous run.
+    let is_spaced = delays_ms.first().is_none_or(|delay_ms| *delay_ms >= timer.interval_ms)
+        && (0..delays_ms.len()).all(|index| {
+            let earlier_ms = [0].into_iter().chain(delays_ms[..index].iter().copied()).rev();
+            (0..).zip(earlier_ms).all(|(count, time_ms)| delays_ms[index] > time_ms + count * timer.interval_ms)
+        });
     require!(
-        occurrences.is_sorted_by(|earlier, later| earlier < later) && run_times_ms.len() <= timer.run_count as usize,
+        is_spaced
+            && (!keeps_phase || occurrences.is_sorted_by(|earlier, later| earlier < later))
+            && run_times_ms.len() <= timer.run_count as usize,
         Property::Timers,
         "{timer:?} has run after {delays_ms:?} ms"
     );
