@@ -1,7 +1,7 @@
 //! The signatures that a service can verify. The verdict is part of execution, so it may depend on no platform.
 //!
-//! Keys have one encoding without ASN.1, so no parser's leniency decides it. Ed25519 follows ZIP-215, because other
-//! implementations disagree about non-canonical points; as for requests, a key of small order is invalid.
+//! Keys have one encoding without ASN.1, so no parser's leniency decides it. Ed25519 follows RFC 8032, with the cofactor
+//! and only canonical points; as for requests, a key of small order is invalid.
 
 use aws_lc_rs::signature::{self, ParsedPublicKey, RsaParameters, RsaPublicKeyComponents};
 use ssc_types::PublicKey;
@@ -55,7 +55,18 @@ impl SignatureAlgorithm {
 }
 
 fn verify_ed25519(key: &[u8], message: &[u8], signature: &[u8]) -> Option<bool> {
-    PublicKey(key.try_into().ok()?).check_order().ok()?;
+    PublicKey(key.try_into().ok().filter(is_canonical_point)?).check_order().ok()?;
     let key = ed25519_zebra::VerificationKey::try_from(key).ok()?;
-    Some(ed25519_zebra::Signature::from_slice(signature).is_ok_and(|signature| key.verify(&signature, message).is_ok()))
+    let signature = ed25519_zebra::Signature::from_slice(signature)
+        .ok()
+        .filter(|signature| is_canonical_point(signature.r_bytes()));
+    Some(signature.is_some_and(|signature| key.verify(&signature, message).is_ok()))
+}
+
+/// Applies the two rules of RFC 8032, section 5.1.3, that ZIP-215 omits: y is below p = 2^255 - 19, and x = 0 has no sign.
+fn is_canonical_point(encoding: &[u8; 32]) -> bool {
+    const PRIME: (u128, u128) = (u128::MAX >> 1, u128::MAX - 18);
+    let [low, high] = [0, 1].map(|index| u128::from_le_bytes(encoding.as_chunks().0[index]));
+    let (y, has_sign) = ((high & u128::MAX >> 1, low), high >> 127 == 1);
+    y < PRIME && !(has_sign && [(0, 1), (PRIME.0, PRIME.1 - 1)].contains(&y))
 }

@@ -55,5 +55,5 @@ pub fn describe_reply<T: ReplyValue>(schema: &mut Schema) {
 /// Answers the query `__schema`.
 #[doc(hidden)]
 pub fn send_schema(schema: Schema) {
-    host::reply(&schema.into_bytes(), false);
+    host::reply(&schema.into_reply(|| host::get_argument(&mut host::InputBuffer::uninit()).into_owned()), false);
 }

@@ -136,7 +136,7 @@ pub struct Upgrade {
     pub argument: Bytes,
     /// If set, the upgrade is rejected unless the service runs this module.
     pub expected_module: Option<Digest>,
-    /// The storage fields that a module without a declared schema may use unchecked.
+    /// The storage fields that a module without a declared schema may use unchecked, and the paths whose samples are confirmed.
     #[serde(deserialize_with = "crate::deserialize_list")]
     pub unchecked_fields: Vec<String>,
     /// Whether it may remove methods, or change them incompatibly for their callers.

@@ -40,7 +40,7 @@ pub struct DeployArguments {
     /// Return the services that run MODULE to the module that each ran before
     #[arg(long)]
     undo: bool,
-    /// Let a module without declared types use this storage field unchecked; may be repeated
+    /// Let a module without declared types use this storage field unchecked, or confirm the sample of this path in a refusal; may be repeated
     #[arg(long = "unchecked-field", value_name = "FIELD")]
     unchecked_fields: Vec<String>,
     /// Deploy even if that hides stored data or ignores the argument, or if MODULE is another service's

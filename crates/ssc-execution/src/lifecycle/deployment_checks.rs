@@ -110,13 +110,15 @@ pub(super) fn check_upgrade_options(
 }
 
 fn check_option_values(command: UpgradeCommand, change: ModuleChange) -> CommandResult<()> {
-    let (name, fields) = (command.deployment.name, change.unchecked_fields);
+    // The scan refuses a path that is misspelled, as it does one that is missing.
+    let fields = Vec::from_iter(change.unchecked_fields.iter().filter(|field| !field.contains('.')));
+    let name = command.deployment.name;
     let schemas = Vec::from_iter(change.live_modules.iter().map(|module| &module.schema).chain([change.new]));
     let prefixes = schemas.iter().flat_map(|schema| schema.key_layouts.keys());
     let known_fields = BTreeSet::from_iter(prefixes.map(|prefix| format_field_name(prefix)));
     let message = if let Some(timeout_ms) = command.upgrade.drain_timeout_ms.filter(|ms| *ms > MAX_DRAIN_TIMEOUT_MS) {
         format!("the drain timeout is {timeout_ms} ms; the maximum is {MAX_DRAIN_TIMEOUT_MS} ms")
-    } else if let Some(field) = fields.iter().find(|field| !known_fields.contains(*field)) {
+    } else if let Some(field) = fields.iter().find(|field| !known_fields.contains(**field)) {
         let field = field[..field.floor_char_boundary(MAX_PRINTED_NAME_BYTES)].escape_debug();
         format!("service {name} has no storage field `{field}`")
     } else if !fields.is_empty() && schemas.iter().all(|schema| schema.declared.is_some()) {

@@ -1,11 +1,13 @@
 //! Prepares the replacement of a service's module: [`plan`] decides, [`scan`] checks the data, and the *drain* waits for the
-//! invocations that cannot run beside the new module. None of that runs guest code or fails an invocation.
+//! invocations that cannot run beside the new module. None of that fails an invocation, and only [`reencoding`] runs guest code.
 
 mod checks;
 mod hidden_types;
 mod interface;
 mod pending;
 mod plan;
+mod reencoding;
+mod review;
 mod scan;
 
 use std::collections::BTreeSet;
@@ -25,6 +27,8 @@ pub use self::pending::{
 };
 pub(super) use self::plan::{LiveModule, ModuleChange, UpgradePlan};
 use self::plan::{ScanFindings, plan_upgrade};
+use self::reencoding::check_encoded_items;
+use self::review::Review;
 use self::scan::{Scan, ScanFuel, build_field_range};
 use super::access::read_metadata;
 use super::argument_check::record_queued_requests;
@@ -226,7 +230,12 @@ fn run_step(
         let withdrawn_modules = &formats.interface.withdrawn_modules;
         let names = withdrawn_modules.iter().flat_map(|module| &module.methods).chain(&plan.reinterpreted_methods);
         methods.extend(names.filter_map(|name| name.parse::<MethodName>().ok()));
-        pending.scan = Scan::new(plan.field_scans.clone(), Vec::from_iter(methods), is_forced || is_undo);
+        pending.scan = Scan::new(
+            plan.field_scans.clone(),
+            Vec::from_iter(methods),
+            is_forced || is_undo,
+            Review::new(&upgrade.unchecked_fields),
+        );
     }
     pending.awaited_module_ids.clear();
     let withdrawn = &load_withdrawn_schemas(context, service.id)?;
@@ -288,7 +297,9 @@ fn advance_scan(
     if !is_complete && pending.scan.checked_call_count > 2 * context.state.scheduler.get_call_count(name) {
         pending.held_callers = None;
     }
-    pending.scan.refusal.clone().map_or(Ok(is_complete), |refusal| Err(CommandError::Outcome(refusal)))
+    check_encoded_items(context, name, pending)?;
+    let refusal = pending.scan.refusal.clone().or_else(|| is_complete.then(|| pending.scan.review.build_refusal())?);
+    refusal.map_or(Ok(is_complete), |refusal| Err(CommandError::Outcome(refusal)))
 }
 
 /// Returns the IDs and the descriptions of the live modules of `service`, starting with the deployed one.

@@ -147,6 +147,74 @@ fn untagged_field_that_an_earlier_variant_reads_as_an_integer_round_trips() {
 }
 
 #[test]
+fn encoded_refuses_a_value_that_does_not_decode_to_itself() {
+    #[derive(Clone, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Payment {
+        Refund { amount: u64, reason: Option<String> },
+        Charge { amount: u64, card: String },
+        Reversal { amount: u64, reason: Option<String> },
+        Small(u8),
+        Large(u64),
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Posting {
+        Payment { payment: Option<Payment> },
+        Correction { delta: i128 },
+    }
+    let refund = Payment::Refund { amount: 1, reason: None };
+    let (charge, reversal) =
+        (Payment::Charge { amount: 1, card: "4242".into() }, Payment::Reversal { amount: 1, reason: None });
+    for (payment, is_valid) in [
+        (refund, true),
+        (Payment::Small(5), true),
+        (Payment::Large(500), true),
+        (charge, false),
+        (Payment::Large(5), false),
+    ] {
+        assert_eq!(Encoded::new(&payment).is_ok(), is_valid);
+        assert_eq!(Encoded::new(&vec![(1, payment.clone())]).is_ok(), is_valid);
+        assert_eq!(Encoded::new(&Posting::Payment { payment: Some(payment) }).is_ok(), is_valid);
+    }
+    let errors = [Encoded::new(&reversal).unwrap_err(), Encoded::new(&vec![(1, reversal)]).unwrap_err()];
+    assert!(errors.iter().all(|error| error.to_string().contains("would decode as a different value")));
+    assert!(Encoded::new(&Posting::Correction { delta: -7 }).unwrap_err().to_string().contains("would not decode"));
+
+    let numbers = std::collections::HashSet::<u32>::from_iter(0..100);
+    let table = std::collections::HashMap::<_, _>::from_iter((0..20).map(|key| (key, numbers.clone())));
+    assert!(Encoded::new(&(table, f64::NAN, std::borrow::Cow::Borrowed("text"), Some(None::<u8>))).is_ok());
+}
+
+#[test]
+fn schema_query_reencodes_the_items_of_each_encoded_type() {
+    let write_schema = || {
+        let mut writer = schema::SchemaWriter::new("Service");
+        writer.begin_exported_type();
+        <(Encoded<u8>, Dynamic, Encoded<f64>) as ssc_sdk::Encode>::describe_type(&mut writer);
+        writer
+    };
+    assert_eq!(schema::Schema::decode(&write_schema().into_reply(|| vec![0x80])).unwrap().encoded_nodes, [1, 3]);
+    let reply = write_schema().into_reply(|| b"\x81\x83\x82\x00\x41\x07\x82\x01\x41\x07\x82\x00\x41\xf5".to_vec());
+    let results: Vec<Result<&[u8], String>> = cbor::decode(&reply).unwrap();
+    assert_eq!(results[..2], [Ok(&[7][..]), Ok(&cbor::encode(&7.0)[..])]);
+    assert!(results[2].is_err());
+}
+
+#[test]
+fn float_in_a_message_accepts_a_wide_integer_that_converts_exactly() {
+    let (schema, node) = describe_type::<f64>();
+    let exact = [1 << 64, -(1 << 70), 50_000_000_000_000_000_000, i128::MIN].map(|integer| (integer, true));
+    for (integer, is_exact) in exact.into_iter().chain([((1 << 64) + 1, false), (i128::MAX, false)]) {
+        for source in [ValueSource::Client, ValueSource::Service, ValueSource::Storage] {
+            let (bytes, is_valid) = (cbor::encode(&integer), is_exact && source != ValueSource::Storage);
+            assert_eq!(decode::<f64>(&bytes, source).ok(), is_valid.then_some(integer as f64), "{integer}");
+            assert_eq!(schema::check_value(&schema, node, &bytes, source).is_ok(), is_valid, "{integer}");
+        }
+    }
+}
+
+#[test]
 fn argument_errors_name_the_parameter() {
     #[derive(Value)]
     struct Parameters {

@@ -43,6 +43,12 @@ struct Container<'a, 'de> {
 }
 
 impl<'de> Reader<'de> {
+    #[inline]
+    fn read_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<T::Value, Error> {
+        self.register_type::<T::Value>();
+        seed.deserialize(self)
+    }
+
     /// Runs `visit` on the container whose head was just read, and checks that it consumes all of it.
     #[inline]
     fn visit_container<T>(
@@ -338,7 +344,7 @@ impl<'de> de::SeqAccess<'de> for Container<'_, 'de> {
     type Error = Error;
 
     fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Error> {
-        self.reader.has_next(&mut self.remaining_count).then(|| seed.deserialize(&mut *self.reader)).transpose()
+        self.reader.has_next(&mut self.remaining_count).then(|| self.reader.read_seed(seed)).transpose()
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -355,7 +361,7 @@ impl<'de> de::MapAccess<'de> for Container<'_, 'de> {
             return Ok(None);
         }
         if !self.is_struct {
-            return seed.deserialize(&mut *self.reader).map(Some);
+            return self.reader.read_seed(seed).map(Some);
         }
         match self.reader.read_head()? {
             Head::Text(name) => seed.deserialize(FieldName(name)).map(Some),
@@ -364,7 +370,7 @@ impl<'de> de::MapAccess<'de> for Container<'_, 'de> {
     }
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Error> {
-        seed.deserialize(&mut *self.reader)
+        self.reader.read_seed(seed)
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -409,7 +415,7 @@ impl<'de> de::VariantAccess<'de> for &mut Reader<'de> {
     }
 
     fn newtype_variant_seed<T: DeserializeSeed<'de>>(self, seed: T) -> Result<T::Value, Error> {
-        seed.deserialize(self)
+        self.read_seed(seed)
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, count: usize, visitor: V) -> Result<V::Value, Error> {

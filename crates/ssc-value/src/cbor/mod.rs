@@ -6,11 +6,13 @@
 
 mod deserializer;
 mod reader;
+mod round_trip;
 mod serializer;
 
 use std::fmt;
 
 pub use reader::{Head, Reader};
+pub(crate) use round_trip::encode_reversibly;
 use serde::de::{self, Expected, Unexpected};
 use serde::{Deserialize, Serialize, ser};
 use serializer::Serializer;
@@ -44,6 +46,15 @@ pub(crate) const RAW_ITEM_NAME: &str = "$ssc_value::RawItem";
 #[cold]
 fn describe_excess_depth() -> Error {
     Error::new(format_args!("the value is nested more than {MAX_DEPTH} levels deep"))
+}
+
+/// Returns the float that equals `magnitude`, or `-1 - magnitude` if `is_negative`.
+pub(crate) fn convert_integer_exactly((is_negative, magnitude): (bool, u128)) -> Option<f64> {
+    // The conversion rounds `u128::MAX` up to 2^128, which is the absolute value after an overflow.
+    let absolute = magnitude.checked_add(is_negative.into());
+    let bits = absolute.map_or(1, |value| u128::BITS.saturating_sub(value.leading_zeros() + value.trailing_zeros()));
+    let value = absolute.unwrap_or(u128::MAX) as f64;
+    (bits <= f64::MANTISSA_DIGITS).then_some(if is_negative { -value } else { value })
 }
 
 /// Returns whether `value` is finite, but infinite as an `f32`.

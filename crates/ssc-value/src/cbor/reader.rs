@@ -2,6 +2,7 @@
 
 use serde::Deserialize;
 
+use super::round_trip::VariantHasher;
 use super::{BREAK, Error, MAX_DEPTH, describe_excess_depth};
 
 /// The start of an item. A count of `None` means that a break ends the container.
@@ -37,6 +38,8 @@ pub struct Reader<'a> {
     /// The option types whose content has refused the null within a `SOME_TAG`. They read such an item as `None`, which
     /// is what a `deserialize_with` function expects that wraps its result in `Some`.
     pub(super) flat_option_types: Vec<&'static str>,
+    /// The types of the items that it has decoded, if it checks a round trip.
+    pub(super) variant_hashers: Option<Vec<VariantHasher>>,
 }
 
 #[cold]
@@ -85,7 +88,7 @@ impl<'a> Reader<'a> {
     /// Starts at the first byte of `input`.
     #[inline]
     pub fn new(input: &'a [u8]) -> Self {
-        Self { input, depth: 0, flat_option_types: Vec::new() }
+        Self { input, depth: 0, flat_option_types: Vec::new(), variant_hashers: None }
     }
 
     /// Returns whether all input is consumed.

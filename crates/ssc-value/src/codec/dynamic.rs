@@ -3,6 +3,7 @@
 use std::fmt;
 use std::marker::PhantomData;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 use super::support::{Decoded, Decoder, Encoder};
@@ -76,16 +77,16 @@ impl<'a> Decode<'a> for Dynamic {
     }
 }
 
-/// A [`Dynamic`] that is expected to hold the serde type `T`. Only [`Self::decode_value`] checks that.
+/// A [`Dynamic`] that holds the serde type `T`. [`Self::new`] and each upgrade check that; one from a message is not checked.
 pub struct Encoded<T>(Dynamic, PhantomData<fn() -> T>);
 
 impl<T> Encoded<T> {
-    /// Encodes `value` with serde.
+    /// Encodes `value` with serde. It fails if the result would decode as another value, or not at all.
     pub fn new(value: &T) -> Result<Self, ValueError>
     where
-        T: Serialize,
+        T: Serialize + DeserializeOwned,
     {
-        Dynamic::from_bytes(&cbor::try_encode(value).map_err(convert_error)?).map(Self::from)
+        Dynamic::from_bytes(&cbor::encode_reversibly(value).map_err(convert_error)?).map(Self::from)
     }
 
     /// Decodes the item with serde.
@@ -132,7 +133,7 @@ impl<T> PartialEq for Encoded<T> {
 
 impl<T> Eq for Encoded<T> {}
 
-impl<T: Default + Serialize> Default for Encoded<T> {
+impl<T: Default + Serialize + DeserializeOwned> Default for Encoded<T> {
     /// # Panics
     ///
     /// If the default of `T` cannot be encoded.
@@ -141,7 +142,7 @@ impl<T: Default + Serialize> Default for Encoded<T> {
     }
 }
 
-impl<T> Encode for Encoded<T> {
+impl<T: Serialize + DeserializeOwned> Encode for Encoded<T> {
     type Markers = ();
     const IS_NULLABLE: bool = true;
 
@@ -154,11 +155,11 @@ impl<T> Encode for Encoded<T> {
     }
 
     fn describe_type(schema: &mut SchemaWriter) {
-        Dynamic::describe_type(schema);
+        schema.write_encoded_type(|item| cbor::try_encode(&cbor::decode::<T>(item)?));
     }
 }
 
-impl<'a, T> Decode<'a> for Encoded<T> {
+impl<'a, T: Serialize + DeserializeOwned> Decode<'a> for Encoded<T> {
     fn decode_item(decoder: &mut Decoder<'a>, depth: u32) -> Decoded<Self> {
         Dynamic::decode_item(decoder, depth).map(Self::from)
     }

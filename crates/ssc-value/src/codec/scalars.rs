@@ -151,7 +151,12 @@ impl<'a> Decoder<'a> {
 
     /// Returns whether the next integer is `-1 - n`, and `n`.
     fn take_magnitude(&mut self) -> Option<(bool, u128)> {
-        match self.take_head()? {
+        self.take_head().and_then(|head| self.finish_magnitude(head))
+    }
+
+    #[inline]
+    fn finish_magnitude(&mut self, head: Head) -> Option<(bool, u128)> {
+        match head {
             Head::Unsigned(value) => Some((false, value.into())),
             Head::Negative(value) => Some((true, value.into())),
             Head::Tag(tag @ (POSITIVE_BIGNUM_TAG | NEGATIVE_BIGNUM_TAG)) => {
@@ -173,17 +178,10 @@ impl<'a> Decoder<'a> {
 
     /// Returns a float, or an integer that converts exactly, and whether it is a float.
     fn take_number(&mut self) -> Option<(f64, bool)> {
-        let convert = |magnitude: u64| {
-            let significant_bits = u64::BITS.saturating_sub(magnitude.leading_zeros() + magnitude.trailing_zeros());
-            (significant_bits <= f64::MANTISSA_DIGITS).then_some(magnitude as f64)
-        };
         match self.take_head()? {
             Head::Float(value) => Some((value, true)),
-            Head::Unsigned(value) => Some((convert(value)?, false)),
-            // The conversion rounds up to 2^64, which is the magnitude.
-            Head::Negative(u64::MAX) => Some((-(u64::MAX as f64), false)),
-            Head::Negative(value) => Some((-convert(value + 1)?, false)),
-            _ => None,
+            Head::Tag(_) if self.is_stored() => None,
+            head => Some((crate::cbor::convert_integer_exactly(self.finish_magnitude(head)?)?, false)),
         }
     }
 

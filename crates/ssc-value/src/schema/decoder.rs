@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::writer::{ARRAY_END, ARRAY_START, EXPORTED_TYPE_TAG, FORMAT_VERSION, STORAGE_FIELD_TAG};
+use super::writer::{ARRAY_END, ARRAY_START, ENCODED_TAG, EXPORTED_TYPE_TAG, FORMAT_VERSION, STORAGE_FIELD_TAG};
 use super::{
     Enum, Field, KeyLayout, Method, MethodKind, Node, NodeIndex, Schema, StorageField, Struct, StructLayout, TypeTag,
     Variant,
@@ -119,6 +119,7 @@ impl Decoder<'_> {
         }
         let (index, depth) = (self.schema.nodes.len(), depth + 1);
         self.schema.nodes.push(Node::Unit);
+        let start_bytes = self.reader.get_remaining_bytes();
         self.schema.nodes[index] = match self.read_choice(&TYPE_TAGS)? {
             TypeTag::Unit => Node::Unit,
             TypeTag::Bool => Node::Bool,
@@ -126,7 +127,11 @@ impl Decoder<'_> {
             TypeTag::Text => Node::Text,
             TypeTag::Bytes => Node::Bytes(None),
             TypeTag::Uuid => Node::Uuid,
-            TypeTag::Dynamic => Node::Dynamic,
+            TypeTag::Dynamic => {
+                let is_encoded = start_bytes - self.reader.get_remaining_bytes() == ENCODED_TAG.len();
+                self.schema.encoded_nodes.extend(is_encoded.then_some(index));
+                Node::Dynamic
+            }
             TypeTag::Unsigned => Node::Unsigned(self.read_bit_count(&[8, 16, 32, 64, 128])?),
             TypeTag::Signed => Node::Signed(self.read_bit_count(&[8, 16, 32, 64, 128])?),
             TypeTag::Float => Node::Float(self.read_bit_count(&[32, 64])?),

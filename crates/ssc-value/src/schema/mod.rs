@@ -12,7 +12,7 @@ mod validation;
 mod value_check;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use comparison::{
     Comparison, Member, Usage, compare_parameters, compare_recorded_parameters, compare_types, is_subtype,
@@ -22,8 +22,8 @@ pub use history::{TypeGraph, TypeHistory};
 pub use mismatch::{Mismatch, StepBudget};
 use serde::{Deserialize, Serialize};
 pub use value_check::{
-    UnknownMembers, ValueSource, check_argument, check_recorded_argument, check_retyped_value, check_value,
-    find_withdrawn_member,
+    OpaqueParts, UnknownMembers, ValueSource, check_argument, check_recorded_argument, check_retyped_value,
+    check_value, find_withdrawn_member, list_opaque_argument_parts, list_opaque_parts,
 };
 pub use writer::{DescribeType, SchemaWriter, TypeTag};
 
@@ -48,6 +48,8 @@ pub struct Schema {
     pub exported_types: Vec<NodeIndex>,
     /// All types. Each struct, enum and newtype of the source has exactly one node.
     pub nodes: Vec<Node>,
+    /// The nodes that are an `Encoded<T>`, in ascending order. The schema query re-encodes their items.
+    pub encoded_nodes: Vec<NodeIndex>,
     /// The members that earlier versions of each struct or enum have had. Only a [`TypeHistory`] has any.
     pub hidden_members: BTreeMap<NodeIndex, Vec<HiddenMember>>,
 }
@@ -272,6 +274,21 @@ impl<'a> Type<'a> {
             self = self.schema.get_type(*content);
         }
         self
+    }
+
+    /// Returns whether it contains an `Encoded<T>`.
+    pub fn has_encoded_type(self, budget: &mut StepBudget) -> Result<bool, Mismatch> {
+        let (Schema { nodes, encoded_nodes, .. }, mut visited) = (self.schema, BTreeSet::new());
+        let mut pending = Vec::from_iter((!encoded_nodes.is_empty()).then_some(self.index));
+        while let Some(index) = pending.pop() {
+            let children = nodes[index].list_children();
+            budget.take_steps(8 * (1 + children.len()))?;
+            if encoded_nodes.binary_search(&index).is_ok() {
+                return Ok(true);
+            }
+            pending.extend(children.into_iter().filter(|child| visited.insert(*child)));
+        }
+        Ok(false)
     }
 
     /// Returns a description that is equal for two types only if they have the same values. It omits the names of types.

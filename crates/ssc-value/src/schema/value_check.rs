@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::mismatch::{Mismatch, StepBudget, describe_node, format_name};
 use super::{Enum, Field, HiddenMember, Node, NodeIndex, Schema, StructLayout, Type};
-use crate::cbor::{Head, MAX_DEPTH, Reader};
+use crate::cbor::{Head, MAX_DEPTH, Reader, convert_integer_exactly};
 
 const NULL_BYTE: u8 = 0xf6;
 const SOME_HEAD: [u8; 2] = [0xd8, 0x7a];
@@ -95,6 +95,33 @@ pub fn find_withdrawn_member(
     budget.take_steps(0).map(|()| mismatch)
 }
 
+/// The parts of a value whose meaning the schema of their writer decides, and not their bytes.
+#[derive(Debug, Default)]
+pub struct OpaqueParts<'a> {
+    /// The item of each `Encoded<T>`, after the index of its type in [`Schema::encoded_nodes`].
+    pub encoded_items: Vec<(usize, &'a [u8])>,
+    /// The node of a struct, or `None` for the parameters, and the index of a field that takes its default.
+    pub defaulted_fields: BTreeSet<(Option<NodeIndex>, usize)>,
+    /// The first item of each `array` struct, by node.
+    pub array_structs: BTreeMap<NodeIndex, &'a [u8]>,
+}
+
+/// Returns the parts of the stored value `bytes`, up to the first mismatch.
+pub fn list_opaque_parts<'a>(value_type: Type, bytes: &'a [u8], budget: &mut StepBudget) -> OpaqueParts<'a> {
+    let checker = Checker::new(bytes, ValueSource::Storage, budget);
+    checker.collect_opaque_parts(|checker| checker.check_item(value_type, None))
+}
+
+/// Like [`list_opaque_parts`], for an argument.
+pub fn list_opaque_argument_parts<'a>(
+    (schema, parameters): (&Schema, &[Field]),
+    bytes: &'a [u8],
+    budget: &mut StepBudget,
+) -> OpaqueParts<'a> {
+    let checker = Checker::new(normalize_argument(bytes), ValueSource::Service, budget);
+    checker.collect_opaque_parts(|checker| checker.check_parameters(Record::from_parameters(schema, parameters), None))
+}
+
 fn normalize_argument(bytes: &[u8]) -> &[u8] {
     if matches!(bytes, [] | [NULL_BYTE]) { &[0x80] } else { bytes }
 }
@@ -108,6 +135,8 @@ pub(super) fn canonicalize_value(value_type: Type, bytes: &[u8], budget: &mut St
 #[derive(Clone, Copy)]
 struct Record<'s> {
     schema: &'s Schema,
+    /// It is `None` for parameters.
+    node: Option<NodeIndex>,
     layout: StructLayout,
     fields: &'s [Field],
     hidden_members: &'s [HiddenMember],
@@ -115,7 +144,7 @@ struct Record<'s> {
 
 impl<'s> Record<'s> {
     fn from_parameters(schema: &'s Schema, fields: &'s [Field]) -> Self {
-        Self { schema, layout: StructLayout::Array, fields, hidden_members: &[] }
+        Self { schema, node: None, layout: StructLayout::Array, fields, hidden_members: &[] }
     }
 
     /// Returns the hidden fields with `name`.
@@ -130,6 +159,7 @@ impl<'s> Record<'s> {
         let (schema, layout) = (value_type.schema, definition.layout);
         Some(Self {
             schema,
+            node: Some(value_type.index),
             layout,
             fields: &definition.fields,
             hidden_members: schema.get_hidden_members(value_type.index),
@@ -184,6 +214,8 @@ struct Checker<'a, 'b> {
     unknown_members: UnknownMembers<'a>,
     /// Whether the check has failed on a hidden member of the type that reads the value.
     has_withdrawn_member: bool,
+    /// It is set while they are collected.
+    opaque_parts: Option<OpaqueParts<'a>>,
 }
 
 impl<'a, 'b> Checker<'a, 'b> {
@@ -199,7 +231,14 @@ impl<'a, 'b> Checker<'a, 'b> {
             canonical: None,
             unknown_members: BTreeMap::new(),
             has_withdrawn_member: false,
+            opaque_parts: None,
         }
+    }
+
+    fn collect_opaque_parts(mut self, check: impl FnOnce(&mut Self) -> Result<(), Mismatch>) -> OpaqueParts<'a> {
+        self.opaque_parts = Some(OpaqueParts::default());
+        let _ = check(&mut self);
+        self.opaque_parts.unwrap_or_default()
     }
 
     /// Checks an array, or a map by name.
@@ -313,7 +352,13 @@ impl<'a, 'b> Checker<'a, 'b> {
         let (node, start) = (value_type.get_node(), self.get_remainder());
         if *node == Node::Dynamic {
             self.skip_item()?;
-            return self.append_canonical(&start[..start.len() - self.reader.get_remaining_bytes()]);
+            let item = &start[..start.len() - self.reader.get_remaining_bytes()];
+            if let Some(parts) = &mut self.opaque_parts
+                && let Ok(index) = value_type.schema.encoded_nodes.binary_search(&value_type.index)
+            {
+                parts.encoded_items.push((index, item));
+            }
+            return self.append_canonical(item);
         }
         match (node, self.read_head()?) {
             (Node::List(_) | Node::Set(_) | Node::Tuple(_), Head::Array(count)) => {
@@ -325,7 +370,12 @@ impl<'a, 'b> Checker<'a, 'b> {
             }
             (Node::Struct(_), head) => {
                 let record = Record::from_type(value_type).expect("the type is a struct");
-                self.check_record(head, record, replaced.and_then(Record::from_type))
+                self.check_record(head, record, replaced.and_then(Record::from_type))?;
+                if let Some(parts) = self.opaque_parts.as_mut().filter(|_| record.layout == StructLayout::Array) {
+                    let item = &start[..start.len() - self.reader.get_remaining_bytes()];
+                    parts.array_structs.entry(value_type.index).or_insert(item);
+                }
+                Ok(())
             }
             (Node::Enum(definition), Head::Text(name)) => {
                 self.check_variant(value_type, definition, replaced, name, false)
@@ -346,6 +396,12 @@ impl<'a, 'b> Checker<'a, 'b> {
             ValueSource::Closed => replaced.is_some_and(|replaced| *replaced.get_node() == Node::Float(32)),
             _ => !is_stored,
         };
+        // The SDK of version 4 reads no float from such an integer, so no upgrade may rely on that.
+        if let (Node::Float(bits), Head::Tag(_), ValueSource::Service | ValueSource::Client) = (node, head, self.source)
+        {
+            let value = self.read_integer(head, true)?.and_then(convert_integer_exactly);
+            return Ok(value.is_some_and(|value| *bits == 64 || f64::from(value as f32) == value));
+        }
         let mut accept_if = |is_valid: bool, canonical: &[u8]| self.append_canonical(canonical).map(|()| is_valid);
         match (node, head) {
             (Node::Unit, Head::Null) => Ok(true),
@@ -386,19 +442,23 @@ impl<'a, 'b> Checker<'a, 'b> {
         }
     }
 
-    fn check_integer(&mut self, head: Head, bits: u8, is_signed: bool) -> Result<bool, Mismatch> {
-        // A negative integer is `-1 - magnitude`.
-        let (is_negative, magnitude) = match head {
+    /// Returns whether the integer that starts with `head` is `-1 - n`, and `n`.
+    fn read_integer(&mut self, head: Head, may_be_bignum: bool) -> Result<Option<(bool, u128)>, Mismatch> {
+        Ok(Some(match head {
             Head::Unsigned(value) => (false, value.into()),
             Head::Negative(value) => (true, value.into()),
-            Head::Tag(tag @ (2 | 3)) if bits == 128 => match self.read_head()? {
+            Head::Tag(tag @ (2 | 3)) if may_be_bignum => match self.read_head()? {
                 Head::Bytes(bytes) if bytes.len() <= 16 => {
                     (tag == 3, bytes.iter().fold(0, |value, byte| value << 8 | u128::from(*byte)))
                 }
-                _ => return Ok(false),
+                _ => return Ok(None),
             },
-            _ => return Ok(false),
-        };
+            _ => return Ok(None),
+        }))
+    }
+
+    fn check_integer(&mut self, head: Head, bits: u8, is_signed: bool) -> Result<bool, Mismatch> {
+        let Some((is_negative, magnitude)) = self.read_integer(head, bits == 128)? else { return Ok(false) };
         let value = if is_negative { !magnitude } else { magnitude };
         self.append_canonical(&value.to_le_bytes()[..usize::from(bits / 8)])?;
         let max_magnitude = u128::MAX >> (128 - bits + u8::from(is_signed));
@@ -541,9 +601,17 @@ impl<'a, 'b> Checker<'a, 'b> {
                     values[index].1 = Some(checker.check_field(record, replaced, index).map_err(locate(index))?);
                 }
             }
-            values.into_iter().enumerate().try_for_each(|(index, (_, value))| match value {
+            values.into_iter().enumerate().try_for_each(|(index, (has_occurred, value))| match value {
                 Some(canonical) => checker.append_canonical(&canonical),
-                None => checker.check_absent_field(record, replaced, index).map_err(locate(index)),
+                None => {
+                    // Serde can give an absent field of any type a default, but no parameter.
+                    if let Some(parts) = &mut checker.opaque_parts
+                        && (record.fields[index].default.is_some() || (!has_occurred && record.node.is_some()))
+                    {
+                        parts.defaulted_fields.insert((record.node, index));
+                    }
+                    checker.check_absent_field(record, replaced, index).map_err(locate(index))
+                }
             })
         })
     }

@@ -7,6 +7,7 @@
 use std::any::TypeId;
 
 use super::{Field, MethodKind, Node, NodeIndex, Schema, StructLayout};
+use crate::{Bytes, cbor};
 
 pub(super) const FORMAT_VERSION: u8 = 1;
 pub(super) const ARRAY_START: u8 = 0x9f;
@@ -14,6 +15,22 @@ pub(super) const ARRAY_END: u8 = 0xff;
 /// The tags of declarations follow those of [`MethodKind`].
 pub(super) const STORAGE_FIELD_TAG: usize = 4;
 pub(super) const EXPORTED_TYPE_TAG: usize = 5;
+/// [`TypeTag::Dynamic`] in its longest encoding, which marks an `Encoded<T>`. Protocol version 4 reads it as a `Dynamic`.
+pub(super) const ENCODED_TAG: [u8; 9] = [0x1b, 0, 0, 0, 0, 0, 0, 0, TypeTag::Dynamic as u8];
+
+/// Decodes an item as a serde type, and encodes the result.
+pub type Reencode = fn(&[u8]) -> Result<Vec<u8>, cbor::Error>;
+/// Returns the reply to an argument of the schema query, if that has items to re-encode.
+type AnswerQuery = fn(&[Reencode], &[u8]) -> Option<Vec<u8>>;
+
+/// The one parameter lists items, each after the index of its type among the `reencoders`. The reply has a `Result` for each.
+fn reencode_items(reencoders: &[Reencode], argument: &[u8]) -> Option<Vec<u8>> {
+    let (items,): (Vec<(usize, &[u8])>,) = cbor::decode(argument).ok()?;
+    let results = items
+        .into_iter()
+        .map(|(index, item)| Some(reencoders.get(index)?(item).map(Bytes).map_err(cbor::Error::into_message)));
+    Some(cbor::encode(&results.collect::<Option<Vec<_>>>()?))
+}
 
 /// Writes exactly one type.
 pub type DescribeType = fn(&mut SchemaWriter);
@@ -63,12 +80,21 @@ pub enum TypeTag {
 pub struct SchemaWriter<Id = TypeId> {
     output: Vec<u8>,
     definitions: Vec<Id>,
+    /// One for each `Encoded<T>`, in order.
+    reencoders: Vec<Reencode>,
+    /// It is set with the first of `reencoders`, so that only such a module links it.
+    answer_query: Option<AnswerQuery>,
 }
 
 impl<Id: PartialEq> SchemaWriter<Id> {
     /// Starts the schema of the service struct `service_type`.
     pub fn new(service_type: &str) -> Self {
-        let mut writer = Self { output: vec![ARRAY_START, FORMAT_VERSION], definitions: Vec::new() };
+        let mut writer = Self {
+            output: vec![ARRAY_START, FORMAT_VERSION],
+            definitions: Vec::new(),
+            reencoders: Vec::new(),
+            answer_query: None,
+        };
         writer.write_name(service_type);
         writer
     }
@@ -77,6 +103,19 @@ impl<Id: PartialEq> SchemaWriter<Id> {
     pub fn into_bytes(mut self) -> Vec<u8> {
         self.output.push(ARRAY_END);
         self.output
+    }
+
+    /// Returns the reply of the schema query, which is the encoding unless its argument has items to re-encode.
+    pub fn into_reply(self, get_argument: fn() -> Vec<u8>) -> Vec<u8> {
+        let reply = self.answer_query.and_then(|answer_query| answer_query(&self.reencoders, &get_argument()));
+        reply.unwrap_or_else(|| self.into_bytes())
+    }
+
+    /// Writes the type of an `Encoded<T>`.
+    pub fn write_encoded_type(&mut self, reencode: Reencode) {
+        self.output.extend_from_slice(&ENCODED_TAG);
+        self.reencoders.push(reencode);
+        self.answer_query = Some(reencode_items);
     }
 
     /// Declares a storage field. The type of its values follows.
@@ -215,6 +254,7 @@ impl SchemaWriter<NodeIndex> {
             Node::Bytes(None) => (TypeTag::Bytes, None),
             Node::Bytes(length) => (TypeTag::FixedBytes, length),
             Node::Uuid => (TypeTag::Uuid, None),
+            Node::Dynamic if schema.encoded_nodes.contains(&index) => return self.output.extend(ENCODED_TAG),
             Node::Dynamic => (TypeTag::Dynamic, None),
             Node::Option(_) => (TypeTag::Option, None),
             Node::List(_) => (TypeTag::List, None),

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{CallOutcome, Digest, MethodName, ServiceName, StateError, StateRead, StateWrite, Timestamp};
 
 use super::checks::ModulePair;
+use super::reencoding::check_encoded_items;
 use super::scan::Scan;
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
@@ -23,7 +24,7 @@ use crate::resources::cost::{DATA_BYTE_FUEL, TASK_FUEL};
 use crate::scheduler::task::{LaneId, Task};
 use crate::scheduler::timers::MethodTimer;
 use crate::state::description::{DescribeState, StateDescription, describe_fields};
-use crate::state::keys::{Table, decode_record, scan_records};
+use crate::state::keys::{Table, build_record_error, decode_record, scan_records};
 use crate::state::services::Service;
 
 /// Beyond this number of callers with held calls, the calls of all callers are held.
@@ -65,7 +66,12 @@ impl PendingUpgrades {
     pub fn load(state: &impl StateRead) -> Result<Self, StateError> {
         let (table, mut upgrades) = (Table::PendingUpgrade, BTreeMap::new());
         scan_records(state, &table.build_key(&[]), &table.get_end_key(), |key, value| {
-            upgrades.insert(parse_service_key(key)?, decode_record(key, value)?);
+            let (mut upgrade, review): (PendingUpgrade, _) =
+                postcard::take_from_bytes(value).map_err(|error| build_record_error(key, error))?;
+            if !review.is_empty() {
+                upgrade.scan.review = decode_record(key, review)?;
+            }
+            upgrades.insert(parse_service_key(key)?, upgrade);
             Ok(true)
         })?;
         Ok(Self { upgrades, ..Self::default() })
@@ -84,6 +90,11 @@ impl PendingUpgrades {
         self.has_command(name, command_digest).then(|| self.upgrades.remove(name))?
     }
 
+    /// Removes the upgrade of `name`, if it has encoded items to check.
+    fn take_unchecked_upgrade(&mut self, name: &ServiceName) -> Option<PendingUpgrade> {
+        (!self.upgrades.get(name)?.scan.review.encoded_items.is_empty()).then(|| self.upgrades.remove(name))?
+    }
+
     pub(super) fn put_upgrade(&mut self, name: &ServiceName, upgrade: PendingUpgrade) {
         self.changed_names.insert(name.clone());
         self.upgrades.insert(name.clone(), upgrade);
@@ -94,7 +105,10 @@ impl PendingUpgrades {
         let compute_work_time = |upgrade: &PendingUpgrade| {
             let is_suspended = |module_id: &u64| invocations.has_suspended_module(upgrade.service_id, *module_id);
             let ids = &upgrade.awaited_module_ids;
-            let is_waiting = upgrade.scan.refusal.is_none() && !ids.is_empty() && ids.iter().all(is_suspended);
+            let is_waiting = upgrade.scan.refusal.is_none()
+                && upgrade.scan.review.samples.is_empty()
+                && !ids.is_empty()
+                && ids.iter().all(is_suspended);
             upgrade.drain_deadline.filter(|_| is_waiting).map_or(timer_time, |deadline| deadline.max(timer_time))
         };
         self.upgrades.values().map(compute_work_time).min()
@@ -104,7 +118,7 @@ impl PendingUpgrades {
         for name in std::mem::take(&mut self.changed_names) {
             let key = Table::PendingUpgrade.build_name_key(&name);
             match self.upgrades.get(&name) {
-                Some(upgrade) => state.put_record(&key, upgrade, false),
+                Some(upgrade) => state.put_record(&key, &(upgrade, &upgrade.scan.review), false),
                 None => state.delete(&key),
             }
         }
@@ -152,6 +166,11 @@ pub fn run_task_during_upgrade(
     context.run_task(name, task)?;
     if !context.state.scheduler.has_lane(name, LaneId::Upgrade) {
         discard_pending_upgrade(context, name)?;
+    }
+    // No other guest can run while a transaction commits.
+    if let Some(mut upgrade) = context.state.upgrades.take_unchecked_upgrade(name) {
+        check_encoded_items(context, name, &mut upgrade)?;
+        context.state.upgrades.put_upgrade(name, upgrade);
     }
     Ok(())
 }

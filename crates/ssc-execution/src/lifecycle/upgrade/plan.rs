@@ -16,6 +16,7 @@ use ssc_value::schema::{Comparison, Member, Mismatch, StepBudget, Usage, compare
 
 use super::hidden_types::HiddenTypes;
 use super::interface::{list_withdrawn_methods, plan_interface};
+use super::review::format_encoded_path;
 use crate::lifecycle::schema::{HiddenMembers, ModuleSchema, StorageFormats, format_field_name, has_other_keys};
 
 /// The error is an exceeded [`StepBudget`].
@@ -199,7 +200,9 @@ pub fn plan_upgrade(change: ModuleChange, budget: &mut StepBudget) -> Result<Upg
             true => (has_hidden_mismatch || (has_conflict && is_open)) && Check::StoredConflict.is_enabled(),
             false => check.is_enabled(),
         };
-        if has_other_keys || needs_scan {
+        let has_encoded_items =
+            read.has_encoded_type(budget)? && !change.unchecked_fields.contains(&format_encoded_path(prefix));
+        if has_other_keys || needs_scan || has_encoded_items {
             plan.field_scans.push(FieldScan { prefix: prefix.into(), has_other_keys, is_subtype });
         } else {
             sees_all_slots &= !is_open;

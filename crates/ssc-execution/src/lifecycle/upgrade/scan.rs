@@ -11,6 +11,8 @@ use ssc_value::schema::StepBudget;
 
 use super::checks::{CheckResult, ModulePair};
 use super::plan::{FieldScan, ScanFindings};
+use super::reencoding::MAX_STEP_ITEM_BYTES;
+use super::review::Review;
 use crate::resources::cost::{DATA_BYTE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
 use crate::scheduler::lane::{LaneBookmark, LaneCursor};
 use crate::scheduler::task::Task;
@@ -35,6 +37,9 @@ pub struct Scan {
     pub findings: ScanFindings,
     /// The outcome of the upgrade after the first mismatch.
     pub refusal: Option<CallOutcome>,
+    /// It follows the record of the upgrade, unless protocol version 4 has written that.
+    #[serde(skip)]
+    pub review: Review,
 }
 
 /// The fuel of one step. It starts no check once `used_fuel` has reached `max_fuel`, which is not 0.
@@ -74,8 +79,8 @@ fn find_last_key(state: &impl StateRead, (start, end): &(Key, Key)) -> Result<Op
 }
 
 impl Scan {
-    pub fn new(fields: Vec<FieldScan>, methods: Vec<MethodName>, may_hide: bool) -> Self {
-        Self { fields, methods, may_hide, ..Self::default() }
+    pub fn new(fields: Vec<FieldScan>, methods: Vec<MethodName>, may_hide: bool, review: Review) -> Self {
+        Self { fields, methods, may_hide, review, ..Self::default() }
     }
 
     /// Returns whether [`Self::check_transaction`] can have an effect.
@@ -94,7 +99,7 @@ impl Scan {
     ) -> Result<bool, StateError> {
         let range_count = self.fields.len() + usize::from(!self.methods.is_empty());
         while self.refusal.is_none() && self.range_index < range_count {
-            if !fuel.has_fuel() {
+            if !fuel.has_fuel() || self.review.encoded_bytes >= MAX_STEP_ITEM_BYTES {
                 return Ok(false);
             }
             self.check_range(state, modules, service_id, fuel)?;
@@ -125,29 +130,30 @@ impl Scan {
         if let Some((start, end)) = self.remaining_range.take() {
             let prefix_length = build_storage_prefix(service_id).len();
             scan_records(state, &start, &end, |key, value| {
-                if !fuel.has_fuel() {
+                if !fuel.has_fuel() || self.review.encoded_bytes >= MAX_STEP_ITEM_BYTES {
                     self.remaining_range = Some((Bytes::copy_from_slice(key), end.clone()));
                     return Ok(false);
                 }
+                let (entry, sample_count) = ((&key[prefix_length.min(key.len())..], value), self.review.samples.len());
                 self.refusal = match field {
-                    Some(field) => fuel.run_check(value.len(), |budget| {
-                        modules.check_entry(
-                            field,
-                            (&key[prefix_length..], value),
-                            self.may_hide,
-                            &mut self.findings,
-                            budget,
-                        )
-                    }),
+                    Some(field) => {
+                        fuel.used_fuel += self.review.review_entry(modules, &field.prefix, entry) * SCHEMA_STEP_FUEL;
+                        fuel.run_check(value.len(), |budget| {
+                            modules.check_entry(field, entry, self.may_hide, &mut self.findings, budget)
+                        })
+                    }
                     None => {
                         let timer = MethodTimer::decode(key, value)?;
+                        fuel.used_fuel +=
+                            self.review.review_argument(modules, (&timer.method, &timer.argument)) * SCHEMA_STEP_FUEL;
                         fuel.run_check(value.len(), |budget| check_timer(modules, &self.methods, &timer, budget))
                     }
                 };
-                if self.refusal.is_some()
+                if (self.refusal.is_some() || self.review.samples.len() > sample_count)
                     && field.is_some()
                     && let Some(tombstone) = find_stored_tombstone(state, service_id, key)?
                 {
+                    self.review.samples.truncate(sample_count);
                     let next_key = Bytes::copy_from_slice(&build_storage_key(service_id, &tombstone.end));
                     (self.refusal, self.remaining_range) = (None, (next_key < end).then(|| (next_key, end.clone())));
                     return Ok(false);
@@ -177,6 +183,7 @@ impl Scan {
             {
                 self.checked_call_count += 1;
                 let payload = (&call.payload.method, &call.payload.argument[..]);
+                fuel.used_fuel += self.review.review_argument(modules, payload) * SCHEMA_STEP_FUEL;
                 self.refusal = fuel.run_check(payload.1.len(), |budget| {
                     modules.check_pending_argument(
                         &self.methods,
@@ -199,15 +206,21 @@ impl Scan {
         mut writes: impl Iterator<Item = (&'a [u8], &'a [u8])>,
         mut timers: impl Iterator<Item = &'b MethodTimer>,
     ) -> u64 {
-        let budget = &mut StepBudget::default();
+        let (budget, mut review_step_count) = (&mut StepBudget::default(), 0);
         let result = writes.try_for_each(|entry @ (key, _)| {
             let end_index = self.fields.partition_point(|field| field.prefix.as_bytes() <= key);
             let field = self.fields[..end_index].last().filter(|field| key.starts_with(field.prefix.as_bytes()));
-            field.map_or(Ok(()), |field| modules.check_entry(field, entry, self.may_hide, &mut self.findings, budget))
+            field.map_or(Ok(()), |field| {
+                review_step_count += self.review.review_entry(modules, &field.prefix, entry);
+                modules.check_entry(field, entry, self.may_hide, &mut self.findings, budget)
+            })
         });
-        self.refusal =
-            result.and_then(|()| timers.try_for_each(|timer| check_timer(modules, &self.methods, timer, budget))).err();
-        budget.get_step_count() * SCHEMA_STEP_FUEL
+        let check_new_timer = |timer: &MethodTimer| {
+            review_step_count += self.review.review_argument(modules, (&timer.method, &timer.argument));
+            check_timer(modules, &self.methods, timer, budget)
+        };
+        self.refusal = result.and_then(|()| timers.try_for_each(check_new_timer)).err();
+        (budget.get_step_count() + review_step_count) * SCHEMA_STEP_FUEL
     }
 }
 

@@ -91,6 +91,32 @@ pub fn build_described_guest(
     wat::parse_str(text.trim_end().strip_suffix(')').unwrap().to_owned() + &additions).unwrap().leak()
 }
 
+/// Like [`build_guest`], for `encoded` items below 24. It re-encodes each as at most `max_item`, and traps on 23.
+pub fn build_reencoding_guest(declarations: &str, version: u32, max_item: u8) -> &'static [u8] {
+    let query = format!(
+        r#"(func (export "ssc_query___schema") (local $end i32) (local $input i32) (local $output i32) (local $item i32)
+          (local.set $end (i32.add (i32.const 0x40000) (call $get_argument (i32.const 0x40000) (i32.const 0x20000))))
+          (if (i32.eq (local.get $end) (i32.const 0x40001)) (then (return (call $describe_schema))))
+          (local.set $input (i32.add (i32.const 0x40002)
+            (i32.add (i32.ge_u (i32.load8_u (i32.const 0x40001)) (i32.const 0x98)) (i32.eq (i32.load8_u (i32.const 0x40001)) (i32.const 0x99)))))
+          (i32.store8 (i32.const 0x60000) (i32.const 0x9f))
+          (local.set $output (i32.const 0x60001))
+          (loop $next
+            (local.set $item (i32.load8_u offset=3 (local.get $input)))
+            (if (i32.eq (local.get $item) (i32.const 23)) (then unreachable))
+            (i64.store (local.get $output) (i64.const 0xff00416b4f62a1))
+            (i32.store8 offset=5 (local.get $output)
+              (select (local.get $item) (i32.const {max_item}) (i32.lt_u (local.get $item) (i32.const {max_item}))))
+            (local.set $output (i32.add (local.get $output) (i32.const 6)))
+            (br_if $next (i32.lt_u (local.tee $input (i32.add (local.get $input) (i32.const 4))) (local.get $end))))
+          (call $reply (i32.const 0x60000) (i32.sub (local.get $output) (i32.const 0x5ffff)) (i32.const 0)))
+        (func $describe_schema"#
+    );
+    wat::parse_str(build_guest_text(declarations, version).replace(r#"(func (export "ssc_query___schema")"#, &query))
+        .unwrap()
+        .leak()
+}
+
 fn escape_bytes(bytes: &[u8]) -> String {
     String::from_iter(bytes.iter().map(|byte| format!("\\{byte:02x}")))
 }

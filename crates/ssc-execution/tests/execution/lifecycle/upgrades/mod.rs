@@ -8,6 +8,7 @@ mod held_requests;
 mod hidden_data;
 mod notation;
 mod random;
+mod review;
 mod rules;
 mod scans;
 mod undeclared;

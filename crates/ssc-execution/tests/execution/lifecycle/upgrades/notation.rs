@@ -58,6 +58,10 @@ impl<'a> Parser<'a> {
             "text" => Node::Text,
             "bytes" => Node::Bytes(None),
             "dynamic" => Node::Dynamic,
+            "encoded" => {
+                self.schema.encoded_nodes.push(self.schema.nodes.len());
+                Node::Dynamic
+            }
             "?" => Node::Option(self.parse_type()),
             "list" => Node::List(self.parse_type()),
             "set" => Node::Set(self.parse_type()),

@@ -1,0 +1,172 @@
+//! Lets the new module of an upgrade decode and encode each stored `Encoded<T>`.
+//!
+//! An item passes if the result equals it, or equals the result of the deployed module: a client can store any item, and an
+//! [earlier upgrade](super::review) may have confirmed a change.
+
+use ssc_runtime::End;
+use ssc_types::{Bytes, Digest, Domain, ServiceName};
+use ssc_value::cbor::{self, Head, Reader};
+use ssc_value::schema::SCHEMA_METHOD;
+
+use super::pending::PendingUpgrade;
+use super::review::{EncodedItem, format_encoded_path, format_item};
+use crate::ExecutionError;
+use crate::block::context::BlockContext;
+use crate::lifecycle::schema::{format_key, read_schema, run_schema_query};
+use crate::resources::cost::SCHEMA_STEP_FUEL;
+use crate::state::erasure::find_stored_tombstone;
+use crate::state::keys::build_storage_key;
+
+/// A step of a scan starts no check once its items have this size.
+pub const MAX_STEP_ITEM_BYTES: usize = 32 << 10;
+const MAX_PRINTED_ERROR_BYTES: usize = 200;
+/// Hashing one item of a value takes about this many steps.
+const HASH_STEP_COUNT: u64 = 16;
+
+/// The encoding that a module gives an item, or why it has none.
+type Reencoding = Result<Bytes, String>;
+
+/// Runs the queries for one step or transaction. Together they may use what decoding and encoding in two transactions could.
+struct Reencoder<'a, 'b> {
+    context: &'a mut BlockContext<'b>,
+    name: &'a ServiceName,
+    remaining_fuel: u64,
+}
+
+impl Reencoder<'_, '_> {
+    /// Returns a result for each of `items`, or the cause of the query's failure.
+    fn reencode_items<'a>(
+        &mut self,
+        module_id: u64,
+        items: impl Iterator<Item = (usize, &'a Bytes)>,
+    ) -> Result<Result<Vec<Reencoding>, String>, ExecutionError> {
+        let items = Vec::from_iter(items);
+        if items.is_empty() {
+            return Ok(Ok(Vec::new()));
+        }
+        let query = (SCHEMA_METHOD, &cbor::encode(&(&items,))[..]);
+        let result = run_schema_query(self.context, (self.name, module_id), query, self.remaining_fuel)?;
+        let (end, _, fuel) = result.expect("a declared module has the schema query");
+        self.remaining_fuel = self.remaining_fuel.saturating_sub(fuel);
+        let results = match end {
+            End::Replied { value, .. } => cbor::decode::<Vec<Reencoding>>(&value).ok(),
+            End::Failed { message, .. } => return Ok(Err(message)),
+            End::Suspended { .. } | End::TailCall { .. } => None,
+        };
+        Ok(results.filter(|results| results.len() == items.len()).ok_or_else(|| "its reply is malformed".into()))
+    }
+
+    fn is_equivalent(&mut self, left: &[u8], right: &[u8]) -> bool {
+        let mut item_count = 0;
+        let mut hash_value = |bytes| hash_item(&mut Reader::new(bytes), &mut item_count).ok();
+        let is_equivalent = left == right || hash_value(left).is_some_and(|digest| Some(digest) == hash_value(right));
+        self.context.charge_fuel(item_count * HASH_STEP_COUNT * SCHEMA_STEP_FUEL);
+        is_equivalent
+    }
+
+    /// Returns the first of `items` that the upgrade would change, and how.
+    fn find_changed_item<'a>(
+        &mut self,
+        (service_id, [old_module_id, new_module_id]): (u64, [u64; 2]),
+        items: &'a [EncodedItem],
+    ) -> Result<Option<(&'a EncodedItem, String)>, ExecutionError> {
+        let results =
+            match self.reencode_items(new_module_id, items.iter().map(|item| (item.type_indices.0, &item.bytes)))? {
+                Ok(results) => results,
+                Err(cause) => {
+                    return Ok(Some((
+                        &items[0],
+                        format!("or a later item makes the module fail: {}", truncate_error(&cause)),
+                    )));
+                }
+            };
+        let mut changes = Vec::from_iter(items.iter().zip(results));
+        changes.retain(|(item, result)| !result.as_ref().is_ok_and(|bytes| self.is_equivalent(bytes, &item.bytes)));
+        let old_items = changes.iter().filter_map(|(item, _)| Some((item.type_indices.1?, &item.bytes)));
+        let mut old_results = self.reencode_items(old_module_id, old_items)?.unwrap_or_default().into_iter();
+        for (item, result) in changes {
+            let is_unchanged = match (item.type_indices.1.and_then(|_| old_results.next()), &result) {
+                (Some(Ok(old)), Ok(new)) => self.is_equivalent(&old, new),
+                (old, new) => matches!((old, new), (Some(Err(_)), Err(_))),
+            };
+            let key = build_storage_key(service_id, &[item.prefix.as_bytes(), &item.key].concat());
+            if !is_unchanged && find_stored_tombstone(self.context.tree, service_id, &key)?.is_none() {
+                let change = match result {
+                    Ok(bytes) => format!("would read as {}", format_item(&bytes)),
+                    Err(cause) => format!("would not decode: {}", truncate_error(&cause)),
+                };
+                return Ok(Some((item, change)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn truncate_error(cause: &str) -> &str {
+    &cause[..cause.floor_char_boundary(MAX_PRINTED_ERROR_BYTES)]
+}
+
+/// Hashes the next item without its null fields, and without the order of elements and entries, in which equal hash tables differ.
+fn hash_item(reader: &mut Reader, item_count: &mut u64) -> Result<Digest, cbor::Error> {
+    *item_count += 1;
+    let head = reader.read_head()?;
+    let (kind, mut remaining_count): (&[u8], _) = match head {
+        Head::Array(count) => (b"array", count),
+        Head::Map(count) => (b"map", count),
+        Head::Tag(tag) => (&tag.to_be_bytes(), Some(1)),
+        Head::Bytes(bytes) => return Ok(Digest::hash_parts(Domain::Module, &[b"b", bytes])),
+        Head::Text(bytes) => return Ok(Digest::hash_parts(Domain::Module, &[b"t", bytes])),
+        scalar => return Ok(Digest::hash_parts(Domain::Module, &[b"s", format!("{scalar:?}").as_bytes()])),
+    };
+    let mut entries = Vec::new();
+    while reader.has_next(&mut remaining_count) {
+        let mut hash_nested = |reader: &mut Reader| reader.read_nested(|reader| hash_item(reader, item_count));
+        let key = matches!(head, Head::Map(_)).then(|| hash_nested(reader)).transpose()?;
+        if key.is_none() || !reader.skip_byte(cbor::NULL[0]) {
+            entries.push((key, hash_nested(reader)?));
+        }
+    }
+    entries.sort_unstable();
+    Ok(Digest::hash_value(Domain::Module, &(0u8, kind, entries)))
+}
+
+/// Checks and removes the encoded items that the scan of `upgrade` has collected. A changed one becomes a sample.
+pub fn check_encoded_items(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    upgrade: &mut PendingUpgrade,
+) -> Result<(), ExecutionError> {
+    let review = &mut upgrade.scan.review;
+    let items = std::mem::take(&mut review.encoded_items);
+    review.encoded_bytes = 0;
+    if items.is_empty() {
+        return Ok(());
+    }
+    let Some(service) = context.state.services.find_same_service(context.tree, name, upgrade.service_id)? else {
+        return Ok(());
+    };
+    let remaining_fuel = 2 * context.limits.max_transaction_fuel;
+    let mut reencoder = Reencoder { context, name, remaining_fuel };
+    // The reply of a query is limited, so a batch has one item, or at most the size of a step.
+    let mut batch_bytes = 0;
+    let is_same_batch = |previous: &EncodedItem, next: &EncodedItem| {
+        batch_bytes += previous.measure_size();
+        let is_same = previous.prefix == next.prefix && batch_bytes + next.measure_size() <= MAX_STEP_ITEM_BYTES;
+        batch_bytes = if is_same { batch_bytes } else { 0 };
+        is_same
+    };
+    for batch in items.chunk_by(is_same_batch) {
+        let path = format_encoded_path(&batch[0].prefix);
+        if review.needs_sample(&path)
+            && let Some((item, change)) =
+                reencoder.find_changed_item((service.id, [service.module_id, upgrade.module_id]), batch)?
+        {
+            let (schema, fuel) = read_schema(reencoder.context.tree, upgrade.module_id)?;
+            reencoder.context.charge_fuel(fuel);
+            let key = format_key(&item.key, &schema.key_layouts[&item.prefix]);
+            let location = if item.key.is_empty() { String::new() } else { format!(" at the key {key}") };
+            review.add_sample(path, || format!("the item {}{location} {change}", format_item(&item.bytes)));
+        }
+    }
+    Ok(())
+}

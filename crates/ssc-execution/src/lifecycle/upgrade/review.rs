@@ -1,0 +1,200 @@
+//! Finds the data whose meaning an upgrade may change although it decodes. The developer must confirm each such *path*.
+//!
+//! An undeclared module shows neither the defaults of its fields nor the order in its arrays. No schema shows what an `Encoded<T>` means,
+//! so the new module [re-encodes](super::reencoding) each stored one.
+
+use serde::{Deserialize, Serialize};
+use ssc_types::{Bytes, CallOutcome, MethodName, RejectionReason};
+use ssc_value::cbor::{NULL, Reader};
+use ssc_value::schema::{
+    Field, LOG_KEY_LAYOUT, Node, NodeIndex, OpaqueParts, Schema, StepBudget, list_opaque_argument_parts,
+    list_opaque_parts,
+};
+
+use super::checks::ModulePair;
+use crate::lifecycle::schema::{format_field_name, format_key};
+use crate::state::outcomes::build_rejection;
+
+/// A refusal has at most this many samples. The next attempt shows the others.
+const MAX_SAMPLE_COUNT: usize = 16;
+const MAX_PRINTED_ITEM_BYTES: usize = 100;
+const MAX_PRINTED_FIELD_COUNT: usize = 16;
+/// About the bytes whose re-encoding takes as much fuel as that of an empty item.
+const ITEM_OVERHEAD_BYTES: usize = 16;
+
+/// A stored `Encoded<T>`.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncodedItem {
+    pub prefix: String,
+    /// The key of its value, without `prefix`.
+    pub key: Bytes,
+    pub bytes: Bytes,
+    /// The index of its type among the encoded ones of the new module, and of the deployed one if that has it.
+    pub type_indices: (usize, Option<usize>),
+}
+
+impl EncodedItem {
+    pub fn measure_size(&self) -> usize {
+        ITEM_OVERHEAD_BYTES + self.bytes.len()
+    }
+}
+
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Review {
+    /// The values of `--unchecked-field`.
+    confirmed_paths: Vec<String>,
+    /// The unconfirmed paths, each with a description of its first value. One refuses the upgrade.
+    pub samples: Vec<(String, String)>,
+    /// The items that the new module has yet to re-encode.
+    pub encoded_items: Vec<EncodedItem>,
+    /// Their size.
+    pub encoded_bytes: usize,
+}
+
+/// Returns the path that stands for all `Encoded<T>` in the storage field `prefix`.
+pub fn format_encoded_path(prefix: &str) -> String {
+    format!("{}.Encoded", format_field_name(prefix))
+}
+
+/// Returns the start of the diagnostic notation of `item`.
+pub fn format_item(item: &[u8]) -> String {
+    let text = minicbor::display(&item[..item.len().min(8 * MAX_PRINTED_ITEM_BYTES)]).to_string();
+    let end = text.floor_char_boundary(MAX_PRINTED_ITEM_BYTES);
+    text[..end].replace(char::is_control, " ") + if end < text.len() { "..." } else { "" }
+}
+
+/// Returns the name and the fields of the struct `node`. The content of a variant has the name of that.
+fn describe_struct<'a>(schema: &'a Schema, node: NodeIndex, budget: &mut StepBudget) -> (&'a str, &'a [Field]) {
+    let Node::Struct(definition) = &schema.nodes[node] else { unreachable!("the node {node} is a struct") };
+    if !definition.name.is_empty() {
+        return (&definition.name, &definition.fields);
+    }
+    // An enum precedes the contents of its variants. The count only serves the charge.
+    let mut enums = schema.nodes[..node].iter().rev().inspect(|_| _ = budget.take_steps(1));
+    let variant = enums.find_map(|other| match other {
+        Node::Enum(other) => other.variants.iter().find(|variant| variant.content == Some(node)),
+        _ => None,
+    });
+    (variant.map_or("", |variant| &variant.name), &definition.fields)
+}
+
+/// Returns the fields of an `array` struct with their values in `item`.
+fn format_fields(fields: &[Field], item: &[u8]) -> String {
+    let mut reader = Reader::new(item);
+    let _ = reader.read_head();
+    let format_field =
+        |field: &Field| Some(format!("{}: {}", field.name.escape_debug(), format_item(reader.read_item().ok()?)));
+    Vec::from_iter(fields.iter().take(MAX_PRINTED_FIELD_COUNT).map_while(format_field)).join(", ")
+}
+
+impl Review {
+    pub fn new(confirmed_paths: &[String]) -> Self {
+        let mut confirmed_paths = confirmed_paths.to_vec();
+        confirmed_paths.sort_unstable();
+        Self { confirmed_paths, ..Self::default() }
+    }
+
+    /// Returns whether a sample of `path` would be stored.
+    pub fn needs_sample(&self, path: &String) -> bool {
+        self.samples.len() < MAX_SAMPLE_COUNT
+            && self.confirmed_paths.binary_search(path).is_err()
+            && self.samples.iter().all(|(other, _)| other != path)
+    }
+
+    pub fn add_sample(&mut self, path: String, describe_sample: impl FnOnce() -> String) {
+        if self.needs_sample(&path) {
+            self.samples.push((path, describe_sample()));
+        }
+    }
+
+    /// Reviews an entry of the storage field `prefix`. Returns the number of steps.
+    pub fn review_entry(&mut self, modules: ModulePair, prefix: &str, (key, value): (&[u8], &[u8])) -> u64 {
+        let (Some(new), Some(value_type)) = (&modules.new.declared, modules.new.find_value_type(prefix)) else {
+            return 0;
+        };
+        let (is_port, key) = (modules.deployed.declared.is_none(), &key[prefix.len()..]);
+        let layout = &modules.new.key_layouts[prefix];
+        if (!is_port && new.encoded_nodes.is_empty()) || (key.is_empty() && layout.parts == LOG_KEY_LAYOUT) {
+            return 0;
+        }
+        let budget = &mut StepBudget::default();
+        let parts = list_opaque_parts(value_type, value, budget);
+        if is_port {
+            let locate = || {
+                if key.is_empty() {
+                    "the stored value".into()
+                } else {
+                    format!("the value at the key {}", format_key(key, layout))
+                }
+            };
+            self.review_port((new, &[]), &format_field_name(prefix), &parts, locate, budget);
+        }
+        if !parts.encoded_items.is_empty() && self.needs_sample(&format_encoded_path(prefix)) {
+            let old_type = modules.deployed.find_value_type(prefix);
+            let old_items = old_type.map(|old| list_opaque_parts(old, value, budget).encoded_items).unwrap_or_default();
+            let key = Bytes::copy_from_slice(key);
+            for (index, item) in parts.encoded_items {
+                let position = old_items.binary_search_by_key(&item.as_ptr(), |(_, old)| old.as_ptr());
+                let type_indices = (index, position.ok().map(|position| old_items[position].0));
+                let (prefix, key, bytes) = (prefix.into(), key.clone(), Bytes::copy_from_slice(item));
+                let item = EncodedItem { prefix, key, bytes, type_indices };
+                self.encoded_bytes += item.measure_size();
+                self.encoded_items.push(item);
+            }
+        }
+        budget.get_step_count()
+    }
+
+    /// Reviews the argument of a timer or a queued call. Returns the number of steps.
+    pub fn review_argument(&mut self, modules: ModulePair, (method, argument): (&MethodName, &[u8])) -> u64 {
+        let Some(new) = modules.new.declared.as_ref().filter(|_| modules.deployed.declared.is_none()) else { return 0 };
+        let Some(method) = new.find_method(method.as_str()) else { return 0 };
+        let (signature, budget) = ((new, &method.parameters[..]), &mut StepBudget::default());
+        let parts = list_opaque_argument_parts(signature, argument, budget);
+        self.review_port(signature, &method.name, &parts, || "a pending argument".into(), budget);
+        budget.get_step_count()
+    }
+
+    /// `root` is the storage field or the method of the value that `locate` describes.
+    fn review_port(
+        &mut self,
+        (schema, parameters): (&Schema, &[Field]),
+        root: &str,
+        parts: &OpaqueParts,
+        locate: impl Fn() -> String,
+        budget: &mut StepBudget,
+    ) {
+        // Building a path takes about this many steps.
+        let _ = budget.take_steps(16 * (parts.defaulted_fields.len() + parts.array_structs.len()));
+        for &(node, index) in &parts.defaulted_fields {
+            let (name, fields) = node.map_or(("", parameters), |node| describe_struct(schema, node, budget));
+            let member = [name, &fields[index].name].join(".").trim_start_matches('.').escape_debug().to_string();
+            let default = fields[index].default.as_deref().unwrap_or(NULL);
+            let describe = || format!("{} lacks `{member}`, which would read as {}", locate(), format_item(default));
+            self.add_sample(format!("{root}.{member}"), describe);
+        }
+        for (&node, item) in &parts.array_structs {
+            let (name, fields) = describe_struct(schema, node, budget);
+            let name = name.escape_debug();
+            if fields.len() > 1 {
+                let describe = || {
+                    format!("{} has an array that would read as {name} {{ {} }}", locate(), format_fields(fields, item))
+                };
+                self.add_sample(format!("{root}.{name}"), describe);
+            }
+        }
+    }
+
+    /// Returns the outcome of the upgrade, if a path is unconfirmed.
+    pub fn build_refusal(&self) -> Option<CallOutcome> {
+        let samples = Vec::from_iter(self.samples.iter().map(|(path, sample)| format!("in `{path}`, {sample}")));
+        let options = String::from_iter(self.samples.iter().map(|(path, _)| format!(" --unchecked-field {path}")));
+        let message = format!(
+            "nothing can check that the module reads this data as it was written: {}. Correct the types, or if these samples are \
+             right, add `{}`",
+            samples.join("; "),
+            options.trim_start()
+        );
+        (!samples.is_empty()).then(|| build_rejection(RejectionReason::Conflict, message))
+    }
+}

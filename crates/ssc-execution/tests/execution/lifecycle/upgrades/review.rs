@@ -1,0 +1,97 @@
+//! The data that decodes, but whose meaning an upgrade may change: that of a port, and each `Encoded<T>`.
+
+use super::guest::build_reencoding_guest;
+use super::*;
+
+fn confirm_paths(upgrade: &Upgrade, paths: &[&str]) -> Command {
+    Command::Upgrade(Upgrade {
+        unchecked_fields: paths.iter().map(|path| path.to_string()).collect(),
+        ..upgrade.clone()
+    })
+}
+
+impl Fixture {
+    fn upload_reencoder(&mut self, declarations: &str, max_item: u8) -> Upgrade {
+        self.last_version += 1;
+        let module = self.cluster.upload_module(build_reencoding_guest(declarations, self.last_version, max_item));
+        Upgrade::new(module, Bytes::new())
+    }
+}
+
+#[test]
+fn port_shows_each_default_and_array_until_its_path_is_confirmed() {
+    let item = "{tax: u8 = 0, note: ?u8, price: array {fee: u8, amount: u8}}";
+    for root in ["items", "act"] {
+        let mut fixture = Fixture::new("undeclared items: unit, act(): unit");
+        let value = json!({"price": [100, 3]});
+        fixture.run_script([if root == "act" { SetTimer(build_act(json!([value])), HOUR_MS) } else { Put(7, value) }]);
+        let upgrade = fixture.upload_version(&format!("items: {item}, act(item: {item}, note: ?u8): unit"));
+        let paths = [".tax", ".note", ""].map(|member| format!("{root}.Struct{member}"));
+        let samples = [
+            "lacks `Struct.tax`, which would read as 0",
+            "`Struct.note`, which would read as null",
+            "{ fee: 100, amount: 3 }",
+        ];
+        for (index, sample) in samples.into_iter().enumerate() {
+            let others = paths.iter().map(String::as_str).filter(|path| *path != paths[index]);
+            let outcome = fixture.run_command(confirm_paths(&upgrade, &Vec::from_iter(others.chain(["items"]))));
+            assert_conflict(outcome.clone(), sample);
+            assert_conflict(outcome, &format!("add `--unchecked-field {}`", paths[index]));
+        }
+        assert_conflict(fixture.run_command(Command::ForceDeploy(upgrade.clone())), samples[0]);
+        decode_reply::<()>(&fixture.run_command(confirm_paths(&upgrade, &paths.each_ref().map(String::as_str))));
+        fixture.finish_test();
+    }
+}
+
+#[test]
+fn port_needs_no_option_for_complete_values_but_sees_a_write_during_its_scan() {
+    for (late_value, is_accepted) in [(json!({"tax": 1, "note": null}), true), (json!({"note": 1}), false)] {
+        let mut fixture = Fixture::new("undeclared items: unit");
+        fixture.put_values(1..2000, &json!({"tax": 19, "note": null}));
+        let upgrade = fixture.upload_version("items: {tax: u8 = 0, note: ?u8}");
+        let id = fixture.start_upgrade(&upgrade);
+        fixture.run_script([Put(0, late_value)]);
+        match fixture.cluster.wait_for_outcome(id) {
+            outcome if is_accepted => decode_reply(&outcome),
+            outcome => assert_conflict(outcome, "the value at the key 0x00000000 lacks `Struct.tax`"),
+        }
+        fixture.finish_test();
+    }
+}
+
+#[test]
+fn upgrade_refuses_an_encoded_item_that_it_changes_until_that_is_confirmed() {
+    let declarations = "items: {id: dynamic, payments: list encoded}";
+    let mut fixture = Fixture::new(declarations);
+    fixture.put_values(0..2000, &json!({"id": 22, "payments": [1, 2]}));
+    fixture.run_script([Put(1999, json!({"id": 22, "payments": [1, 9]}))]);
+    let upgrade = fixture.upload_reencoder(declarations, 9);
+    decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
+
+    let upgrade = fixture.upload_reencoder(declarations, 5);
+    let outcome = fixture.run_command(Command::ForceDeploy(upgrade.clone()));
+    assert_conflict(outcome, "in `items.Encoded`, the item 9 at the key 0x000007cf would read as 5");
+    decode_reply::<()>(&fixture.run_command(confirm_paths(&upgrade, &["items.Encoded"])));
+
+    // The deployed module already reads 9 as 5.
+    let [same, other] = [5, 6].map(|max_item| fixture.upload_reencoder(declarations, max_item));
+    decode_reply::<()>(&fixture.run_command(Command::Upgrade(same.clone())));
+    assert_conflict(fixture.run_command(Command::Upgrade(other)), "would read as 6");
+    fixture.finish_test();
+}
+
+#[test]
+fn upgrade_refuses_an_encoded_item_that_is_written_during_its_scan_or_makes_the_module_fail() {
+    for (late_item, expected) in
+        [(9, "the item 9 at the key 0x00000000 would read as 5"), (23, "makes the module fail")]
+    {
+        let mut fixture = Fixture::new("items: encoded");
+        fixture.put_values(1..2000, &json!(1));
+        let upgrade = fixture.upload_reencoder("items: encoded", 5);
+        let id = fixture.start_upgrade(&upgrade);
+        fixture.run_script([Put(0, json!(late_item))]);
+        assert_conflict(fixture.cluster.wait_for_outcome(id), expected);
+        fixture.finish_test();
+    }
+}
