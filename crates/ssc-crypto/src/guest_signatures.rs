@@ -70,3 +70,29 @@ fn is_canonical_point(encoding: &[u8; 32]) -> bool {
     let (y, has_sign) = ((high & u128::MAX >> 1, low), high >> 127 == 1);
     y < PRIME && !(has_sign && [(0, 1), (PRIME.0, PRIME.1 - 1)].contains(&y))
 }
+
+#[cfg(test)]
+mod tests {
+    use aws_lc_rs::digest::{SHA512, digest};
+    use curve25519_dalek::Scalar;
+    use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
+
+    use super::*;
+
+    #[test]
+    fn ed25519_accepts_only_the_canonical_encoding_of_a_point() {
+        // The secret scalar is 1 and `R` is the identity, so `S` is the challenge.
+        let key = ED25519_BASEPOINT_COMPRESSED.0;
+        let build_point = |first: u8, middle: u8, last: u8| [&[first][..], &[middle; 30], &[last]].concat();
+        for (point, is_canonical) in
+            [(build_point(1, 0, 0), true), (build_point(1, 0, 0x80), false), (build_point(0xee, 0xff, 0x7f), false)]
+        {
+            let challenge = digest(&SHA512, &[&point, &key[..], b"message"].concat());
+            let scalar = Scalar::from_bytes_mod_order_wide(challenge.as_ref().try_into().unwrap());
+            assert_eq!(
+                verify_ed25519(&key, b"message", &[&point, &scalar.to_bytes()[..]].concat()),
+                Some(is_canonical)
+            );
+        }
+    }
+}

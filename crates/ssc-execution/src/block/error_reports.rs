@@ -13,12 +13,11 @@ use crate::calls::invocation::{SlotState, Slots};
 use crate::calls::invocation_table::build_blob_key;
 use crate::guest::log_buffer::LogBuffer;
 use crate::guest::refusals::Refusals;
+use crate::guest::tail_reply::{ERROR_PREFIX, find_tail_error};
 use crate::resources::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::scheduler::task::InvocationKey;
 use crate::state::keys::{Table, decode_record, read_record, read_required};
 
-/// The start of the CBOR map `{"Err": value}`.
-const ERROR_REPLY_PREFIX: &[u8] = b"\xa1\x63Err";
 /// The part of a message or an error reply that is logged, and that the response to a one-way call carries.
 const MAX_CAUSE_BYTES: usize = 256;
 /// The distinct causes that a block logs per service and kind.
@@ -54,7 +53,7 @@ pub struct ErrorRecord {
 pub fn truncate_outcome(outcome: &mut CallOutcome) {
     let truncate_text = |text: &mut String| text.truncate(text.floor_char_boundary(MAX_CAUSE_BYTES));
     match outcome {
-        CallOutcome::Replied(value) if value.starts_with(ERROR_REPLY_PREFIX) => value.truncate(MAX_CAUSE_BYTES),
+        CallOutcome::Replied(value) if value.starts_with(ERROR_PREFIX) => value.truncate(MAX_CAUSE_BYTES),
         CallOutcome::Replied(value) => *value = Bytes::new(),
         CallOutcome::Rejected(rejection) => truncate_text(&mut rejection.message),
         CallOutcome::Failed(failure) => truncate_text(&mut failure.message),
@@ -64,11 +63,19 @@ pub fn truncate_outcome(outcome: &mut CallOutcome) {
 /// Returns the cause of a rejection, a failure or an error reply.
 pub fn describe_error(outcome: &CallOutcome) -> Option<String> {
     let (kind, message) = match outcome {
-        CallOutcome::Replied(value) => return value.strip_prefix(ERROR_REPLY_PREFIX).map(describe_error_reply),
+        CallOutcome::Replied(value) => return value.strip_prefix(ERROR_PREFIX).map(describe_error_reply),
         CallOutcome::Rejected(rejection) => ("rejected", &rejection.message),
         CallOutcome::Failed(failure) => ("failed", &failure.message),
     };
     Some(format!("{kind}: {}", &message[..message.floor_char_boundary(MAX_CAUSE_BYTES)]))
+}
+
+/// Like [`describe_error`], and also finds the error of a tail call within a reply.
+pub fn describe_discarded_error(outcome: &CallOutcome) -> Option<String> {
+    describe_error(outcome).or_else(|| {
+        let CallOutcome::Replied(reply) = outcome else { return None };
+        find_tail_error(reply).map(|error| format!("its tail call {}", describe_error_reply(error)))
+    })
 }
 
 #[cold]
@@ -157,7 +164,7 @@ impl BlockContext<'_> {
                 }
                 _ => continue,
             };
-            if let Some(cause) = describe_error(outcome) {
+            if let Some(cause) = describe_discarded_error(outcome) {
                 failure_count += u64::from(!matches!(outcome, CallOutcome::Replied(_)));
                 self.report_errors(name, key.service_id, ErrorKind::DiscardedError, cause, 1);
             }

@@ -6,7 +6,7 @@ use ssc_types::{CallOutcome, FailureReason, GroupId, StateError};
 
 use crate::block::call_windows::end_exemption;
 use crate::block::context::BlockContext;
-use crate::block::error_reports::{ErrorKind, describe_error, truncate_outcome};
+use crate::block::error_reports::{ErrorKind, describe_discarded_error, truncate_outcome};
 use crate::calls::invocation::SlotState;
 use crate::moves::{record_ended_call, relay_response, take_foreign_request};
 use crate::requests::idempotency::complete_idempotency_key;
@@ -92,7 +92,7 @@ impl BlockContext<'_> {
             outcome = CallOutcome::Replied(reply.clone());
         } else if !slot.is_dropped {
             outcome = self.limit_response(outcome, self.state.invocations.get_suspended_bytes(key.service_id));
-        } else if let Some(cause) = describe_error(&outcome) {
+        } else if let Some(cause) = describe_discarded_error(&outcome) {
             let name = invocation.service.clone();
             self.report_errors(&name, key.service_id, ErrorKind::DiscardedError, cause, 1);
             if !matches!(outcome, CallOutcome::Replied(_)) {

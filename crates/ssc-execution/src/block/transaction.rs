@@ -264,6 +264,11 @@ impl BlockContext<'_> {
         origin: Origin,
         verdict: &Verdict,
     ) -> Result<Service, ExecutionError> {
+        if let Verdict::Commit(CallOutcome::Replied(reply)) = verdict
+            && !origin.receives_reply()
+        {
+            transaction.effects.refusals.observe_discarded_reply(reply);
+        }
         if transaction.key.invocation_id == 0 && !transaction.slots.entries.is_empty() {
             transaction.key.invocation_id = self.state.counters.allocate_sequence();
         }

@@ -11,6 +11,10 @@ use ssc_value::cbor;
 
 /// The start of the CBOR map `{"Ok": value}`.
 const OK_PREFIX: &[u8] = b"\xa1\x62Ok";
+/// The start of the CBOR map `{"Err": value}`.
+pub const ERROR_PREFIX: &[u8] = b"\xa1\x63Err";
+/// The start of an array of two elements.
+const PAIR_HEAD: &[u8] = b"\x82";
 
 // An error fits behind every prefix.
 const _: () = assert!(2 * MAX_REPLY_PREFIX_BYTES <= MAX_PAYLOAD_BYTES);
@@ -59,6 +63,31 @@ pub fn append_result(prefix: &[u8], outcome: &CallOutcome) -> Vec<u8> {
         }
     };
     [prefix, &cbor::encode(&Err::<(), _>(error))].concat()
+}
+
+/// Returns the result in `reply`, if that has the form of a `TailCall`, alone or in `Ok`.
+fn find_tail_result(reply: &[u8]) -> Option<&[u8]> {
+    let pair = reply.strip_prefix(OK_PREFIX).unwrap_or(reply).strip_prefix(PAIR_HEAD)?;
+    let mut reader = cbor::Reader::new(pair);
+    Some(&pair[reader.read_item_of_any_depth().ok()?.len()..])
+}
+
+/// Returns the encoded error with which the chain of tail calls in `reply` has ended: a `CallError`, or the `Err` of the last callee.
+pub fn find_tail_error(mut reply: &[u8]) -> Option<&[u8]> {
+    loop {
+        let result = find_tail_result(reply)?;
+        reply = result.strip_prefix(OK_PREFIX).unwrap_or(result);
+        if let Some(error) = reply.strip_prefix(ERROR_PREFIX) {
+            return Some(error);
+        }
+    }
+}
+
+/// Returns whether `reply` has the form of a `TailCall` whose call was refused.
+pub fn is_refused_tail_call(reply: &[u8]) -> bool {
+    find_tail_result(reply)
+        .and_then(|result| result.strip_prefix(ERROR_PREFIX))
+        .is_some_and(|error| error.starts_with(b"\xa1\x67Refused"))
 }
 
 /// Like [`append_result`], but a failure replaces an `outcome` with which the reply would exceed [`MAX_PAYLOAD_BYTES`].

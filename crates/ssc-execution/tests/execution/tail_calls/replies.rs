@@ -171,3 +171,33 @@ fn error_of_a_tail_call_is_reported_if_no_caller_can_receive_it() {
     );
     cluster.finish_tail_call_test();
 }
+
+#[test]
+fn error_at_the_end_of_a_chain_is_reported_where_its_reply_is_dropped() {
+    let (mut cluster, [first, second, callee]) = Cluster::with_services(build_limits(), [0, 1, 2]);
+    for (method, arguments) in
+        [("append", json!(["x"])), ("missing", json!([])), ("append_and_fail", json!(["x", false, false]))]
+    {
+        let chain = ("first", &second, "make_tail_call", ("second", &callee, method, arguments));
+        cluster.call_update::<()>(&callee, "start_unobserved", (Some(&first), "make_tail_call", chain));
+    }
+    cluster.drain_work();
+    assert_eq!(
+        cluster.describe_moved_service(&first).errors,
+        ErrorCounts { discarded_error_count: 2, ..Default::default() }
+    );
+    cluster.finish_tail_call_test();
+}
+
+#[test]
+fn refused_tail_call_is_a_discarded_refusal_if_no_caller_can_receive_it() {
+    let (mut cluster, [caller, forwarder]) =
+        Cluster::with_services(Limits { max_call_depth: 1, ..build_limits() }, [0, 1]);
+    let arguments = ("text", &caller, "append", ("x",));
+    cluster.call_update::<()>(&caller, "start_unobserved", (Some(&forwarder), "make_tail_call", arguments));
+    cluster.run_update(&caller, "await_call", (&forwarder, "make_tail_call", arguments));
+    cluster.drain_work();
+    let expected = ErrorCounts { refusal_count: 2, discarded_refusal_count: 1, ..Default::default() };
+    assert_eq!(cluster.describe_moved_service(&forwarder).errors, expected);
+    cluster.finish_tail_call_test();
+}
