@@ -55,7 +55,7 @@ pub struct BlockOutput {
     pub sent_signals: std::collections::BTreeSet<ssc_types::Bytes>,
     /// The services whose handoff waits for their draws. This block assigns them no further coin.
     pub leaving_service_ids: std::collections::BTreeSet<u64>,
-    /// The slots of the invocations whose first change in this block has completed a slot.
+    /// The slots of the invocations that a completion or a resumption of this block may have loaded.
     pub loaded_slot_count: u64,
     pub speculation_counts: crate::SpeculationCounts,
     /// See [`crate::Executor::set_block_checks`].

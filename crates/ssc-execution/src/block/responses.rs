@@ -112,7 +112,7 @@ impl BlockContext<'_> {
         Ok(Some(callee))
     }
 
-    /// Completes a slot of an invocation that was found in this block, and queues the resume that this may cause.
+    /// Completes a slot of an invocation that was just found, and queues the resume that this may cause.
     pub fn complete_found_slot(&mut self, key: InvocationKey, handle: Handle, slot_state: SlotState) {
         let (runnable_service, slot_count) = self.state.invocations.complete_slot(self.tree, key, handle, slot_state);
         self.charge_slot_load(slot_count);

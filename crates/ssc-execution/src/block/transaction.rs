@@ -85,6 +85,7 @@ impl BlockContext<'_> {
             return Ok(abort_invocation(self, key)?);
         };
         let Some(mut entry) = self.state.invocations.take_suspended(self.tree, key)? else { return Ok(()) };
+        self.charge_slot_load(if entry.is_changed() { 0 } else { entry.invocation.slots.entries.len() as u64 });
         let Suspension { frame, start, continuation, bytes, .. } =
             entry.invocation.suspension.take().expect("it is suspended");
         let blob_key = continuation.is_none().then(|| build_blob_key(key, CONTINUATION_HANDLE));

@@ -129,19 +129,19 @@ impl BlockContext<'_> {
         for wait in waits {
             self.change_call(wait, |call| {
                 (call.lease_count, call.available_time) = (call.lease_count.saturating_add(1), end_time);
-            });
+            })?;
         }
         Ok(Some(leased_calls))
     }
 
-    fn change_call(&mut self, wait: OpenWait, change: impl FnOnce(&mut ExternalCall)) {
+    fn change_call(&mut self, wait: OpenWait, change: impl FnOnce(&mut ExternalCall)) -> Result<(), StateError> {
         let OpenWait { key, handle, timer, mut subject } = wait;
         self.state.timed_waits.remove_wait(key, handle, timer.sequence, &subject);
         if let WaitSubject::External(call) = &mut *subject {
             change(call);
         }
         self.state.timed_waits.insert_wait(key, handle, timer.sequence, &subject);
-        self.complete_found_slot(key, handle, SlotState::TimedWait { timer, subject });
+        self.complete_wait(key, handle, SlotState::TimedWait { timer, subject }).map(drop)
     }
 
     fn apply_attempt(&mut self, service_id: u64, endpoint: &EndpointName, attempt: &Attempt) -> Result<(), StateError> {
@@ -159,10 +159,9 @@ impl BlockContext<'_> {
             _ if attempt.lease_number != call.lease_count || call.lease_count == 0 => return Ok(()),
             AttemptResult::Retry { delay_ms, cause } => {
                 let available_time = self.state.clock.timer_time.add_ms((*delay_ms).into());
-                self.change_call(wait, |call| {
+                return self.change_call(wait, |call| {
                     (call.available_time, call.last_cause) = (available_time, Some(truncate_cause(cause).into()));
                 });
-                return Ok(());
             }
             AttemptResult::InvalidRequest(cause) => call.build_error(cluster, 1, reason, truncate_cause(cause)),
             AttemptResult::InvalidResponse(cause) => call.build_error(cluster, 0, reason, truncate_cause(cause)),

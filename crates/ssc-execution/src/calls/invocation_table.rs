@@ -3,6 +3,9 @@
 //! A transaction rewrites the *base* record of its invocation. The responses of a later block are appended as one
 //! *delta*, so that a joined fan-out costs work linear in its size. Large continuations and outcomes are *blobs* under
 //! their own keys, so that handling a response never reads them.
+//!
+//! The cache is bounded within a block too. Changed entries are written once they have [`MAX_UNWRITTEN_SLOT_COUNT`] slots, which depends
+//! on the block alone. Any load may evict the other entries.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +26,7 @@ const MAX_INLINE_OUTCOME_BYTES: usize = 128;
 /// The number of deltas at which the base is rewritten instead.
 const MAX_DELTA_COUNT: u64 = 64;
 const MAX_CACHE_BYTES: usize = 16 << 20;
+const MAX_UNWRITTEN_SLOT_COUNT: u64 = 1 << 18;
 /// An invocation with more slots is *large*.
 const MAX_SMALL_SLOT_COUNT: usize = 64;
 const MAX_PREFETCHED_SLOT_COUNT: usize = 16;
@@ -88,7 +92,8 @@ impl InvocationEntry {
         Ok(entry)
     }
 
-    fn is_changed(&self) -> bool {
+    /// Returns whether it has an unwritten change, and is therefore cached on every replica.
+    pub fn is_changed(&self) -> bool {
         self.is_base_changed || !self.changed_handles.is_empty()
     }
 
@@ -159,7 +164,11 @@ pub struct InvocationTable {
     large_slot_counts: BTreeMap<u64, u32>,
     cache: HashMap<InvocationKey, Box<InvocationEntry>>,
     cache_bytes: usize,
+    /// The part of `cache_bytes` that the last eviction of this block could not remove.
+    pinned_bytes: usize,
     changed_keys: Vec<InvocationKey>,
+    /// The slots of the invocations that have changed since the last write.
+    unwritten_slot_count: u64,
     /// The `changed_keys` of each uncommitted block.
     uncommitted_keys: Vec<(Height, Vec<InvocationKey>)>,
 }
@@ -279,6 +288,9 @@ impl InvocationTable {
         key: InvocationKey,
     ) -> Result<Option<&mut Invocation>, StateError> {
         use std::collections::hash_map::Entry;
+        if self.cache_bytes > self.pinned_bytes + MAX_CACHE_BYTES && !self.cache.contains_key(&key) {
+            self.evict_unchanged_entries();
+        }
         let entry = match self.cache.entry(key) {
             Entry::Occupied(occupied) => occupied.into_mut(),
             Entry::Vacant(vacant) => {
@@ -292,8 +304,24 @@ impl InvocationTable {
         Ok(Some(&mut entry.invocation))
     }
 
-    /// Completes a slot of an invocation that [`Self::find_invocation`] has returned in this block. Returns the
-    /// service if the invocation has become runnable, and the number of its slots if this is its first change in the block.
+    #[cold]
+    fn evict_unchanged_entries(&mut self) {
+        let evicted = self.cache.extract_if(|_, entry| !entry.is_changed());
+        self.cache_bytes -= evicted.map(|(_, entry)| entry.cache_bytes).sum::<usize>();
+        self.pinned_bytes = self.cache_bytes;
+    }
+
+    /// Counts `slot_count` changed slots, and writes all changed entries if they have too many.
+    #[inline]
+    fn add_unwritten_slots(&mut self, state: &mut impl StateWrite, slot_count: u64) {
+        self.unwritten_slot_count += slot_count;
+        if self.unwritten_slot_count > MAX_UNWRITTEN_SLOT_COUNT {
+            self.write_entries(state);
+        }
+    }
+
+    /// Completes a slot of the invocation that [`Self::find_invocation`] has just returned. Returns the
+    /// service if the invocation has become runnable, and the number of its slots if it had no unwritten change.
     pub fn complete_slot(
         &mut self,
         state: &mut impl StateWrite,
@@ -301,7 +329,7 @@ impl InvocationTable {
         handle: Handle,
         slot_state: SlotState,
     ) -> (Option<ServiceName>, u64) {
-        let entry = self.cache.get_mut(&key).expect("the invocation was found in this block");
+        let entry = self.cache.get_mut(&key).expect("the invocation was just found");
         let slot_count = if entry.is_changed() { 0 } else { entry.invocation.slots.entries.len() as u64 };
         let previous_bytes = entry.invocation.get_suspended_bytes();
         let is_runnable = entry.invocation.complete_slot(handle, slot_state);
@@ -317,7 +345,9 @@ impl InvocationTable {
         if entry.changed_handles.last() != Some(&handle) {
             entry.changed_handles.push(handle);
         }
-        (is_runnable.then(|| entry.invocation.service.clone()), slot_count)
+        let service = is_runnable.then(|| entry.invocation.service.clone());
+        self.add_unwritten_slots(state, slot_count);
+        (service, slot_count)
     }
 
     /// Removes a suspended invocation for the duration of a transaction. [`Self::put_entry`] must follow.
@@ -360,7 +390,9 @@ impl InvocationTable {
         }
         entry.is_base_changed = true;
         self.index_invocation(key, &entry.invocation);
+        let slot_count = entry.invocation.slots.entries.len() as u64;
         self.cache.insert(key, entry);
+        self.add_unwritten_slots(state, slot_count);
     }
 
     /// Returns the distinct invocations that the blocks after `height` changed.
@@ -396,7 +428,8 @@ impl InvocationTable {
         self.uncommitted_keys.retain(|(block_height, _)| *block_height > height);
     }
 
-    pub fn finish_block(&mut self, state: &mut StateTree) {
+    /// The keys stay in `changed_keys`, because the entry of a running transaction is outside the cache.
+    fn write_entries(&mut self, state: &mut impl StateWrite) {
         for &key in &self.changed_keys {
             let Some(entry) = self.cache.get_mut(&key).filter(|entry| entry.is_changed()) else { continue };
             entry.write(state, key);
@@ -404,11 +437,15 @@ impl InvocationTable {
             entry.cache_bytes = entry.estimate_bytes();
             self.cache_bytes += entry.cache_bytes;
         }
-        self.uncommitted_keys.push((state.get_height(), self.changed_keys.split_off(0)));
         if self.cache_bytes > MAX_CACHE_BYTES {
-            self.cache.clear();
-            self.cache_bytes = 0;
+            self.evict_unchanged_entries();
         }
+        (self.unwritten_slot_count, self.pinned_bytes) = (0, 0);
+    }
+
+    pub fn finish_block(&mut self, state: &mut StateTree) {
+        self.write_entries(state);
+        self.uncommitted_keys.push((state.get_height(), self.changed_keys.split_off(0)));
     }
 }
 
@@ -417,10 +454,10 @@ impl DescribeState for InvocationTable {
         describe_fields!(
             description,
             InvocationTable = self,
-            loaded: [changed_keys, large_slot_counts],
+            loaded: [changed_keys, large_slot_counts, unwritten_slot_count],
             nested: [suspended],
             custom: [cache],
-            local: [cache_bytes, uncommitted_keys],
+            local: [cache_bytes, pinned_bytes, uncommitted_keys],
         );
         let format_entry = |entry: &InvocationEntry| {
             let InvocationEntry { invocation, deltas, is_stored, is_base_changed, changed_handles, cache_bytes: _ } =
@@ -440,5 +477,44 @@ impl DescribeState for InvocationTable {
             );
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ssc_store::{BlockInfo, MemoryFileSystem, TreeSettings};
+    use ssc_types::{Limits, Timestamp};
+
+    use super::*;
+    use crate::calls::invocation::Slots;
+
+    #[test]
+    fn cache_stays_bounded_within_a_block_that_changes_many_large_invocations() {
+        const SLOT_COUNT: u32 = 16_000;
+        let file_system = std::sync::Arc::new(MemoryFileSystem::new());
+        let mut tree = StateTree::open(file_system, TreeSettings::default(), &Limits::default()).unwrap();
+        tree.begin_block(BlockInfo { height: 1, time: Timestamp(1), log_bytes: 0, executes_nothing: false });
+        let (mut table, mut slots) = (InvocationTable::default(), Slots::default());
+        (0..SLOT_COUNT).for_each(|_| _ = slots.push_slot(SlotState::Draw(None), false));
+        let keys = Vec::from_iter((1..=60).map(|invocation_id| InvocationKey { service_id: 1, invocation_id }));
+        let assert_bounded =
+            |table: &InvocationTable| assert!(table.cache.len() <= 30, "{} entries", table.cache.len());
+        for key in &keys {
+            let invocation = Invocation { service: "dev/a".parse().unwrap(), suspension: None, slots: slots.clone() };
+            table.put_entry(&mut tree, *key, InvocationEntry::new(invocation));
+            assert_bounded(&table);
+        }
+        for (handle, key) in [1, 2].into_iter().flat_map(|handle| keys.iter().map(move |key| (handle, *key))) {
+            table.find_invocation(&tree, key).unwrap().unwrap();
+            table.complete_slot(&mut tree, key, handle, SlotState::Ready);
+            assert_bounded(&table);
+        }
+        table.finish_block(&mut tree);
+        let mut table = InvocationTable::default();
+        for key in keys {
+            let slots = &table.find_invocation(&tree, key).unwrap().unwrap().slots;
+            assert_eq!(slots.entries.iter().filter(|slot| slot.state.is_ready()).count(), 2);
+            assert_bounded(&table);
+        }
     }
 }

@@ -14,6 +14,8 @@ use crate::state::keys::Table;
 
 /// A flush may exceed `flush_bytes` up to this fraction of the free space. Each of several merges writes a multiple of it.
 const FLUSH_SPACE_DIVISOR: u64 = 64;
+/// On any disk, no task starts while the memtable has this size, or twice `flush_bytes` if that is more. It bounds the memory.
+const MAX_UNFLUSHED_BYTES: u64 = 64 << 20;
 /// A block repays this fraction of its budget, before and after the reserve has run out.
 const REPAYMENT_DIVISORS: [u64; 2] = [3, 8];
 
@@ -78,7 +80,9 @@ impl BlockContext<'_> {
     /// Returns the size of the writes after which the open block starts no further task. It is 0 only while a checkpoint is due.
     pub fn compute_write_budget_bytes(&self) -> u64 {
         let disk = &self.state.disk;
-        if disk.pressure.is_repaying || self.tree.get_unflushed_bytes() >= 2 * disk.compute_flush_bytes(self.limits) {
+        let max_unflushed_bytes =
+            (2 * disk.compute_flush_bytes(self.limits)).min(MAX_UNFLUSHED_BYTES.max(2 * self.limits.flush_bytes));
+        if disk.pressure.is_repaying || self.tree.get_unflushed_bytes() >= max_unflushed_bytes {
             return 0;
         }
         disk.compute_block_bytes(self.limits)

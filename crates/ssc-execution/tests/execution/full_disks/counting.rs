@@ -64,3 +64,19 @@ fn anonymous_updates_have_half_of_the_allowance_beyond_the_retained_outcomes() {
     let id = cluster.submit_action(GroupId(0), None, Action::Update(call));
     assert_replied(&cluster.wait_for_outcome(id));
 }
+
+#[test]
+fn memtable_is_bounded_on_unlimited_disks() {
+    let mut cluster = Cluster::new(1, Limits::default());
+    cluster.is_recording = false;
+    let services: [String; 11] = cluster.deploy_program_services();
+    // Each writes 20 MB.
+    let program = [Instruction::new("storage_put", [Counter(2), Filler(100_000)]).with_repetitions(200)];
+    let ids = services.map(|service| cluster.submit_program(&service, &program));
+    while !ids.iter().all(|id| cluster.outcomes.contains_key(id)) {
+        cluster.run_rounds(1);
+        let unflushed_bytes = cluster.groups[0].replica.executor.get_tree().get_unflushed_bytes();
+        assert!(unflushed_bytes < 130 << 20, "the memtable has {unflushed_bytes} bytes");
+    }
+    ids.into_iter().for_each(|id| assert_replied(&cluster.wait_for_outcome(id)));
+}

@@ -1,0 +1,13 @@
+# census-3: one block loads all suspended invocations, and exceeds the memory of every replica
+
+**Found by** a model tester, on real processes of version 4 with 1 GiB of memory.
+
+**Symptom.** A paused service resumes, and answers one call of each of 320 fan-outs with 16,000 results. Each replica exceeds its memory, and again after each restart.
+
+**Cause.** The cache of invocations was bounded only at the end of a block. The budgets of [pressure-2](pressure-2-uncharged-invocation-loads.md) do not help, because all responses are in one stream message.
+
+**Fix.** The table bounds itself, so it covers every phase. Once the changed invocations of a block have 262,144 slots, it writes them as the end of the block would. That count depends on no cache. Any load beyond 16 MiB evicts the unchanged entries, which changes no result. A resumption now pays for its load like a completion.
+
+**Test.** `cache_stays_bounded_within_a_block_that_changes_many_large_invocations` fails without the fix. Ordinary tests never reach the threshold, so the execution tests, except those of full disks, also ran once with both bounds at 0.
+
+**Cost.** An invocation that changes before and after such a write is loaded and written twice in its block.
