@@ -8,6 +8,6 @@
 
 **Fix.** A block starts no task while the memtable has 64 MiB, or twice `flush_bytes` if that is more. The size is replicated state, and a checkpoint is then due, so at most 8 blocks wait for it. A cap on the write budget of each block would also count calls and suspensions that never reach the tree, and so slow large fan-outs.
 
-**Test.** `memtable_is_bounded_on_unlimited_disks` reaches 160 MB without the fix.
+**Test.** `memtable_is_bounded_on_unlimited_disks` reaches 160 MB without the fix. On real processes, the original load now peaks at 377 MiB instead of 1,094 (one run).
 
 **Cost.** While blocks write over 7 MB each, all tasks wait for up to 8 short blocks per checkpoint.

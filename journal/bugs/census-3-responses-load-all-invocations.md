@@ -8,6 +8,6 @@
 
 **Fix.** The table bounds itself, so it covers every phase. Once the changed invocations of a block have 262,144 slots, it writes them as the end of the block would. That count depends on no cache. Any load beyond 16 MiB evicts the unchanged entries, which changes no result. A resumption now pays for its load like a completion.
 
-**Test.** `cache_stays_bounded_within_a_block_that_changes_many_large_invocations` fails without the fix. Ordinary tests never reach the threshold, so the execution tests, except those of full disks, also ran once with both bounds at 0.
+**Test.** `cache_stays_bounded_within_a_block_that_changes_many_large_invocations` fails without the fix. Ordinary tests never reach the threshold, so the execution tests, except those of full disks, also ran once with both bounds at 0. Each response then loads its whole invocation, so a test of throughput failed and that of a fan-out of 10,000 was stopped.
 
 **Cost.** An invocation that changes before and after such a write is loaded and written twice in its block.

@@ -20,3 +20,4 @@
 **Test.** `scheduled_timers_rewrite_their_arguments_no_faster_than_merges_remove_the_garbage` reaches a state of 33.9 MB on disks of 32 MiB without the fix. It passes with the step at the end of the block alone. Tests and the simulator also assert for each block that the tree has received no more than the block has counted. That holds by construction, so it only catches a write that a later change puts after the last step.
 
 **Cost.** Two reads of a counter per task. A run counts its argument twice, although the memtable keeps one copy, so large timers on small disks run half as fast as one-shot timers that set their successors.
+The debt delays all services: beside 144 timers of 1 MB per second on disks of 600 MiB, one update of a neighbour took 7.1 s on a busy machine.

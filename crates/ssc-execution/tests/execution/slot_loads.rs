@@ -54,6 +54,18 @@ fn due_sleeps_of_large_invocations_take_turns_and_delay_no_other_service() {
 
 #[test]
 fn block_stops_inducting_responses_to_large_invocations() {
+    // Each such reply is a message of its own.
+    assert_bounded_induction(20_000);
+}
+
+/// A known issue: a block cannot stop within a stream message.
+#[test]
+#[should_panic(expected = "40 responses")]
+fn block_stops_within_a_message_of_responses_to_large_invocations() {
+    assert_bounded_induction(1);
+}
+
+fn assert_bounded_induction(reply_bytes: u64) {
     let mut cluster = Cluster::new(2, Limits::default());
     let [service] = cluster.deploy_program_services();
     let callee = cluster.find_name(1, "dev/callee");
@@ -63,11 +75,13 @@ fn block_stops_inducting_responses_to_large_invocations() {
         Some(OWNER),
         Action::Deploy { service: callee.parse().unwrap(), module, argument },
     );
-    // Each reply is a message of its own.
-    let argument = Data(encode_programs(&[], &[Instruction::new("reply", [Filler(20_000), Number(0)])]));
+    let argument = Data(encode_programs(&[], &[Instruction::new("reply", [Filler(reply_bytes), Number(0)])]));
     let call = Instruction::new("call", [callee[..].into(), "run".into(), argument, Number(0), Number(0)]);
-    cluster.stalled_stream = Some((GroupId(1), GroupId(0)));
+    cluster.run_rounds(1);
+    // The callee gets all calls in one block.
+    cluster.groups[1].is_down = true;
     let ids = start_invocations(&mut cluster, &service, &[call], 1);
+    (cluster.groups[1].is_down, cluster.stalled_stream) = (false, Some((GroupId(1), GroupId(0))));
     cluster.run_rounds(3);
     cluster.stalled_stream = None;
     cluster.run_rounds(1);
