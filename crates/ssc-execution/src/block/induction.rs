@@ -1,7 +1,7 @@
 //! The phase that delivers the messages of other groups.
 
 use ssc_messaging::{Slice, SliceError};
-use ssc_types::{Bytes, RejectionReason, ServiceName, StateError};
+use ssc_types::{Bytes, GroupId, RejectionReason, ServiceName, StateError};
 
 use crate::block::call_fences::{is_call_fenced, reject_earlier_argument};
 use crate::block::call_windows::induct_window_message;
@@ -70,16 +70,18 @@ impl BlockContext<'_> {
         verified_caller: &mut Option<ServiceName>,
     ) -> Result<(), StateError> {
         let (source, mut call_bytes) = (slice.get_source(), 0);
+        let mut grouped_items = Vec::new();
         for incoming in MessageReader::new(source, message) {
             self.output.statistics.inducted_message_count +=
                 u64::from(!matches!(incoming, Incoming::ReplyPart { .. } | Incoming::FanOut(_)));
             match incoming {
                 Incoming::FanOut(invocation) => self.state.outbox.mark_fan_out(source, invocation),
-                Incoming::Response { invocation, handle, outcome } => {
-                    self.deliver_response(source, invocation, handle, outcome)?;
-                }
-                Incoming::ReplyPart { invocation, handle, part } => {
-                    self.induct_reply_part(source, invocation, handle, part)?
+                Incoming::Response { invocation, .. } | Incoming::ReplyPart { invocation, .. } => {
+                    if self.needs_single_load(invocation) {
+                        grouped_items.push((invocation.invocation_id, incoming));
+                    } else {
+                        self.induct_response(source, incoming)?;
+                    }
                 }
                 Incoming::Call { callee, mut call, target } => {
                     call.origin.generation = slice.head.continuity.generation;
@@ -90,9 +92,24 @@ impl BlockContext<'_> {
                 }
             }
         }
+        grouped_items.sort_by_key(|(invocation_id, _)| *invocation_id);
+        grouped_items.into_iter().try_for_each(|(_, incoming)| self.induct_response(source, incoming))?;
         self.count_inducted_calls(call_bytes);
         count_arrived_bytes(self, source, call_bytes);
         Ok(())
+    }
+
+    #[inline]
+    fn induct_response(&mut self, source: GroupId, incoming: Incoming) -> Result<(), StateError> {
+        match incoming {
+            Incoming::Response { invocation, handle, outcome } => {
+                self.deliver_response(source, invocation, handle, outcome).map(drop)
+            }
+            Incoming::ReplyPart { invocation, handle, part } => {
+                self.induct_reply_part(source, invocation, handle, part)
+            }
+            Incoming::Call { .. } | Incoming::FanOut(_) => unreachable!("{incoming:?} answers no call"),
+        }
     }
 
     /// Queues or forwards `call` and returns its size, or rejects it and returns 0 if its source cannot have sent it or it precedes a fence.

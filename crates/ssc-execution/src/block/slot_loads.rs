@@ -3,6 +3,7 @@
 use crate::block::context::BlockContext;
 use crate::calls::load_budget::LoadBudget;
 use crate::resources::cost::SLOT_LOAD_FUEL;
+use crate::scheduler::task::InvocationKey;
 
 /// The cache of invocations holds this many slots, so a block usually decodes none of them.
 const FREE_SLOT_COUNT: u64 = 1 << 16;
@@ -17,6 +18,12 @@ impl BlockContext<'_> {
         self.charge_fuel(
             slot_count.min(self.output.loaded_slot_count.saturating_sub(FREE_SLOT_COUNT)) * SLOT_LOAD_FUEL,
         );
+    }
+
+    /// Returns whether the completions of the invocation `key` should be consecutive, because the cache may evict it between them.
+    #[inline]
+    pub(super) fn needs_single_load(&self, key: InvocationKey) -> bool {
+        self.output.loaded_slot_count > FREE_SLOT_COUNT && self.state.invocations.count_large_slots(key).is_some()
     }
 
     fn compute_phase_slot_count(&self) -> u64 {

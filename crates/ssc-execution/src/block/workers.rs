@@ -78,7 +78,10 @@ impl BlockContext<'_> {
                 }
             }
             WorkerCommand::Report(attempts) => {
-                attempts.iter().try_for_each(|attempt| self.apply_attempt(service.id, endpoint, attempt))?;
+                // Each invocation is then loaded once.
+                let (mut attempts, waits) = (Vec::from_iter(attempts), &self.state.timed_waits);
+                attempts.sort_by_cached_key(|attempt| Some(waits.find_call(service.id, &attempt.id)?.invocation_id));
+                attempts.into_iter().try_for_each(|attempt| self.apply_attempt(service.id, endpoint, attempt))?;
                 self.complete_request(origin, SUCCESS);
             }
         }

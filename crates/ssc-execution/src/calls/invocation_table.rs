@@ -26,7 +26,8 @@ const MAX_INLINE_OUTCOME_BYTES: usize = 128;
 /// The number of deltas at which the base is rewritten instead.
 const MAX_DELTA_COUNT: u64 = 64;
 const MAX_CACHE_BYTES: usize = 16 << 20;
-const MAX_UNWRITTEN_SLOT_COUNT: u64 = 1 << 18;
+/// Four times the default of `group_credit_count`, so that fan-outs whose responses alternate do not evict each other.
+const MAX_UNWRITTEN_SLOT_COUNT: u64 = 1 << 20;
 /// An invocation with more slots is *large*.
 const MAX_SMALL_SLOT_COUNT: usize = 64;
 const MAX_PREFETCHED_SLOT_COUNT: usize = 16;
@@ -496,9 +497,9 @@ mod tests {
         tree.begin_block(BlockInfo { height: 1, time: Timestamp(1), log_bytes: 0, executes_nothing: false });
         let (mut table, mut slots) = (InvocationTable::default(), Slots::default());
         (0..SLOT_COUNT).for_each(|_| _ = slots.push_slot(SlotState::Draw(None), false));
-        let keys = Vec::from_iter((1..=60).map(|invocation_id| InvocationKey { service_id: 1, invocation_id }));
+        let keys = Vec::from_iter((1..=100).map(|invocation_id| InvocationKey { service_id: 1, invocation_id }));
         let assert_bounded =
-            |table: &InvocationTable| assert!(table.cache.len() <= 30, "{} entries", table.cache.len());
+            |table: &InvocationTable| assert!(table.cache.len() <= 75, "{} entries", table.cache.len());
         for key in &keys {
             let invocation = Invocation { service: "dev/a".parse().unwrap(), suspension: None, slots: slots.clone() };
             table.put_entry(&mut tree, *key, InvocationEntry::new(invocation));

@@ -18,8 +18,10 @@ fn start_invocations(cluster: &mut Cluster, service: &str, waits: &[Instruction]
     cluster.run_program(service, &[Instruction::new("send_signal", ["ready".into()])]);
     let ready = Instruction::new("wait_for_signal", ["ready".into(), Number(0)]).with_repetitions(READY_COUNT);
     let program = [&[ready][..], waits, &[Instruction::new("suspend", [Handles(wait_count), Number(0)])]].concat();
+    let end_count = cluster.groups[0].count_queue_entries("suspended_invocations") + INVOCATION_COUNT;
     let ids = Vec::from_iter((0..INVOCATION_COUNT).map(|_| cluster.submit_program(service, &program)));
-    while cluster.groups[0].count_queue_entries("suspended_invocations") < INVOCATION_COUNT {
+    while cluster.groups[0].count_queue_entries("suspended_invocations") < end_count {
+        ids.iter().for_each(|id| assert_eq!(cluster.outcomes.get(id), None));
         cluster.run_rounds(1);
     }
     ids
@@ -65,28 +67,57 @@ fn block_stops_within_a_message_of_responses_to_large_invocations() {
     assert_bounded_induction(1);
 }
 
-fn assert_bounded_induction(reply_bytes: u64) {
-    let mut cluster = Cluster::new(2, Limits::default());
+/// Returns a cluster, its service in group 0, and `N` services in group 1.
+fn create_callees<const N: usize>() -> (Cluster, String, [String; N]) {
+    let mut cluster = Cluster::new(2, Limits { acknowledgement_timeout_ms: 60_000, ..Limits::default() });
+    cluster.is_recording = false;
     let [service] = cluster.deploy_program_services();
-    let callee = cluster.find_name(1, "dev/callee");
-    let (module, argument) = (Digest::hash_parts(Domain::Module, &[&GUESTS[0]]), encode_programs(&[], &[]));
-    cluster.submit_action(
-        GroupId(1),
-        Some(OWNER),
-        Action::Deploy { service: callee.parse().unwrap(), module, argument },
-    );
+    let callees = std::array::from_fn(|index| {
+        let name = cluster.find_name(1, &format!("dev/callee{index}"));
+        let (module, argument) = (Digest::hash_parts(Domain::Module, &[&GUESTS[0]]), encode_programs(&[], &[]));
+        let action = Action::Deploy { service: name.parse().unwrap(), module, argument };
+        let id = cluster.submit_action(GroupId(1), Some(OWNER), action);
+        assert_replied(&cluster.wait_for_outcome(id));
+        name
+    });
+    (cluster, service, callees)
+}
+
+fn build_call_instruction(callee: &str, reply_bytes: u64) -> Instruction {
     let argument = Data(encode_programs(&[], &[Instruction::new("reply", [Filler(reply_bytes), Number(0)])]));
-    let call = Instruction::new("call", [callee[..].into(), "run".into(), argument, Number(0), Number(0)]);
-    cluster.run_rounds(1);
-    // The callee gets all calls in one block.
-    cluster.groups[1].is_down = true;
-    let ids = start_invocations(&mut cluster, &service, &[call], 1);
+    Instruction::new("call", [callee.into(), "run".into(), argument, Number(0), Number(0)])
+}
+
+/// Lets group 1, which is down, answer all calls at once. Returns how many responses the next block of group 0 inducts.
+fn induct_first_responses(cluster: &mut Cluster) -> u64 {
     (cluster.groups[1].is_down, cluster.stalled_stream) = (false, Some((GroupId(1), GroupId(0))));
     cluster.run_rounds(3);
     cluster.stalled_stream = None;
     cluster.run_rounds(1);
-    let response_count = cluster.groups[0].statistics.inducted_message_count;
+    cluster.groups[0].statistics.inducted_message_count
+}
+
+fn assert_bounded_induction(reply_bytes: u64) {
+    let (mut cluster, service, [callee]) = create_callees();
+    cluster.groups[1].is_down = true;
+    let ids = start_invocations(&mut cluster, &service, &[build_call_instruction(&callee, reply_bytes)], 1);
+    let response_count = induct_first_responses(&mut cluster);
     assert!((1..INVOCATION_COUNT / 2).contains(&response_count), "{response_count} responses");
     ids.into_iter().for_each(|id| assert_replied(&cluster.wait_for_outcome(id)));
     cluster.drain_work();
+}
+
+#[test]
+fn alternating_responses_of_one_message_load_each_invocation_once() {
+    const CALLEE_COUNT: usize = 4;
+    let (mut cluster, service, callees) = create_callees::<CALLEE_COUNT>();
+    let calls = callees.each_ref().map(|callee| build_call_instruction(callee, 1));
+    cluster.groups[1].is_down = true;
+    // Together they exceed what a block keeps in memory.
+    let ids = [(); 3].map(|()| start_invocations(&mut cluster, &service, &calls, CALLEE_COUNT as u64)).concat();
+    let response_count = induct_first_responses(&mut cluster);
+    assert_eq!(response_count, (CALLEE_COUNT * ids.len()) as u64);
+    let fuel = cluster.groups[0].statistics.fuel_used;
+    assert!(fuel < 7 * LOAD_FUEL, "{fuel} fuel");
+    ids.into_iter().for_each(|id| assert_replied(&cluster.wait_for_outcome(id)));
 }
