@@ -80,3 +80,15 @@ Then 40,000 modules of each of the three generators loaded, agreed between Winch
 Other shapes did exist: [three](bugs/threads-1-optimized-code-stops-group.md) broke the estimates of Cranelift's stack, running time and memory, and
 each stopped a group. A fourth estimate would have the same flaw, because the register allocator has no bound that a validator could compute. So
 replicas now run only Winch. Cranelift remains as the reference of the differential tests.
+
+`ssc bench workloads/beryl_peak.toml --no-balancer --duration-scale 0.33` ran on 32 shared cores, with `quick` builds without link-time optimization. `fe9d73c5` alternated with the commit that removes the tiers.
+
+| | Tiers | Only Winch |
+|---|---|---|
+| 4 groups at 10x: CPU time of all replicas per operation, µs | 323, 323, 319 | 326, 331, 337 |
+| The same: p50 / p99 of `transfer`, ms | 231 / 589, 187 / 695, 114 / 216 | 639 / 1,482, 204 / 597, 166 / 306 |
+| 2 groups at 50x: updates/s | 16,675, 20,856, 31,468 | 19,587, 27,784, 26,901 |
+| Seconds that the cores waited for their host | 254, 116, 0 | 235, 47, 2 |
+
+Only the third pair had a quiet host. There, one compiler costs 6% of the CPU time at 10x and 15% of the goodput at saturation. That also bounds what guarded tiers could gain, with a compiler in a
+child process and a repetition on baseline code. Those are not built yet.
