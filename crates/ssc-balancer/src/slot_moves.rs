@@ -2,13 +2,14 @@
 
 use std::cell::RefCell;
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use indicatif::HumanBytes;
 use serde::Serialize;
-use ssc_client::{Client, SigningKey};
-use ssc_types::{GroupId, MoveOrder, MovePhase, MoveScope, MoveStatus, Slot};
+use ssc_client::{Client, ManagementError, ReplyError, SigningKey};
+use ssc_types::{GroupId, Inspection, MoveOrder, MovePhase, MoveScope, MoveStatus, RejectionReason, Slot};
 
 use crate::slots::{SLOT_COUNT, SlotMove};
 
@@ -17,6 +18,8 @@ use crate::slots::{SLOT_COUNT, SlotMove};
 const ORDERS_PER_GROUP: usize = 8;
 /// The number of equal statuses after which a wait is reported.
 const REPORTED_POLL_COUNT: u32 = 30;
+/// How often an order that conflicts with another move is repeated.
+const CONFLICT_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What has moved.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -58,6 +61,30 @@ impl fmt::Display for MoveProgress {
     }
 }
 
+/// Runs `order` once the moves that it conflicts with, such as that of an owner, have ended.
+async fn run_order(
+    client: &Client,
+    key: &SigningKey,
+    source: GroupId,
+    order: &MoveOrder,
+    mut observe: impl FnMut(&MoveStatus),
+) -> Result<MoveStatus> {
+    let mut may_conflict = true;
+    loop {
+        match client.run_move(key, source, order, &mut observe).await {
+            Err(ManagementError::Reply(ReplyError::Rejected(rejection)))
+                if rejection.reason == RejectionReason::Conflict && may_conflict =>
+            {
+                let moves: Vec<MoveStatus> = client.run_inspection(key, source, Inspection::ListMoves).await?;
+                moves.iter().take(1).for_each(&mut observe);
+                may_conflict = !moves.is_empty();
+                tokio::time::sleep(CONFLICT_RETRY_INTERVAL).await;
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
 /// Runs `moves` concurrently, with each group in one at a time. A move that fails is reported, and is no error.
 pub async fn run_slot_moves(
     client: &Client,
@@ -87,7 +114,7 @@ pub async fn run_slot_moves(
                 }
                 _ => poll_count = 0,
             };
-            let status = client.run_move(key, source, &order, report_wait).await?;
+            let status = run_order(client, key, source, &order, report_wait).await?;
             if let MovePhase::Failed(cause) = status.phase {
                 report_progress(MoveProgress::Failed(part, cause));
                 continue;

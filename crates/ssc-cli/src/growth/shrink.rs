@@ -1,6 +1,6 @@
 //! `ssc cluster shrink`. Each step finds out from the cluster whether it is done, so the command can be repeated.
 //!
-//! No update reopens a group, so the slots leave before the closure, while a lack of space can still end the command.
+//! No update reopens a group, so the slots and the single names leave before the closure, while a lack of space can still end the command.
 
 use std::time::{Duration, Instant};
 
@@ -23,6 +23,9 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 #[command(mut_arg("dry_run", |argument| argument.help("Print the moves and change nothing")))]
+#[command(mut_arg("propose", |argument| argument.help(
+    "Move the services, which needs only one operator key, and write the next update to this file for `ssc registry sign`"
+)))]
 #[command(mut_arg("timeout_s", |argument| argument.default_value("1800")))]
 pub struct ShrinkArguments {
     /// The groups to retire. Their IDs are never reused
@@ -59,6 +62,9 @@ pub async fn run_shrink(arguments: ShrinkArguments, printer: Printer) -> Result<
     if shrink.arguments.update.dry_run {
         return shrink.print_plan(&groups, &unstarted_groups).await;
     }
+    if !groups.is_empty() {
+        shrink.arguments.update.clone().check_keys(&registry)?;
+    }
     // A move that has named an unstarted group makes all later ones of its source wait, so those groups go first.
     for (groups, has_started) in [(unstarted_groups, false), (groups, true)] {
         if let Some(status) = shrink.remove_groups(&groups, has_started).await? {
@@ -91,6 +97,11 @@ fn check_groups(registry: &Registry, groups: &[GroupId]) -> Result<()> {
         ensure!(group.next_members.is_none(), "group {id} has a pending handover; finish or cancel it first");
     }
     Ok(())
+}
+
+/// Returns the move of the names of `slot` in `source` to the host of that slot.
+fn plan_single_move(hosts: &[GroupId], source: GroupId, slot: Slot) -> SlotMove {
+    SlotMove { source, destination: hosts[usize::from(slot)], first_slot: slot, last_slot: slot }
 }
 
 impl Shrink {
@@ -149,21 +160,35 @@ impl Shrink {
 
     async fn print_plan(&self, groups: &[GroupId], unstarted_groups: &[GroupId]) -> Result<ExitStatus> {
         let mut hosts = vec![GroupId(0); usize::from(Slot::MAX) + 1];
+        let mut single_names = Vec::new();
         // `fetch_slot_hosts` would ask the unstarted groups too.
         for (group, _) in self.client.get_current_registry().iter_active_groups() {
             if !unstarted_groups.contains(&group) {
                 let names = self.client.list_hosted_names(&self.key, group).await?;
-                let ranges = names.get_ranges().iter().filter(|range| range.first < range.last);
-                ranges.flat_map(|range| range.get_slots()).for_each(|slot| hosts[usize::from(slot)] = group);
+                for range in names.get_ranges() {
+                    if range.first < range.last {
+                        range.get_slots().for_each(|slot| hosts[usize::from(slot)] = group);
+                    } else if groups.contains(&group) {
+                        single_names.push((group, *range.get_slots().start()));
+                    }
+                }
             }
         }
         let moves = self.plan_moves(&hosts, groups, unstarted_groups)?;
         moves.iter().for_each(|slots| self.printer.print_text(format_args!("move {slots}")));
+        moves.iter().for_each(|slots| hosts[slots.get_indices()].fill(slots.destination));
+        let single_moves =
+            Vec::from_iter(single_names.into_iter().map(|(source, slot)| plan_single_move(&hosts, source, slot)));
+        for SlotMove { source, destination, first_slot, .. } in &single_moves {
+            let text =
+                format_args!("move a single name of slot {first_slot} from group {source} to group {destination}");
+            self.printer.print_text(text);
+        }
         for group in unstarted_groups {
             self.printer.print_text(format_args!("retire group {group}, which has never started"));
         }
         groups.iter().for_each(|group| self.printer.print_text(format_args!("retire group {group}")));
-        self.printer.print_json(&json!({ "moves": moves, "groups": groups, "unstarted_groups": unstarted_groups }));
+        self.printer.print_json(&json!({ "moves": moves, "single_moves": single_moves, "groups": groups, "unstarted_groups": unstarted_groups }));
         Ok(ExitStatus::Success)
     }
 
@@ -173,6 +198,9 @@ impl Shrink {
             return Ok(None);
         }
         let hosts = if has_started { self.move_slots(groups).await? } else { Vec::new() };
+        if has_started {
+            self.move_remaining_names(groups).await?;
+        }
         let registry = self.client.get_current_registry();
         // Clients with the first cluster file then need no further hop for a part of the slots.
         let choose_successor = |id: GroupId| {
@@ -229,7 +257,7 @@ impl Shrink {
         Ok(hosts)
     }
 
-    /// Moves the names that have reached the closed `groups` singly or since [`Self::move_slots`] to the hosts of their slots.
+    /// Moves the names that have reached `groups` singly or since [`Self::move_slots`] to the hosts of their slots.
     async fn move_remaining_names(&self, groups: &[GroupId]) -> Result<()> {
         let (client, key) = (&self.client, &self.key);
         for &source in groups {
@@ -240,12 +268,7 @@ impl Shrink {
             let names = client.list_hosted_names(key, source).await?;
             let mut slots = Vec::from_iter(names.get_ranges().iter().flat_map(|range| range.get_slots()));
             slots.dedup();
-            let moves = slots.into_iter().map(|slot| SlotMove {
-                source,
-                destination: hosts[usize::from(slot)],
-                first_slot: slot,
-                last_slot: slot,
-            });
+            let moves = slots.into_iter().map(|slot| plan_single_move(&hosts, source, slot));
             complete_slot_moves(client, key, &Vec::from_iter(moves), &self.arguments.rate).await?;
         }
         Ok(())

@@ -190,9 +190,6 @@ impl UpdateOptions {
             printer.print_json(&json!({ "update": signed.update }));
             return Ok(ExitStatus::Success);
         }
-        if self.operator_key.is_empty() && self.propose.is_none() {
-            self.operator_key.push(self.submit.cluster.get_path().with_file_name(ssc_cluster::OPERATOR_KEY_FILE));
-        }
         self.check_keys(registry)?;
         if let Some(path) = self.propose.as_ref().filter(|path| path.exists()) {
             let existing = load_proposal(path).ok().filter(|existing| existing.update == signed.update);
@@ -212,8 +209,11 @@ impl UpdateOptions {
         Ok(ExitStatus::Success)
     }
 
-    /// Runs before anything is signed, because a key signs only one update of a version.
-    fn check_keys(&self, registry: &Registry) -> Result<()> {
+    /// Applies the default key, and checks the keys. Runs before anything is signed, because a key signs only one update of a version.
+    pub fn check_keys(&mut self, registry: &Registry) -> Result<()> {
+        if self.operator_key.is_empty() && self.propose.is_none() {
+            self.operator_key.push(self.submit.cluster.get_path().with_file_name(ssc_cluster::OPERATOR_KEY_FILE));
+        }
         let mut keys = std::collections::BTreeSet::new();
         for path in &self.operator_key {
             let key =

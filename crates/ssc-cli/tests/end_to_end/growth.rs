@@ -337,3 +337,47 @@ fn a_group_that_never_started_is_retired_and_one_that_is_down_is_not() {
     processes.drain(..2).for_each(|process| drop(process.stop(Signal::TERM)));
     cluster.run_line("cluster shrink 1").assert_error(1, "has no quorum");
 }
+
+#[test]
+fn a_shrink_that_fails_before_its_update_leaves_the_group_open() {
+    let cluster =
+        Cluster::start_with_limits(&[1, 1], ssc_types::Limits { group_storage_bytes: 3 << 20, ..Default::default() });
+    let [first, second, small] =
+        [("first", 0), ("second", 0), ("small", 1)].map(|(prefix, group)| cluster.deploy(prefix, group, TEST_MODULE));
+    cluster.run_line(&format!("service move {} --group 1", second.name)).parse_json(0);
+    for service in [&first, &second].repeat(4) {
+        service.call("append", json!(["x".repeat(400_000)]));
+    }
+    assert_eq!(cluster.run_line("cluster shrink 1 --dry-run").parse_json(0)["single_moves"][0]["destination"], 0);
+    cluster.run_line("cluster shrink 1").assert_error(1, "moved only 0 of 1 slots");
+    cluster.run_line(&format!("service move {} --group 1", small.name)).parse_json(0);
+}
+
+#[test]
+fn a_shrink_with_too_few_keys_moves_nothing() {
+    let cluster = Cluster::start(2, 1);
+    let service = cluster.deploy("counter", 1, TEST_MODULE);
+    let keys = ["operator", "developer"]
+        .map(|name| ssc_client::load_signing_key(cluster.get_path(&format!(".ssc/{name}.key"))));
+    let [first_key, second_key] = keys.map(|key| key.unwrap().get_public_key());
+    cluster.run_line(&format!("registry set-operators {first_key} {second_key}")).parse_json(0);
+    cluster.run_line("cluster shrink 1").assert_error(1, "repeat --operator-key");
+    assert_eq!(service.run("call", "append", json!(["x"])).parse_json(0)["group"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_of_slots_waits_for_the_move_of_one_of_their_services() {
+    let cluster = Cluster::start(3, 1);
+    let service = cluster.deploy("large", 0, TEST_MODULE);
+    (0..4).for_each(|_| drop(service.call("append", json!(["x".repeat(400_000)]))));
+    let (client, key) =
+        (cluster.create_client(), ssc_client::load_signing_key(cluster.get_path(".ssc/operator.key")).unwrap());
+    let scope = MoveScope::Service(service.name.parse().unwrap());
+    let slot = *scope.compute_range().get_slots().start();
+    let order = MoveOrder { scope, destination: GroupId(1), max_bytes_per_second: 1 << 20 };
+    assert!(!client.start_move(&key, GroupId(0), &order).await.unwrap().has_ended());
+    let moves =
+        [ssc_balancer::SlotMove { source: GroupId(0), destination: GroupId(2), first_slot: slot, last_slot: slot }];
+    let totals = ssc_balancer::run_slot_moves(&client, &key, &moves, 1 << 30, |_| {}).await.unwrap();
+    assert_eq!((totals.slot_count, totals.service_count), (1, 0));
+}
