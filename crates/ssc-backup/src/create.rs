@@ -89,7 +89,6 @@ struct Pin {
 /// The failed cuts of one group.
 #[derive(Default)]
 struct FailedCuts {
-    total_count: usize,
     count_since_progress: usize,
     min_missing_bytes: Option<u64>,
 }
@@ -103,7 +102,6 @@ impl FailedCuts {
         if let Some(bytes) = missing_bytes.filter(has_progress) {
             (self.min_missing_bytes, self.count_since_progress) = (Some(bytes), 0);
         }
-        self.total_count += 1;
         self.count_since_progress += 1;
         self.count_since_progress <= member_count + 1
     }
@@ -134,18 +132,23 @@ pub async fn create_backup(
         intact_files: RefCell::default(),
     };
     let mut failed_cuts = BTreeMap::<GroupId, FailedCuts>::new();
+    // The member of each group to ask first. The wait for a silent one would outlast the pinned log of a busy group in each attempt.
+    let mut rotations = BTreeMap::<GroupId, usize>::new();
     loop {
         progress.begin_attempt();
         let mut sources = Vec::from_iter(
             (cluster.get_history().get_registry().iter_groups())
                 .map(|(id, group)| GroupSource::new(cluster, id, group.members.len(), settings.max_bytes_per_s)),
         );
-        mark_unstarted_groups(&mut sources, store).await?;
-        let get_rotation =
-            |group: GroupId| group.to_index() + failed_cuts.get(&group).map_or(0, |cuts| cuts.total_count);
+        match mark_unstarted_groups(&mut sources, store).await {
+            Err(_) if has_lost_group(&sources) => continue,
+            result => result?,
+        }
+        let get_rotation = |group: GroupId| rotations.get(&group).copied().unwrap_or(group.to_index());
         let results = join_all(sources.iter().map(|source| pin_checkpoint(source, get_rotation(source.group)))).await;
         let pins = sources.iter().zip(&results).filter(|(source, _)| source.genesis_header.is_none());
         let pins = Vec::from_iter(pins.filter_map(|(source, result)| Some((source, *result.as_ref().ok()?))));
+        rotations.extend(pins.iter().map(|(source, pin)| (source.group, pin.rotation)));
         let maintenance =
             join_all(pins.iter().map(|(source, pin)| maintain_pins(source, pin.checkpoint, pin.rotation)));
         let result = tokio::select! {
@@ -163,6 +166,7 @@ pub async fn create_backup(
         let errors = match result {
             Ok(Some(index)) => return store.write_index(index, min_sequence, &settings.key).await,
             Ok(None) => continue,
+            Err(_) if has_lost_group(&sources) => continue,
             Err(Failures(errors)) => errors,
         };
         for error in errors {
@@ -171,9 +175,16 @@ pub async fn create_backup(
             if !failed_cuts.entry(group).or_default().add_cut(source.missing_bytes.get(), source.member_count) {
                 return Err(error);
             }
+            *rotations.entry(group).or_insert(group.to_index()) += 1;
             report_retry(&error);
         }
     }
+}
+
+/// Returns whether a group was retired during the attempt of `sources`, which explains any error.
+fn has_lost_group<C: ClusterAccess>(sources: &[GroupSource<'_, C>]) -> bool {
+    let history = sources[0].cluster.get_history();
+    sources.iter().any(|source| !source.is_retired() && history.get_registry().is_retired(source.group))
 }
 
 /// The errors of all groups in one step.

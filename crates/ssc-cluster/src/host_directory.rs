@@ -197,6 +197,9 @@ impl HostDirectory {
         if self.registry.restored_from.is_some() && !is_replacement {
             return Err(ClusterError::NeedsRestore(self.cluster_path.clone()));
         }
+        for &id in &self.replicas {
+            crate::restoration::check_no_partial_restore(&self.get_data_path(id), self.registry.cluster)?;
+        }
         let heights = if is_replacement { BTreeMap::new() } else { self.fetch_heights().await? };
         create_directory(&self.data_path, 0o700)?;
         let mut results = BTreeMap::new();

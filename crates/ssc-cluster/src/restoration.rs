@@ -38,6 +38,13 @@ pub(crate) fn begin_restore(path: &Path, cluster: ClusterId) -> Result<Option<Os
     open().map_err(|error| FileError::new(path, error))
 }
 
+/// Fails if the data directory at `path` has only a part of its restore.
+pub(crate) fn check_no_partial_restore(path: &Path, cluster: ClusterId) -> Result<(), FileError> {
+    let [restoring_name, _] = build_marker_names(cluster);
+    let cause = "its restore is unfinished; repeat `ssc backup restore`, or delete this directory if its group serves";
+    if path.join(restoring_name).exists() { Err(FileError::new(path, cause)) } else { Ok(()) }
+}
+
 /// Durably marks the data directory at `path` as complete.
 pub(crate) fn finish_restore(path: &Path, cluster: ClusterId) -> Result<(), FileError> {
     let [restoring_path, restored_path] = build_marker_names(cluster).map(|name| path.join(name));

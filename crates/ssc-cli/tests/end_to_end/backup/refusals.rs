@@ -46,6 +46,10 @@ fn damaged_incomplete_and_mixed_backups_are_refused() {
             verify().assert_error(1, name);
         }
         restore(&id, " --local refused").assert_error(1, name);
+        if *path != index_path {
+            let output = target.run_line("node init --cluster refused/cluster.toml --replacement");
+            output.assert_error(1, "its restore is unfinished");
+        }
         let _ = fs::remove_dir_all(target.get_path("refused"));
         fs::remove_file(path).unwrap();
         verify().assert_error(1, "is missing");
