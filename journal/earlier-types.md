@@ -48,6 +48,7 @@ Values now carry the names and defaults with which they were first read. A secon
 
 - A queued `None` passed an undo that withdrew its parameter, and then read as the default of a later module (history 2,914). The check of pending arguments now uses the record too.
 - Two suspended modules met in a field that the new module lacked, with two types for one name (history 7,903). Hidden fields now take part in the check for conflicts.
+- A stored variant fitted a struct with a field of its name, within which a default changed (history 11,952). The scan now refuses to read an enum as a struct, or the reverse.
 
 A first version copied the parameter types for each method, which could exceed the size of the formats. Another added the withdrawn modules to the handoff of a move, and so changed
 a layout of version 4.

@@ -360,6 +360,16 @@ impl<'a, 'b> Checker<'a, 'b> {
             }
             return self.append_canonical(item);
         }
+        // A variant with content is encoded like a struct with one field, but nothing could compare the contents.
+        if let (Some(old @ Node::Enum(_)), Node::Struct(_)) | (Some(old @ Node::Struct(_)), Node::Enum(_)) =
+            (replaced.map(Type::get_node), node)
+        {
+            return Err(Mismatch::new(format!(
+                "is written as {} and read as {}",
+                describe_node(old),
+                describe_node(node)
+            )));
+        }
         match (node, self.read_head()?) {
             (Node::List(_) | Node::Set(_) | Node::Tuple(_), Head::Array(count)) => {
                 self.check_nested(|checker| checker.check_elements(count, value_type, replaced))

@@ -220,8 +220,10 @@ fn read_history_count() -> u64 {
 fn every_live_module_decodes_every_stored_value() {
     let history_count = read_history_count();
     let mut counts = Counts::default();
-    // In that history, two suspended modules meet in a hidden field.
-    (0..history_count).chain([7903]).for_each(|seed| assert_eq!(run_history(seed, &mut counts), Ok(()), "seed {seed}"));
+    // In those histories, two suspended modules meet in a hidden field, and a variant fits a struct.
+    (0..history_count)
+        .chain([7903, 11952])
+        .for_each(|seed| assert_eq!(run_history(seed, &mut counts), Ok(()), "seed {seed}"));
     for seed in 0..history_count / 2 {
         assert_eq!(
             run_versions(seed, Some(generate_nested_schema), &mut Counts::default()),
