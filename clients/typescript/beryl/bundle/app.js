@@ -128,6 +128,18 @@ function convertToError(thrown) {
 }
 
 // src/cbor.ts
+var RawItem = class {
+  constructor(encoding) {
+    this.encoding = encoding;
+  }
+  encoding;
+  static {
+    setTypeTag(this, "ssc.RawItem");
+  }
+  static [Symbol.hasInstance](value) {
+    return getTypeTag(value) === "ssc.RawItem";
+  }
+};
 var Some = class {
   constructor(content) {
     this.content = content;
@@ -179,6 +191,8 @@ var Writer = class {
       this.writeString(TEXT, encodeText(value));
     } else if (value instanceof Float) {
       this.writeFloat(value.value);
+    } else if (value instanceof RawItem) {
+      this.writeBytes(value.encoding);
     } else if (value instanceof Some) {
       if (isNullOrSomeNull(value.content)) this.writeHead(TAG, Number(SOME));
       this.writeItem(value.content, depth + 1);
@@ -217,6 +231,9 @@ var Writer = class {
   }
   writeString(major, content) {
     this.writeHead(major, content.length);
+    this.writeBytes(content);
+  }
+  writeBytes(content) {
     const offset = this.reserveBytes(content.length);
     this.bytes.set(content, offset);
   }
@@ -269,9 +286,45 @@ function readArgument(reader, info) {
   return BigInt(value);
 }
 function readItem(reader, depth) {
-  if (depth > MAX_DEPTH) throw new DecodeError(`the CBOR item is nested more than ${MAX_DEPTH} levels deep`);
+  const start = reader.offset;
+  const value = readValue(reader, depth);
+  if (value !== void 0) return value;
+  reader.offset = start;
+  skipItem(reader);
+  return new RawItem(new Uint8Array(reader.bytes.subarray(start, reader.offset)));
+}
+function skipItem(reader) {
+  const containers = [];
+  for (let missingCount = 1; ; ) {
+    while (missingCount > 0) {
+      const head = reader.readByte();
+      const [major, info, itemCount] = [head >> 5, head & 31, head >> 5 === MAP ? 2 : 1];
+      if (major !== TAG) missingCount--;
+      if (major === SIMPLE) {
+        readSimple(reader, head);
+      } else if ((major === ARRAY || major === MAP) && info === INDEFINITE_LENGTH) {
+        containers.push([missingCount, itemCount]);
+        missingCount = 0;
+      } else {
+        const argument = Number(readArgument(reader, info));
+        if (major === BYTES || major === TEXT) reader.readFixed(argument);
+        if (major === ARRAY || major === MAP) missingCount += itemCount * argument;
+      }
+    }
+    const container = containers.at(-1);
+    if (!container) return;
+    const isEnd = reader.bytes[reader.offset] === BREAK;
+    if (isEnd) {
+      reader.offset++;
+      containers.pop();
+    }
+    missingCount = container[isEnd ? 0 : 1];
+  }
+}
+function readValue(reader, depth) {
   const head = reader.readByte();
   const info = head & 31;
+  if (depth >= MAX_DEPTH && (head >> 5 === ARRAY || head >> 5 === MAP)) return void 0;
   switch (head >> 5) {
     case UNSIGNED:
       return readArgument(reader, info);
@@ -280,7 +333,7 @@ function readItem(reader, depth) {
     case BYTES:
       return reader.readFixed(Number(readArgument(reader, info)));
     case TEXT:
-      return decodeText(reader.readFixed(Number(readArgument(reader, info))));
+      return decodeValidText(reader.readFixed(Number(readArgument(reader, info))));
     case ARRAY:
       return readElements(reader, info, () => readItem(reader, depth + 1));
     case MAP:
@@ -300,17 +353,21 @@ function readElements(reader, info, readElement) {
   if (count === void 0) reader.readByte();
   return elements;
 }
+function decodeValidText(bytes2) {
+  try {
+    return decodeText(bytes2);
+  } catch {
+    return void 0;
+  }
+}
 function buildMap(entries) {
   const map = new Map(entries);
-  if (map.size < entries.length) throw new DecodeError("a CBOR map has a duplicate key");
-  return map;
+  return map.size === entries.length ? map : void 0;
 }
 function readTagged(reader, tag, depth) {
-  if (tag === SOME) return new Some(readItem(reader, depth + 1));
+  if (tag === SOME) return depth < MAX_DEPTH ? new Some(readItem(reader, depth + 1)) : void 0;
   const head = reader.readByte();
-  if (tag !== POSITIVE_BIGNUM && tag !== NEGATIVE_BIGNUM || head >> 5 !== BYTES) {
-    throw new DecodeError(`unsupported CBOR tag ${tag}`);
-  }
+  if (tag !== POSITIVE_BIGNUM && tag !== NEGATIVE_BIGNUM || head >> 5 !== BYTES) return void 0;
   const content = reader.readFixed(Number(readArgument(reader, head & 31)));
   return tag === POSITIVE_BIGNUM ? decodeBigEndian(content) : -1n - decodeBigEndian(content);
 }
@@ -337,6 +394,9 @@ var RejectedError = class extends Error {
   }
   reason;
   name = "RejectedError";
+};
+var IdempotencyKeyReusedError = class extends Error {
+  name = "IdempotencyKeyReusedError";
 };
 var FailedError = class extends Error {
   constructor(reason, hasCommitted, message) {
@@ -444,6 +504,10 @@ var GatewayError = class extends Error {
 };
 function isRefusal(error) {
   return error instanceof GatewayError && error.status >= 400 && error.status < 500 && ![408, 429].includes(error.status);
+}
+var refusedRequestErrors = /* @__PURE__ */ new WeakSet();
+function claimsRetirement(error) {
+  return error instanceof GatewayError && error.message.includes('"group_retired"');
 }
 
 // src/platform.ts
@@ -664,18 +728,46 @@ async function prepareRequest(keys, group, authentication, action, expiryMs, non
   return { group, expiryMs, id, nonce, reference, body: joinBytes([nonce, expiry, action, trailer]) };
 }
 
-// src/added_groups.ts
-var GET_FIRST_GROUP_KEY = 7;
-var AddedGroups = class {
+// src/inspection.ts
+var InspectionKind = { GetFirstGroupKey: 7, DescribeRetirement: 15 };
+var Inspector = class {
   constructor(keys, gateways, clock) {
     this.keys = keys;
     this.gateways = gateways;
     this.clock = clock;
-    this.exportedCount = keys.groups.length;
   }
   keys;
   gateways;
   clock;
+  /** Returns the reply of `certifier` about `group`, or `undefined` if it has none within `limits`. */
+  async inspectGroup(certifier, kind, group, limits) {
+    const signer = await SigningKey.generateKey();
+    const action = joinBytes([[ActionKind.Inspect, kind], encodeUint(group)]);
+    const prepareRead = () => {
+      const expiryMs = Math.floor(this.clock.readCorrectedTimeMs(certifier) + this.keys.max_request_lifetime_ms / 2);
+      return prepareRequest(this.keys, certifier, { signer }, action, expiryMs);
+    };
+    for (let attemptCount = 0; attemptCount < 2; attemptCount++) {
+      const request = await prepareRead();
+      const response = await this.gateways.sendRequest(request, { ...limits, prepareRead }).catch(() => void 0);
+      if (!response) break;
+      const { outcome } = response;
+      if (outcome.kind === "replied") return { ...outcome, value: decodeCbor(outcome.value) };
+      this.clock.setCorrection(certifier, outcome.timeMs);
+    }
+    return void 0;
+  }
+};
+
+// src/added_groups.ts
+var AddedGroups = class {
+  constructor(keys, inspector) {
+    this.keys = keys;
+    this.inspector = inspector;
+    this.exportedCount = keys.groups.length;
+  }
+  keys;
+  inspector;
   exportedCount;
   entries = /* @__PURE__ */ new Map();
   /**
@@ -685,7 +777,8 @@ var AddedGroups = class {
    */
   async learnGroup(group, certifier, limits) {
     if (!this.isAdded(group) || this.entries.get(group)?.certifiers.has(certifier)) return true;
-    return this.addGroup(group, certifier, await this.fetchFirstKey(group, certifier, limits).catch(() => void 0));
+    const reply = await this.inspector.inspectGroup(certifier, InspectionKind.GetFirstGroupKey, group, limits);
+    return this.addGroup(group, certifier, reply?.value);
   }
   /** Returns whether the exported keys lack `group`. */
   isAdded(group) {
@@ -714,20 +807,6 @@ var AddedGroups = class {
     const exportedGroups = [...Array(this.exportedCount).keys()];
     const certifiers = host === void 0 ? exportedGroups.filter((id) => this.keys.groups[id].successor === void 0) : [host];
     return (await Promise.all(certifiers.map((certifier) => this.learnGroup(group, certifier, limits)))).every(Boolean);
-  }
-  async fetchFirstKey(group, certifier, limits) {
-    const signer = await SigningKey.generateKey();
-    const action = joinBytes([[ActionKind.Inspect, GET_FIRST_GROUP_KEY], encodeUint(group)]);
-    const prepareRead = () => {
-      const expiryMs = Math.floor(this.clock.readCorrectedTimeMs(certifier) + this.keys.max_request_lifetime_ms / 2);
-      return prepareRequest(this.keys, certifier, { signer }, action, expiryMs);
-    };
-    for (let attemptCount = 0; attemptCount < 2; attemptCount++) {
-      const { outcome } = await this.gateways.sendRequest(await prepareRead(), { ...limits, prepareRead });
-      if (outcome.kind === "replied") return decodeCbor(outcome.value);
-      this.clock.setCorrection(certifier, outcome.timeMs);
-    }
-    return void 0;
   }
 };
 
@@ -808,6 +887,7 @@ function startRequest2(url, body) {
   return {
     response: new Promise((resolve, reject) => {
       request.on("error", reject).on("response", (response) => resolve(wrapResponse(message = response)));
+      request.on("close", () => message ?? reject(new Error("the connection closed without a response")));
       request.end(body);
     }),
     abort() {
@@ -833,6 +913,10 @@ var Exchange = class {
   response;
   chunks = [];
   bufferedBytes = 0;
+  /** Fails the wait for the response or for a chunk. */
+  rejectWait;
+  /** Whether the timeout has passed while a body with status 200 was arriving. */
+  hasInterruptedBody = false;
   forwardAbort = () => this.close(this.signal?.reason);
   /** Replaces the signal that closes the exchange. */
   setSignal(signal) {
@@ -846,26 +930,37 @@ var Exchange = class {
   setTimeout(timeoutMs) {
     clearTimeout(this.timer);
     if (this.closure) return;
-    const error = () => new Error(`the response did not end within ${timeoutMs} ms`);
-    this.timer = setTimeout(() => this.close(error()), Math.min(timeoutMs, MAX_DELAY_MS));
+    const handleTimeout = () => {
+      this.hasInterruptedBody = this.response?.status === 200 && this.bufferedBytes > 0;
+      this.close(new Error(`the response did not end within ${timeoutMs} ms`));
+    };
+    this.timer = setTimeout(handleTimeout, Math.min(timeoutMs, MAX_DELAY_MS));
   }
   close(reason = "closed") {
     clearTimeout(this.timer);
     this.signal?.removeEventListener("abort", this.forwardAbort);
     if (this.closure) return;
     this.closure = { reason };
+    this.rejectWait?.(reason);
     this.request?.abort(reason);
   }
-  /** Replaces the outcome of a wait during which the exchange was closed. */
-  throwIfClosed = () => {
+  throwIfClosed() {
     if (this.closure) throw this.closure.reason;
-  };
+  }
+  /** Ends with `promise` or with the closure. An HTTP library may never settle the promise of an aborted request. */
+  waitUntilClosed(promise) {
+    return new Promise((resolve, reject) => {
+      this.rejectWait = reject;
+      promise.then(resolve, reject);
+      this.throwIfClosed();
+    });
+  }
   /** Returns the headers of the response, which has status 200. */
   async postRequest(gateway, path, body) {
     this.signal?.throwIfAborted();
     this.throwIfClosed();
     this.request = startRequest2(gateway.replace(/\/+$/, "") + path, joinBytes([body]));
-    const response = this.response = await this.request.response.finally(this.throwIfClosed);
+    const response = this.response = await this.waitUntilClosed(this.request.response);
     if (response.status === 200) return response.headers;
     const detail = new TextDecoder().decode((await this.readBody()).subarray(0, MAX_DETAIL_BYTES));
     const retryAfterMs = 1e3 * Number(response.headers.get("Retry-After")) || 0;
@@ -888,7 +983,7 @@ var Exchange = class {
   /** Returns `false` if the body ends before `length` bytes are buffered. */
   async fillBuffer(length) {
     while (this.bufferedBytes < length) {
-      const chunk = await this.response?.readChunk().finally(this.throwIfClosed);
+      const chunk = this.response && await this.waitUntilClosed(this.response.readChunk());
       if (!chunk) return false;
       this.chunks.push(chunk);
       this.bufferedBytes += chunk.length;
@@ -1186,51 +1281,63 @@ var DEFAULT_ATTEMPT_TIMEOUT_MS = 15e3;
 var INITIAL_BACKOFF_MS = 50;
 var MAX_BACKOFF_MS = 2e3;
 var MAX_RETRY_AFTER_MS = 5e3;
+var SLOW_LINK_FACTOR = 3;
 var MAX_HEDGE_DELAY_MS = 3e3;
 var MAX_HOSTING_AGE_MS = 24e4;
 var Gateways = class {
   constructor(options) {
     this.options = options;
     if (options.gateways.length === 0) throw new RangeError("gateways must contain at least one URL");
+    this.attemptTimeoutMs = options.attemptTimeoutMs ?? DEFAULT_ATTEMPT_TIMEOUT_MS;
   }
   options;
   index = 0;
+  attemptTimeoutMs;
   /** The groups whose last request has ended without a certified outcome. */
   failedGroups = /* @__PURE__ */ new Set();
   /** The groups that have certified an outcome since a signal last ended one of their requests. */
   answeredGroups = /* @__PURE__ */ new Set();
-  /** When each group has last certified an outcome other than a route. */
+  /** When each group has last certified that it hosts a service. */
   hostingTimesMs = /* @__PURE__ */ new Map();
+  /** `outcome` is that of a new call, which only the host of its service answers without a route. */
+  recordHost(outcome) {
+    if (outcome.kind !== "moved") this.hostingTimesMs.set(outcome.group, Date.now());
+  }
   /** Returns whether `group` has answered, and cannot have been retired since it last hosted a service. */
   isInService(group) {
     return this.answeredGroups.has(group) && Date.now() - (this.hostingTimesMs.get(group) ?? -Infinity) < MAX_HOSTING_AGE_MS;
   }
   async sendRequest(request, options) {
-    const { gateways, attemptTimeoutMs = DEFAULT_ATTEMPT_TIMEOUT_MS } = this.options;
-    const { signal, deadlineMs, prepareRead, isStreamed = false } = options;
+    const { gateways } = this.options;
+    const { signal, deadlineMs, prepareRead, isStreamed = false, proveMove } = options;
     const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
     if (getRemainingMs() <= 0) {
       throw new UnknownOutcomeError(request, new Error("timeoutMs has passed before the request was sent"));
     }
     const refusingIndices = /* @__PURE__ */ new Set();
-    let retryAfterMs = 0;
+    let [retryAfterMs, attemptTimeoutMs, isLinkSlow] = [0, this.attemptTimeoutMs, true];
     for (let attemptCount = 1, index = this.index; ; attemptCount++, index = (index + 1) % gateways.length) {
       const exchange = new Exchange(signal);
       const attempt = { gateway: gateways[index], timeoutMs: Math.min(attemptTimeoutMs, getRemainingMs()), signal };
       exchange.setTimeout(attempt.timeoutMs);
       let error;
       try {
-        const outcome = await this.runAttempt(exchange, attempt, request, isStreamed);
+        const outcome2 = await this.runAttempt(exchange, attempt, request, isStreamed);
         this.failedGroups.delete(request.group);
         this.answeredGroups.add(request.group);
-        if (outcome.kind !== "moved") this.hostingTimesMs.set(request.group, Date.now());
-        if (!isStreamed || outcome.kind !== "replied") exchange.close();
-        const isTransient = outcome.kind === "unknown" && (outcome.reason === "Overloaded" || prepareRead !== void 0 && outcome.reason === "Replayed");
-        if (!isTransient) return { request, outcome, exchange, reportFault: (error2) => this.reportFault(index, error2) };
-        error = new Error(`the group answered ${outcome.reason}`);
+        if (!isStreamed || outcome2.kind !== "replied") exchange.close();
+        const isTransient = outcome2.kind === "unknown" && (outcome2.reason === "Overloaded" || prepareRead !== void 0 && outcome2.reason === "Replayed");
+        if (!isTransient) return { request, outcome: outcome2, exchange, reportFault: (error2) => this.reportFault(index, error2) };
+        error = new Error(`the group answered ${outcome2.reason}`);
       } catch (cause) {
         exchange.close();
         error = convertToError(cause);
+      }
+      const outcome = claimsRetirement(error) ? await proveMove?.().catch(() => void 0) : void 0;
+      if (outcome) {
+        this.answeredGroups.delete(request.group);
+        this.index = (index + 1) % gateways.length;
+        return { request, outcome, exchange, reportFault: (error2) => this.reportFault(index, error2) };
       }
       if (signal?.aborted) {
         this.answeredGroups.delete(request.group);
@@ -1245,21 +1352,28 @@ var Gateways = class {
       const roundCount = attemptCount / gateways.length;
       const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (roundCount - 1), MAX_BACKOFF_MS);
       const delayMs = Number.isInteger(roundCount) ? Math.max(backoffMs, retryAfterMs) * (1 + Math.random() / 2) : 0;
-      if (refusingIndices.size === gateways.length || delayMs >= getRemainingMs()) {
+      const isRefused = refusingIndices.size === gateways.length;
+      if (isRefused || delayMs >= getRemainingMs()) {
         this.failedGroups.add(request.group);
-        throw new UnknownOutcomeError(request, error);
+        const failure = new UnknownOutcomeError(request, error);
+        if (isRefused) refusedRequestErrors.add(failure);
+        throw failure;
       }
       await waitForDelay(delayMs, signal);
-      if (delayMs > 0) retryAfterMs = 0;
+      isLinkSlow &&= exchange.hasInterruptedBody;
+      if (delayMs > 0) {
+        if (isLinkSlow) attemptTimeoutMs *= SLOW_LINK_FACTOR;
+        [retryAfterMs, isLinkSlow] = [0, true];
+      }
       request = await prepareRead?.() ?? request;
     }
   }
   /**
-   * Returns the route that `group` has certified for `service`, if a gateway gets no answer from that group. It tries each
-   * gateway once at most. A slow attempt continues beside the next ones, so that all start before half of the time has passed.
+   * Returns "answering" if a gateway gets an answer from `group`, or else the route that the group has certified for `service`.
+   * It tries each gateway once at most. A slow attempt continues beside the next ones, so that all start before half of the time has passed.
    */
   async fetchRoute(group, service, limits) {
-    const { gateways, attemptTimeoutMs = DEFAULT_ATTEMPT_TIMEOUT_MS } = this.options;
+    const [{ gateways }, { attemptTimeoutMs }] = [this.options, this];
     const getRemainingMs = () => Math.ceil(limits.deadlineMs - performance.now());
     const delayMs = Math.min(MAX_HEDGE_DELAY_MS, getRemainingMs() / (2 * gateways.length));
     const [controller, firstIndex, attempts] = [new AbortController(), this.index, /* @__PURE__ */ new Map()];
@@ -1269,7 +1383,7 @@ var Gateways = class {
       const attempt = { gateway: gateways[index], timeoutMs: Math.min(attemptTimeoutMs, getRemainingMs()), signal };
       try {
         const answer = await this.requestRoute(attempt, group, service);
-        if (answer === "inconclusive" || signal.aborted) return;
+        if (answer === void 0 || signal.aborted) return;
         for (const earlierIndex of attempts.keys()) {
           if (earlierIndex === index) break;
           this.reportFault(earlierIndex, new Error(`a later attempt at ${attempt.gateway} has ended first`));
@@ -1296,7 +1410,6 @@ var Gateways = class {
     limits.signal?.removeEventListener("abort", endSearch);
     return route;
   }
-  /** Returns `undefined` if `group` has answered the gateway, and "inconclusive" if that has neither an answer nor a route. */
   async requestRoute(attempt, group, service) {
     const [{ clusterKeys }, exchange] = [this.options, new Exchange(attempt.signal)];
     exchange.setTimeout(attempt.timeoutMs);
@@ -1304,7 +1417,7 @@ var Gateways = class {
       const path = `/v1/routes?group=${group}&service=${service}`;
       const headers = await exchange.postRequest(attempt.gateway, path, new Uint8Array());
       const certificate = await exchange.readBody();
-      if (certificate.length === 0) return headers.get("Retry-After") !== null ? "inconclusive" : void 0;
+      if (certificate.length === 0) return headers.get("Retry-After") !== null ? void 0 : "answering";
       await followHandovers(clusterKeys, group, await skipSourceGroup(certificate), attempt);
       return await verifyRouteCertificate(clusterKeys, group, await computeNameHash(service), certificate);
     } finally {
@@ -1396,9 +1509,31 @@ function verifyEvents(keys, group, service, frame) {
   });
 }
 function isTemporaryFailure(error) {
-  if (error instanceof UnknownOutcomeError) return !isRefusal(error.cause);
+  if (error instanceof UnknownOutcomeError) return !refusedRequestErrors.has(error);
   return error instanceof ExpiredError || error instanceof MovedError;
 }
+var WaitLog = class {
+  constructor(lease) {
+    this.lease = lease;
+  }
+  lease;
+  /** In the time of `performance.now`, oldest first. */
+  waits = [];
+  /** Adds a wait that ends now. */
+  addWait(startMs) {
+    const [last, endMs] = [this.waits.at(-1), performance.now()];
+    if (last && startMs - last.endMs < 1) last.endMs = endMs;
+    else this.waits.push({ startMs, endMs });
+  }
+  /** Reports the gateway and returns `true`, if the subscriber has waited too long since the block of the first event of `batch`. */
+  reportDelay({ firstIndex, events }) {
+    const blockMs = this.lease.startMs + (events[0]?.timeMs ?? Infinity) - this.lease.timeMs;
+    const laterWaits = this.waits.slice(this.waits.findLastIndex(({ endMs }) => endMs <= blockMs) + 1);
+    const delayMs = laterWaits.reduce((sum, { startMs, endMs }) => sum + endMs - Math.max(startMs, blockMs), 0);
+    if (delayMs > MAX_DELIVERY_DELAY_MS) this.lease.reportFault(new EventsWithheldError(firstIndex, delayMs));
+    return delayMs > MAX_DELIVERY_DELAY_MS;
+  }
+};
 var Subscription = class {
   /** Use `Client.subscribe`. */
   constructor(keys, service, event, options, requestGrant) {
@@ -1462,7 +1597,8 @@ var Subscription = class {
     try {
       while (lease) {
         let batch = lease.backlog;
-        let [silenceMs, hasFailed] = [0, false];
+        const waits = new WaitLog(lease);
+        let [hasFailed, isLate] = [false, false];
         while (batch) {
           for (const { timeMs, value } of batch.events) {
             if (signal.aborted) return;
@@ -1470,6 +1606,7 @@ var Subscription = class {
             this.index = event.index + 1;
             yield event;
           }
+          if (isLate) break;
           const waitStartMs = performance.now();
           try {
             batch = await this.receiveBatch(lease);
@@ -1477,21 +1614,21 @@ var Subscription = class {
             [batch, hasFailed] = [void 0, true];
             if (!signal.aborted) lease.reportFault(convertToError(error));
           }
-          silenceMs = performance.now() - waitStartMs;
+          waits.addWait(waitStartMs);
+          isLate = batch !== void 0 && waits.reportDelay(batch);
         }
         lease.exchange.close();
         const endedLease = lease;
-        const endTimeMs = lease.timeMs + performance.now() - lease.startMs;
         const isShort = !hasFailed && endedLease.hasLeaseEnd && performance.now() - lease.startMs < MIN_POLL_DELAY_MS;
         shortLeaseCount = isShort ? shortLeaseCount + 1 : 0;
+        if (shortLeaseCount > 2) lease.reportFault(new Error(`${shortLeaseCount} leases in a row have ended at once`));
         if (shortLeaseCount > 1) {
           const backoffMs = Math.min(MIN_POLL_DELAY_MS * 2 ** (shortLeaseCount - 2), MAX_POLL_DELAY_MS);
           await waitForDelay(backoffMs * (1 + Math.random()) / 2, signal);
         }
         lease = await this.renewLease(hasFailed);
         if (lease?.backlog.revocationCount !== endedLease.backlog.revocationCount) shortLeaseCount = 0;
-        const delayMs = Math.min(silenceMs, endTimeMs - (lease?.backlog.events[0]?.timeMs ?? Infinity));
-        if (delayMs > MAX_DELIVERY_DELAY_MS) endedLease.reportFault(new EventsWithheldError(this.nextIndex, delayMs));
+        if (lease && !isLate) waits.reportDelay(lease.backlog);
       }
     } finally {
       this.close();
@@ -1598,6 +1735,7 @@ function getReplyValue(request, outcome) {
     case "replied":
       return outcome.value;
     case "rejected":
+      if (outcome.reason === "IdempotencyKeyReused") throw new IdempotencyKeyReusedError(outcome.message);
       throw new RejectedError(outcome.reason, outcome.message);
     case "failed":
       throw new FailedError(outcome.reason, outcome.hasCommitted, outcome.message);
@@ -1621,12 +1759,21 @@ var MAX_DELEGATION_LIFETIME_MS = 90 * 864e5;
 var STEP_TIMEOUT_DIVISOR = 4;
 var FIRST_CHECK_DELAY_MS = 250;
 var LAST_HOP_DIVISOR = 8;
+function buildProbe(service, group) {
+  const action = encodeCall(ActionKind.Query, service, "authorize_subscription", new Uint8Array());
+  return { group, action, isSigned: false, service, isProbe: true };
+}
+function readMaxRequestExpiryMs(status) {
+  const readField = (value, name) => isMap(value) ? value.get(name) : void 0;
+  return Number(readField(readField(status, "Drained"), "max_request_expiry") ?? Infinity);
+}
 var Client = class {
   static {
     setTypeTag(this, "ssc.Client");
   }
   gateways;
   routes;
+  inspector;
   addedGroups;
   /** The requests that this client has routed, so that it trusts the keys of their groups. */
   ownRequests = /* @__PURE__ */ new WeakSet();
@@ -1647,7 +1794,8 @@ var Client = class {
     this.stepTimeoutMs = Math.min(this.timeoutMs, DEFAULT_TIMEOUT_MS) / STEP_TIMEOUT_DIVISOR;
     this.gateways = new Gateways(this.options);
     this.routes = new Routes(this.options.clusterKeys);
-    this.addedGroups = new AddedGroups(this.options.clusterKeys, this.gateways, this.clock);
+    this.inspector = new Inspector(this.options.clusterKeys, this.gateways, this.clock);
+    this.addedGroups = new AddedGroups(this.options.clusterKeys, this.inspector);
   }
   /** Returns the local time, corrected if a group has shown that it is wrong. */
   getTimeMs() {
@@ -1657,7 +1805,7 @@ var Client = class {
   async update(call, options = {}) {
     checkOptions("update", options, UPDATE_OPTION_TYPES);
     const limits = this.createLimits(options);
-    const operation = { ...await this.describeUpdate(call, options.idempotencyKey, limits), service: call.service };
+    const operation = await this.describeUpdate(call, options.idempotencyKey);
     const { request, outcome } = await this.runOperation(operation, { ...limits, onPrepared: options.onPrepared });
     return decodeReply(request, outcome, call.reply);
   }
@@ -1686,8 +1834,9 @@ var Client = class {
   /** Signs an update for `submit`. */
   async prepareUpdate(call, idempotencyKey) {
     const limits = this.createLimits({});
-    const operation = await this.describeUpdate(call, idempotencyKey, limits);
-    if (this.isDelegationUntimely(operation.group)) await this.refreshCorrection(operation.group, limits);
+    const operation = await this.describeUpdate(call, idempotencyKey);
+    await this.routeUpdate(operation, this.createStepLimits(limits));
+    await this.refreshCorrection(operation.group, limits);
     return this.signOperation(operation);
   }
   /** Sends an update until its outcome is certified. Submitting it again returns the recorded outcome. */
@@ -1695,7 +1844,9 @@ var Client = class {
     checkOptions("submit", options, REQUEST_OPTION_TYPES);
     const limits = this.createLimits(options);
     await this.learnRequestGroup(request, limits);
-    const response = await this.gateways.sendRequest(request, limits);
+    const proveMove = () => this.proveMove(request, request.expiryMs, limits);
+    const response = await this.gateways.sendRequest(request, { ...limits, proveMove });
+    if (response.outcome.timeMs <= request.expiryMs) this.gateways.recordHost(response.outcome);
     this.correctClock(response);
     await this.learnRoute(response.outcome, limits);
     return response.outcome;
@@ -1714,7 +1865,7 @@ var Client = class {
     }
     await this.learnRequestGroup(request, limits);
     try {
-      return (await this.runOperation({ group: request.group, action, isSigned: true }, limits)).outcome;
+      return (await this.runOperation({ group: request.group, action, isSigned: true, update: request }, limits)).outcome;
     } catch (error) {
       throw error instanceof UnknownOutcomeError ? new UnknownOutcomeError(request, error.cause) : error;
     }
@@ -1724,63 +1875,75 @@ var Client = class {
   }
   /** Returns the limits of a step that must leave time for another one. */
   createStepLimits({ signal, deadlineMs }) {
-    const { gateways, attemptTimeoutMs = DEFAULT_ATTEMPT_TIMEOUT_MS } = this.options;
+    const [{ gateways }, { attemptTimeoutMs }] = [this.options, this.gateways];
     const attemptsMs = Math.min(gateways.length * attemptTimeoutMs, this.timeoutMs / STEP_TIMEOUT_DIVISOR);
     return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + Math.max(this.stepTimeoutMs, attemptsMs)) };
   }
-  async describeUpdate(call, idempotencyKey, limits) {
-    const action = encodeAction(ActionKind.Update, call);
-    const group = await this.checkUpdateRoute(call.service, await this.routes.routeService(call.service), limits);
-    return { group, action, isSigned: true, idempotencyKey };
+  async describeUpdate(call, idempotencyKey) {
+    const [{ service }, action] = [call, encodeAction(ActionKind.Update, call)];
+    if (!this.options.signer) throw new TypeError("an update needs the client option signer");
+    return { group: await this.routes.routeService(service), action, isSigned: true, idempotencyKey, service };
   }
   async runRead(service, action, options) {
     const [limits, isSigned] = [this.createLimits(options), !options.isAnonymous && !!this.options.signer];
-    const group = await this.routes.routeService(service);
-    if (this.gateways.failedGroups.has(group)) {
-      return this.runOperation({ group: await this.checkRoute(service, group, limits), action, isSigned }, limits);
-    }
-    const [operation, readController, checkController] = [
-      { group, action, isSigned },
-      new AbortController(),
-      new AbortController()
-    ];
-    let nextGroup;
-    const abortStaleRead = async () => {
-      const [{ signal }, stepMs] = [checkController, this.stepTimeoutMs];
-      let delayMs = this.gateways.answeredGroups.has(group) ? stepMs : Math.min(stepMs, FIRST_CHECK_DELAY_MS);
-      for (; nextGroup === void 0; delayMs = Math.min(2 * delayMs, stepMs)) {
-        await waitForDelay(delayMs, signal);
-        if (signal.aborted) return;
-        const checkedGroup = operation.group;
-        const host = await this.checkRoute(service, checkedGroup, { ...limits, signal });
-        if (host !== operation.group && host !== checkedGroup && !signal.aborted) nextGroup = host;
+    let group = await this.routes.routeService(service);
+    if (this.gateways.failedGroups.has(group)) ({ group } = await this.checkRoute(service, group, limits));
+    return this.runRoutedRead({ group, action, isSigned, service }, limits);
+  }
+  /** Runs a read, which continues while its route is checked. Only another group replaces it. */
+  async runRoutedRead(read, limits) {
+    const stepMs = this.stepTimeoutMs;
+    let delayMs = this.gateways.answeredGroups.has(read.group) ? stepMs : Math.min(stepMs, FIRST_CHECK_DELAY_MS);
+    for (let nextGroup = read.group; ; ) {
+      const operation = { ...read, group: nextGroup };
+      const [readController, checkController] = [new AbortController(), new AbortController()];
+      nextGroup = void 0;
+      const abortStaleRead = async () => {
+        const { signal } = checkController;
+        for (; nextGroup === void 0; delayMs = Math.min(2 * delayMs, stepMs)) {
+          await waitForDelay(delayMs, signal);
+          if (signal.aborted) return;
+          const checkedGroup = operation.group;
+          const { group: host } = await this.checkRoute(read.service, checkedGroup, { ...limits, signal });
+          if (host !== operation.group && host !== checkedGroup && !signal.aborted) nextGroup = host;
+        }
+        readController.abort();
+      };
+      abortStaleRead().catch((error) => readController.abort(error));
+      const forwardAbort = () => readController.abort(limits.signal?.reason);
+      if (limits.signal?.aborted) forwardAbort();
+      limits.signal?.addEventListener("abort", forwardAbort);
+      try {
+        const response = await this.runOperation(operation, { ...limits, signal: readController.signal });
+        response.exchange.setSignal(limits.signal);
+        if (nextGroup === void 0) return response;
+        response.exchange.close();
+      } catch (error) {
+        if (nextGroup === void 0) throw error;
+      } finally {
+        limits.signal?.removeEventListener("abort", forwardAbort);
+        checkController.abort();
       }
-      readController.abort();
-    };
-    abortStaleRead().catch((error) => readController.abort(error));
-    const forwardAbort = () => readController.abort(limits.signal?.reason);
-    if (limits.signal?.aborted) forwardAbort();
-    limits.signal?.addEventListener("abort", forwardAbort);
-    try {
-      const response = await this.runOperation(operation, { ...limits, signal: readController.signal });
-      response.exchange.setSignal(limits.signal);
-      if (nextGroup === void 0) return response;
-      response.exchange.close();
-    } catch (error) {
-      if (nextGroup === void 0) throw error;
-    } finally {
-      limits.signal?.removeEventListener("abort", forwardAbort);
-      checkController.abort();
     }
-    return this.runOperation({ group: nextGroup, action, isSigned }, limits);
   }
   /**
-   * Returns the group for an update of `service`, whose route leads to `group`. Only its group can prove that an update which
-   * was sent never runs, so the route is checked unless that group is known to answer.
+   * Sets the group of the update `operation`. Only its group can prove that an update which was sent never runs, so this waits
+   * until a group is known to answer. Otherwise it returns why none has.
    */
-  async checkUpdateRoute(service, group, limits) {
-    const isAnswering = this.gateways.isInService(group) && !this.gateways.failedGroups.has(group);
-    return isAnswering ? group : this.checkRoute(service, group, limits);
+  async routeUpdate(operation, limits) {
+    const { group, service = "" } = operation;
+    if (this.gateways.isInService(group) && !this.gateways.failedGroups.has(group)) return void 0;
+    const checked = await this.checkRoute(service, group, limits);
+    operation.group = checked.group;
+    if (checked.isAnswering) return void 0;
+    try {
+      operation.group = (await this.runRoutedRead(buildProbe(service, checked.group), limits)).outcome.group;
+      return void 0;
+    } catch (error) {
+      if (!(error instanceof UnknownOutcomeError)) throw error;
+      operation.group = error.request.group;
+      return error.cause;
+    }
   }
   /**
    * Returns the group for `service` instead of `group`, which may be unable to report that the service has left it. If `group`
@@ -1789,33 +1952,55 @@ var Client = class {
    */
   async checkRoute(service, group, operationLimits) {
     const [keys, { answeredGroups, failedGroups }] = [this.options.clusterKeys, this.gateways];
-    const action = encodeCall(ActionKind.Query, service, "authorize_subscription", new Uint8Array());
     const [limits, visitedGroups] = [this.createStepLimits(operationLimits), /* @__PURE__ */ new Set()];
     let host = answeredGroups.has(group) || failedGroups.has(group) ? await routeService(keys, service) : group;
-    let isHosted = false;
+    let isAnswering = false;
     while (!visitedGroups.has(host)) {
       visitedGroups.add(host);
-      const certified = await this.gateways.fetchRoute(host, service, limits);
-      if (certified && this.addedGroups.addGroup(certified.route.group, host, certified.firstKey)) {
-        this.routes.learnRoute(host, certified.route);
-        host = certified.route.group;
+      const answer = await this.gateways.fetchRoute(host, service, limits);
+      if (typeof answer === "object" && this.learnCertifiedRoute(host, answer)) {
+        host = answer.route.group;
         continue;
       }
-      if (host === group) break;
-      const probe = await prepareRequest(keys, host, void 0, action, 0);
-      const outcome = (await this.gateways.sendRequest(probe, limits).catch(() => void 0))?.outcome;
-      isHosted = outcome !== void 0 && outcome.kind !== "moved";
-      if (outcome?.kind !== "moved" || !await this.learnRoute(outcome, limits)) break;
-      host = outcome.route.group;
+      if (host === group) return { group, isAnswering: answer === "answering" };
+      const probe = await this.signOperation(buildProbe(service, host));
+      const proveMove = () => this.proveMove(probe, void 0, limits);
+      const response = await this.gateways.sendRequest(probe, { ...limits, proveMove }).catch(() => void 0);
+      if (!response) break;
+      this.gateways.recordHost(response.outcome);
+      isAnswering = response.outcome.kind !== "moved";
+      if (response.outcome.kind !== "moved" || !await this.learnRoute(response.outcome, limits)) break;
+      host = response.outcome.route.group;
     }
-    if (host === group || !(isHosted || visitedGroups.has(group))) return group;
+    if (host === group || !(isAnswering || visitedGroups.has(group))) return { group, isAnswering };
     const hash = await computeNameHash(service);
     this.routes.learnRoute(group, { group: host, firstHash: hash, lastHash: hash });
-    return host;
+    return { group: host, isAnswering };
+  }
+  /** Returns whether the client can follow the route that `source` has certified. */
+  learnCertifiedRoute(source, { route, firstKey }) {
+    if (route.group === source || !this.addedGroups.addGroup(route.group, source, firstKey)) return false;
+    this.routes.learnRoute(source, route);
+    return true;
+  }
+  /**
+   * Returns the outcome `moved` for `request`, whose group may be retired. An update, which has `updateExpiryMs`, needs the proof
+   * that it never ran. That comes from the host to which the routes of the retired group lead, which could forge replies anyway.
+   */
+  async proveMove(request, updateExpiryMs, operationLimits) {
+    const [{ group }, service, limits] = [request, readService(request), this.createStepLimits(operationLimits)];
+    const answer = service && await this.gateways.fetchRoute(group, service, limits);
+    if (typeof answer !== "object" || !this.learnCertifiedRoute(group, answer)) return void 0;
+    const outcome = { kind: "moved", route: answer.route, group, height: 0, timeMs: 0 };
+    if (updateExpiryMs === void 0) return outcome;
+    const host = (await this.runRoutedRead(buildProbe(service, answer.route.group), limits)).outcome.group;
+    const status = await this.inspector.inspectGroup(host, InspectionKind.DescribeRetirement, group, limits);
+    const maxExpiryMs = readMaxRequestExpiryMs(status?.value);
+    return host !== group && updateExpiryMs > maxExpiryMs ? { ...outcome, timeMs: maxExpiryMs } : void 0;
   }
   computeExpiryMs(group) {
-    const { clusterKeys, requestLifetimeMs = 3e4 } = this.options;
-    const lifetimeMs = Math.min(requestLifetimeMs, clusterKeys.max_request_lifetime_ms / 2);
+    const { clusterKeys, requestLifetimeMs } = this.options;
+    const lifetimeMs = Math.min(requestLifetimeMs ?? 3e4, clusterKeys.max_request_lifetime_ms / 2);
     return Math.floor(this.clock.readCorrectedTimeMs(group) + lifetimeMs);
   }
   /**
@@ -1828,7 +2013,13 @@ var Client = class {
     const isTooLong = expiryMs - this.computeExpiryMs(group) > MAX_DELEGATION_LIFETIME_MS;
     return isTooLong || expiryMs < this.clock.readCorrectedTimeMs(group);
   }
-  async signOperation({ group, action, isSigned, idempotencyKey }) {
+  async signOperation({
+    group,
+    action,
+    isSigned,
+    idempotencyKey,
+    isProbe
+  }) {
     const { clusterKeys, signer, delegation } = this.options;
     if (isSigned && !signer) throw new TypeError("the operation needs the client option signer");
     const timeMs = this.clock.readCorrectedTimeMs(group);
@@ -1836,16 +2027,13 @@ var Client = class {
       throw new DelegationExpiredError(delegation.expiry_ms);
     }
     const authentication = isSigned && signer ? { signer, delegation, idempotencyKey } : void 0;
-    const request = await prepareRequest(clusterKeys, group, authentication, action, this.computeExpiryMs(group));
+    const expiryMs = isProbe ? 0 : this.computeExpiryMs(group);
+    const request = await prepareRequest(clusterKeys, group, authentication, action, expiryMs);
     this.ownRequests.add(request);
     return request;
   }
   /** Signs and sends `operation`, and does so once more if the first request has only shown that the clock was wrong. */
   async runOperation(operation, options) {
-    const { group, isSigned } = operation;
-    if (isSigned && (this.clock.isCorrectionStale(group) || this.isDelegationUntimely(group))) {
-      await this.refreshCorrection(group, options);
-    }
     const [kind, sendRequest] = [operation.action[0], () => this.sendOperation(operation, options)];
     const response = await sendRequest();
     const skew = this.correctClock(response, kind === ActionKind.Lookup);
@@ -1868,13 +2056,17 @@ var Client = class {
     ];
     const hopDeadlineMs = limits.deadlineMs - this.timeoutMs / LAST_HOP_DIVISOR;
     for (let hopCount = 0; ; hopCount++) {
-      if (operation.service !== void 0 && hopCount > 0) {
-        operation.group = await this.checkUpdateRoute(operation.service, operation.group, limits);
-      }
+      const routeError = kind === ActionKind.Update ? await this.routeUpdate(operation, limits) : void 0;
+      if (operation.isSigned && !routeError) await this.refreshCorrection(operation.group, limits);
       const request = await signRequest();
       await onPrepared?.(request);
-      const response = await this.gateways.sendRequest(request, { ...limits, prepareRead, isStreamed });
-      if (response.outcome.kind !== "moved" || kind === ActionKind.Lookup) return response;
+      if (routeError) throw new UnknownOutcomeError(request, routeError);
+      const update = kind === ActionKind.Update ? request : operation.update;
+      const proveMove = () => this.proveMove(update ?? request, update?.expiryMs, limits);
+      const response = await this.gateways.sendRequest(request, { ...limits, prepareRead, isStreamed, proveMove });
+      if (kind === ActionKind.Lookup) return response;
+      this.gateways.recordHost(response.outcome);
+      if (response.outcome.kind !== "moved") return response;
       if (!await this.learnRoute(response.outcome, limits)) return response;
       operation.group = response.outcome.route.group;
       const delayMs = computeHopDelayMs(hopCount);
@@ -1894,17 +2086,17 @@ var Client = class {
     if (this.ownRequests.has(request)) return;
     try {
       const service = this.addedGroups.isAdded(request.group) ? readService(request) : void 0;
-      const host = service === void 0 ? void 0 : await this.checkRoute(service, await routeService(this.options.clusterKeys, service), limits);
+      const host = service === void 0 ? void 0 : (await this.checkRoute(service, await routeService(this.options.clusterKeys, service), limits)).group;
       if (host === request.group || await this.addedGroups.learnStoredGroup(request.group, host, limits)) return;
     } catch (error) {
       throw new UnknownOutcomeError(request, error);
     }
     throw new UnknownOutcomeError(request, new Error(`the key of group ${request.group} is not certified`));
   }
-  /** Certifies the time of `group` with an expired lookup. After an error, the correction stays. */
+  /** Certifies the time of `group` with an expired lookup, if the correction may be wrong. After an error, the correction stays. */
   async refreshCorrection(group, limits) {
     const { clusterKeys, signer } = this.options;
-    if (!signer) return;
+    if (!signer || !(this.clock.isCorrectionStale(group) || this.isDelegationUntimely(group))) return;
     const action = joinBytes([[ActionKind.Lookup], new Uint8Array(MIN_REFERENCE_BYTES)]);
     const request = await prepareRequest(clusterKeys, group, { signer }, action, 0);
     const response = await this.gateways.sendRequest(request, limits).catch(() => void 0);
@@ -1941,6 +2133,7 @@ __export(codec_exports, {
   defineOption: () => defineOption,
   defineResult: () => defineResult,
   defineStruct: () => defineStruct,
+  defineTailCall: () => defineTailCall,
   defineTuple: () => defineTuple,
   defineTupleStruct: () => defineTupleStruct,
   float: () => float,
@@ -2184,6 +2377,17 @@ function defineOpenEnum(variants, slotName) {
       return closedEnum.decode(typeof name === "string" && !Object.hasOwn(variants, name) ? slotName : item);
     }
   };
+}
+function defineTailCall(value, result) {
+  const decode = (item) => {
+    try {
+      return result.decode(item);
+    } catch (error) {
+      if (!(error instanceof DecodeError)) throw error;
+      return result.decode(/* @__PURE__ */ new Map([["Err", /* @__PURE__ */ new Map([["InvalidReply", error.message]])]]));
+    }
+  };
+  return defineTuple(value, { ...result, decode });
 }
 function defineResult(value, error) {
   return defineEnum({ Ok: value, Err: error });
@@ -2455,6 +2659,8 @@ var RoomCalls = class {
 // beryl/errors.ts
 var UserError = class extends Error {
 };
+var RefusalError = class extends UserError {
+};
 function describeError(error) {
   if (error instanceof UserError) return error.message;
   console.warn(error);
@@ -2506,7 +2712,7 @@ function generateId() {
 }
 function unwrapResult(result) {
   if ("Ok" in result) return result.Ok;
-  throw new UserError(SERVICE_ERROR_TEXTS[result.Err]);
+  throw new RefusalError(SERVICE_ERROR_TEXTS[result.Err]);
 }
 function abbreviateKey(key) {
   return encodeHex(key.subarray(0, 4));
@@ -2679,7 +2885,7 @@ var Beryl = class {
     const { recipient, amount } = transfer;
     const send = () => this.client.query(this.findProfile(recipient).hasAccount(recipient), PUBLIC_READ);
     const hasAccount = await this.retryUpdate(transfer, send, `The transfer of ${amount} was not sent.`, reportDelay);
-    if (!hasAccount) throw new UserError(SERVICE_ERROR_TEXTS.NoSuchUser);
+    if (!hasAccount) throw new RefusalError(SERVICE_ERROR_TEXTS.NoSuchUser);
   }
   async finishTransfer(name, transfer, reportDelay) {
     const { id, recipient, amount } = transfer;
@@ -2967,6 +3173,10 @@ function showPendingMessages(messages, error) {
 function showFormError(form, text2) {
   Object.assign(findElement(`${form} output`), { className: "is-error", textContent: text2 });
 }
+function checkLength(input) {
+  const [{ length }, maxLength] = [input.value, Number(input.dataset.maxLength)];
+  input.setCustomValidity(length > maxLength ? `The text has ${length} characters. The limit is ${maxLength}.` : "");
+}
 function handleFormEdit(form) {
   const isRunning = findElement(`${form} button`).disabled;
   if (!isRunning && !editedForms.has(form)) findElement(`${form} output`).textContent = "";
@@ -3044,21 +3254,24 @@ var View = class {
     this.beryl = beryl;
   }
   beryl;
+  isGranted = false;
   pollCount = 0;
   poller = new Poller("balance");
   /** The profiles of authors may be in an unavailable group, which must not delay the balance. */
   namePoller = new Poller("list of names");
   bindForm(form, action) {
     findElement(form).addEventListener("input", () => handleFormEdit(form));
+    findElement(`${form} button`).addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
     findElement(form).addEventListener("submit", (event) => {
       event.preventDefault();
       void runFormAction(form, action).then(() => this.poller.requestPoll());
     });
     findElement(`${form} fieldset`).disabled = false;
   }
-  pollForever() {
+  /** The first balance follows `nameLoad`, whose delay the header then reports too. */
+  pollForever(nameLoad) {
     return Promise.race([
-      this.poller.pollForever(() => this.refreshBalance()),
+      this.poller.pollForever(() => nameLoad.then(() => this.refreshBalance())),
       this.namePoller.pollForever(
         () => this.refreshNames(this.pollCount++ % NAME_POLL_PERIOD === 0 ? "bdi" : "bdi:empty")
       )
@@ -3075,7 +3288,8 @@ var View = class {
     if (document.querySelector("#messages bdi:empty")) this.namePoller.requestPoll();
   }
   async refreshBalance() {
-    findElement("#balance").textContent = (await this.beryl.readBalance()).toLocaleString("en");
+    const [isGranted, balance] = [this.isGranted, await this.beryl.readBalance()];
+    if (isGranted || balance > 0n) findElement("#balance").textContent = balance.toLocaleString("en");
   }
   async refreshNames(selector) {
     const elements = [...document.querySelectorAll(`#messages ${selector}`)];
@@ -3166,12 +3380,15 @@ async function startApp() {
   const beryl = new Beryl(configuration, client, storage, signer.publicKey);
   const publicKey2 = encodeHex(signer.publicKey);
   findElement("#public-key").textContent = publicKey2;
-  void retryAction(() => fetchResource(`grants/${publicKey2}`, "PUT"));
   const loadName = async () => {
     const name = await retryAction(() => beryl.readName(signer.publicKey));
     findInput("display-name").value ||= name;
   };
   const view = new View(beryl);
+  void retryAction(() => fetchResource(`grants/${publicKey2}`, "PUT")).then(() => view.isGranted = true);
+  for (const input of document.querySelectorAll("[data-max-length]")) {
+    input.addEventListener("input", () => checkLength(input));
+  }
   const chatPoller = new Poller("chat");
   const chat = new Chat(beryl, clusterKeys.cluster, view, () => chatPoller.requestPoll());
   const showProgress = (text2) => void (findElement("#transfer-form output").textContent = text2);
@@ -3179,21 +3396,25 @@ async function startApp() {
   view.bindForm("#profile-form", () => beryl.saveName(findInput("display-name").value).then(() => "Saved."));
   bindChatForm(beryl);
   view.bindForm("#transfer-form", async () => {
-    const [recipient, amount] = [decodeHex(findInput("recipient").value), BigInt(findInput("amount").value)];
+    const [recipient, amountText] = [decodeHex(findInput("recipient").value.trim()), findInput("amount").value];
+    const amount = BigInt(amountText.replaceAll(",", ""));
     findInput("amount").value = "";
     showProgress("Saving\u2026");
     const reportStored = () => {
       showProgress(WAITING_TEXT);
       void showPendingTransfers(beryl);
     };
-    return beryl.sendTransfer(recipient, amount, reportStored, reportDelay).finally(() => void showPendingTransfers(beryl));
+    return beryl.sendTransfer(recipient, amount, reportStored, reportDelay).catch((error) => {
+      if (error instanceof RefusalError) findInput("amount").value ||= amountText;
+      throw error;
+    }).finally(() => void showPendingTransfers(beryl));
   });
   void runFormAction(
     "#transfer-form",
     () => beryl.resumeTransfers(reportDelay).finally(() => void showPendingTransfers(beryl))
   );
   await Promise.all([
-    loadName().then(() => view.pollForever()),
+    view.pollForever(loadName()),
     sendMessagesForever(beryl),
     showPendingTransfersForever(beryl),
     resumeOrphanedTransfers(beryl, reportDelay),
