@@ -392,6 +392,21 @@ fn full_table_refuses_new_keys_and_evicts_none() {
     cluster.finish_test();
 }
 
+/// See journal/bugs/recorded-30-new-accounts-fill-idempotency-keys.md.
+#[test]
+#[should_panic(expected = "the first update of a user is refused")]
+fn flood_of_fresh_accounts_does_not_block_a_first_time_user() {
+    let (mut cluster, [service]) =
+        Cluster::with_services(Limits { max_idempotency_bytes: 32 << 10, ..build_limits() }, [0]);
+    let call = build_call(&service, "append", ("x",));
+    (0..130).for_each(|index| _ = run_from_account(&mut cluster, index, "k", &call));
+    let outcome = run_keyed(&mut cluster, "k", &call);
+    assert!(
+        matches!(outcome, RequestOutcome::Completed(CallOutcome::Replied(_))),
+        "the first update of a user is refused"
+    );
+}
+
 #[test]
 fn flood_of_fresh_accounts_blocks_first_time_users_only_while_it_lasts() {
     let limits = Limits { max_idempotency_bytes: 32 << 10, ..build_limits() };
