@@ -18,7 +18,7 @@ The figures are from the in-process test, with blocks of 50 ms.
 | **Both, with idle time that a member earns by its absence** | Chosen |
 
 **The sync.** After 2 s of replay, the member projects the rest from its mean execution time, and compares that with a transfer of all its tables at 100 MB/s.
-A wrong choice costs only time. The past time counts too, so a replay that hardly gains ends in a sync. A member whose log has all blocks replays them, because after a
+The past time counts too, so a replay that hardly gains ends in a sync. The guess that a wrong choice costs only a little time was [wrong](bugs/anvil-3-endless-sync-replaces-replay.md), so the sync is a trial with a timeout. A member whose log has all blocks replays them, because after a
 restart of all members nobody has the checkpoint.
 
 **The idle time.** A member that catches up says so with its height. While its lag keeps reaching new minima, each peer waits for half of the execution time after each block, out of a credit.

@@ -6,6 +6,7 @@ use ssc_types::{CheckpointId, Height, MemberIndex, Now};
 
 use super::Replica;
 use crate::dissemination::message::PeerMessage;
+use crate::sync::catch_up::ReplayMeter;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -36,17 +37,19 @@ impl Replica {
         self.idle_time.observe_catch_up(now.monotonic, member, lag);
     }
 
-    /// Returns whether a sync to `target` is faster than the replay of the blocks that lead to it.
+    /// Starts the trial of a sync to `target`, if that should be faster than the replay of the blocks that lead to it.
     ///
     /// A replica whose log has all those blocks replays them: after a restart of all members, only that writes the files of `target` again.
-    pub(super) fn is_sync_faster(&self, target: CheckpointId) -> bool {
-        let Some((pipeline, meter)) = self.state.get_pipeline().zip(self.catch_up.replay_meter.as_ref()) else {
-            return false;
-        };
+    pub(super) fn start_sync_if_faster(&mut self, now: Now, target: CheckpointId) {
+        let pipeline = self.state.get_pipeline().filter(|pipeline| !pipeline.executor.is_executing());
+        let Some((pipeline, meter)) = pipeline.zip(self.catch_up.replay_meter.as_ref()) else { return };
         let (applied_height, status) =
             (pipeline.get_applied_header().height, pipeline.executor.get_background_status());
-        target.height > self.catch_up.last_sync_height
-            && meter.is_sync_faster(target.height.saturating_sub(applied_height), status.table_bytes)
+        if let Some(timeout) = meter.plan_trial(target.height.saturating_sub(applied_height), status.table_bytes)
             && !self.log.can_replay_blocks(applied_height + 1..=target.height)
+        {
+            self.start_sync(now, target, Some(now.monotonic + timeout));
+            self.catch_up.replay_meter = Some(ReplayMeter::after_trial(timeout));
+        }
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use ssc_consensus::Phase;
 use ssc_execution::{ExecutionError, ExecutorStatus, build_start_header};
 use ssc_store::{
-    FileSystem, ServeJob, StateSync, StateTree, StoreError, SyncJobResult, SyncRequest, SyncResponse,
+    FileSystem, ServeJob, StateSync, StateTree, StoreError, SyncJobResult, SyncRequest, SyncResponse, SyncSettings,
     has_readable_checkpoint, read_sync_target,
 };
 use ssc_types::{
@@ -189,7 +189,7 @@ impl Replica {
         if let Some(start) = self.find_lost_start_checkpoint() {
             match &mut self.state {
                 State::Syncing(sync) => sync.set_target(start),
-                State::Executing(pipeline) if !pipeline.executor.is_executing() => self.start_sync(now, start),
+                State::Executing(pipeline) if !pipeline.executor.is_executing() => self.start_sync(now, start, None),
                 State::Executing(_) | State::Repairing { .. } => {}
             }
         } else if let Some(certificate) = self.consensus.get_highest_certificate() {
@@ -221,14 +221,18 @@ impl Replica {
         Ok(())
     }
 
-    /// Opens the local checkpoint if it was unreadable before, or if no peer has the target of the sync. After a restart
+    /// Opens the local checkpoint if it was unreadable before, if the trial of a sync has timed out, or if no peer has its target. After a restart
     /// of all members, only their replay writes the newest checkpoint again.
     fn retry_local_checkpoint(&mut self, now: Now) -> Result<(), ReplicaError> {
         let lacks_state = match &self.state {
             State::Executing(pipeline) => {
                 pipeline.get_applied_header().height == 0 && !pipeline.executor.is_executing()
             }
-            State::Syncing(sync) => sync.is_stalled(MANIFEST_TIMEOUT),
+            State::Syncing(sync) => {
+                sync.is_stalled(MANIFEST_TIMEOUT)
+                    || (sync.is_fetching()
+                        && self.catch_up.trial_deadline.is_some_and(|deadline| now.monotonic >= deadline))
+            }
             State::Repairing { .. } => false,
         };
         if !lacks_state || !self.check_due(now, self.catch_up.checkpoint_retry_time) {
@@ -268,12 +272,13 @@ impl Replica {
                 }
                 newest.height > applied_height
                     && ((!can_replay && self.catch_up.is_sync_needed(now.monotonic, fault_tolerance))
-                        || self.log.is_trimmed(applied_height + 1)
-                        || self.is_sync_faster(newest))
+                        || self.log.is_trimmed(applied_height + 1))
             }
         };
         if is_sync_needed {
-            self.start_sync(now, newest);
+            self.start_sync(now, newest, None);
+        } else {
+            self.start_sync_if_faster(now, newest);
         }
     }
 
@@ -283,20 +288,22 @@ impl Replica {
         if let Some(target) = read_sync_target(self.file_system.clone())?
             && !self.log.can_replay_blocks(checkpoint_height + 1..=target.height)
         {
-            self.start_sync(now, target);
+            self.start_sync(now, target, None);
             self.catch_up.is_sync_unconfirmed = true;
         }
         Ok(())
     }
 
-    fn start_sync(&mut self, now: Now, target: CheckpointId) {
+    pub(super) fn start_sync(&mut self, now: Now, target: CheckpointId, trial_deadline: Option<MonotonicTime>) {
         tracing::info!(checkpoint_height = target.height, "state sync starts");
         let ReplicaConfig { settings, registry, .. } = &self.config;
-        let mut sync = StateSync::new(self.file_system.clone(), target, settings.sync.clone(), &registry.limits);
+        let max_duplicate_bytes = trial_deadline.map_or(settings.sync.max_duplicate_bytes, |_| u64::MAX);
+        let settings = SyncSettings { max_duplicate_bytes, ..settings.sync.clone() };
+        let mut sync = StateSync::new(self.file_system.clone(), target, settings, &registry.limits);
         sync.set_replayable_height(self.log.find_last_stored_height(target.height));
         (self.state, self.catch_up.is_sync_unconfirmed) = (State::Syncing(Box::new(sync)), false);
         self.catch_up.checkpoint_retry_time = now.monotonic + MANIFEST_TIMEOUT;
-        (self.catch_up.replay_meter, self.catch_up.last_sync_height) = (None, target.height);
+        (self.catch_up.replay_meter, self.catch_up.trial_deadline) = (None, trial_deadline);
     }
 
     fn run_sync(&mut self, now: Now) -> Result<(), ReplicaError> {
@@ -340,7 +347,9 @@ impl Replica {
             let root = self.log.recover_chain(&checkpoint)?;
             self.consensus.restore_root(now, &root, checkpoint.height);
         }
+        self.catch_up.trial_deadline = None;
         if was_syncing {
+            self.catch_up.replay_meter = None;
             self.log.skip_to(checkpoint.height);
         }
         self.window.remove_through(checkpoint.height);

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 pub(crate) use lag_monitor::{LagMonitor, LagSample};
 use latency::ResponseLatency;
-use replay_meter::ReplayMeter;
+pub(crate) use replay_meter::ReplayMeter;
 use ssc_store::SizeScale;
 use ssc_types::{Height, MemberIndex, MonotonicTime};
 
@@ -75,8 +75,8 @@ pub(crate) struct CatchUp {
     pub replay_meter: Option<ReplayMeter>,
     /// When it may next tell its peers so.
     pub next_report_time: MonotonicTime,
-    /// The first target of the last sync. If no peer has that checkpoint, a replay follows.
-    pub last_sync_height: Height,
+    /// When the sync gives way to a replay, if it is a [trial](replay_meter).
+    pub trial_deadline: Option<MonotonicTime>,
 }
 
 impl CatchUp {

@@ -196,6 +196,11 @@ impl StateSync {
         self.target.as_ref().and_then(Target::get_id).or(self.candidate).unwrap_or(self.newest)
     }
 
+    /// Returns whether the sync has yet to replace the local checkpoint.
+    pub fn is_fetching(&self) -> bool {
+        self.phase == Phase::Fetching
+    }
+
     /// Returns true once all files are durable, and the tree can be opened.
     pub fn is_complete(&self) -> bool {
         self.phase == Phase::Complete

@@ -56,3 +56,20 @@ fn a_member_that_is_only_slower_gets_no_idle_time() {
     });
     assert!(block_counts[1] + 3 >= block_counts[0], "{block_counts:?}");
 }
+
+#[test]
+fn a_sync_that_does_not_end_gives_way_to_the_replay() {
+    let mut group = Group::start_with_limits(Limits { flush_log_bytes: 32 << 10, ..Limits::default() });
+    group.replicas[LAGGING_MEMBER].config.settings.sync.max_duplicate_bytes = 0;
+    group.execution_durations = [BLOCK_DURATION; 4];
+    group.run_load(8 * SECOND);
+    group.is_dropped = ISOLATE_MEMBER;
+    group.run_load(15 * SECOND);
+    group.is_dropped = |_, _, message| matches!(message, PeerMessage::SyncResponse(response) if matches!(response.part, ssc_store::BlobPart::Chunk { .. }));
+    group.running_executions.retain(|(_, member, _)| *member != LAGGING_MEMBER);
+    group.restart_lagging_member();
+    let is_syncing = |group: &Group| group.replicas[LAGGING_MEMBER].state.get_sync_progress().is_some();
+    assert!(group.run_until(5 * SECOND, is_syncing));
+    assert!(group.run_until(45 * SECOND, |group| group.get_height(LAGGING_MEMBER) >= group.get_height(0)));
+    assert!(group.replicas[LAGGING_MEMBER].counters.synced_bytes > 0);
+}
