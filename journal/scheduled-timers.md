@@ -10,7 +10,7 @@ A periodic job had to set its own successor, in the transaction that a panic dis
 | **The timer stays stored, 35 years ahead, and the end of the run sets its due time** | Chosen. Quotas, cancellation, upgrades, moves and backups needed no new rule |
 
 These were compared by reasoning. The invocation carries the name of the timer and the key at its start in a slot, because slots already move with it. A new `Origin` would
-have needed an index from the run to the name. The key tells a run from that of a timer which has replaced its own.
+have needed an index from the run to the name. The key tells a run from that of a timer which has replaced its own, and which [waits for it](bugs/builder-3-timer-set-again.md).
 
 A changed key can pass the cursor of an upgrade's scan, so each rescheduling shows the timer to that scan, like a transaction.
 

@@ -49,7 +49,15 @@ fn groups_hand_over_without_their_excused_members() {
 fn groups_upgrade_to_a_release_with_other_rules() {
     check_seeds(
         run_upgrade_seed,
-        &["upgrade", "complete_upgrade", "failed_trial", "fault_while_frozen", "sync_after_upgrade", "Twin"],
+        &[
+            "upgrade",
+            "complete_upgrade",
+            "failed_trial",
+            "fault_while_frozen",
+            "sync_after_upgrade",
+            "draw_beside_upgrade",
+            "Twin",
+        ],
     );
 }
 
