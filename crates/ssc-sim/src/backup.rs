@@ -19,7 +19,7 @@ pub use self::access::BackupAnswers;
 use crate::checker::{Property, ReplicaChecker, Violation, require};
 use crate::client::Record;
 use crate::event::Event;
-use crate::guest::{ServiceIndex, decode_entries};
+use crate::guest::{REPLY_HEAD_BYTES, ServiceIndex, decode_entries};
 use crate::membership::Operator;
 use crate::simulation::Simulation;
 use crate::workload::Operation;
@@ -132,7 +132,7 @@ impl Simulation {
                 && record.get_end_time() < backup.start_time
             {
                 // The second word of a reply is the index of the first journal entry of its invocation.
-                let entry = values.get(&reply[4..8]).and_then(|value| decode_entries(value).pop());
+                let entry = values.get(&reply[REPLY_HEAD_BYTES..][4..8]).and_then(|value| decode_entries(value).pop());
                 require!(
                     entry.is_some_and(|entry| entry.id == invocation.id),
                     Property::Backups,

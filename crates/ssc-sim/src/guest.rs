@@ -4,7 +4,8 @@
 //! their amounts, awaits all of them, and refunds those that did not reply. It journals each of these steps.
 //!
 //! Its reply has its ID and the index of its start in the journal, followed by the ID and the result of an accepted tail call.
-//! The service that receives such a result journals it.
+//! The service that receives such a result journals it. A group passes on only CBOR as a result, so the reply is a byte string, or a
+//! pair of one and the result.
 
 use std::sync::LazyLock;
 
@@ -164,18 +165,26 @@ pub fn decode_entries(bytes: &[u8]) -> Vec<Entry> {
     decode_words(bytes).as_chunks().0.iter().map(decode_entry).collect()
 }
 
+/// The size of the CBOR heads before the integers in a reply of `run` or `pay`.
+pub const REPLY_HEAD_BYTES: usize = 2;
+
+/// Returns the integers in a reply of `run`.
+pub fn decode_reply_words(reply: &[u8]) -> Vec<u32> {
+    decode_words(reply.get(REPLY_HEAD_BYTES..).unwrap_or_default())
+}
+
 /// Returns the entries that a service would journal for the tail calls within `reply`.
 pub fn decode_tail_results(mut reply: &[u8]) -> Vec<Entry> {
     let mut entries = Vec::new();
-    while let Some((prefix, result)) = reply.split_at_checked(12) {
+    while let Some((prefix, result)) = reply.split_at_checked(REPLY_HEAD_BYTES + 12) {
         reply = result.strip_prefix(b"\xa1\x62Ok").unwrap_or_default();
-        let (kind, replier) = match decode_words(reply).first() {
+        let (kind, replier) = match decode_reply_words(reply).first() {
             Some(replier) => (EntryKind::Replied, *replier),
             None if result.starts_with(b"\xa1\x63Err\xa1\x68Rejected") => (EntryKind::Rejected, 0),
             None if result.starts_with(b"\xa1\x63Err\xa1\x66Failed") => (EntryKind::Failed, 0),
             None => (EntryKind::Invalid, 0),
         };
-        entries.push(Entry { kind, id: decode_words(prefix)[2], replier, balance: 0 });
+        entries.push(Entry { kind, id: decode_reply_words(prefix)[2], replier, balance: 0 });
     }
     entries
 }
@@ -185,8 +194,8 @@ pub fn is_reply_of(reply: &[u8], invocation: &Invocation, index: usize) -> bool 
     let results = decode_tail_results(reply);
     let mut tail_calls = std::iter::successors(invocation.get_tail_call(), |call| call.get_tail_call());
     let ends_with_error = results.last().is_some_and(|result| result.kind != EntryKind::Replied);
-    decode_words(reply).starts_with(&[invocation.id, index as u32])
-        && (ends_with_error || reply.len() == 8 + 16 * results.len())
+    decode_reply_words(reply).starts_with(&[invocation.id, index as u32])
+        && (ends_with_error || reply.len() == REPLY_HEAD_BYTES + 8 + (REPLY_HEAD_BYTES + 16) * results.len())
         && results.iter().all(|result| {
             result.kind != EntryKind::Invalid && tail_calls.next().is_some_and(|call| call.id == result.id)
         })

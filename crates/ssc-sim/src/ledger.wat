@@ -1,7 +1,7 @@
 ;; The guest of the simulator: an account with a journal of all that it does. guest.rs describes the formats.
 ;;
 ;; Memory:  32 marker key   37 marker   768 schema
-;;          64 head (length, then the last entry: kind, id, detail, balance)   96 key   112 reply   128 device
+;;          64 head (length, then the last entry: kind, id, detail, balance)   96 key   110 head of the reply of `run` and `pay`   112 reply   128 device
 ;;          171 result key   180 request of an external call   192 its result   224 signal key   232 signal name, or remaining draws
 ;;          240 key of an anonymous update   896 row keys   912 timer key   928 provider key   1008 service name
 ;;          8192 copy of the rows   16384 scanned rows, or the runs of a timer
@@ -91,17 +91,21 @@
 
   (func $send_reply
     (if (global.get $tail_handle)
-      (then (call $reply_with_call (i32.const 112) (i32.const 12) (global.get $tail_handle)))
-      (else (call $reply (i32.const 112) (i32.const 8) (i32.const 0)))))
+      (then
+        (i32.store16 (i32.const 110) (i32.const 0x4c82))
+        (call $reply_with_call (i32.const 110) (i32.const 14) (global.get $tail_handle)))
+      (else
+        (i32.store16 (i32.const 110) (i32.const 0x0858))
+        (call $reply (i32.const 110) (i32.const 10) (i32.const 0)))))
 
-  ;; Journals the results of the tail calls within the reply at $reply, like `decode_tail_results` in guest.rs.
+  ;; Journals the results of the tail calls within the reply whose head ends at $reply, like `decode_tail_results` in guest.rs.
   (func $append_tail_results (param $reply i32) (param $end i32)
     (loop $next
       (if (i32.ge_u (i32.add (local.get $reply) (i32.const 8)) (local.get $end)) (then return))
       (if (i32.eq (i32.load8_u offset=14 (local.get $reply)) (i32.const 0x4f)) (then
-        (call $append_entry (i32.const 3) (i32.load offset=8 (local.get $reply)) (i32.load offset=16 (local.get $reply))
+        (call $append_entry (i32.const 3) (i32.load offset=8 (local.get $reply)) (i32.load offset=18 (local.get $reply))
           (i32.const 0))
-        (local.set $reply (i32.add (local.get $reply) (i32.const 16)))
+        (local.set $reply (i32.add (local.get $reply) (i32.const 18)))
         (br $next))))
     (call $append_entry
       (select (i32.const 4) (i32.const 5) (i32.eq (i32.load8_u offset=19 (local.get $reply)) (i32.const 0x52)))
@@ -184,10 +188,10 @@
       (local.set $tag (i32.load8_u (i32.const 102400)))
       ;; A reply names the invocation that made it. Any other response is refunded.
       (call $append_entry (i32.add (i32.const 3) (local.get $tag)) (i32.load offset=36 (local.get $record))
-        (select (i32.const 0) (i32.load (i32.const 102401)) (local.get $tag))
+        (select (i32.const 0) (i32.load (i32.const 102403)) (local.get $tag))
         (select (i32.load offset=40 (local.get $record)) (i32.const 0) (local.get $tag)))
       (if (i32.eqz (local.get $tag))
-        (then (call $append_tail_results (i32.const 102401) (i32.add (i32.const 102400) (local.get $length)))))
+        (then (call $append_tail_results (i32.const 102403) (i32.add (i32.const 102400) (local.get $length)))))
       (local.set $offset (i32.add (local.get $offset) (i32.const 4)))
       (br $next)))
     (call $send_reply))
@@ -408,7 +412,7 @@
     (call $reply (i32.const 0) (i32.const 0) (i32.const 0)))
 
   ;; The argument has four bytes: "p", the session, the payment and the amount. A payment with an odd index sleeps.
-  ;; The reply has a byte each for its run count, whether its signer is revoked and its amount, and from byte 4 on the time.
+  ;; After its head, the reply has a byte each for its run count, whether its signer is revoked and its amount, and from byte 4 on the time.
   (func (export "ssc_update_pay")
     (drop (call $get_argument (i32.const 96) (i32.const 4)))
     (drop (call $storage_get (i32.const 96) (i32.const 3) (i32.const 112) (i32.const 1)))
@@ -421,7 +425,7 @@
       (i32.store (i32.const 256) (call $sleep (i64.const 500)))
       (if (i32.ge_s (i32.load (i32.const 256)) (i32.const 0))
         (then (return (call $suspend (i32.const 256) (i32.const 1) (i32.const 0)))))))
-    (call $reply (i32.const 112) (i32.const 8) (i32.const 0)))
+    (call $send_reply))
 
   (func (export "ssc_query_authorize_subscription")
     (call $reply (i32.const 21) (i32.const 1) (i32.const 0)))

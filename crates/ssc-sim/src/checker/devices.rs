@@ -5,6 +5,7 @@ use ssc_types::RejectionReason::{IdempotencyKeyReused, NotAuthorized, ServicePau
 use super::{Property, Violation, require};
 use crate::client::Record;
 use crate::devices::{DeviceStep, Intent, Signer};
+use crate::guest::REPLY_HEAD_BYTES;
 use crate::workload::Operation;
 
 pub fn check_devices(records: &[Record]) -> Result<(), Violation> {
@@ -17,6 +18,7 @@ pub fn check_devices(records: &[Record]) -> Result<(), Violation> {
             steps.iter().find(|(other, _)| (other.session, other.intent) == (step.session, Intent::RevokePhone));
         check_admission(step, record, revocation.expect("a session has a revocation").1)?;
         if let (Intent::Pay { amount, .. }, Some(reply)) = (step.intent, record.get_reply()) {
+            let reply = &reply[REPLY_HEAD_BYTES..];
             let (run_count, is_signer_revoked, paid_amount) = (reply[0], reply[1] != 0, reply[2]);
             require!(!is_signer_revoked, Property::Authorization, "a revoked device has run {record:?}");
             require!(

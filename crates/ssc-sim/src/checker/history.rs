@@ -13,8 +13,8 @@ use super::{Property, Violation, require};
 use crate::anonymous_updates::{DUPLICATE_REPLY, Forgeries};
 use crate::client::Record;
 use crate::guest::{
-    Delivery, Entry, EntryKind, Invocation, InvocationId, ServiceIndex, decode_entries, decode_tail_results,
-    decode_words, is_reply_of,
+    Delivery, Entry, EntryKind, Invocation, InvocationId, ServiceIndex, decode_entries, decode_reply_words,
+    decode_tail_results, decode_words, is_reply_of,
 };
 use crate::workload::Operation;
 
@@ -128,7 +128,7 @@ impl HistoryChecker<'_> {
                     is_kept,
                     Property::Durability,
                     "update {id} replied {:?}, and has index {start_index:?}",
-                    decode_words(value)
+                    decode_reply_words(value)
                 );
                 self.check_tail_results(invocation, &decode_tail_results(value))?;
             }
@@ -316,7 +316,8 @@ mod tests {
         let update =
             Operation::Update { invocation: Invocation { id: 1, calls, ..Invocation::default() }, must_run: false };
         let build_record = |operation, start_s, words: &[u32]| {
-            let value = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+            let head: &[u8] = if let Operation::Update { .. } = operation { b"\x58\x08" } else { b"" };
+            let value = [head, &crate::guest::encode_words(words)].concat().into();
             let completion =
                 Some((RequestOutcome::Completed(CallOutcome::Replied(value)), Duration::from_secs(start_s + 1)));
             let start_time = Duration::from_secs(start_s);
