@@ -28,6 +28,9 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [storage-schema](storage-schema.md) | Schemas derived from serde, and checked by the group |
 | [declared-codec](declared-codec.md) | One derive generates the codec and the schema; it replaces the two designs above |
 | [upgrade-plan](upgrade-plan.md) | Upgrades decided from schemas, by a scan or after a drain |
+| [earlier-types](earlier-types.md) | How a service remembers hidden members, withdrawn parameters and undone modules, and fences calls in transit |
+| [divergence-guards](divergence-guards.md) | Running reused results again, the workload with every import, and the second execution of a block |
+| [scrub-places](scrub-places.md) | One rule for what a scrub awaits |
 | [guest-allocator](guest-allocator.md) | Exact block sizes and deferred coalescing |
 | [service-dependencies](service-dependencies.md) | The size of a module, foreign imports and JSON numbers |
 | [scheduled-timers](scheduled-timers.md) | A recurring timer stays stored during its runs |
@@ -60,6 +63,8 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 
 | Clients and operations | Decision |
 |---|---|
+| [finding-services](finding-services.md) | How a TypeScript client passes a retired group, and who proves that it never ran a request |
+| [version-5-upgrade](version-5-upgrade.md) | The first upgrade from a released binary, and the remedies for the halts of version 4 |
 | [client-retries](client-retries.md) | Coalescing, and a budget for retries |
 | [gateway](gateway.md) | A gateway that clients need not trust |
 | [gateway-connections](gateway-connections.md) | Idle timeouts, `EventSource`, descriptors and TLS |
