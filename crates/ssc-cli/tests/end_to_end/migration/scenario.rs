@@ -277,8 +277,12 @@ pub fn check_scenario(release: Release, cluster: &Cluster) {
         assert_eq!(run(format!("call {name} add [5] --idempotency-key moved")).parse_json(0)["reply"], 5);
     }
 
-    // The stored formats admit an upgrade, and the members can still generate a key.
-    cluster.deploy("caller", 0, TEST_MODULE);
+    // The stored formats admit an upgrade, and the members can still generate a key. An undeclared module does not show all
+    // of its signatures.
+    let option = (release.version < 4).then_some("--break-interface");
+    cluster
+        .run(&Vec::from_iter(["deploy", &caller.name, TEST_MODULE, "--json"].into_iter().chain(option)))
+        .parse_json(0);
     run("registry rotate-key 0".into()).parse_json(0);
     let is_current = |status: &Value| status["epoch"] == 3 && status["protocol_version"] == ssc_types::PROTOCOL_VERSION;
     wait_until("all members enter the epoch", || cluster.fetch_statuses(0).iter().all(is_current));

@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use rustix::process::Signal;
 use serde_json::json;
+use ssc_types::{Bytes, GroupId, Inspection};
 
 use self::load::{CallLoad, ErasureLoad, ShopLoad};
 use self::pending_work::{HeldServer, PendingWork};
@@ -181,6 +182,23 @@ fn inspect_services(cluster: &Cluster) {
     }
 }
 
+/// Moves a third of the slots, with their pending work, to a group that has never run version 4. It also gets the route pages
+/// that group 2 has certified before its retirement.
+fn add_group(cluster: &Cluster) {
+    cluster.run_line("cluster grow --groups 4").parse_json(0);
+    cluster.reserve_added_ports(3);
+    let (client, key, runtime) = (cluster.create_client(), cluster.load_key(), tokio::runtime::Runtime::new().unwrap());
+    runtime.block_on(client.fetch_registry());
+    wait_until("group 3 has a route page of group 2", || {
+        let page = client.run_inspection::<Option<Bytes>>(
+            &key,
+            GroupId(3),
+            Inspection::GetRouteCertificate(GroupId(2), u64::MAX),
+        );
+        runtime.block_on(page).unwrap().is_some()
+    });
+}
+
 #[test]
 #[ignore = "needs the old binaries; run scripts/test-migration"]
 fn released_version_upgrades_under_load_and_loses_nothing() {
@@ -234,6 +252,10 @@ fn released_version_upgrades_under_load_and_loses_nothing() {
     cluster.start_dev(&[]);
     check_records(cluster);
     print_step("the records are decoded");
+    cluster.start_dev(&["--no-balancer"]);
+    add_group(cluster);
+    cluster.stop_dev(Signal::TERM);
+    print_step("group 3 is added");
     install_clock_offset(cluster, 2 * 3600);
     cluster.start_dev(&[]);
     works.iter().for_each(|work| work.finish_timed_work(cluster));

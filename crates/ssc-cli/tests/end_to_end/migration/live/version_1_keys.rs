@@ -88,7 +88,7 @@ fn every_device_gets_the_outcome_of_version_1_once_the_service_has_a_hook() {
     }
     let account_line = format!("call {name} get_device --idempotency-key once");
     assert_eq!(hosts.cluster.run_line(&account_line).parse_json(0)["reply"], expected_replies[0]);
-    hosts.cluster.deploy("caller", 0, TEST_MODULE);
+    hosts.cluster.run(&["deploy", &name, TEST_MODULE, "--break-interface", "--json"]).parse_json(0);
     assert_eq!(lines.map(|line| hosts.cluster.run_line(&line).parse_json(0)["reply"].take()), expected_replies);
 }
 
