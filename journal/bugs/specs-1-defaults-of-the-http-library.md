@@ -17,7 +17,7 @@ This covers specs-1, reports-5, reports-6, specs-2 and waits-4, specs-4 and spec
 
 - Only `build_request`, which has no access to the network, can report an invalid request.
 - An attempt without a response replaces the whole connection pool, and each new pool starts with another address.
-- An error about the content of a response is final.
+- An error about the content of a response is final. [A later fix](bellows-2-worker-prefers-dead-address.md) narrowed this rule.
 
 | Option | Result |
 |---|---|

@@ -280,7 +280,7 @@ export class Client {
 
   /** Signs an update for `submit`. */
   async prepareUpdate(call: Call<"update", unknown>, idempotencyKey?: string): Promise<PreparedRequest> {
-    const limits = this.createLimits({});
+    const limits = { ...this.createLimits({}), isOptional: true };
     const operation = await this.describeUpdate(call, idempotencyKey);
     // If no group answers, `submit` learns the outcome once this one returns or is retired.
     await this.routeUpdate(operation, this.createStepLimits(limits));
@@ -330,11 +330,12 @@ export class Client {
   }
 
   /** Returns the limits of a step that must leave time for another one. */
-  private createStepLimits({ signal, deadlineMs }: OperationLimits): OperationLimits {
+  private createStepLimits(limits: OperationLimits): OperationLimits {
     const [{ gateways }, { attemptTimeoutMs }] = [this.options, this.gateways];
     // A long timeout leaves time for an attempt at each gateway.
     const attemptsMs = Math.min(gateways.length * attemptTimeoutMs, this.timeoutMs / STEP_TIMEOUT_DIVISOR);
-    return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + Math.max(this.stepTimeoutMs, attemptsMs)) };
+    const deadlineMs = Math.min(limits.deadlineMs, performance.now() + Math.max(this.stepTimeoutMs, attemptsMs));
+    return { signal: limits.signal, deadlineMs, isOptional: limits.isOptional };
   }
 
   private async describeUpdate(call: Call<"update", unknown>, idempotencyKey: string | undefined): Promise<Operation> {

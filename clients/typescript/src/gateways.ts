@@ -19,7 +19,7 @@ const INITIAL_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
 /** It keeps one gateway from stalling an operation that another could serve. */
 const MAX_RETRY_AFTER_MS = 5000;
-/** The growth of the attempt timeout after a round in which it has interrupted a body from each gateway. */
+/** The growth of the attempt timeout after a round in which it has interrupted a body from each gateway that is up. */
 const SLOW_LINK_FACTOR = 3;
 /** How long the search for a route waits for a gateway before it also asks the next one. */
 const MAX_HEDGE_DELAY_MS = 3000;
@@ -42,6 +42,8 @@ export interface OperationLimits {
   signal: AbortSignal | undefined;
   /** In the time of `performance.now`. */
   deadlineMs: number;
+  /** Whether a request is given up once each gateway has been down, because the operation can succeed offline. */
+  isOptional?: boolean;
 }
 
 interface SendOptions extends OperationLimits {
@@ -97,16 +99,17 @@ export class Gateways {
 
   async sendRequest(request: PreparedRequest, options: SendOptions): Promise<VerifiedResponse> {
     const { gateways } = this.options;
-    const { signal, deadlineMs, prepareRead, isStreamed = false, proveMove } = options;
+    const { signal, deadlineMs, prepareRead, isStreamed = false, proveMove, isOptional } = options;
     const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
     if (getRemainingMs() <= 0) {
       throw new UnknownOutcomeError(request, new Error("timeoutMs has passed before the request was sent"));
     }
     const refusingIndices = new Set<number>();
-    let [retryAfterMs, attemptTimeoutMs, isLinkSlow] = [0, this.attemptTimeoutMs, true];
+    const [timeoutsMs, slowIndices] = [gateways.map(() => this.attemptTimeoutMs), new Set<number>()];
+    let [retryAfterMs, isLinkSlow] = [0, true];
     for (let attemptCount = 1, index = this.index; ; attemptCount++, index = (index + 1) % gateways.length) {
       const exchange = new Exchange(signal);
-      const attempt = { gateway: gateways[index]!, timeoutMs: Math.min(attemptTimeoutMs, getRemainingMs()), signal };
+      const attempt = { gateway: gateways[index]!, timeoutMs: Math.min(timeoutsMs[index]!, getRemainingMs()), signal };
       exchange.setTimeout(attempt.timeoutMs);
       let error: Error;
       try {
@@ -140,7 +143,7 @@ export class Gateways {
       if (error instanceof GatewayError) {
         retryAfterMs = Math.max(retryAfterMs, Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS));
       }
-      if (isRefusal(error)) refusingIndices.add(index);
+      if (isRefusal(error) || (isOptional && exchange.isGatewayDown())) refusingIndices.add(index);
       // Each gateway gets one attempt per round, and only the end of a round waits.
       const roundCount = attemptCount / gateways.length;
       const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (roundCount - 1), MAX_BACKOFF_MS);
@@ -153,10 +156,12 @@ export class Gateways {
         throw failure;
       }
       await waitForDelay(delayMs, signal);
-      isLinkSlow &&= exchange.hasInterruptedBody;
+      if (exchange.hasInterruptedBody) slowIndices.add(index);
+      else isLinkSlow &&= exchange.isGatewayDown();
       if (delayMs > 0) {
         // One slow gateway must not get the time of the others.
-        if (isLinkSlow) attemptTimeoutMs *= SLOW_LINK_FACTOR;
+        if (isLinkSlow) slowIndices.forEach((slowIndex) => (timeoutsMs[slowIndex]! *= SLOW_LINK_FACTOR));
+        slowIndices.clear();
         [retryAfterMs, isLinkSlow] = [0, true];
       }
       request = (await prepareRead?.()) ?? request;

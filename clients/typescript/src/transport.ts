@@ -8,6 +8,7 @@ import type { HttpRequest, HttpResponse } from "./http_web.js";
 /** The largest reply or batch of events, and its proof. */
 const MAX_MESSAGE_BYTES = (1 << 20) + (16 << 10);
 const MAX_DETAIL_BYTES = 300;
+const BAD_GATEWAY_STATUS = 502;
 /** `setTimeout` fires at once for a longer delay. */
 const MAX_DELAY_MS = 2 ** 31 - 1;
 
@@ -63,6 +64,11 @@ export class Exchange {
     this.closure = { reason };
     this.rejectWait?.(reason);
     this.request?.abort(reason);
+  }
+
+  /** Returns whether no response has arrived, or only that of a proxy which cannot reach the gateway. */
+  isGatewayDown(): boolean {
+    return this.response === undefined || this.response.status === BAD_GATEWAY_STATUS;
   }
 
   private throwIfClosed(): void {

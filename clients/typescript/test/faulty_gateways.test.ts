@@ -85,6 +85,36 @@ test("a body that outlasts the attempt timeout gets more time in the next round"
   await assert.rejects(query, ssc.UnknownOutcomeError);
 });
 
+test("a slow body gets more time beside a gateway that is down, but not beside one that responds", async (context) => {
+  const slowGateway = await startHttpServer(context, (_, response) => void response.write("a"));
+  for (const status of [undefined, 502, 503]) {
+    const otherGateway = await startHttpServer(context, (request, response) =>
+      status ? void response.writeHead(status).end() : void request.socket.destroy(),
+    );
+    const [timeoutsMs, controller] = [[] as number[], new AbortController()];
+    const onAttemptError = ({ message }: Error, gateway: string) =>
+      gateway === slowGateway && timeoutsMs.push(Number(/within (\d+)/.exec(message)?.[1]));
+    const request = await createClient().prepareUpdate(new TestServiceCalls("dev/slow").append("line"));
+    const client = createClient({ gateways: [slowGateway, otherGateway], attemptTimeoutMs: 200, onAttemptError });
+    const outcome = client.submit(request, { signal: controller.signal });
+    await waitUntil(() => (status === 503 ? timeoutsMs.length >= 3 : timeoutsMs.includes(600)));
+    controller.abort();
+    await assert.rejects(outcome, ssc.UnknownOutcomeError);
+    // On a busy machine, the first response of the other gateway may miss the timeout.
+    if (status === 503) assert.ok(timeoutsMs.at(-1)! < 1800, String(timeoutsMs));
+  }
+});
+
+test("prepareUpdate does not retry a gateway that is down", async (context) => {
+  let requestCount = 0;
+  const downGateway = await startHttpServer(context, (request) => {
+    requestCount += Number(request.url!.startsWith("/v1/requests"));
+    request.socket.destroy();
+  });
+  await createClient({ gateways: [downGateway] }).prepareUpdate(new TestServiceCalls("dev/offline").append("line"));
+  assert.equal(requestCount, 1);
+});
+
 test("a hop refreshes the clock correction of its group", async (context) => {
   const [name, readTimeMs, device] = ["dev/hop", Date.now, await ssc.SigningKey.generateKey()];
   const [service, first] = [await deployService(name), await ssc.routeService(clusterKeys, name)];

@@ -57,7 +57,7 @@ pub struct GatewayArguments {
     #[arg(long, value_name = "N", default_value_t = GatewaySettings::default().max_client_connection_count,
           value_parser = clap::value_parser!(u32).range(1..))]
     max_client_connections: u32,
-    /// How long to wait for a request's headers, its body, its certified outcome and a blocked write, each
+    /// How long to wait for a request's headers, its body, its certified outcome and, under load, a blocked write, each
     #[arg(long, value_name = "SECONDS", default_value_t = GatewaySettings::default().timeout.as_secs(),
           value_parser = clap::value_parser!(u64).range(1..=3600))]
     timeout_s: u64,

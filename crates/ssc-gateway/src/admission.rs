@@ -107,6 +107,13 @@ impl ClientTable {
         &self.slots[self.hash_address(address) as usize % SLOT_COUNT]
     }
 
+    /// Returns whether bodies take over half of the budget, or those of `address` over half of its share.
+    pub(crate) fn is_memory_scarce(&self, address: IpAddr) -> bool {
+        let free_bytes = BODY_BUDGET_BYTES.saturating_sub(self.body_bytes.load(Relaxed));
+        free_bytes < BODY_BUDGET_BYTES / 2
+            || self.get_slot(address).body_bytes.load(Relaxed) > free_bytes / BODY_SHARE_DIVISOR / 2
+    }
+
     /// Returns the flow in which replicas queue the requests of `address`. Flow 0 is the gateway's own.
     pub(crate) fn compute_flow(&self, address: IpAddr) -> FlowIndex {
         1 + (self.hash_address(address) % u64::from(FlowIndex::MAX)) as FlowIndex
@@ -222,8 +229,10 @@ mod tests {
         let can_upload = |size_bytes| [200, 201].into_iter().any(|index| start_upload(index, size_bytes).is_some());
         let mut uploads = Vec::from_iter((0..128).filter_map(|_| start_upload(0, 2 << 20)));
         assert!(uploads.len() == 25 && can_upload(2 << 20));
+        let is_scarce = |index: u8| table.is_memory_scarce([192, 0, 2, index].into());
+        assert!(is_scarce(0) && !(is_scarce(200) && is_scarce(201)));
         uploads.extend((0..12_800).filter_map(|index| start_upload((index % 100) as u8, 2 << 20)));
-        assert!(can_upload(100_000) && !can_upload(2 << 20));
+        assert!(can_upload(100_000) && !can_upload(2 << 20) && is_scarce(200));
         drop(uploads);
         assert_eq!(table.body_bytes.load(Relaxed), 0);
     }

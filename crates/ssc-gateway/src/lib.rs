@@ -26,6 +26,7 @@ mod settings;
 mod streaming;
 mod subscriptions;
 mod warnings;
+mod write_timeout;
 
 pub use cluster_keys::ClusterKeys;
 pub use error::GatewayError;

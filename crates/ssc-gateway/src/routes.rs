@@ -35,6 +35,8 @@ use crate::{ClusterKeys, GatewayMetrics, GatewaySettings};
 
 const OPENAPI_DESCRIPTION: &str = include_str!("../openapi.json");
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7200);
+/// How long a group has to show that it is in service, before other groups are asked whether it is retired.
+const REGISTRY_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// Converting more bytes between JSON and CBOR would delay the other connections of the thread.
 const MAX_INLINE_CONVERSION_BYTES: usize = 16 << 10;
 
@@ -302,7 +304,14 @@ pub(crate) async fn decode_request(
 /// Returns the successor of `group` if that is retired. A signer may have learned that before the gateway.
 async fn find_successor(context: &Context, group: GroupId) -> Option<GroupId> {
     if !context.client.get_current_registry().is_retired(group) {
-        let _ = tokio::time::timeout(context.settings.timeout, context.client.fetch_registry()).await;
+        let ask_other_groups = async {
+            tokio::time::sleep(REGISTRY_HEDGE_DELAY).await;
+            context.client.fetch_registry().await
+        };
+        tokio::select! {
+            true = context.client.fetch_group_records(group) => {}
+            _ = tokio::time::timeout(context.settings.timeout, ask_other_groups) => {}
+        }
     }
     context.client.get_current_registry().get_group(group).filter(|entry| entry.is_retired())?.successor
 }
@@ -370,5 +379,20 @@ mod tests {
         });
         drop(guard);
         assert!(is_served);
+    }
+
+    #[tokio::test]
+    async fn search_for_a_successor_asks_the_group_itself_first() {
+        let bind_listener = async || tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listeners = [bind_listener().await, bind_listener().await];
+        let get_address = |id: ssc_types::ReplicaId| listeners[id.group.to_index()].local_addr().unwrap().to_string();
+        let registry = ssc_crypto::deal_cluster(&[1, 1], get_address, [1; 32]).0;
+        let context = Context::new(Client::new(registry.into(), Default::default()).unwrap(), Default::default());
+        tokio::select! {
+            biased;
+            _ = listeners[1].accept() => {}
+            _ = listeners[0].accept() => panic!("group 0 was asked before group 1"),
+            _ = find_successor(&context, GroupId(1)) => panic!("no group was asked"),
+        }
     }
 }

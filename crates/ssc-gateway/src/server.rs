@@ -28,7 +28,6 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectReader;
 use tower_http::add_extension::AddExtension;
@@ -40,6 +39,7 @@ use crate::keep_alive::{Phase, PhaseTracker, ResponseGuard};
 use crate::routes::{Context, PeerAddress, build_router};
 use crate::streaming::{DetachedBody, LongResponse, accepts_chunks, may_close, write_chunks};
 use crate::warnings::WarningThrottle;
+use crate::write_timeout::WriteTimeout;
 use crate::{GatewayError, GatewaySettings, TlsFiles};
 
 /// A connection is closed after its next response once it is this old. The default timeouts add up to 5 minutes with it.
@@ -159,9 +159,8 @@ impl Connection {
     /// Each large future is boxed, so that the task of a subscriber holds only what its connection needs.
     async fn serve_stream(self, stream: TcpStream, tls_acceptor: Option<TlsAcceptor>) {
         configure_socket(&stream);
-        // A client that stops reading is closed, so its response holds no memory.
-        let mut stream = Box::pin(TimeoutWriter::new(stream));
-        stream.as_mut().set_timeout_pinned(Some(self.context.settings.timeout));
+        let are_resources_scarce = || self.are_connections_scarce() || self.context.clients.is_memory_scarce(self.peer);
+        let stream = Box::new(WriteTimeout::new(stream, self.context.settings.timeout, are_resources_scarce));
         let Some(tls_acceptor) = tls_acceptor else { return self.serve_http(stream).await };
         let handshake = Box::pin(timeout(self.context.settings.timeout, tls_acceptor.accept(stream).map_ok(Box::new)));
         if let Ok(Ok(stream)) = handshake.await {

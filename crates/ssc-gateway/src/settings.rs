@@ -39,7 +39,7 @@ pub struct GatewaySettings {
     pub descriptor_limit: u64,
     /// Further connections of one client address are closed. It does not apply to a trusted proxy.
     pub max_client_connection_count: u32,
-    /// How long the gateway waits for a request's headers, its body, its certified outcome and a blocked write, each.
+    /// How long the gateway waits for a request's headers, its body, its certified outcome and, under load, a blocked write, each.
     pub timeout: Duration,
     /// How long a connection may wait for its next request.
     pub idle_timeout: Duration,

@@ -30,7 +30,7 @@ const METHODS: [Method; 6] = [Method::GET, Method::HEAD, Method::POST, Method::P
 const USER_AGENT: &str = concat!("ssc/", env!("CARGO_PKG_VERSION"));
 /// The characters that are percent-encoded, beside those beyond ASCII. All others are sent as they are.
 const QUERY_ESCAPES: &AsciiSet = &CONTROLS.add(b' ').add(b'"').add(b'#').add(b'<').add(b'>');
-const PATH_ESCAPES: &AsciiSet = &QUERY_ESCAPES.add(b'?').add(b'\\').add(b'`').add(b'{').add(b'}');
+const PATH_ESCAPES: &AsciiSet = &QUERY_ESCAPES.add(b'?').add(b'\\').add(b'^').add(b'`').add(b'{').add(b'}');
 
 /// An HTTP server, and the services that may call it.
 pub struct Endpoint {

@@ -7,7 +7,7 @@
 //! start, and new connections start with another address of the host.
 
 use std::error::Error;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
@@ -28,6 +28,8 @@ use ssc_types::MAX_EXTERNAL_PAYLOAD_BYTES;
 
 /// The addresses of a host share it.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The next address is tried after this delay, beside the earlier ones (RFC 8305).
+const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
 const TCP_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const TCP_KEEPALIVE_COUNT: u32 = 3;
@@ -41,7 +43,7 @@ const _: () = assert!(MAX_RESPONSE_HEAD_BYTES > MAX_EXTERNAL_PAYLOAD_BYTES + 32 
 /// Why an attempt has no result. The server may have received the request in either case.
 pub enum SendError {
     Transport(anyhow::Error),
-    /// The server has answered with something that is no HTTP response within the limits.
+    /// The head of the response is one that another attempt would get again, and that the client refuses.
     InvalidResponse(anyhow::Error),
 }
 
@@ -70,11 +72,16 @@ impl HttpClient {
     ) -> Result<T, SendError> {
         let lock_pool = || self.pool.lock().expect("no holder of the lock panics");
         let pool = lock_pool().clone();
-        let exchange = async { anyhow::Ok(read_response(pool.client.request(request).await?).await?) };
+        let exchange = async {
+            let response = pool.client.request(request).await.map_err(|error| match error.source() {
+                Some(cause) if is_invalid_head(cause) => SendError::InvalidResponse(error.into()),
+                _ => SendError::Transport(error.into()),
+            })?;
+            read_response(response).await.map_err(|error| SendError::Transport(error.into()))
+        };
         let error = match tokio::time::timeout(timeout, exchange).await {
-            Ok(Ok(result)) => return Ok(result),
-            Ok(Err(error)) if error.chain().any(is_invalid_response) => return Err(SendError::InvalidResponse(error)),
-            Ok(Err(error)) => error,
+            Ok(Err(SendError::Transport(error))) => error,
+            Ok(result) => return result,
             Err(_) => anyhow!("the attempt timed out after {} ms", timeout.as_millis()),
         };
         // The other attempts in progress keep their connections.
@@ -86,28 +93,30 @@ impl HttpClient {
     }
 }
 
-/// Returns whether `error` refuses the content of a response, which another attempt would get again.
-fn is_invalid_response(error: &(dyn Error + 'static)) -> bool {
+/// Returns whether `error` refuses a head for its size, or for its content in HTTP/2. A syntax error in HTTP/1.1 may be the rest of
+/// an earlier response on that connection.
+fn is_invalid_head(error: &(dyn Error + 'static)) -> bool {
     let Some(error) = error.downcast_ref::<hyper::Error>() else { return false };
     let is_invalid_stream = |cause: &h2::Error| cause.is_reset() && cause.is_library();
-    // Only the decoder of chunked bodies has this kind. `InvalidData` can also be a damaged TLS record.
-    let is_invalid_chunk = |cause: &io::Error| cause.kind() == ErrorKind::InvalidInput && cause.get_ref().is_some();
-    error.is_parse()
-        || error.source().is_some_and(|cause| {
-            cause.downcast_ref().is_some_and(is_invalid_stream) || cause.downcast_ref().is_some_and(is_invalid_chunk)
-        })
+    error.is_parse_too_large() || error.source().and_then(|cause| cause.downcast_ref()).is_some_and(is_invalid_stream)
+}
+
+fn build_connector<R>(resolver: R) -> HttpConnector<R> {
+    let mut connector = HttpConnector::new_with_resolver(resolver);
+    connector.enforce_http(false);
+    connector.set_nodelay(true);
+    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    connector.set_connection_attempt_delay(Some(CONNECTION_ATTEMPT_DELAY));
+    connector.set_keepalive(Some(TCP_KEEPALIVE_INTERVAL));
+    connector.set_keepalive_interval(Some(TCP_KEEPALIVE_INTERVAL));
+    connector.set_keepalive_retries(Some(TCP_KEEPALIVE_COUNT));
+    connector.set_tcp_user_timeout(Some(TCP_USER_TIMEOUT));
+    connector
 }
 
 impl ConnectionPool {
     fn new(tls_config: &ClientConfig, generation: usize) -> Self {
-        let mut connector = HttpConnector::new_with_resolver(Resolver { generation });
-        connector.enforce_http(false);
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        connector.set_keepalive(Some(TCP_KEEPALIVE_INTERVAL));
-        connector.set_keepalive_interval(Some(TCP_KEEPALIVE_INTERVAL));
-        connector.set_keepalive_retries(Some(TCP_KEEPALIVE_COUNT));
-        connector.set_tcp_user_timeout(Some(TCP_USER_TIMEOUT));
+        let connector = build_connector(Resolver { generation });
         let builder = HttpsConnectorBuilder::new().with_tls_config(tls_config.clone()).https_or_http();
         let client = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
@@ -160,7 +169,41 @@ fn order_addresses(mut addresses: Vec<SocketAddr>, generation: usize) -> Vec<Soc
 mod tests {
     use std::collections::BTreeSet;
 
+    use tokio::net::{TcpListener, TcpSocket, TcpStream};
+    use tower_service::Service;
+
     use super::*;
+
+    #[derive(Clone)]
+    struct FixedResolver([SocketAddr; 2]);
+
+    impl Service<Name> for FixedResolver {
+        type Response = std::array::IntoIter<SocketAddr, 2>;
+        type Error = io::Error;
+        type Future = std::future::Ready<io::Result<Self::Response>>;
+
+        fn poll_ready(&mut self, _: &mut Context) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+
+        fn call(&mut self, _: Name) -> Self::Future {
+            std::future::ready(Ok(self.0.into_iter()))
+        }
+    }
+
+    #[tokio::test]
+    async fn second_address_does_not_wait_for_the_timeout_of_the_first() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listeners = [socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        // It fills the backlog, so the first listener drops further packets.
+        let _stream = TcpStream::connect(addresses[0]).await.unwrap();
+        let mut connector = build_connector(FixedResolver(addresses));
+        connector.set_connect_timeout(None);
+        let connection = connector.call("http://localhost".parse().unwrap());
+        tokio::time::timeout(Duration::from_secs(20), connection).await.unwrap().unwrap();
+    }
 
     #[test]
     fn consecutive_pools_start_with_every_address_although_dns_rotates_them() {

@@ -122,12 +122,23 @@ async fn invalid_response_is_final_and_counts_as_sent() {
     for response in [
         build_response(200, &"set-cookie: a=1\r\n".repeat(10_000), ""),
         build_response(200, &format!("x-note: {}\r\n", "a".repeat(8 * MAX_EXTERNAL_PAYLOAD_BYTES)), ""),
+    ] {
+        let result = receive_response(response).await;
+        assert!(matches!(result, AttemptResult::InvalidResponse(_)), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn syntax_error_in_a_response_is_retried() {
+    for response in [
+        format!("{{}}{}", build_response(200, "", "after the stray bytes of an earlier response")),
+        build_response(503, "no header\r\n", ""),
         build_response(200, "content-length: 1\r\n", ""),
         "HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\nno size\r\n".into(),
         "no status line\r\n\r\n".into(),
     ] {
         let result = receive_response(response).await;
-        assert!(matches!(result, AttemptResult::InvalidResponse(_)), "{result:?}");
+        assert!(matches!(result, AttemptResult::Retry { .. }), "{result:?}");
     }
 }
 
@@ -138,6 +149,7 @@ async fn server_gets_exactly_the_named_target_and_a_secret_without_its_byte_orde
         ("/v1", "/files/2027\\report", "/v1/files/2027%5Creport"),
         ("/v1", "/files//.profile/a%2Fb/", "/v1/files//.profile/a%2Fb/"),
         ("/v1", "/search?name='é'&a=%2e#b", "/v1/search?name='%C3%A9'&a=%2e%23b"),
+        ("/v1", "/quotes/^GSPC", "/v1/quotes/%5EGSPC"),
         ("/hooks/token", "", "/hooks/token"),
         ("/hooks/token", "?a=1", "/hooks/token?a=1"),
         ("/hooks/token", "/", "/hooks/token/"),

@@ -36,11 +36,11 @@ impl Client {
         self.get_current_registry()
     }
 
-    /// Learns the registry records of a quorum of `group`, as far as they arrive within the timeout.
-    pub async fn fetch_group_records(&self, group: GroupId) {
+    /// Learns the registry records of a quorum of `group`, as far as they arrive within the timeout. Returns whether they have.
+    pub async fn fetch_group_records(&self, group: GroupId) -> bool {
         let fetch =
             async { self.discover_group(group, GroupId(0)).await == Some(true) && self.fetch_records(group).await };
-        self.run_until_deadline(self.compute_deadline(), fetch).await;
+        self.run_until_deadline(self.compute_deadline(), fetch).await == Some(true)
     }
 
     /// Returns whether a quorum of the known `group` has answered.

@@ -18,6 +18,7 @@ use ssc_types::GroupId;
 use tokio::time::{Instant, sleep};
 
 use super::{Endpoint, build_response_error};
+use crate::admission::BodyPermit;
 use crate::body::{attach_permit, charge_response, reserve_response};
 use crate::error::HttpError;
 
@@ -66,21 +67,30 @@ struct ChunkReader {
 }
 
 impl ChunkReader {
-    async fn query_chunk(&self, group: GroupId) -> Result<HttpResponse, HttpError> {
-        let Endpoint { context, service, .. } = &self.endpoint;
-        let _service_permit = context.chunk_capacity.admit_service(service).await;
+    /// A query that waits for a permit holds no memory, and one that waits for memory holds no permit that other clients need.
+    async fn query_chunk(&self, group: GroupId) -> Result<(HttpResponse, BodyPermit), HttpError> {
+        let Endpoint { context, address, service } = &self.endpoint;
+        let chunk_bytes = MAX_CHUNK_BYTES.min(self.remaining_range.end - self.remaining_range.start);
+        let mut service_permit = context.chunk_capacity.admit_service(service).await;
         let mut remaining_duration = context.settings.timeout;
         let mut delay = INITIAL_RETRY_DELAY;
         loop {
             let group_permit = context.chunk_capacity.admit_query(group).await;
+            let Ok(memory_permit) = reserve_response(context, *address, chunk_bytes as usize) else {
+                drop((group_permit, service_permit));
+                sleep(MEMORY_POLL_INTERVAL).await;
+                service_permit = context.chunk_capacity.admit_service(service).await;
+                continue;
+            };
             let start_time = Instant::now();
             let result = self.endpoint.send_request(&self.request).await;
             drop(group_permit);
             remaining_duration = remaining_duration.saturating_sub(start_time.elapsed() + delay);
             match result {
-                Err(HttpError::Unavailable(_)) if !remaining_duration.is_zero() => sleep(delay).await,
-                result => return result,
+                Err(HttpError::Unavailable(_)) if !remaining_duration.is_zero() => drop(memory_permit),
+                result => return Ok((result?, memory_permit)),
             }
+            sleep(delay).await;
             delay = MAX_RETRY_DELAY.min(2 * delay);
         }
     }
@@ -96,15 +106,8 @@ impl ChunkReader {
         }
         let group = context.client.route_service(service);
         let _client_permit = context.chunk_capacity.admit_client(context.clients.hash_address(*address), group).await;
-        let chunk_bytes = MAX_CHUNK_BYTES.min(self.remaining_range.end - self.remaining_range.start);
-        let memory_permit = loop {
-            match reserve_response(context, *address, chunk_bytes as usize) {
-                Ok(permit) => break permit,
-                Err(_) => sleep(MEMORY_POLL_INTERVAL).await,
-            }
-        };
         self.request.set_chunk_range(self.remaining_range.clone());
-        let next = self.query_chunk(group).await?;
+        let (next, memory_permit) = self.query_chunk(group).await?;
         let chunk = self.first.accept_chunk(&self.request, next).map_err(build_response_error)?;
         self.remaining_range.start += chunk.len() as u64;
         Ok(Some(attach_permit(chunk.0, memory_permit)))
@@ -132,5 +135,58 @@ impl HttpBody for ChunkedBody {
 
     fn size_hint(&self) -> SizeHint {
         SizeHint::with_exact(self.remaining_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::IpAddr;
+    use std::sync::Arc;
+
+    use futures_util::FutureExt;
+    use ssc_client::Client;
+
+    use super::*;
+    use crate::routes::Context;
+
+    fn create_context() -> Arc<Context> {
+        let registry = ssc_crypto::deal_cluster(&[1], |_| "127.0.0.1:1".into(), [1; 32]).0;
+        Context::new(Client::new(registry.into(), Default::default()).unwrap(), Default::default()).into()
+    }
+
+    fn build_address(index: u16) -> IpAddr {
+        [127, 1, (index >> 8) as u8, index as u8].into()
+    }
+
+    async fn read_first_chunk(context: Arc<Context>, address: IpAddr, service: String) {
+        let endpoint = Endpoint { context, address, service: service.parse().unwrap() };
+        let (request, first) = (HttpRequest::new("GET", "/"), HttpResponse::new(200));
+        let _ = ChunkReader { endpoint, request, first, remaining_range: 0..3_000_000 }.read_chunk().await;
+    }
+
+    #[tokio::test]
+    async fn queued_chunks_reserve_no_memory() {
+        for service_count in [1, 700] {
+            let context = create_context();
+            let admit_query = || context.chunk_capacity.admit_query(GroupId(0)).now_or_never();
+            let _group_permits = Vec::from_iter(std::iter::from_fn(admit_query));
+            let mut reads = Vec::from_iter((0..700).map(|index| {
+                let read =
+                    read_first_chunk(context.clone(), build_address(index), format!("dev/{}", index % service_count));
+                Box::pin(tokio::task::unconstrained(read))
+            }));
+            assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
+            assert!(reserve_response(&context, build_address(700), 40 << 20).is_ok(), "{service_count} services");
+        }
+    }
+
+    #[tokio::test]
+    async fn chunks_without_memory_hold_no_permit_of_their_service() {
+        let (context, address) = (create_context(), build_address(0));
+        let _permits = Vec::from_iter(std::iter::from_fn(|| reserve_response(&context, address, 100_000).ok()));
+        let mut reads =
+            Vec::from_iter((0..8).map(|_| Box::pin(read_first_chunk(context.clone(), address, "dev/a".into()))));
+        assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
+        assert!(context.chunk_capacity.admit_service(&"dev/a".parse().unwrap()).now_or_never().is_some());
     }
 }
