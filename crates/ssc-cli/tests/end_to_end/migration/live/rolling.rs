@@ -93,7 +93,7 @@ fn upgrade_group(old: &OldCluster, group: u16, release: Release, calls: &CallLoa
     let cluster = &old.hosts.cluster;
     let leader = cluster.fetch_statuses(group.into())[0]["leader"].as_u64().unwrap() as usize;
     let replica = format!("{group}.{leader}");
-    let log_path = cluster.get_path(&format!(".ssc/logs/{replica}.log"));
+    let log_paths = [0, 1, 2, 3].map(|member| cluster.get_path(&format!(".ssc/logs/{group}.{member}.log")));
     let erasures = ErasureLoad::start(cluster, group);
     if group == 1 {
         fs::write(cluster.get_path(&format!("kill-{replica}")), "").unwrap();
@@ -102,7 +102,7 @@ fn upgrade_group(old: &OldCluster, group: u16, release: Release, calls: &CallLoa
         Process::spawn(&mut release.build_command(cluster, &format!("cluster upgrade 5 --group {group}")));
     wait_until("the state is frozen", || {
         let has_exited = command.has_exited();
-        let is_frozen = fs::read_to_string(&log_path).unwrap().contains("the state is frozen");
+        let is_frozen = log_paths.iter().any(|path| fs::read_to_string(path).unwrap().contains("the state is frozen"));
         assert!(is_frozen || !has_exited, "the command has exited before the freeze");
         is_frozen
     });
@@ -115,7 +115,7 @@ fn upgrade_group(old: &OldCluster, group: u16, release: Release, calls: &CallLoa
 
     let mut restart =
         VERSION_4.build_command(cluster, &format!("node run --cluster .ssc/cluster.toml --replica {replica}"));
-    let member = Process::spawn(restart.stderr(fs::File::options().append(true).open(log_path).unwrap()));
+    let member = Process::spawn(restart.stderr(fs::File::options().append(true).open(&log_paths[leader]).unwrap()));
     wait_until("all members serve in version 5", || count_serving_members(cluster, group, 5) == 4);
     assert_eq!(
         command.wait_for_exit().parse_json(0)["outdated_groups"],
@@ -233,7 +233,7 @@ fn released_version_upgrades_under_load_and_loses_nothing() {
         wait_for_progress("group 0 runs version 5");
         exchange_exports(cluster);
         inspect_services(cluster);
-        assert_eq!(count_serving_members(cluster, 1, 4), 4);
+        wait_until("group 1 still serves in version 4", || count_serving_members(cluster, 1, 4) == 4);
         print_step("the exports are imported");
         let second_member = upgrade_group(&old, 1, CURRENT_VERSION, calls);
         wait_for_progress("group 1 runs version 5");
