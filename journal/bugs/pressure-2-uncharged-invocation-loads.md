@@ -17,13 +17,13 @@
 
 **Fix.** Every completion passes one function, which charges 100 fuel per slot for the first change of an invocation in a block. The first 65,536 slots of a block are free, because the cache holds them, so ordinary fan-outs pay nothing.
 
-The table knows the slot counts of the suspended invocations with over 64 slots. Timers, draws and leases each load those for at most an eighth of `max_block_fuel`, and none while the block may not write. The other timers of a postponed service wait, and those of other services pass them. A loaded invocation of such a service also ends its other due sleeps, as long as it stays suspended, so no task changes its order. The expiry of waits for credit and the induction of responses stop at the same amount.
+The table knows the slot counts of the suspended invocations with over 64 slots. Timers, draws and leases each load those for at most an eighth of `max_block_fuel`, and none while the block may not write. The other timers of a postponed service wait, and those of other services pass them. A loaded invocation of such a service also ends its other due sleeps, as long as it stays suspended, so no task changes its order. The expiry of waits for credit stops at the same amount. So did the induction of responses, which [stalled streams](anvil-1-fan-outs-stall-stream.md).
 
-**Not bounded.** One stream message, one report of a worker and the grants of credit are charged, but cannot stop in the middle. So the first message of a slice with responses to hundreds of large invocations still takes as long as a block did before. An expected failure in `slot_loads` shows it.
+**Not bounded.** The responses of one block, one report of a worker and the grants of credit are charged, but cannot stop in the middle. So a block with responses to hundreds of large invocations still takes as long as before. An expected failure in `slot_loads` shows it.
 
 Inducting a part of a message would let a group hold effects beyond its inducted index, on which the cut of a backup relies. Storing the remainder avoids that, but must precede the later messages of moves, and was not tried. Pages would end it too.
 
-**Test.** The two tests of `slot_loads` fail without the fix: a block that loads all invocations uses 2,295 fuel, and one inducts all 40 responses.
+**Test.** `due_sleeps_of_large_invocations_take_turns_and_delay_no_other_service` fails without the fix: a block that loads all invocations uses 2,295 fuel.
 
 On real processes, a block of the original load now takes 27 ms of CPU time, and a neighbour waits at most 0.3 s (one run on a busy machine).
 

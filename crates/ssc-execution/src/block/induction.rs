@@ -1,8 +1,12 @@
 //! The phase that delivers the messages of other groups.
+//!
+//! A puller sends the rest of a partly inducted slice only after a timeout, and all calls of the stream wait for that. So only
+//! a lack of disk space or of memory may end a slice early, and never a budget of work.
 
 use ssc_messaging::{Slice, SliceError};
 use ssc_types::{Bytes, GroupId, RejectionReason, ServiceName, StateError};
 
+use crate::Payload;
 use crate::block::call_fences::{is_call_fenced, reject_earlier_argument};
 use crate::block::call_windows::induct_window_message;
 use crate::block::context::BlockContext;
@@ -17,18 +21,31 @@ use crate::state::outcomes::build_rejection;
 /// The invocations of more responses would not fit the CPU cache.
 const MAX_PREFETCHED_RESPONSE_COUNT: usize = 1024;
 
+/// Inducted responses to large invocations, each with its invocation ID and its source. Their delivery by ID loads each invocation once.
+type GroupedResponses = Vec<(u64, GroupId, Incoming)>;
+
 impl BlockContext<'_> {
-    /// Once the block has loaded `max_loaded_count` slots, a slice ends before its next responses, unless they are its first message.
-    pub fn induct_slices(&mut self, slices: &[Slice], max_loaded_count: u64) -> Result<(), StateError> {
+    pub fn induct_payloads(&mut self, payloads: &[&Payload]) -> Result<(), StateError> {
+        let mut responses = GroupedResponses::new();
+        payloads.iter().try_for_each(|payload| self.induct_slices(&payload.slices, &mut responses))?;
+        self.deliver_grouped_responses(&mut responses)
+    }
+
+    fn deliver_grouped_responses(&mut self, responses: &mut GroupedResponses) -> Result<(), StateError> {
+        responses.sort_by_key(|(invocation_id, ..)| *invocation_id);
+        responses.drain(..).try_for_each(|(_, source, incoming)| self.induct_response(source, incoming))
+    }
+
+    fn induct_slices(&mut self, slices: &[Slice], responses: &mut GroupedResponses) -> Result<(), StateError> {
         let receivers = slices.iter().flat_map(|slice| slice.messages.iter()).flat_map(iter_receivers);
         // The lookups overlap only without the decoding between them.
         let receivers = Vec::from_iter(receivers.take(MAX_PREFETCHED_RESPONSE_COUNT));
         self.state.invocations.prefetch_invocations(receivers.into_iter().map(|(key, handle)| (key, Some(handle))));
-        slices.iter().try_for_each(|slice| self.induct_slice(slice, max_loaded_count))
+        slices.iter().try_for_each(|slice| self.induct_slice(slice, responses))
     }
 
-    /// Inducts the new messages of `slice`, up to one for which the disks have no space. A stale, forged or misaddressed slice changes nothing.
-    fn induct_slice(&mut self, slice: &Slice, max_loaded_count: u64) -> Result<(), StateError> {
+    /// Inducts the new messages of `slice`, up to one for which the group has no space. A stale, forged or misaddressed slice changes nothing.
+    fn induct_slice(&mut self, slice: &Slice, responses: &mut GroupedResponses) -> Result<(), StateError> {
         let source = slice.get_source();
         let induction = match self.state.streams.begin_induction(self.registry, slice) {
             Ok(Some(induction)) => induction,
@@ -40,16 +57,18 @@ impl BlockContext<'_> {
         };
         let (mut verified_caller, mut message_count, mut route_pages) = (None, 0, InductedPages::default());
         for (message_index, message) in (induction.start_index..).zip(induction.messages.clone()) {
-            match MessageKind::classify_message(&message) {
+            let kind = MessageKind::classify_message(&message);
+            if !matches!(kind, MessageKind::Calls | MessageKind::Responses) {
+                // Such a message may rely on the delivery of all earlier responses.
+                self.deliver_grouped_responses(responses)?;
+            }
+            match kind {
                 #[cfg(feature = "test-release")]
                 MessageKind::Responses if super::test_release::induct_greeting(self, &message) => {}
-                MessageKind::Responses if message_count > 0 && self.output.loaded_slot_count >= max_loaded_count => {
-                    break;
-                }
                 MessageKind::Calls if !self.may_induct_calls(source, &message) => break,
                 MessageKind::Move if !has_move_message_space(self, source, &message)? => break,
                 MessageKind::Calls | MessageKind::Responses => {
-                    self.induct_items(slice, &message, &mut verified_caller)?
+                    self.induct_items(slice, &message, &mut verified_caller, responses)?
                 }
                 MessageKind::Move => induct_move_message(self, source, &message)?,
                 MessageKind::RoutePage => route_pages.induct_page(self, slice, message_index, &message),
@@ -62,15 +81,15 @@ impl BlockContext<'_> {
         Ok(())
     }
 
-    /// Delivers the calls and responses of one `message` of `slice`. The source is known to host `verified_caller`.
+    /// Delivers the calls and responses of one `message` of `slice`, or adds them to `responses`. The source is known to host `verified_caller`.
     fn induct_items(
         &mut self,
         slice: &Slice,
         message: &Bytes,
         verified_caller: &mut Option<ServiceName>,
+        responses: &mut GroupedResponses,
     ) -> Result<(), StateError> {
         let (source, mut call_bytes) = (slice.get_source(), 0);
-        let mut grouped_items = Vec::new();
         for incoming in MessageReader::new(source, message) {
             self.output.statistics.inducted_message_count +=
                 u64::from(!matches!(incoming, Incoming::ReplyPart { .. } | Incoming::FanOut(_)));
@@ -78,7 +97,7 @@ impl BlockContext<'_> {
                 Incoming::FanOut(invocation) => self.state.outbox.mark_fan_out(source, invocation),
                 Incoming::Response { invocation, .. } | Incoming::ReplyPart { invocation, .. } => {
                     if self.needs_single_load(invocation) {
-                        grouped_items.push((invocation.invocation_id, incoming));
+                        responses.push((invocation.invocation_id, source, incoming));
                     } else {
                         self.induct_response(source, incoming)?;
                     }
@@ -92,8 +111,6 @@ impl BlockContext<'_> {
                 }
             }
         }
-        grouped_items.sort_by_key(|(invocation_id, _)| *invocation_id);
-        grouped_items.into_iter().try_for_each(|(_, incoming)| self.induct_response(source, incoming))?;
         self.count_inducted_calls(call_bytes);
         count_arrived_bytes(self, source, call_bytes);
         Ok(())

@@ -36,10 +36,7 @@ pub fn execute_payloads(
     }
     // A handoff reads invocations from the state tree, so no slot may change before it.
     context.apply_coin_proofs(payloads)?;
-    let max_loaded_count = context.compute_max_loaded_count();
-    for payload in payloads {
-        context.induct_slices(&payload.slices, max_loaded_count)?;
-    }
+    context.induct_payloads(payloads)?;
     context.state.update_unavailable_groups(context.registry, context.state.clock.timer_time);
     apply_received_grants(context);
     context.limit_outgoing_calls();

@@ -135,13 +135,12 @@ pub(super) fn send_encoding(context: &mut BlockContext, peer: GroupId, encoding:
 }
 
 /// Returns whether the stream `message` from `peer` can be inducted. Only a handoff cannot be refused, so only it is deferred:
-/// on full disks, and at its last fragment until a full memtable is flushed, because several sources may each send a maximal one.
+/// on full disks, and at its last fragment while other handoffs fill the memtable, because several sources may each send a maximal one.
 #[cold]
 pub fn has_move_message_space(context: &mut BlockContext, peer: GroupId, message: &[u8]) -> Result<bool, StateError> {
     let [_, flags, fragment @ ..] = message else { return Ok(true) };
     let bytes = fragment.len() as u64;
-    let lacks_memory = *flags == HAS_EARLIER_FRAGMENT
-        && context.tree.get_unflushed_bytes() + context.tree.measure_written_bytes() >= 2 * context.limits.flush_bytes;
+    let lacks_memory = *flags == HAS_EARLIER_FRAGMENT && !context.has_handoff_memory();
     if !lacks_memory && (bytes <= MAX_UNRESERVED_HANDOFF_BYTES || context.has_reserved_space(bytes)) {
         return Ok(true);
     }

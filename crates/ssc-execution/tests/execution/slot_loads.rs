@@ -54,17 +54,16 @@ fn due_sleeps_of_large_invocations_take_turns_and_delay_no_other_service() {
     cluster.finish_test();
 }
 
-#[test]
-fn block_stops_inducting_responses_to_large_invocations() {
-    // Each such reply is a message of its own.
-    assert_bounded_induction(20_000);
-}
-
-/// A known issue: a block cannot stop within a stream message.
+/// A known issue: a block delivers all responses that it inducts.
 #[test]
 #[should_panic(expected = "40 responses")]
-fn block_stops_within_a_message_of_responses_to_large_invocations() {
-    assert_bounded_induction(1);
+fn block_bounds_the_loads_for_responses_to_large_invocations() {
+    let (mut cluster, service, [callee]) = create_callees();
+    cluster.groups[1].is_down = true;
+    start_invocations(&mut cluster, &service, &[build_call_instruction(&callee, 1)], 1);
+    let response_count = induct_first_responses(&mut cluster);
+    let fuel = cluster.groups[0].statistics.fuel_used;
+    assert!(fuel < LOAD_FUEL / 2, "{response_count} responses have used {fuel} fuel");
 }
 
 /// Returns a cluster, its service in group 0, and `N` services in group 1.
@@ -97,21 +96,21 @@ fn induct_first_responses(cluster: &mut Cluster) -> u64 {
     cluster.groups[0].statistics.inducted_message_count
 }
 
-fn assert_bounded_induction(reply_bytes: u64) {
-    let (mut cluster, service, [callee]) = create_callees();
-    cluster.groups[1].is_down = true;
-    let ids = start_invocations(&mut cluster, &service, &[build_call_instruction(&callee, reply_bytes)], 1);
-    let response_count = induct_first_responses(&mut cluster);
-    assert!((1..INVOCATION_COUNT / 2).contains(&response_count), "{response_count} responses");
-    ids.into_iter().for_each(|id| assert_replied(&cluster.wait_for_outcome(id)));
-    cluster.drain_work();
+#[test]
+fn alternating_responses_of_one_message_load_each_invocation_once() {
+    assert_single_loads(1);
 }
 
 #[test]
-fn alternating_responses_of_one_message_load_each_invocation_once() {
+fn block_inducts_all_messages_of_alternating_responses_and_loads_each_invocation_once() {
+    // The replies of each callee fill about two messages.
+    assert_single_loads(250);
+}
+
+fn assert_single_loads(reply_bytes: u64) {
     const CALLEE_COUNT: usize = 4;
     let (mut cluster, service, callees) = create_callees::<CALLEE_COUNT>();
-    let calls = callees.each_ref().map(|callee| build_call_instruction(callee, 1));
+    let calls = callees.each_ref().map(|callee| build_call_instruction(callee, reply_bytes));
     cluster.groups[1].is_down = true;
     // Together they exceed what a block keeps in memory.
     let ids = [(); 3].map(|()| start_invocations(&mut cluster, &service, &calls, CALLEE_COUNT as u64)).concat();

@@ -16,6 +16,8 @@ use crate::state::keys::Table;
 const FLUSH_SPACE_DIVISOR: u64 = 64;
 /// On any disk, no task starts while the memtable has this size, or twice `flush_bytes` if that is more. It bounds the memory.
 const MAX_UNFLUSHED_BYTES: u64 = 64 << 20;
+/// Handoffs wait at this multiple of the size of the memtable at which tasks wait.
+const HANDOFF_MEMORY_FACTOR: u64 = 4;
 /// A block repays this fraction of its budget, before and after the reserve has run out.
 const REPAYMENT_DIVISORS: [u64; 2] = [3, 8];
 
@@ -46,6 +48,11 @@ impl DiskState {
     fn compute_flush_bytes(&self, limits: &Limits) -> u64 {
         let free_bytes = self.capacity_bytes.saturating_sub(self.compute_required_bytes(limits, DiskLevel::Files, 0));
         self.size_scale.scale_bytes(limits.flush_bytes).max(free_bytes / FLUSH_SPACE_DIVISOR)
+    }
+
+    /// Returns the size of the memtable at which no task starts.
+    fn compute_max_unflushed_bytes(&self, limits: &Limits) -> u64 {
+        (2 * self.compute_flush_bytes(limits)).min(MAX_UNFLUSHED_BYTES.max(2 * limits.flush_bytes))
     }
 
     /// Returns the part of one block in a flush.
@@ -80,12 +87,17 @@ impl BlockContext<'_> {
     /// Returns the size of the writes after which the open block starts no further task. It is 0 only while a checkpoint is due.
     pub fn compute_write_budget_bytes(&self) -> u64 {
         let disk = &self.state.disk;
-        let max_unflushed_bytes =
-            (2 * disk.compute_flush_bytes(self.limits)).min(MAX_UNFLUSHED_BYTES.max(2 * self.limits.flush_bytes));
-        if disk.pressure.is_repaying || self.tree.get_unflushed_bytes() >= max_unflushed_bytes {
+        if disk.pressure.is_repaying || self.tree.get_unflushed_bytes() >= disk.compute_max_unflushed_bytes(self.limits)
+        {
             return 0;
         }
         disk.compute_block_bytes(self.limits)
+    }
+
+    /// Returns whether the memtable has space for a large handoff. Tasks stop far below this bound, so only other handoffs reach it.
+    pub fn has_handoff_memory(&mut self) -> bool {
+        let task_bytes = self.state.disk.compute_max_unflushed_bytes(self.limits).max(2 * self.limits.flush_bytes);
+        self.tree.get_unflushed_bytes() + self.tree.measure_written_bytes() < HANDOFF_MEMORY_FACTOR * task_bytes
     }
 
     /// Accounts for `written_bytes` of work that had `budget_bytes`.

@@ -254,15 +254,28 @@ fn source_hands_off_no_more_than_one_handoff_may_hold() {
     assert_eq!(move_concurrently(&mut cluster, &callees).0, 2);
 }
 
-#[test]
-fn destination_installs_no_large_handoff_while_its_memtable_is_full() {
+/// Moves services with `sleep_count` sleeps of 500 KB each from three groups to another, all with `capacity_bytes`. Returns the most that one block installs.
+fn count_concurrent_installations(sleep_count: usize, capacity_bytes: u64) -> usize {
     let (mut cluster, [_, services @ ..]) = Cluster::with_services(build_limits(), [0, 1, 2, 3]);
+    cluster.is_recording = false;
+    (0..4).for_each(|group| cluster.set_group_capacity(group, capacity_bytes));
     for service in &services {
-        for _ in 0..3 {
+        for _ in 0..sleep_count {
             // The sleeping invocation keeps its argument.
             cluster.submit_update(service, "sleep_with_result", (service, "x".repeat(500_000), 600_000));
+            cluster.run_rounds(1);
         }
     }
     cluster.run_rounds(100);
-    assert_eq!(move_concurrently(&mut cluster, &services).1, 1);
+    move_concurrently(&mut cluster, &services).1
+}
+
+#[test]
+fn destination_installs_no_large_handoff_while_handoffs_fill_its_memtable() {
+    assert_eq!(count_concurrent_installations(40, 512 << 20), 1);
+}
+
+#[test]
+fn destination_defers_no_handoff_for_a_memtable_that_tasks_can_fill() {
+    assert_eq!(count_concurrent_installations(3, 512 << 20), 3);
 }
