@@ -17,6 +17,7 @@ use crate::plan::PlanSettings;
 use crate::policy::{Policy, Verdict};
 use crate::slot_moves::{MoveProgress, MoveTotals, run_slot_moves};
 use crate::slots::SlotMove;
+use crate::weights::MIN_SCALE;
 
 /// What a [`Balancer`] reports.
 #[derive(Clone, Debug, Serialize)]
@@ -26,6 +27,8 @@ pub enum BalancerEvent {
     Balanced {
         /// The load of the busiest group, divided by the mean.
         max_load_ratio: f64,
+        /// Whether each group uses less than a tenth of a core, so that the ratio is noise.
+        is_idle: bool,
     },
     /// A round starts.
     Planned {
@@ -48,11 +51,21 @@ pub enum BalancerEvent {
     },
 }
 
+impl BalancerEvent {
+    fn from_balanced_loads(loads: &[GroupLoad]) -> Self {
+        let is_idle = loads.iter().all(|group| group.load < MIN_SCALE);
+        Self::Balanced { max_load_ratio: compute_max_load_ratio(loads), is_idle }
+    }
+}
+
 impl fmt::Display for BalancerEvent {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let describe_load = |ratio| format!("the busiest group has {ratio:.2} times the mean load");
         match self {
-            Self::Balanced { max_load_ratio } => write!(formatter, "balanced: {}", describe_load(max_load_ratio)),
+            Self::Balanced { is_idle: true, .. } => {
+                write!(formatter, "balanced: each group uses less than a tenth of a core")
+            }
+            Self::Balanced { max_load_ratio, .. } => write!(formatter, "balanced: {}", describe_load(max_load_ratio)),
             Self::Planned { max_load_ratio, moves } => {
                 write!(formatter, "starting {} moves: {}", moves.len(), describe_load(max_load_ratio))
             }
@@ -147,10 +160,11 @@ impl Balancer {
     async fn run_interval(&mut self, meter: &mut LoadMeter) -> Result<bool> {
         let loads = meter.measure_interval(&self.client, self.interval).await?;
         let max_load_ratio = compute_max_load_ratio(&loads);
+        let balanced_event = BalancerEvent::from_balanced_loads(&loads);
         match self.policy.observe_loads(self.start_time.elapsed(), loads) {
             Verdict::Balanced => {
                 if !std::mem::replace(&mut self.has_reported_balance, true) {
-                    (self.report_event)(BalancerEvent::Balanced { max_load_ratio });
+                    (self.report_event)(balanced_event);
                 }
                 return Ok(true);
             }
@@ -201,4 +215,24 @@ impl Balancer {
 fn compute_max_load_ratio(loads: &[GroupLoad]) -> f64 {
     let (total, max) = loads.iter().fold((0.0, 0.0), |(total, max), group| (total + group.load, group.load.max(max)));
     if total > 0.0 { max * loads.len() as f64 / total } else { 1.0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_cluster_is_reported_without_a_load_ratio() {
+        let describe_loads = |loads: [f64; 2]| {
+            BalancerEvent::from_balanced_loads(&loads.map(|load| GroupLoad {
+                load,
+                hot_services: Vec::new(),
+                storage_bytes: 0.0,
+                free_bytes: 0.0,
+            }))
+            .to_string()
+        };
+        assert_eq!(describe_loads([1e4, 0.0]), "balanced: each group uses less than a tenth of a core");
+        assert_eq!(describe_loads([510e6, 490e6]), "balanced: the busiest group has 1.02 times the mean load");
+    }
 }

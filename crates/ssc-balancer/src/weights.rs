@@ -9,7 +9,7 @@ use ssc_types::Slot;
 use crate::group_load::GroupLoad;
 
 /// Differences in weight are relative to the mean of the groups, or to this tenth of a core if that is greater.
-const MIN_SCALE: f64 = 100e6;
+pub const MIN_SCALE: f64 = 100e6;
 /// All headrooms together are at most this fraction of the load of the cluster, which bounds their cost in capacity.
 const MAX_HEADROOM_FRACTION: f64 = 0.03;
 

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster.toml     the registry, written last, so that it marks a complete directory
+//! base-port        the first port, if the user has chosen one
 //! developer.key    owns the namespaces `dev` and `beryl`
 //! operator.key     signs updates of the registry
 //! keys/G.M.key     the secret keys of each replica
@@ -28,6 +29,7 @@ pub const DEVELOPER_NAMESPACES: [&str; 2] = ["dev", "beryl"];
 /// The default key file of an operator, beside the cluster file.
 pub const OPERATOR_KEY_FILE: &str = "operator.key";
 pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
+const BASE_PORT_FILE: &str = "base-port";
 pub(crate) const DEVELOPER_KEY_FILE: &str = "developer.key";
 /// The name of the cluster file of a restore until all keys are written. It marks those keys as disposable.
 const DEALING_FILE: &str = "cluster.toml.dealing";
@@ -133,6 +135,9 @@ impl ClusterDirectory {
         if origin.is_some() {
             crate::host_directory::create_permit(&directory.path)?;
         }
+        if base_port != 0 {
+            ssc_client::replace_file(&directory.path.join(BASE_PORT_FILE), format!("{base_port}\n").as_bytes())?;
+        }
         directory.initialize_replicas(&keys)?;
         let cluster_path = directory.get_cluster_path();
         if origin.is_some() {
@@ -150,8 +155,7 @@ impl ClusterDirectory {
     pub fn open(path: impl AsRef<Path>) -> Result<Self, ClusterError> {
         let path = convert_to_absolute(path.as_ref())?;
         let registry = load_registry(path.join(CLUSTER_FILE))?;
-        let ports = registry.iter_replicas().filter_map(|(_, member)| member.address.rsplit_once(':')?.1.parse().ok());
-        let reservation = PortReservation::reserve_ports(&Vec::from_iter(ports));
+        let reservation = PortReservation::reserve_ports(&list_ports(&registry));
         Ok(Self { path, registry: registry.into(), _port_reservation: reservation.into() })
     }
 
@@ -236,6 +240,30 @@ impl ClusterDirectory {
         };
         Replica::initialize(Arc::new(file_system), &config).map_err(|error| FileError::new(&path, error))
     }
+}
+
+fn list_ports(registry: &Registry) -> Vec<u16> {
+    registry.iter_replicas().filter_map(|(_, member)| member.address.rsplit_once(':')?.1.parse().ok()).collect()
+}
+
+/// Returns `count` free ports for new replicas: the lowest ones from the base port of the cluster, or any if it has none.
+pub(crate) fn allocate_added_ports(
+    cluster_path: &Path,
+    registry: &Registry,
+    count: usize,
+) -> Result<(PortReservation, Vec<u16>), ClusterError> {
+    let path = cluster_path.with_file_name(BASE_PORT_FILE);
+    let result = if path.exists() {
+        let text = std::fs::read_to_string(&path).map_err(|error| FileError::new(&path, error))?;
+        let base_port = text
+            .trim()
+            .parse::<std::num::NonZeroU16>()
+            .map_err(|error| FileError::new(&path, format_args!("expected a port: {error}")))?;
+        PortReservation::allocate_lowest_ports(base_port.get(), &list_ports(registry), count)
+    } else {
+        PortReservation::allocate_ports(0, count)
+    };
+    result.map_err(|error| ClusterError::Ports(error.to_string()))
 }
 
 fn convert_to_absolute(path: &Path) -> Result<PathBuf, FileError> {

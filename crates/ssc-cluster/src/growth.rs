@@ -13,7 +13,7 @@ use ssc_types::{ClusterId, Group, GroupId, Registry, RegistryChange, ReplicaId};
 
 pub use self::staging::StagedKeys;
 use self::staging::build_staging_path;
-use crate::cluster_directory::CLUSTER_FILE;
+use crate::cluster_directory::{CLUSTER_FILE, allocate_added_ports};
 use crate::host_directory::has_entries;
 use crate::{ClusterError, ClusterPlan, Inventory, coordinate_initialization};
 
@@ -79,8 +79,8 @@ impl AddedGroups {
         }
         // If this fails, the deal names the key file that remains.
         let _ = std::fs::remove_dir_all(&path);
-        let (reservation, ports) = PortReservation::allocate_ports(0, (group_count - old_count) * group_size)
-            .map_err(|error| ClusterError::Ports(error.to_string()))?;
+        let (reservation, ports) =
+            allocate_added_ports(cluster_path, registry, (group_count - old_count) * group_size)?;
         let locate_replica = |id: ReplicaId| {
             let port = ports[(id.group.to_index() - old_count) * group_size + usize::from(id.member)];
             (format!("127.0.0.1:{port}"), path.clone())
@@ -133,5 +133,24 @@ impl AddedGroups {
     pub fn into_changes(self) -> Vec<RegistryChange> {
         let groups = (self.first_group.0..).map(GroupId).zip(self.groups);
         groups.map(|(group, Group { key, members, .. })| RegistryChange::AddGroup { group, key, members }).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::ClusterDirectory;
+
+    #[test]
+    fn local_deal_takes_the_next_free_ports_from_the_base_port() {
+        let (directory, (_reservation, ports)) =
+            (tempfile::tempdir().unwrap(), PortReservation::allocate_ports(0, 5).unwrap());
+        let cluster = ClusterDirectory::create(directory.path(), &[1, 1], ports[0], Default::default()).unwrap();
+        let _gateway = TcpListener::bind(("127.0.0.1", ports[3])).unwrap();
+        let (added, _) = AddedGroups::deal_locally(&cluster.get_cluster_path(), cluster.get_registry(), 4).unwrap();
+        let addresses = Vec::from_iter(added.groups.iter().map(|group| group.members[0].address.clone()));
+        assert_eq!(addresses, [ports[2], ports[4]].map(|port| format!("127.0.0.1:{port}")));
     }
 }

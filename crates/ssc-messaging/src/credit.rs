@@ -184,8 +184,10 @@ impl Credits {
     /// Returns a ledger without open calls.
     pub fn new(registry: &Registry) -> Self {
         let (limits, group_count) = (&registry.limits, registry.groups.len() as u64);
+        let active_count = registry.iter_active_groups().count() as u64;
+        // A retired group keeps its part of the bytes, because each destination derives its grants from the same divisor.
         let divide_budget = |call_count: u64, bytes: u64| Usage {
-            call_count: call_count.div_ceil(group_count),
+            call_count: call_count.div_ceil(active_count),
             bytes: bytes.div_ceil(group_count.max(MIN_BYTE_DIVISOR)),
         };
         Self {
@@ -203,8 +205,8 @@ impl Credits {
         }
     }
 
-    /// Divides the budgets among all groups of `registry`. Open calls keep their credits, even beyond a smaller window.
-    pub fn add_groups(&mut self, registry: &Registry) {
+    /// Divides the budgets among the groups of `registry`. Open calls keep their credits, even beyond a smaller window.
+    pub fn apply_registry(&mut self, registry: &Registry) {
         Self { callee_window: self.callee_window, group_window: self.group_window, .. } = Self::new(registry);
         self.groups.resize(registry.groups.len(), Usage::default());
         self.grants.resize(registry.groups.len(), FULL_GRANT);

@@ -167,7 +167,7 @@ fn open_calls_outlast_the_smaller_windows_of_a_grown_cluster() {
     let (mut credits, grown_registry) = (Credits::new(&build_registry(1, limits.clone())), build_registry(4, limits));
     let (callee, open_count) = (build_callee(1), credits.count_available(build_callee(1), 1));
     (0..open_count).for_each(|_| credits.acquire_credit(callee, 1, CALL_BYTES));
-    credits.add_groups(&grown_registry);
+    credits.apply_registry(&grown_registry);
     assert_eq!((open_count, credits.count_available(callee, 1)), (80, 0));
     assert_eq!(credits.count_available(Callee { group: GroupId(3), name_hash: 2 }, 1), 20);
     (0..open_count).for_each(|_| credits.release_credit(callee, 1, CALL_BYTES));
@@ -198,4 +198,15 @@ fn open_calls_never_exceed_what_their_destination_reserves() {
         let expected_range = window_bytes.min(credits.get_full_window_bytes())..=max_bytes;
         assert!(expected_range.contains(&credits.get_open_bytes(GroupId(0))), "seed {seed}");
     }
+}
+
+/// The expected failure of the remainder of warden-10.
+#[test]
+#[should_panic(expected = "retired groups keep their share of the bytes")]
+fn retired_groups_have_no_share_of_the_byte_credits() {
+    let mut registry = build_registry(8, Limits::default());
+    registry.groups[4..].iter_mut().for_each(|group| group.retirement = Some(Default::default()));
+    let [bytes, expected_bytes] = [registry, build_registry(4, Limits::default())]
+        .map(|registry| Credits::new(&registry).get_full_window_bytes());
+    assert_eq!(bytes, expected_bytes, "retired groups keep their share of the bytes");
 }

@@ -35,6 +35,19 @@ impl PortReservation {
         }
     }
 
+    /// Returns the lowest `count` free ports from `base_port` that are not in `used_ports`.
+    pub fn allocate_lowest_ports(base_port: u16, used_ports: &[u16], count: usize) -> io::Result<(Self, Vec<u16>)> {
+        let free_ports = (base_port..=u16::MAX).filter(|port| !used_ports.contains(port) && is_port_free(*port));
+        let ports = Vec::from_iter(free_ports.take(count));
+        if ports.len() < count {
+            return Err(io::Error::other(format!(
+                "only {} of {count} ports are free from base port {base_port}",
+                ports.len()
+            )));
+        }
+        Ok((Self::reserve_ports(&ports), ports))
+    }
+
     /// Reserves the blocks of `ports` that nobody else holds.
     pub fn reserve_ports(ports: &[u16]) -> Self {
         let ports_in_range = ports.iter().filter(|port| PORT_RANGE.contains(port));

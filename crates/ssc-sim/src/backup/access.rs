@@ -238,18 +238,37 @@ impl Simulation {
 #[cfg(test)]
 mod tests {
     use ssc_backup::{BackupSettings, BackupStore, Progress, create_backup};
+    use ssc_types::{Group, RegistryChange};
 
     use super::*;
 
     /// Changes what the simulated cluster reports.
     struct AlteredAccess<'a> {
         access: &'a SimulatedAccess,
+        operator_key: ssc_crypto::SigningKey,
         /// The fresh blocks belong to another history than the logs of the members.
         is_forked: bool,
         /// The members below this index report a broken stream.
         broken_count: u8,
         /// The head of a stream to group 0 proves a rollback.
         has_conflicting_head: bool,
+        /// This member answers no request for a pin, and the other groups trim their pinned logs during that timeout.
+        silent_replica: Option<ReplicaId>,
+        is_log_trimmed: Cell<bool>,
+        /// This added group has no process. It is retired while the backup waits for its block.
+        retiring_group: Option<GroupId>,
+    }
+
+    impl AlteredAccess<'_> {
+        fn apply_change(&self, change: RegistryChange) {
+            let mut history = self.access.history.borrow_mut();
+            let record = ssc_crypto::sign_changes(
+                history.get_registry(),
+                vec![change],
+                std::slice::from_ref(&self.operator_key),
+            );
+            history.restore_record(record.into());
+        }
     }
 
     impl ClusterAccess for AlteredAccess<'_> {
@@ -266,6 +285,11 @@ mod tests {
         }
 
         async fn certify_new_block(&self, group: GroupId) -> Result<HeaderSummary> {
+            if self.retiring_group == Some(group) {
+                self.apply_change(RegistryChange::CloseGroup { group, successor: GroupId(0) });
+                self.apply_change(RegistryChange::RetireGroup { group, epoch: 0, retirement: Default::default() });
+                anyhow::bail!("group {group} is retired");
+            }
             let mut header = self.access.certify_new_block(group).await?;
             header.details_digest.0[0] ^= u8::from(self.is_forked);
             Ok(header)
@@ -289,13 +313,38 @@ mod tests {
         }
 
         async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes> {
+            match (&command, self.silent_replica) {
+                (BackupCommand::PinCheckpoint, Some(silent)) if silent == replica => {
+                    self.is_log_trimmed.set(true);
+                    anyhow::bail!("no answer arrived");
+                }
+                (BackupCommand::ReadLog { .. }, Some(silent)) if silent.group != replica.group => {
+                    ensure!(!self.is_log_trimmed.get(), "the block has been trimmed from the log");
+                }
+                (BackupCommand::ReleaseCheckpoint(_), _) => self.is_log_trimmed.set(false),
+                _ => {}
+            }
             self.access.run_command(replica, command).await
         }
     }
 
     fn run_backup(is_forked: bool, broken_count: u8, has_conflicting_head: bool) -> Result<(), String> {
-        let has_tolerance =
-            |simulation: &Simulation| simulation.scenario.registry.groups.iter().all(|group| group.members.len() == 4);
+        run_altered_backup(1, |access| {
+            (access.is_forked, access.broken_count, access.has_conflicting_head) =
+                (is_forked, broken_count, has_conflicting_head);
+        })
+        .map(drop)
+    }
+
+    /// Returns the number of reported retries.
+    fn run_altered_backup(
+        min_group_count: usize,
+        alter_access: impl FnOnce(&mut AlteredAccess),
+    ) -> Result<usize, String> {
+        let has_tolerance = |simulation: &Simulation| {
+            let groups = &simulation.scenario.registry.groups;
+            groups.len() >= min_group_count && groups.iter().all(|group| group.members.len() == 4)
+        };
         let mut simulation = (0..).map(Simulation::new).find(has_tolerance).unwrap();
         simulation.repair_all().unwrap();
         simulation.deploy_services().unwrap();
@@ -303,10 +352,43 @@ mod tests {
         let (key, max_bytes_per_s) = (simulation.scenario.user_key.clone(), std::num::NonZeroU64::MAX);
         let settings = BackupSettings { key, max_bytes_per_s, is_full: false };
         let result = simulation.run_backup_client(Duration::MAX, async |access| {
-            let access = AlteredAccess { access, is_forked, broken_count, has_conflicting_head };
-            create_backup(&access, &store, &settings, &Progress::default(), |_| ()).await
+            let mut access = AlteredAccess {
+                access,
+                operator_key: settings.key.clone(),
+                is_forked: false,
+                broken_count: 0,
+                has_conflicting_head: false,
+                silent_replica: None,
+                is_log_trimmed: Cell::new(false),
+                retiring_group: None,
+            };
+            alter_access(&mut access);
+            let retry_count = Cell::new(0);
+            let count_retry = |_: &anyhow::Error| retry_count.set(retry_count.get() + 1);
+            create_backup(&access, &store, &settings, &Progress::default(), count_retry)
+                .await
+                .map(|_| retry_count.get())
         });
-        result.unwrap().unwrap().map(drop).map_err(|error| format!("{error:#}"))
+        result.unwrap().unwrap().map_err(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn second_attempt_does_not_wait_for_the_silent_member_of_another_group() {
+        let silent_replica = Some(ReplicaId { group: GroupId(0), member: 0 });
+        let retry_count = run_altered_backup(2, |access| access.silent_replica = silent_replica).unwrap();
+        assert_ne!(retry_count, 0, "the first attempt has not met the trimmed log");
+    }
+
+    #[test]
+    fn backup_is_repeated_if_a_group_is_retired_during_it() {
+        let result = run_altered_backup(1, |access| {
+            let group = GroupId(access.get_history().get_registry().groups.len() as u16);
+            let (other, _) = ssc_crypto::deal_cluster(&[1], |id| format!("added-{id}"), [4; 32]);
+            let Group { key, members, .. } = other.groups[0].clone();
+            access.apply_change(RegistryChange::AddGroup { group, key, members });
+            access.retiring_group = Some(group);
+        });
+        assert_eq!(result, Ok(0));
     }
 
     #[test]

@@ -39,6 +39,7 @@ impl GroupState {
                 matches!(&**record, RegistryRecord::Update(signed) if signed.update.retires_group(own_group));
             if !is_final && self.history.check_record(record) == Ok(true) {
                 self.store_registry_record(tree, record.clone());
+                self.credits.apply_registry(self.history.get_registry());
             }
         }
         let registry = self.history.get_registry();
@@ -50,7 +51,6 @@ impl GroupState {
         );
         if registry.groups.len() > group_count {
             self.streams.add_groups(registry, tree)?;
-            self.credits.add_groups(registry);
             self.call_windows.set_group_count(registry.groups.len());
             self.outbox.set_group_count(registry.groups.len());
         }

@@ -59,3 +59,20 @@ fn retirement_of_a_group_that_has_never_started_is_stored() {
     // The harness compares the state in memory with the stored one.
     (0..*STATE_CHECK_INTERVAL).for_each(|_| cluster.run_block(0, Some(build_payload(&[]))));
 }
+
+#[test]
+fn retired_group_has_no_share_of_the_call_credits() {
+    let (mut cluster, [caller, callee]) =
+        Cluster::with_services(Limits { callee_credit_count: 240, ..build_limits() }, [0, 1]);
+    let count_credits = |cluster: &mut Cluster| cluster.call_update::<u32>(&caller, "get_credit", (&callee,));
+    assert_eq!(count_credits(&mut cluster), 96);
+    let group = GroupId(2);
+    cluster.add_unstarted_group();
+    cluster.registry = cluster.groups[0].replica.executor.get_registry().clone();
+    cluster.order_change(RegistryChange::CloseGroup { group, successor: GroupId(0) });
+    assert_eq!(count_credits(&mut cluster), 64);
+    cluster.order_change(RegistryChange::RetireGroup { group, epoch: 0, retirement: Retirement::default() });
+    assert_eq!(count_credits(&mut cluster), 96);
+    // The harness compares the state in memory with the stored one.
+    (0..*STATE_CHECK_INTERVAL).for_each(|_| cluster.run_block(0, Some(build_payload(&[]))));
+}
