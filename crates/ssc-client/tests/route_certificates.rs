@@ -39,14 +39,18 @@ impl Fixture {
 
     /// Returns the certificate of `message` in the stream from group 0 to group 1, under a signature of `key`.
     fn certify_message(&self, message: &[u8], key: &SigningKey) -> Bytes {
+        self.certify_stream_message([ORIGINAL, GroupId(1)], message, key)
+    }
+
+    fn certify_stream_message(&self, [origin, peer]: [GroupId; 2], message: &[u8], key: &SigningKey) -> Bytes {
         let (registry, mut state) = (&self.registry, MemoryState::default());
-        let [mut source, mut destination] = [0, 1].map(|id| Streams::load(registry, GroupId(id), &state).unwrap());
-        [b"earlier", message, b"later"].iter().for_each(|message| source.push_message(GroupId(1), message, false));
-        let (snapshot, scope) = (source.finish_block(&mut state, Timestamp(0)).unwrap(), registry.get_scope(ORIGINAL));
+        let [mut source, mut destination] = [origin, peer].map(|id| Streams::load(registry, id, &state).unwrap());
+        [b"earlier", message, b"later"].iter().for_each(|message| source.push_message(peer, message, false));
+        let (snapshot, scope) = (source.finish_block(&mut state, Timestamp(0)).unwrap(), registry.get_scope(origin));
         let header = Header { epoch: scope.epoch, stream_root: snapshot.get_root(), ..Header::default() };
         let signature = key.sign(&scope.build_statement(Purpose::Header, &header.compute_digest()));
-        let streams = CertifiedStreams::new(registry, ORIGINAL, &Certificate { header, signature }, snapshot);
-        let slice = streams.build_slice(&state, GroupId(1), 0, usize::MAX).unwrap().unwrap().0;
+        let streams = CertifiedStreams::new(registry, origin, &Certificate { header, signature }, snapshot);
+        let slice = streams.build_slice(&state, peer, 0, usize::MAX).unwrap().unwrap().0;
         destination.begin_induction(registry, &slice).unwrap();
         codec::encode(&destination.build_message_certificate(&slice, 1))
     }
@@ -98,6 +102,26 @@ async fn silent_unrelated_group_does_not_discard_a_certified_route_under_a_short
         }
     }
     panic!("no client has followed the certified route");
+}
+
+/// The expected failure of the remainder of detour-2. The delays of the hops alone exceed the time of the route check.
+#[tokio::test]
+#[should_panic(expected = "the update has not reached the host")]
+async fn update_follows_a_certified_route_through_six_silent_groups_under_a_short_timeout() {
+    const HOST: u16 = 6;
+    let mut fixture = Fixture::start_groups(2 * usize::from(HOST));
+    // Each silent group has passed the service to the next one, and one group from `HOST` on serves its page.
+    for index in 0..HOST {
+        fixture.registry.groups[usize::from(index)].key = fixture.original_key.get_public_key();
+        fixture.groups[usize::from(index)].lock_script().behaviours.fill(Behaviour::Stall);
+        let (groups, message) = ([index, HOST + index].map(GroupId), fixture.build_page(index + 1).encode_message());
+        let certificate = fixture.certify_stream_message(groups, &message, &fixture.original_key);
+        fixture.serve_certificate(usize::from(HOST + index), certificate);
+    }
+    let settings = ClientSettings { timeout: Duration::from_secs(3), ..Default::default() };
+    let client = Client::new(fixture.registry.clone().into(), settings).unwrap();
+    let result = client.update(&SigningKey::from_seed([1; 32]), fixture.call.clone()).await;
+    assert_eq!(result.expect("the update has not reached the host").group, GroupId(HOST));
 }
 
 #[tokio::test]

@@ -380,6 +380,30 @@ mod tests {
         assert_eq!(timeout(Duration::from_secs(30), transfer).await.unwrap().unwrap(), 1);
     }
 
+    /// The expected failure of recorded-26. Each step of the other tasks takes 10 ms of the paused clock.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a new client gets neither an answer nor a refusal")]
+    async fn saturated_gateway_answers_or_refuses_a_new_client() {
+        let registry = ssc_crypto::deal_cluster(&[1], |_| "127.0.0.1:1".into(), [1; 32]).0;
+        let settings = GatewaySettings { address: ([127, 0, 0, 1], 0).into(), ..Default::default() };
+        let gateway = Gateway::bind(registry.into(), settings).await.unwrap();
+        let mut client = TcpStream::connect(gateway.address).await.unwrap();
+        client.write_all(b"GET /absent HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
+        for _ in 0..2000 {
+            tokio::spawn(async {
+                loop {
+                    tokio::time::advance(Duration::from_millis(10)).await;
+                }
+            });
+        }
+        tokio::select! {
+            never = gateway.serve_connections() => match never {},
+            result = timeout(Duration::from_secs(10), client.read_u8()) => {
+                result.expect("a new client gets neither an answer nor a refusal").unwrap();
+            }
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn response_with_progress_outlasts_the_age_limit_of_its_connection() {
         let registry = ssc_crypto::deal_cluster(&[1], |_| "127.0.0.1:1".into(), [1; 32]).0;

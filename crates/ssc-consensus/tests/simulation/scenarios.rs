@@ -376,6 +376,28 @@ fn measure_time_stall(cluster: &mut Cluster, duration: Duration) -> Duration {
     longest_stall
 }
 
+/// The expected failure of the remainder of twins-2. The right clock is the control.
+#[test]
+#[should_panic(expected = "a leader with an offset of -5500 ms")]
+fn one_wrong_clock_does_not_slow_the_time_of_blocks() {
+    for offset_ms in [0, -5500] {
+        let mut cluster = start_honest_cluster(4);
+        cluster.nodes[1].clock_offset_ms = offset_ms;
+        commit_blocks(&mut cluster, 1, 10 * SECOND);
+        let get_time = |cluster: &Cluster| cluster.checker.committed_headers.values().map(|header| header.time).max();
+        let (first_block_time, start_time, now) = (get_time(&cluster).unwrap(), cluster.time, cluster.get_now(0));
+        // Member 1 becomes the leader.
+        cluster.nodes[0].process.as_mut().unwrap().consensus.set_draining(now, true);
+        measure_time_stall(&mut cluster, 8 * SECOND);
+        let advance = Duration::from_millis(get_time(&cluster).unwrap().get_ms_since(first_block_time));
+        let duration = cluster.time - start_time;
+        assert!(
+            advance + SECOND > duration,
+            "under a leader with an offset of {offset_ms} ms, the time advances by {advance:?} in {duration:?}"
+        );
+    }
+}
+
 #[test]
 fn one_wrong_clock_does_not_stop_the_time_of_blocks() {
     for (offset_ms, member) in (-11_000..=6000).step_by(500).flat_map(|offset_ms| [(offset_ms, 0), (offset_ms, 1)]) {

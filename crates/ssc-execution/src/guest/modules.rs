@@ -358,11 +358,18 @@ mod tests {
     /// Loads `module_count` modules of 16 MiB in turn, each with an image of `image_bytes`. Returns how many of them then
     /// load without their code in the state.
     fn count_cached_modules(module_count: u64, image_bytes: u64) -> usize {
+        count_cached_variants(module_count, |id| {
+            let text = format!(r#"(module (memory (export "memory") 256) (data (i32.const {image_bytes}) "{id}"))"#);
+            wat::parse_str(text).unwrap()
+        })
+    }
+
+    fn count_cached_variants(module_count: u64, build_module: impl Fn(u64) -> Vec<u8>) -> usize {
         let (mut cache, mut state) = (ModuleCache::new().unwrap(), MemoryState::default());
         for id in 0..module_count {
-            let text = format!(r#"(module (memory (export "memory") 256) (data (i32.const {image_bytes}) "{id}"))"#);
-            state.put(&Table::ModuleDigest.build_key(&[id]), codec::encode(&Digest([id as u8; 32])));
-            state.put(&Table::ModuleCode.build_key(&[id]), wat::parse_str(text).unwrap().into());
+            let digest = Digest(std::array::from_fn(|index| id.to_le_bytes()[index % 8]));
+            state.put(&Table::ModuleDigest.build_key(&[id]), codec::encode(&digest));
+            state.put(&Table::ModuleCode.build_key(&[id]), build_module(id).into());
             cache.load_module(&state, id).unwrap();
             state.delete(&Table::ModuleCode.build_key(&[id]));
         }
@@ -375,6 +382,14 @@ mod tests {
         assert_eq!(count_cached_modules(31, 0), 31);
         assert_eq!(count_cached_modules(60, 0), 32);
         assert_eq!(count_cached_modules(20, 16_000_000), 15);
+    }
+
+    /// The expected failure of porter-3. The modules have 25 MB of Wasm and 170 MB of code, and the cache has 512 MiB.
+    #[test]
+    #[should_panic(expected = "small modules have left the cache")]
+    fn smallest_cache_keeps_340_small_modules() {
+        let wasm = include_bytes!("../../../../examples/modules/counter.wasm");
+        assert_eq!(count_cached_variants(340, |_| wasm.to_vec()), 340, "small modules have left the cache");
     }
 
     #[test]

@@ -100,3 +100,20 @@ fn search_of_a_cron_expression_is_charged_by_its_days() {
     });
     assert!(rare[0] > daily[0] + 200_000 && rare[1] > daily[1] + 200_000, "{daily:?} and {rare:?}");
 }
+
+/// The expected failure of the remainder of pressure-4.
+#[test]
+#[should_panic(expected = "a block has used")]
+fn failed_schema_query_stays_within_the_fuel_of_a_block_and_a_transaction() {
+    let mut cluster = Cluster::new(1, Limits::default());
+    let source = r#"(module (memory (export "memory") 1) (func (export "ssc_query___schema") (loop (br 0))))"#;
+    let module = cluster.upload_module(wat::parse_str(source).unwrap().leak());
+    let max_fuel = cluster.registry.limits.max_block_fuel + cluster.registry.limits.max_transaction_fuel;
+    let id = cluster.submit_deploy("dev/first", module, ());
+    while !cluster.outcomes.contains_key(&id) {
+        let start_fuel = cluster.sum_statistic(|statistics| statistics.fuel_used);
+        cluster.run_rounds(1);
+        let fuel = cluster.sum_statistic(|statistics| statistics.fuel_used) - start_fuel;
+        assert!(fuel <= max_fuel, "a block has used {fuel} fuel; expected at most {max_fuel}");
+    }
+}

@@ -201,3 +201,27 @@ fn timers_and_sleeps_overtake_a_backlog_of_other_services_and_keep_their_own_ord
     }
     cluster.finish_test();
 }
+
+/// The expected failure of recorded-25. The case of 2 timers is its control.
+#[test]
+#[should_panic(expected = "600 timers wait for")]
+fn service_with_over_512_due_timers_overtakes_a_backlog() {
+    for timer_count in [2, 600] {
+        let limits = Limits { max_service_timer_count: 80_000, ..build_limits() };
+        let (mut cluster, [flooder, neighbour]) = Cluster::with_services(limits, [0; 2]);
+        let due_time = cluster.time.add_ms(10_000);
+        // Each update sets two timers. Those of `flooder` last for 39 blocks.
+        let schedule = [(&flooder, 200, 0); 200].into_iter().chain([(&neighbour, timer_count / 2, 2)]);
+        for (service, update_count, offset_ms) in schedule {
+            let delay_ms = due_time.get_ms_since(cluster.time) - BLOCK_INTERVAL_MS + offset_ms;
+            (0..update_count).for_each(|_| _ = cluster.submit_update(service, "set_timers", (delay_ms, false)));
+            cluster.run_rounds(1);
+        }
+        cluster.time = due_time;
+        // Each query takes one block, and the first line is that of init.
+        let block_count = (1..100)
+            .find(|_| cluster.call_query::<u64>(&neighbour, "get_line_count", ()) > 1)
+            .expect("no timer has run");
+        assert!(block_count <= 10, "{timer_count} timers wait for {block_count} blocks");
+    }
+}

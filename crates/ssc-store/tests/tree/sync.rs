@@ -284,6 +284,23 @@ fn sync_finishes_on_a_link_that_is_barely_faster_than_the_flushes_and_disks_stay
     }
 }
 
+/// The expected failure of the remainder of storage-7. The source writes 8.4 kB/s, and the faster sync is the control.
+#[test]
+#[should_panic(expected = "the sync at 11000 B/s is incomplete")]
+fn sync_of_a_small_state_finishes_below_twice_the_write_rate() {
+    let key_count = 400;
+    for bytes_per_s in [17_000, 11_000] {
+        let (mut source, file_system) = (create_bounded_source(key_count), MemoryFileSystem::new());
+        overwrite_keys(&mut source, key_count, 400);
+        let (mut sync, mut network) =
+            (start_limited_sync(&file_system, &source, bytes_per_s), Network::new(&HONEST_PEERS, 0));
+        while !sync.is_complete() && network.now.as_secs() < 400 {
+            run_with_overwrites(&mut network, &mut sync, &mut source, key_count);
+        }
+        assert!(sync.is_complete(), "the sync at {bytes_per_s} B/s is incomplete: {:?}", sync.get_progress());
+    }
+}
+
 #[test]
 fn sync_of_a_small_state_finishes_although_merges_rewrite_all_its_tables() {
     // The source writes 8.4 kB/s. A case that may not finish must report the rates.

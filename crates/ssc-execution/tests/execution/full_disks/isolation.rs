@@ -69,3 +69,22 @@ fn only_a_stopped_group_becomes_unavailable_while_a_paused_service_has_no_credit
     assert_eq!([&callee, &neighbour].map(|service| cluster.count_runs(service)), expected_counts);
     cluster.finish_test();
 }
+
+/// The expected failure of write-debt.
+#[test]
+#[should_panic(expected = "blocks after a large transaction of its neighbour")]
+fn large_transaction_on_small_disks_delays_no_other_call() {
+    let (mut cluster, [writer, probe]) = start_cluster([0, 0], &[0]);
+    // The first transactions start the merges that the later ones wait for.
+    for _ in 0..8 {
+        let parameters = Parameters { key_step: 1, call_count: 15, value_bytes: VALUE_BYTES, ..Default::default() };
+        assert!(is_replied(&cluster.run_guest_update(&writer, "write_rows", parameters)));
+        let id = cluster.submit_guest_update(&probe, "send_calls", Parameters { callee: &probe, ..Default::default() });
+        let block_count = (1..2000).find(|_| {
+            cluster.run_checked_rounds(1);
+            cluster.outcomes.contains_key(&id)
+        });
+        let block_count = block_count.expect("the call has no outcome");
+        assert!(block_count <= 50, "a call waits {block_count} blocks after a large transaction of its neighbour");
+    }
+}

@@ -49,6 +49,19 @@ fn calls_of_a_moved_caller_wait_for_its_previous_group() {
     cluster.finish_test();
 }
 
+/// The expected failure of space-1. The caller suspends for 5 s before it takes the 40 MB of responses.
+#[test]
+#[should_panic(expected = "accepted local calls have failed with StorageFull")]
+fn accepted_local_calls_on_small_disks_get_their_replies() {
+    let (mut cluster, [caller, callee]) = start_cluster([0, 0], &[0]);
+    let parameters =
+        Parameters { call_count: 4000, value_bytes: 10_000, caller_delay_ms: 5000, ..build_fan_out(&callee) };
+    let id = cluster.submit_guest_update(&caller, "send_calls", parameters);
+    let counts = CallCounts::from_outcome(&cluster.wait_for_checked_outcome(id));
+    let failed_count = counts.failed_after_commit + counts.failed_before_commit;
+    assert_eq!(failed_count, 0, "accepted local calls have failed with StorageFull: {counts:?}");
+}
+
 #[test]
 fn untaken_responses_beyond_the_disks_fail_after_their_commit() {
     for (callee_group, call_count, value_bytes) in [(1, CALL_COUNT, VALUE_BYTES), (0, 4000, 10_000)] {

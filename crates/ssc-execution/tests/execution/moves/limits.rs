@@ -130,6 +130,31 @@ fn move_of_services_that_write_fast_finishes_or_fails() {
     assert!(matches!(&phase, MovePhase::Failed(cause) if cause.contains("behind the writes")), "{phase:?}");
 }
 
+/// The expected failure of moves-10. The service overwrites 400 kB per block, and the shorter round trip is the control.
+#[test]
+#[should_panic(expected = "delay_round_count = 8: Failed(\"group 1 stays over 2097152 bytes behind the writes")]
+fn move_of_a_service_that_writes_over_two_mib_per_round_trip_finishes() {
+    for delay_round_count in [1, 8] {
+        let (mut cluster, [service, _]) = Cluster::with_services(Limits::default(), [0, 1]);
+        cluster.is_recording = false;
+        let mut status = cluster.start_move(GroupId(0), build_order(build_scope(&service), 1));
+        let mut delayed_slices = std::collections::VecDeque::from(vec![Vec::new(); delay_round_count]);
+        for round in (0..=u8::MAX).cycle().take(1000) {
+            cluster.stalled_stream = None;
+            delayed_slices.push_back(cluster.pull_slices(GroupId(0)));
+            cluster.stalled_stream = Some((GroupId(1), GroupId(0)));
+            cluster.groups[0].payload.slices.extend(delayed_slices.pop_front().unwrap());
+            cluster.submit_update(&service, "replace_blob", (Bytes::from(vec![round; 400_000]),));
+            status = cluster.describe_move(&status);
+            cluster.outcomes.clear();
+            if status.has_ended() {
+                break;
+            }
+        }
+        assert!(status.phase == MovePhase::Finished, "delay_round_count = {delay_round_count}: {:?}", status.phase);
+    }
+}
+
 #[test]
 fn move_of_a_service_that_grows_faster_than_its_copy_fails() {
     let (mut cluster, services) = Cluster::with_services(Limits::default(), [0, 1]);

@@ -503,6 +503,22 @@ fn fail_checkpoint_open_after_repair() -> (Group, [MemoryFileSystem; 4]) {
     (group, disks)
 }
 
+/// The expected failure of the remainder of logbook-1.
+#[test]
+#[should_panic(expected = "an intact checkpoint was replaced by a replay")]
+fn read_errors_for_ten_seconds_cause_no_replay_from_block_1() {
+    let (mut group, disks) = fail_checkpoint_open_after_repair();
+    group.run_until(10 * SECOND, |_| false);
+    disks.iter().for_each(|disk| disk.rename_file("saved", "checkpoint").unwrap());
+    assert!(group.run_until(10 * SECOND, |group| group.replicas.iter().all(|replica| replica.availability.is_serving)));
+    // The log has over 60 blocks.
+    let counts = group.execution_counts;
+    assert!(
+        counts.iter().all(|count| *count < 60),
+        "an intact checkpoint was replaced by a replay of {counts:?} blocks"
+    );
+}
+
 #[test]
 fn a_replay_starts_at_block_1_only_if_the_checkpoint_stays_unreadable() {
     for is_permanent in [true, false] {
