@@ -9,11 +9,11 @@
 that the original of a backup or an export only appends events.
 
 **Fix.** Each deletion of a service with events writes the record. In a restored cluster every index above 0 needs the ID, so the restore writes no
-record, and that code is deleted. An import under the name of its export has the same rule, unless the service that it replaces proves the common
+record, and that code is deleted. [An import](bellows-10-import-through-other-name.md) has the same rule, unless the service that it replaces proves the common
 history.
 
 **Test.** `index_of_a_service_that_had_no_subscriber_is_ambiguous_after_its_deletion` and
-`index_is_ambiguous_after_an_import_of_the_same_name_from_another_cluster` failed before.
+`index_is_ambiguous_after_an_import_from_another_cluster` failed before.
 `subscriber_of_the_cluster_before_a_restore_gets_a_gap_and_all_events` asserted the wrong answer for the indices up to the cut, and now asserts the
 gap.
 

@@ -264,6 +264,22 @@ async fn timeout_yields_unknown_with_the_reference_and_never_expired() {
     }
 }
 
+#[tokio::test]
+async fn valid_request_that_all_members_decline_as_invalid_is_unknown_with_a_printable_cause() {
+    let fixture = Fixture::new(4, ClientSettings { timeout: Duration::from_secs(2), ..build_settings() });
+    let lie = DeclineReason::Invalid("wrong\x1b signature".into());
+    fixture.group.lock_script().behaviours.fill(Behaviour::Decline(lie));
+    // On a busy machine, a request can time out before the first decline.
+    for _ in 0..30 {
+        let error = fixture.send_update(1).await.unwrap_err();
+        assert!(matches!(error, ClientError::Unknown { .. }) && !error.to_string().contains('\x1b'), "{error:?}");
+        if error.to_string().contains("wrong signature") {
+            return;
+        }
+    }
+    panic!("no error has the cause of the decline");
+}
+
 /// Members may withhold a resize, so the f of the client's registry is no bound on the faulty ones.
 #[tokio::test]
 async fn request_is_invalid_only_if_the_client_itself_finds_that() {

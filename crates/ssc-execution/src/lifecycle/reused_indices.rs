@@ -92,8 +92,8 @@ impl BlockContext<'_> {
     ) -> Result<AmbiguousIndices, StateError> {
         let provenance = open_key_store(self).find_provenance(imported.id)?;
         let has_same_name = provenance.is_some_and(|provenance| provenance.source == *name);
-        // An export of this name may come from another cluster, whose records do not travel with it.
-        let mut first_reused_index = if has_same_name { 0 } else { imported.events.next_index };
+        // Any export may come from another cluster, whose records of this name do not travel with it.
+        let mut first_reused_index = 0;
         if let Some(replaced) = self.state.services.find_service(self.tree, name)?
             && let Some(index) = imported.events.next_index.min(replaced.events.next_index).checked_sub(1)
         {

@@ -156,6 +156,10 @@ mod tests {
             headers.insert(header::LAST_MODIFIED, HeaderValue::from_static("Sat, 29 Oct 1994 19:43:31 GMT"));
             let (status, range) = Conditions::parse(&request).select_response(&mut headers, 10, true);
             assert_eq!((status.as_u16(), range), (expected_status, expected_range), "{lines}");
+            if lines.contains("if-unmodified-since") && !lines.contains("if-match") {
+                let response = Conditions::parse(&request).select_response(&mut HeaderMap::new(), 10, true);
+                assert_eq!(response, (StatusCode::OK, 0..10), "{lines}, without Last-Modified");
+            }
         }
     }
 }

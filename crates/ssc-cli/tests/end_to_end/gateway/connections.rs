@@ -111,7 +111,7 @@ fn connection_serves_another_request_after_a_stream_unless_one_was_pipelined() {
     let cluster = Cluster::start(1, 1);
     let gateway = Gateway::start(&cluster, &[]);
     let pipelined_request = "GET /v1/health HTTP/1.1\r\nHost: localhost\r\n\r\n";
-    for (index, (version, header, suffix, is_reusable)) in [
+    for (index, ((version, header, suffix, is_reusable), sends_request)) in [
         ("1.1", "", "", true),
         ("1.1", "Connection: close\r\n", "", false),
         ("1.1", "", pipelined_request, false),
@@ -119,6 +119,7 @@ fn connection_serves_another_request_after_a_stream_unless_one_was_pipelined() {
         ("1.0", "", "", false),
     ]
     .into_iter()
+    .flat_map(|case| [(case, false), (case, true)])
     .enumerate()
     {
         let (service, mut stream) = (cluster.deploy(&format!("test{index}"), 0, TEST_MODULE), gateway.connect());
@@ -140,6 +141,8 @@ fn connection_serves_another_request_after_a_stream_unless_one_was_pipelined() {
         assert_eq!(text.contains("transfer-encoding: chunked"), version == "1.1", "{text}");
         if is_reusable {
             assert!(check_health(&stream).contains("200 ok"));
+        } else if !sends_request {
+            wait_for_close(&stream);
         } else {
             // The gateway may have closed the connection already.
             let _ = stream.write_all(pipelined_request.as_bytes());

@@ -460,17 +460,23 @@ fn index_of_a_service_that_had_no_subscriber_is_ambiguous_after_its_deletion() {
     cluster.finish_test();
 }
 
-/// The name may have had further services in the other cluster.
+/// Either name may have had further services in the other cluster, and an export names only its last source.
 #[test]
-fn index_is_ambiguous_after_an_import_of_the_same_name_from_another_cluster() {
+fn index_is_ambiguous_after_an_import_from_another_cluster() {
     let (mut source, [service]) = Cluster::with_services(build_limits(), [0]);
     source.run_update(&service, "emit_events", ("old", 1, 2));
     let (export, mut cluster) = (export_pages(&mut source, &service), Cluster::new(1, build_limits()));
     let copy = cluster.find_name(0, "dev/copy");
     cluster.deploy_services(&["dev/module-holder".into()], TEST_SERVICE, ());
-    for (name, expected) in [(&service, true), (&copy, false)] {
+    let mut indirect_cluster = Cluster::new(1, build_limits());
+    indirect_cluster.deploy_services(&["dev/module-holder".into()], TEST_SERVICE, ());
+    import_export(&mut indirect_cluster, &copy, &export);
+    let indirect_export = export_pages(&mut indirect_cluster, &copy);
+    import_export(&mut indirect_cluster, &service, &indirect_export);
+    assert!(is_index_ambiguous(&mut indirect_cluster, &service, 1));
+    for name in [&service, &copy] {
         import_export(&mut cluster, name, &export);
-        assert_eq!([0, 1].map(|index| is_index_ambiguous(&mut cluster, name, index)), [false, expected]);
+        assert_eq!([0, 1].map(|index| is_index_ambiguous(&mut cluster, name, index)), [false, true]);
     }
     cluster.finish_test();
 }
