@@ -267,7 +267,6 @@ impl Executor {
         let read_count =
             self.state.as_mut().map_or(0, |state| std::mem::take(&mut state.service_states.rows.budget.read_count));
         self.speculator.disk_meter.observe_block(
-            self.clock.timer_time,
             self.tree.get_disk_wait_ns(),
             output.statistics.transaction_count,
             read_count,

@@ -3,8 +3,6 @@
 //! The fuel of a transaction assumes that its rows are in memory. So each member [reports](crate::resources::reported_costs) its
 //! wait per read as *read fuel*, which is charged to the block, and to the share of a service that is not [warm](super::warm_meter).
 
-use ssc_types::Timestamp;
-
 /// The number of reads that a replica keeps in flight.
 pub const CONCURRENT_READ_COUNT: usize = 32;
 /// A lower measurement counts as 0.
@@ -13,9 +11,6 @@ const MIN_READ_FUEL: u64 = 1_000;
 const FUEL_PER_NS: u64 = 3;
 /// The measurement covers about this many of the newest reads.
 const WINDOW_READ_COUNT: u64 = 4_096;
-/// A throttled group needs minutes for that many. So a measurement above that of a block also approaches it with this half-life,
-/// which takes a second per read to 0 within 10 s.
-const HALF_LIFE_MS: f64 = 500.0;
 
 /// What overlapping the reads costs per block and per transaction. It is done while the recent waits exceed that.
 const OVERLAP_BLOCK_COST_NS: u64 = 500_000;
@@ -33,8 +28,6 @@ pub struct DiskMeter {
     recent_transaction_count: u64,
     /// The mean over the window.
     read_wait_ns: f64,
-    /// The timer time of the last block with reads.
-    read_time: Timestamp,
 }
 
 impl DiskMeter {
@@ -55,7 +48,7 @@ impl DiskMeter {
     }
 
     /// Records a block. `read_count` includes the reads of workers whose results were not used.
-    pub fn observe_block(&mut self, time: Timestamp, total_wait_ns: u64, transaction_count: u64, read_count: u64) {
+    pub fn observe_block(&mut self, total_wait_ns: u64, transaction_count: u64, read_count: u64) {
         let wait_ns = total_wait_ns.saturating_sub(std::mem::replace(&mut self.total_wait_ns, total_wait_ns));
         let wait_ns = wait_ns + std::mem::take(&mut self.added_wait_ns);
         let apply_decay = |value: u64| value - value.div_ceil(DECAY_DIVISOR);
@@ -63,11 +56,7 @@ impl DiskMeter {
         self.recent_transaction_count = apply_decay(self.recent_transaction_count + transaction_count);
         if read_count > 0 {
             let window_wait_ns = self.read_wait_ns * WINDOW_READ_COUNT as f64 + wait_ns as f64;
-            let (mean_ns, block_mean_ns) =
-                (window_wait_ns / (WINDOW_READ_COUNT + read_count) as f64, wait_ns as f64 / read_count as f64);
-            let elapsed_ms = time.get_ms_since(std::mem::replace(&mut self.read_time, time));
-            let weight = (-(elapsed_ms as f64) / HALF_LIFE_MS).exp2();
-            self.read_wait_ns = mean_ns.min(block_mean_ns + (mean_ns - block_mean_ns) * weight);
+            self.read_wait_ns = window_wait_ns / (WINDOW_READ_COUNT + read_count) as f64;
         }
     }
 
@@ -84,6 +73,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn few_cached_reads_do_not_erase_the_measurement() {
+        let mut meter = DiskMeter::default();
+        meter.observe_block(4_000_000_000, 400, 4000);
+        let fuel = meter.compute_read_fuel();
+        (0..100).for_each(|_| meter.observe_block(4_000_000_000, 1, 1));
+        assert!(meter.compute_read_fuel() > fuel * 9 / 10, "{meter:?}");
+    }
+
+    #[test]
     fn meter_follows_the_wait_per_read_and_keeps_it_without_reads() {
         let (mut meter, mut total_wait_ns) = (DiskMeter::default(), 0);
         for (read_count, read_wait_ns, expected_fuel, is_disk_bound) in [
@@ -96,23 +94,10 @@ mod tests {
         ] {
             for _ in 0..200 {
                 total_wait_ns += read_count * read_wait_ns;
-                meter.observe_block(Timestamp(0), total_wait_ns, read_count / 4, read_count);
+                meter.observe_block(total_wait_ns, read_count / 4, read_count);
             }
             assert!(meter.compute_read_fuel().abs_diff(expected_fuel) <= FUEL_PER_NS, "{meter:?}");
             assert_eq!(meter.is_disk_bound(total_wait_ns), is_disk_bound, "{meter:?}");
-        }
-    }
-
-    #[test]
-    fn read_fuel_ends_within_ten_seconds_of_fast_reads_at_any_rate() {
-        for (interval_ms, read_count) in [(10, 1), (200, 1), (200, 4000), (5000, 1)] {
-            let (mut meter, total_wait_ns) = (DiskMeter::default(), 100_000 * 1_000_000_000);
-            meter.observe_block(Timestamp(0), total_wait_ns, 1, 100_000);
-            assert!(meter.compute_read_fuel() > 1 << 26);
-            for time_ms in (interval_ms..=10_000).step_by(interval_ms) {
-                meter.observe_block(Timestamp(time_ms as u64), total_wait_ns, 1, read_count);
-            }
-            assert_eq!(meter.compute_read_fuel(), 0, "{read_count} reads per {interval_ms} ms");
         }
     }
 }

@@ -105,6 +105,19 @@ fn reported_read_fuel_is_charged_to_the_block_and_not_to_the_transaction() {
 }
 
 #[test]
+fn small_block_has_room_for_the_reads_that_are_in_flight_at_once() {
+    let mut cluster = Cluster::new(1, Limits { max_block_fuel: 1_000_000, ..build_limits() });
+    let names = Vec::from_iter((0..8).map(|index| format!("dev/cold/{index}")));
+    cluster.deploy_services(&names, TEST_SERVICE, ());
+    cluster.set_read_fuel(0, 2_000_000);
+    cluster.drain_work();
+    let ids = Vec::from_iter(names.iter().map(|name| cluster.submit_update(name, "set_numbers", ([0], 1))));
+    cluster.run_rounds(2);
+    assert!(ids.iter().all(|id| cluster.outcomes.contains_key(id)));
+    cluster.finish_test();
+}
+
+#[test]
 fn share_of_a_warm_service_does_not_depend_on_the_read_fuel() {
     const ROUND_COUNT: u64 = 30;
     let (mut cluster, names) = create_services(151);
