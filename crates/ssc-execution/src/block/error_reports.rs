@@ -13,7 +13,7 @@ use crate::calls::invocation::{SlotState, Slots};
 use crate::calls::invocation_table::build_blob_key;
 use crate::guest::log_buffer::LogBuffer;
 use crate::guest::refusals::Refusals;
-use crate::guest::tail_reply::{ERROR_PREFIX, find_tail_error};
+use crate::guest::tail_reply::{ERROR_PREFIX, find_tail_error, is_refused_tail_call};
 use crate::resources::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::scheduler::task::InvocationKey;
 use crate::state::keys::{Table, decode_record, read_record, read_required};
@@ -78,6 +78,12 @@ pub fn describe_discarded_error(outcome: &CallOutcome) -> Option<String> {
     })
 }
 
+/// Like [`describe_error`], for the run of a scheduled timer. It also fails if its tail call was refused, or with any later one in the chain.
+pub fn describe_run_error(outcome: &CallOutcome, has_tail_call: bool) -> Option<String> {
+    let is_refused = matches!(outcome, CallOutcome::Replied(reply) if is_refused_tail_call(reply));
+    if has_tail_call || is_refused { describe_discarded_error(outcome) } else { describe_error(outcome) }
+}
+
 #[cold]
 fn describe_error_reply(error: &[u8]) -> String {
     let error = &error[..error.len().min(MAX_CAUSE_BYTES)];
@@ -117,19 +123,17 @@ impl BlockContext<'_> {
         }
     }
 
-    /// Reports the outcome of a timer's invocation, unless it is a success.
-    pub fn report_timer_outcome(
+    /// Reports that the invocation of a timer has ended with the error `cause`.
+    pub fn report_timer_error(
         &mut self,
         name: &ServiceName,
         service_id: u64,
         (module_id, method_index): (u64, u32),
-        outcome: &CallOutcome,
+        cause: &str,
     ) -> Result<(), ExecutionError> {
-        if let Some(cause) = describe_error(outcome) {
-            let method = self.modules.load_module(self.tree, module_id)?.1.find_method_name(method_index);
-            let cause = format!("{}: {cause}", method.unwrap_or_default());
-            self.report_errors(name, service_id, ErrorKind::FailedTimer, cause, 1);
-        }
+        let method = self.modules.load_module(self.tree, module_id)?.1.find_method_name(method_index);
+        let cause = format!("{}: {cause}", method.unwrap_or_default());
+        self.report_errors(name, service_id, ErrorKind::FailedTimer, cause, 1);
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use self::postponement::{lacks_space, needs_suspension_space};
 use crate::ExecutionError;
 use crate::block::abort::abort_invocation;
 use crate::block::context::BlockContext;
-use crate::block::error_reports::describe_error;
+use crate::block::error_reports::{describe_error, describe_run_error};
 use crate::calls::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Start, Suspension};
 use crate::calls::invocation_table::{InvocationEntry, build_blob_key};
 use crate::calls::verdict::{Verdict, VerdictInput};
@@ -174,7 +174,8 @@ impl BlockContext<'_> {
             new_service.one_way_failure_count +=
                 self.report_unread_responses(name, *key, &invocation.slots, is_ended)?;
         }
-        let timer_run = invocation.slots.get_timer_run().cloned();
+        let timer_run =
+            invocation.slots.get_timer_run().map(|run| (run.clone(), invocation.slots.get_tail_call().is_some()));
         let sleep_change = self.settle_slots(*key, &mut invocation.slots, last_old_handle, is_ended);
         new_service.timer_count = new_service.timer_count.strict_add_signed(sleep_change);
         if new_service != service || (is_committed && matches!(entry, Entry::Init | Entry::PostUpgrade)) {
@@ -186,10 +187,16 @@ impl BlockContext<'_> {
                     self.remove_timer_sequence(frame.origin, *key)?;
                 }
                 if frame.origin == Origin::Timer {
-                    self.report_timer_outcome(name, service.id, (frame.module_id, start.method_index), &outcome)?;
-                }
-                if let Some(run) = timer_run {
-                    self.finish_timer_run(name, service.id, &run, describe_error(&outcome).is_some())?;
+                    let cause = match timer_run {
+                        Some((_, has_tail_call)) => describe_run_error(&outcome, has_tail_call),
+                        None => describe_error(&outcome),
+                    };
+                    if let Some(cause) = &cause {
+                        self.report_timer_error(name, service.id, (frame.module_id, start.method_index), cause)?;
+                    }
+                    if let Some((run, _)) = timer_run {
+                        self.finish_timer_run(name, service.id, &run, cause.is_some())?;
+                    }
                 }
                 Ok(StepEnd::Ended(outcome))
             }

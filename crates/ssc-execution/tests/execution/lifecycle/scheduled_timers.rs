@@ -245,6 +245,42 @@ fn run_lasts_until_the_response_of_its_tail_call_and_fails_with_it() {
 }
 
 #[test]
+fn run_fails_if_its_tail_call_is_refused_or_ends_in_a_failed_one() {
+    use crate::program::{Instruction, Operand::*, encode_programs};
+    let build_tail_call = |callee: &str, method: &str, argument| {
+        let call = [callee.into(), method.into(), Data(argument), Number(0), Number(0)];
+        [
+            Instruction::new("call", call),
+            Instruction::new("reply_with_call", [Data(Bytes::from_static(b"\x82\xf6")), LastHandle]),
+        ]
+    };
+    let build_reply =
+        |reply: &'static [u8]| vec![Instruction::new("reply", [Data(Bytes::from_static(reply)), Number(0)])];
+    for (case, expected_count) in [("forwarded", 3), ("refused", 3), ("pair", 0)] {
+        let mut cluster = Cluster::new(1, build_limits());
+        let [service, callee] = cluster.deploy_program_services();
+        let run = match case {
+            "forwarded" => build_tail_call(
+                &callee,
+                "run",
+                encode_programs(&[], &build_tail_call(&service, "missing", Bytes::new())),
+            )
+            .into(),
+            // The SDK replies so for a refused `TailCall`.
+            "refused" => build_reply(b"\x82\xf6\xa1\x63Err\xa1\x67Refused\x68NoCredit"),
+            _ => build_reply(b"\x82\xf6\xa1\x63Err\x00"),
+        };
+        let schedule = Data([1, 10_000, 2, 100, 200].map(u64::to_le_bytes).concat().into());
+        let operands = ["job".into(), "run".into(), Data(encode_programs(&[], &run)), schedule, Number(1000)];
+        cluster.run_program(&service, &[Instruction::new("set_scheduled_timer", operands)]);
+        cluster.run_rounds(3000 / BLOCK_INTERVAL_MS);
+        assert_eq!(cluster.sum_statistic(|statistics| statistics.failed_timer_count), expected_count, "{case}");
+        cluster.run_program(&service, &[Instruction::new("cancel_timer", ["job".into()])]);
+        cluster.finish_test();
+    }
+}
+
+#[test]
 fn no_run_is_early_after_a_move_between_groups_whose_clocks_differ() {
     // The offsets of the clocks of both groups, and the group of the timer before the move.
     for (offsets_ms, group) in [([0, 30_000], 0), ([0, 3000], 0), ([10_000, 0], 0), ([10_000, 0], 1)] {
