@@ -900,6 +900,7 @@ function startRequest2(url, body) {
 // src/transport.ts
 var MAX_MESSAGE_BYTES = (1 << 20) + (16 << 10);
 var MAX_DETAIL_BYTES = 300;
+var BAD_GATEWAY_STATUS = 502;
 var MAX_DELAY_MS = 2 ** 31 - 1;
 var Exchange = class {
   constructor(signal) {
@@ -943,6 +944,10 @@ var Exchange = class {
     this.closure = { reason };
     this.rejectWait?.(reason);
     this.request?.abort(reason);
+  }
+  /** Returns whether no response has arrived, or only that of a proxy which cannot reach the gateway. */
+  isGatewayDown() {
+    return this.response === void 0 || this.response.status === BAD_GATEWAY_STATUS;
   }
   throwIfClosed() {
     if (this.closure) throw this.closure.reason;
@@ -1309,16 +1314,17 @@ var Gateways = class {
   }
   async sendRequest(request, options) {
     const { gateways } = this.options;
-    const { signal, deadlineMs, prepareRead, isStreamed = false, proveMove } = options;
+    const { signal, deadlineMs, prepareRead, isStreamed = false, proveMove, isOptional } = options;
     const getRemainingMs = () => Math.ceil(deadlineMs - performance.now());
     if (getRemainingMs() <= 0) {
       throw new UnknownOutcomeError(request, new Error("timeoutMs has passed before the request was sent"));
     }
     const refusingIndices = /* @__PURE__ */ new Set();
-    let [retryAfterMs, attemptTimeoutMs, isLinkSlow] = [0, this.attemptTimeoutMs, true];
+    const [timeoutsMs, slowIndices] = [gateways.map(() => this.attemptTimeoutMs), /* @__PURE__ */ new Set()];
+    let [retryAfterMs, isLinkSlow] = [0, true];
     for (let attemptCount = 1, index = this.index; ; attemptCount++, index = (index + 1) % gateways.length) {
       const exchange = new Exchange(signal);
-      const attempt = { gateway: gateways[index], timeoutMs: Math.min(attemptTimeoutMs, getRemainingMs()), signal };
+      const attempt = { gateway: gateways[index], timeoutMs: Math.min(timeoutsMs[index], getRemainingMs()), signal };
       exchange.setTimeout(attempt.timeoutMs);
       let error;
       try {
@@ -1348,7 +1354,7 @@ var Gateways = class {
       if (error instanceof GatewayError) {
         retryAfterMs = Math.max(retryAfterMs, Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS));
       }
-      if (isRefusal(error)) refusingIndices.add(index);
+      if (isRefusal(error) || isOptional && exchange.isGatewayDown()) refusingIndices.add(index);
       const roundCount = attemptCount / gateways.length;
       const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (roundCount - 1), MAX_BACKOFF_MS);
       const delayMs = Number.isInteger(roundCount) ? Math.max(backoffMs, retryAfterMs) * (1 + Math.random() / 2) : 0;
@@ -1360,9 +1366,11 @@ var Gateways = class {
         throw failure;
       }
       await waitForDelay(delayMs, signal);
-      isLinkSlow &&= exchange.hasInterruptedBody;
+      if (exchange.hasInterruptedBody) slowIndices.add(index);
+      else isLinkSlow &&= exchange.isGatewayDown();
       if (delayMs > 0) {
-        if (isLinkSlow) attemptTimeoutMs *= SLOW_LINK_FACTOR;
+        if (isLinkSlow) slowIndices.forEach((slowIndex) => timeoutsMs[slowIndex] *= SLOW_LINK_FACTOR);
+        slowIndices.clear();
         [retryAfterMs, isLinkSlow] = [0, true];
       }
       request = await prepareRead?.() ?? request;
@@ -1833,7 +1841,7 @@ var Client = class {
   }
   /** Signs an update for `submit`. */
   async prepareUpdate(call, idempotencyKey) {
-    const limits = this.createLimits({});
+    const limits = { ...this.createLimits({}), isOptional: true };
     const operation = await this.describeUpdate(call, idempotencyKey);
     await this.routeUpdate(operation, this.createStepLimits(limits));
     await this.refreshCorrection(operation.group, limits);
@@ -1874,10 +1882,11 @@ var Client = class {
     return { signal, deadlineMs: performance.now() + this.timeoutMs };
   }
   /** Returns the limits of a step that must leave time for another one. */
-  createStepLimits({ signal, deadlineMs }) {
+  createStepLimits(limits) {
     const [{ gateways }, { attemptTimeoutMs }] = [this.options, this.gateways];
     const attemptsMs = Math.min(gateways.length * attemptTimeoutMs, this.timeoutMs / STEP_TIMEOUT_DIVISOR);
-    return { signal, deadlineMs: Math.min(deadlineMs, performance.now() + Math.max(this.stepTimeoutMs, attemptsMs)) };
+    const deadlineMs = Math.min(limits.deadlineMs, performance.now() + Math.max(this.stepTimeoutMs, attemptsMs));
+    return { signal: limits.signal, deadlineMs, isOptional: limits.isOptional };
   }
   async describeUpdate(call, idempotencyKey) {
     const [{ service }, action] = [call, encodeAction(ActionKind.Update, call)];
