@@ -33,6 +33,7 @@ The options were compared by reasoning.
 younger than the acceptance cannot have old data, so they are exempt.
 
 A destination cannot drop a batch whose source is down, because the handoff may be certified. The scrub of all groups needs that source anyway. `--group` omits such a copy, and says so.
+The group [records the omitted batches](bugs/chisel-1-hosted-scrub-replaces-full-scrub.md), because all commands share its one scrub.
 
 ## Ending
 

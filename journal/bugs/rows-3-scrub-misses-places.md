@@ -25,4 +25,4 @@ and the larger budget were also disabled in turn, and each made a test fail. The
 Seeds 0 to 59 passed; without the full merge and the retirement of the log, 2 of the first 24 failed.
 `scrub_neither_deletes_nor_ignores_copies_of_the_files_of_a_replica` covers the directories.
 
-**Cost.** A move first erases the dead rows of a service instead of copying them. The state has two new records, and requests the action `StartHostedScrub`.
+**Cost.** A move first erases the dead rows of a service instead of copying them. The state has two new records, and requests the action `HostedScrub`.

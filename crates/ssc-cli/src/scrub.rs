@@ -55,11 +55,12 @@ async fn poll_group(
     group: GroupId,
     scrub: &mut GroupScrub,
 ) -> Result<Option<String>> {
-    if scrub.is_hosted_only && !scrub.is_started {
-        scrub.omitted_sources = client.start_hosted_scrub(key, group).await?;
-        scrub.is_started = true;
-    }
-    let phase = client.poll_scrub(key, group, !scrub.is_started).await?;
+    let phase;
+    (phase, scrub.omitted_sources) = if scrub.is_hosted_only {
+        client.poll_hosted_scrub(key, group, !scrub.is_started).await?
+    } else {
+        (client.poll_scrub(key, group, !scrub.is_started).await?, Vec::new())
+    };
     scrub.is_started = true;
     let height = match phase {
         ScrubPhase::Erasing => {

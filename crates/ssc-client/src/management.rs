@@ -47,9 +47,14 @@ impl Client {
         Ok(self.run_action(key, group, Action::Scrub { is_new }).await?.decode_reply()?)
     }
 
-    /// Starts a scrub of `group` that omits the services that are moving there, and returns the sources of those moves.
-    pub async fn start_hosted_scrub(&self, key: &SigningKey, group: GroupId) -> Result<Vec<GroupId>, ManagementError> {
-        Ok(self.run_action(key, group, Action::StartHostedScrub).await?.decode_reply()?)
+    /// Like [`Self::poll_scrub`], but omits the services that are moving to `group`, and also returns the sources of those moves.
+    pub async fn poll_hosted_scrub(
+        &self,
+        key: &SigningKey,
+        group: GroupId,
+        is_new: bool,
+    ) -> Result<(ssc_types::ScrubPhase, Vec<GroupId>), ManagementError> {
+        Ok(self.run_action(key, group, Action::HostedScrub { is_new }).await?.decode_reply()?)
     }
 
     /// Runs `command` on `service` at most once.

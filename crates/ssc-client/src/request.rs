@@ -147,7 +147,7 @@ impl PreparedRequest {
             | Action::Inspect(_)
             | Action::PinModule { .. }
             | Action::Scrub { .. }
-            | Action::StartHostedScrub
+            | Action::HostedScrub { .. }
             | Action::PermitMove(_)
             | Action::StartMove(_) => 0,
         }

@@ -115,9 +115,12 @@ pub enum Action {
         /// Whether it replaces the last scrub of the group.
         is_new: bool,
     },
-    /// Starts a [`Self::Scrub`] that omits the copies of services that other groups are moving here, and so does not depend on
-    /// those groups. The reply lists them. Protocol version 4 lacks it.
-    StartHostedScrub,
+    /// A [`Self::Scrub`] that omits the copies of services that other groups are moving here, and so does not depend on those
+    /// groups. The reply is the phase and a list of them. Protocol version 4 lacks it.
+    HostedScrub {
+        /// Whether it replaces the last scrub of the group.
+        is_new: bool,
+    },
 }
 
 impl Action {
@@ -151,7 +154,7 @@ impl Action {
             | Self::UploadNamespaceModule { .. }
             | Self::PinModule { .. }
             | Self::Scrub { .. }
-            | Self::StartHostedScrub
+            | Self::HostedScrub { .. }
             | Self::PermitMove(_)
             | Self::StartMove(_) => None,
         }

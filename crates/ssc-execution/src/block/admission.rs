@@ -145,25 +145,19 @@ fn accept_request(context: &mut BlockContext, origin: RequestOrigin, request: &R
             return Ok(());
         }
         Action::Worker(request) => return context.accept_worker_request(&origin, sender, request),
-        Action::Scrub { .. } | Action::StartHostedScrub if !context.registry.operators.keys.contains(sender) => {
+        Action::Scrub { .. } | Action::HostedScrub { .. } if !context.registry.operators.keys.contains(sender) => {
             let outcome = build_rejection(RejectionReason::NotAuthorized, format!("key {sender} is no operator"));
             context.complete_request(&origin, outcome);
             return Ok(());
         }
         Action::Scrub { is_new } => {
-            let phase = context.state.scrub.poll_scrub(context.tree, context.state.clock.timer_time);
-            let phase = phase.filter(|_| !is_new).unwrap_or_else(|| {
-                context.start_scrub(context.state.moves.list_accepted_batches());
-                ssc_types::ScrubPhase::Erasing
-            });
+            let phase = context.poll_full_scrub(*is_new);
             context.complete_request(&origin, crate::lifecycle::build_reply(&phase));
             return Ok(());
         }
-        Action::StartHostedScrub => {
-            context.start_scrub(Vec::new());
-            let mut sources = Vec::from_iter(context.state.moves.list_accepted_batches().iter().map(|batch| batch.0));
-            sources.dedup();
-            context.complete_request(&origin, crate::lifecycle::build_reply(&sources));
+        Action::HostedScrub { is_new } => {
+            let reply = context.poll_hosted_scrub(*is_new);
+            context.complete_request(&origin, crate::lifecycle::build_reply(&reply));
             return Ok(());
         }
         Action::Abort { service, invocation } => {

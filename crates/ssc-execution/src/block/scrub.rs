@@ -16,8 +16,11 @@
 //! No data travels back, or to a group that has passed a step: a batch copies a service only once it has had no dead entry
 //! since the destination accepted that batch. So a batch either brings nothing that was deleted before the scrub, or both of
 //! its groups await it. That holds whenever each group starts, and for groups that are added later.
+//!
+//! A group has one scrub, which all commands share. One that has omitted incoming batches never counts as a full scrub: the
+//! poll of a full one awaits those batches, and then repeats the steps.
 
-use ssc_types::{GroupId, StateError};
+use ssc_types::{GroupId, ScrubPhase, StateError};
 
 use crate::block::context::BlockContext;
 use crate::lifecycle::export::erase_unused_preimages;
@@ -27,8 +30,40 @@ use crate::resources::scrub::ScrubStep;
 use crate::state::keys::Table;
 
 impl BlockContext<'_> {
+    /// Returns the phase of the last scrub, after starting one if `is_new` or if there is none.
+    fn poll_last_scrub(&mut self, is_new: bool) -> ScrubPhase {
+        let phase = self.state.scrub.poll_scrub(self.tree, self.state.clock.timer_time);
+        phase.filter(|_| !is_new).unwrap_or_else(|| {
+            self.start_scrub(self.state.moves.list_accepted_batches());
+            ScrubPhase::Erasing
+        })
+    }
+
+    /// Returns the phase of a scrub that omits no batch.
+    pub fn poll_full_scrub(&mut self, is_new: bool) -> ScrubPhase {
+        let phase = self.poll_last_scrub(is_new);
+        let omitted_batches = self.state.scrub.get_omitted_batches();
+        if omitted_batches.is_empty() {
+            return phase;
+        }
+        // Later batches bring nothing that was deleted before the last scrub, so the repetition awaits none.
+        if !self.state.moves.list_accepted_batches().iter().any(|batch| omitted_batches.contains(batch)) {
+            self.start_scrub(Vec::new());
+        }
+        ScrubPhase::Erasing
+    }
+
+    /// Returns the phase of a scrub that awaits no incoming batch, and the sources of those that it has omitted.
+    pub fn poll_hosted_scrub(&mut self, is_new: bool) -> (ScrubPhase, Vec<GroupId>) {
+        let phase = self.poll_last_scrub(is_new);
+        self.state.scrub.omit_incoming_batches(self.tree);
+        let mut sources = Vec::from_iter(self.state.scrub.get_omitted_batches().iter().map(|(source, _)| *source));
+        sources.dedup();
+        (phase, sources)
+    }
+
     /// Replaces the last scrub by one that awaits the `incoming_batches`.
-    pub fn start_scrub(&mut self, incoming_batches: Vec<(GroupId, u64)>) {
+    fn start_scrub(&mut self, incoming_batches: Vec<(GroupId, u64)>) {
         let step = ScrubStep::Batches { end_batch_id: self.state.counters.allocate_sequence(), incoming_batches };
         self.state.scrub.start_scrub(self.tree, step, self.state.clock.timer_time);
     }

@@ -52,12 +52,15 @@ pub enum ScrubStep {
 pub struct ScrubState {
     scrub: Option<Scrub>,
     step: Option<ScrubStep>,
+    /// The incoming batches that `scrub` has not awaited, by their source and ID.
+    omitted_batches: Vec<(GroupId, u64)>,
 }
 
 impl ScrubState {
     pub fn load(tree: &StateTree) -> Result<Self, StateError> {
         let scrub = read_record(tree, &Table::Scrub.build_key(&[]))?;
-        Ok(Self { scrub, step: read_record(tree, &Table::ScrubStep.build_key(&[]))? })
+        let omitted_batches = read_record(tree, &Table::ScrubOmissions.build_key(&[]))?.unwrap_or_default();
+        Ok(Self { scrub, step: read_record(tree, &Table::ScrubStep.build_key(&[]))?, omitted_batches })
     }
 
     fn store_scrub(&mut self, tree: &mut StateTree, scrub: Scrub) {
@@ -90,6 +93,24 @@ impl ScrubState {
         let checkpoint_time = self.scrub.map_or(time, |scrub| scrub.checkpoint_time);
         self.store_scrub(tree, Scrub { phase: ScrubPhase::Erasing, poll_time: time, checkpoint_time });
         self.store_step(tree, Some(first_step));
+        if !std::mem::take(&mut self.omitted_batches).is_empty() {
+            tree.delete(&Table::ScrubOmissions.build_key(&[]));
+        }
+    }
+
+    pub fn get_omitted_batches(&self) -> &[(GroupId, u64)] {
+        &self.omitted_batches
+    }
+
+    /// Lets the last scrub proceed without the incoming batches that it still awaits.
+    pub fn omit_incoming_batches(&mut self, tree: &mut StateTree) {
+        if let Some(ScrubStep::Batches { end_batch_id, incoming_batches }) = self.step.clone()
+            && !incoming_batches.is_empty()
+        {
+            self.store_step(tree, Some(ScrubStep::Batches { end_batch_id, incoming_batches: Vec::new() }));
+            tree.put_record(&Table::ScrubOmissions.build_key(&[]), &incoming_batches, false);
+            self.omitted_batches = incoming_batches;
+        }
     }
 
     /// Returns the phase of the last scrub, if there is one.

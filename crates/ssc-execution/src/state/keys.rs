@@ -102,6 +102,8 @@ pub enum Table {
     Scrub = 0x85,
     /// Nothing → what that scrub awaits before its merge.
     ScrubStep = 0x8b,
+    /// Nothing → the incoming batches that this scrub has not awaited, if there are any.
+    ScrubOmissions = 0x8c,
     /// Name → the balance of fuel between the resumptions and the other lanes of its queue, unless it is 0.
     StartShare = 0x3e,
     /// Service ID, due time, sequence → the method and the argument of a timer that has not started.

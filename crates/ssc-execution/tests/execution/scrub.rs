@@ -232,9 +232,37 @@ fn only_a_scrub_of_hosted_services_ends_while_the_source_of_a_move_is_down() {
     poll_group_scrub(&mut cluster, 1, true);
     cluster.run_rounds(600);
     assert_eq!(poll_group_scrub(&mut cluster, 1, false), ScrubPhase::Erasing);
-    let id = submit_as_operator(&mut cluster, 1, Action::StartHostedScrub);
-    assert_eq!(cluster.wait_for_reply::<Vec<GroupId>>(id), [GroupId(0)]);
-    wait_for_scrub(&mut cluster, 1);
+    assert_eq!(run_hosted_scrub(&mut cluster, true), [GroupId(0)]);
+}
+
+/// Polls a hosted scrub of group 1 until it has finished, in turns with a full one. Returns the sources of its last reply.
+fn run_hosted_scrub(cluster: &mut Cluster, is_new: bool) -> Vec<GroupId> {
+    let sources = (0..200).find_map(|index| {
+        let id = submit_as_operator(cluster, 1, Action::HostedScrub { is_new: is_new && index == 0 });
+        let (phase, sources) = cluster.wait_for_reply(id);
+        assert_eq!(poll_group_scrub(cluster, 1, false), ScrubPhase::Erasing);
+        cluster.run_rounds(20);
+        let ScrubPhase::Merged(height) = phase else { return None };
+        cluster.groups[1].replica.executor.get_tree().has_deleted_files_before(height).then_some(sources)
+    });
+    sources.expect("the hosted scrub is stuck")
+}
+
+#[test]
+fn full_scrub_awaits_the_batches_that_a_hosted_scrub_has_omitted() {
+    for is_new in [true, false] {
+        let (mut cluster, service) = create_marked_service(20_000);
+        start_slow_move(&mut cluster, &service);
+        change_rows(&mut cluster, &service, &[Step::RemoveRange(0, u32::MAX)]);
+        cluster.groups[0].is_down = true;
+        poll_group_scrub(&mut cluster, 1, true);
+        assert_eq!(run_hosted_scrub(&mut cluster, is_new), [GroupId(0)]);
+        assert!(count_marked_files(&cluster, 1) > 0);
+        cluster.groups[0].is_down = false;
+        wait_for_scrub(&mut cluster, 1);
+        assert_eq!(count_marked_files(&cluster, 1), 0);
+        cluster.finish_test();
+    }
 }
 
 /// The service removes more rows per block than the usual erasure deletes, at increasing keys below its earlier removal.
@@ -293,7 +321,7 @@ fn scrub_removes_the_hash_of_a_deleted_name_that_had_events() {
 #[test]
 fn only_an_operator_may_scrub() {
     let mut cluster = Cluster::new(1, build_limits());
-    for action in [Action::Scrub { is_new: true }, Action::StartHostedScrub] {
+    for action in [Action::Scrub { is_new: true }, Action::HostedScrub { is_new: true }] {
         let id = cluster.submit_action(GroupId(0), Some(OWNER), action);
         assert_eq!(expect_rejection(&cluster.wait_for_outcome(id)), RejectionReason::NotAuthorized);
     }

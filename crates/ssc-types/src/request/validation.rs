@@ -105,7 +105,7 @@ pub fn validate_request(request: &Request) -> Result<(), RequestError> {
         Action::Inspect(inspection) => ("inspection", codec::compute_encoded_size(inspection), MAX_INSPECTION_BYTES),
         Action::PinModule { namespace, .. } => ("namespace", namespace.len(), MAX_SERVICE_NAME_BYTES),
         Action::Scrub { .. }
-        | Action::StartHostedScrub
+        | Action::HostedScrub { .. }
         | Action::Lookup(_)
         | Action::Delete(_)
         | Action::Abort { .. }
