@@ -278,9 +278,18 @@ async fn pin_checkpoint(source: &GroupSource<'_, impl ClusterAccess>, mut rotati
             codec::decode(&source.run_command(rotation, BackupCommand::PinCheckpoint, 0).await?)?;
         let history = source.cluster.get_history();
         let registry = history.get_registry();
-        GroupKeys::new(registry, &registry.clone().into()).verify_certificate(source.group, &certificate)?;
-        check_checkpoint_version(&history, source.group, certificate.header.checkpoint)?;
-        Ok(certificate.header.checkpoint)
+        let checkpoint = certificate.header.checkpoint;
+        let check_pin = || {
+            GroupKeys::new(registry, &registry.clone().into()).verify_certificate(source.group, &certificate)?;
+            check_checkpoint_version(&history, source.group, checkpoint)
+        };
+        let result = check_pin();
+        if result.is_err() {
+            // The caller releases only the pins that it gets. One that is not released expires.
+            let command = BackupCommand::ReleaseCheckpoint(checkpoint);
+            drop(source.cluster.run_command(source.get_replica(rotation), command).await);
+        }
+        result.map(|()| checkpoint)
     };
     Ok(Pin { checkpoint: source.try_members(&mut rotation, request_pin).await?, rotation })
 }
@@ -402,6 +411,7 @@ mod tests {
     struct UpgradedGroup {
         history: RegistryHistory,
         key: SigningKey,
+        released_pins: RefCell<Vec<(u8, u64)>>,
     }
 
     fn build_header(checkpoint_height: u64) -> Header {
@@ -435,7 +445,10 @@ mod tests {
             unreachable!("a pin needs no stream")
         }
 
-        async fn run_command(&self, replica: ReplicaId, _: BackupCommand) -> Result<Bytes> {
+        async fn run_command(&self, replica: ReplicaId, command: BackupCommand) -> Result<Bytes> {
+            if let BackupCommand::ReleaseCheckpoint(checkpoint) = command {
+                self.released_pins.borrow_mut().push((replica.member, checkpoint.height));
+            }
             let header = Header { epoch: 1, ..build_header(UPGRADE_HEIGHT + u64::from(replica.member)) };
             let scope = self.history.get_registry().get_scope(replica.group);
             let signature = self.key.sign(&scope.build_statement(Purpose::Header, &header.compute_digest()));
@@ -459,8 +472,9 @@ mod tests {
         history.restore_record(
             RegistryRecord::Handover(GroupId(0), Certificate { header, signature: [0; 64].into() }).into(),
         );
-        let cluster = UpgradedGroup { history, key };
+        let cluster = UpgradedGroup { history, key, released_pins: RefCell::default() };
         let pin = pin_checkpoint(&GroupSource::new(&cluster, GroupId(0), 4, NonZeroU64::MAX), 0).await.unwrap();
         assert_eq!((pin.rotation, pin.checkpoint.height), (1, UPGRADE_HEIGHT + 1));
+        assert_eq!(cluster.released_pins.take(), [(0, UPGRADE_HEIGHT)]);
     }
 }
