@@ -12,7 +12,7 @@ use std::time::Duration;
 use ssc_crypto::{KeyGenerationMessage, KeyGenerationPhase, KeyGenerationSecret, RandomSource};
 use ssc_execution::{KeyGenerationAttempt, Payload};
 use ssc_store::LogPosition;
-use ssc_types::{Height, JOINING_MEMBER_OFFSET, MemberIndex, MonotonicTime, Now};
+use ssc_types::{Height, JOINING_MEMBER_OFFSET, MemberIndex, MonotonicTime, Now, Timestamp};
 
 use super::Replica;
 use crate::action::Action;
@@ -28,6 +28,8 @@ pub(super) struct Participation {
     pub secret_source: RandomSource,
     /// The start height of the attempt, and the end of the log when this process first owed a message of it.
     log_position: Option<(Height, LogPosition)>,
+    /// The clock reading in the newest block that has committed during this process. The state ignores a small decrease of it.
+    pub newest_block_time: Option<Timestamp>,
     /// Whether the log of the process says that its clock delays the key generation.
     has_reported_clock: bool,
     /// The attempt and the phase of `message`.
@@ -43,6 +45,7 @@ impl Participation {
         Self {
             secret_source,
             log_position: None,
+            newest_block_time: None,
             has_reported_clock: false,
             step: None,
             message: None,
@@ -122,8 +125,10 @@ impl Replica {
 
     /// Returns whether the clock of this joining member would let it vote for the newest block. Nobody else can check that
     /// before the handover, which may need its vote. In an idle group, the next heartbeat decides.
-    fn check_own_clock(&mut self, now: Now) -> bool {
-        let difference_ms = self.get_status(now).get_block_wall_time().0.abs_diff(now.wall.0);
+    pub(super) fn check_own_clock(&mut self, now: Now) -> bool {
+        let block_time = self.membership.participation.newest_block_time;
+        let block_time = block_time.unwrap_or_else(|| self.get_status(now).get_block_wall_time());
+        let difference_ms = block_time.0.abs_diff(now.wall.0);
         let is_close = Duration::from_millis(difference_ms) <= self.config.settings.consensus.max_clock_skew;
         if !is_close && !std::mem::replace(&mut self.membership.participation.has_reported_clock, true) {
             tracing::warn!(

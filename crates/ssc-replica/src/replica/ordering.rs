@@ -203,6 +203,7 @@ impl Replica {
         // The window takes its batches from the pool before they are removed there.
         self.load_certified_blocks(now)?;
         for block in blocks {
+            self.membership.participation.newest_block_time = Some(block.time);
             let list = self.decode_batch_list(block).expect("a certified block has a valid payload");
             let arrivals = self.pool.remove_certified(now.monotonic, block.height, &list.batches);
             self.drop_ordered_copies(now, get_block_key(block));

@@ -60,3 +60,18 @@ fn group_commits_if_neither_those_that_have_seen_a_step_nor_the_others_are_a_quo
     group.forget_clock_step(0..2);
     assert!(group.is_step_adopted());
 }
+
+#[test]
+fn clock_check_of_a_new_member_follows_a_backward_step_that_block_time_ignores() {
+    let mut group = Group::start();
+    group.commit_blocks(1, 0);
+    for step_ms in [35_000, 0] {
+        group.clock_step_ms = step_ms;
+        assert!(group.is_step_adopted());
+    }
+    let now = group.get_now();
+    let stale_time = group.replicas[3].get_status(now).get_block_wall_time();
+    assert!(stale_time.get_ms_since(now.wall) > 10_000, "the state has followed the step");
+    assert!(group.replicas[3].check_own_clock(now));
+    assert!(!group.replicas[3].check_own_clock(Now { wall: stale_time, ..now }));
+}
