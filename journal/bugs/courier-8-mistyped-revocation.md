@@ -8,9 +8,12 @@ This covers courier-8 and warden-4.
 
 **Cause.** The group replies the same whether or not an entry has matched, so that the commands can be repeated.
 
-**Fix.** The commands read the current entries first, and say that nothing has matched. `remove-worker` then exits with 1 if the key serves another endpoint of the service. The replies of the group are unchanged, because earlier
+**Fix.** The commands read the current entries first, and say that nothing has matched. `remove-worker` then names the other endpoints that the key serves. The replies of the group are unchanged, because earlier
 clients decode them.
 
 **Test.** `revocation_that_matches_nothing_says_so`.
 
-**Cost.** One more read per removal. Repeating the removal of one of a key's several endpoints exits with 1.
+**Cost.** One more read per removal.
+
+**Regressions** of the first fix, which the model tester "chisel" found: it exited with 1 if the key served another endpoint, so the command could not be repeated. And a refused
+description replaced the `outcome` and `reason` of `--json` by an `error`. The removal is now sent in that case too.

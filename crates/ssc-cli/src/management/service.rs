@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
-use ssc_client::Client;
+use ssc_client::{Client, ManagementError, ReplyError};
 use ssc_types::{Action, Caller, Command, EndpointName, PublicKey, ServiceDescription, ServiceName};
 
 use super::export::{ExportArguments, ImportArguments, run_export, run_import};
@@ -166,7 +166,10 @@ pub async fn run_service_command(command: ServiceCommand, printer: Printer) -> R
     let set_controller = async |ControllerArguments { service, controller }, is_controller: bool, verb: &str| {
         let text = format_controller(&controller);
         let mut verb = format!("{verb} the controller {text} of");
-        if !is_controller && !fetch_description(&service).await?.controllers.contains(&controller) {
+        if !is_controller
+            && let Some(description) = fetch_description_for_removal(&service).await?
+            && !description.controllers.contains(&controller)
+        {
             print_diagnostic(format_args!(
                 "{text} is no controller of {}; `ssc service describe` lists them",
                 service.name
@@ -176,19 +179,19 @@ pub async fn run_service_command(command: ServiceCommand, printer: Printer) -> R
         manage(service, Command::SetController { controller, is_controller }, &verb).await
     };
     let set_worker = async |WorkerArguments { service, endpoint, worker: key }, is_worker: bool, verb: &str| {
-        let (name, mut served_endpoints) = (service.name.clone(), Vec::new());
+        let name = &service.name;
         let mut verb = format!("{verb} the worker {key} for the endpoint {endpoint} of");
         if !is_worker
-            && let workers = fetch_description(&service).await?.workers
+            && let Some(ServiceDescription { workers, .. }) = fetch_description_for_removal(&service).await?
             && !workers.contains(&(endpoint.clone(), key))
         {
             print_diagnostic(format_args!("key {key} is no worker of the endpoint {endpoint} of {name}"));
-            served_endpoints.extend(workers.iter().filter(|worker| worker.1 == key).map(|worker| worker.0.to_string()));
+            for (other_endpoint, _) in workers.iter().filter(|worker| worker.1 == key) {
+                print_diagnostic(format_args!("warning: key {key} still serves {other_endpoint} of {name}"));
+            }
             verb = "removed no worker of".into();
         }
-        let status = manage(service, Command::SetWorker { endpoint, key, is_worker }, &verb).await?;
-        ensure!(served_endpoints.is_empty(), "key {key} still serves {} of {name}", served_endpoints.join(", "));
-        Ok(status)
+        manage(service, Command::SetWorker { endpoint, key, is_worker }, &verb).await
     };
     let result = match command {
         ServiceCommand::Create(arguments) => run_create(arguments, printer).await,
@@ -256,6 +259,17 @@ async fn run_list(ListArguments { prefix, request }: ListArguments, printer: Pri
 
 async fn fetch_description(ServiceArguments { name, request }: &ServiceArguments) -> Result<ServiceDescription> {
     Ok(request.create_client()?.describe_service(&request.load_key()?, name.clone()).await?)
+}
+
+/// Returns `None` if the group refuses the description. The result is then the outcome of the removal.
+async fn fetch_description_for_removal(arguments: &ServiceArguments) -> Result<Option<ServiceDescription>> {
+    match fetch_description(arguments).await {
+        Err(error) if matches!(error.downcast_ref(), Some(ManagementError::Reply(ReplyError::Rejected(_)))) => {
+            print_diagnostic(format_args!("cannot check whether the removal matches: {error}"));
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
 }
 
 async fn run_describe(arguments: ServiceArguments, printer: Printer) -> Result<ExitStatus> {

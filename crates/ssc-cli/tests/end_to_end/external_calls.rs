@@ -100,10 +100,14 @@ fn revocation_that_matches_nothing_says_so() {
     let output = cluster.run(&["key", "generate", "worker.key"]);
     let key = output.stdout.trim();
     cluster.run(&["service", "add-worker", name, "cards", key, "--json"]).parse_json(0);
-    let output = cluster.run(&["service", "remove-worker", name, "card", key]);
-    assert!(output.exit_code == Some(1) && output.stderr.contains("still serves cards"), "{output:?}");
+    for arguments in [&["remove-worker", name, "cards", key][..], &["remove-controller", name, "dev/admin"]] {
+        let output = cluster.run(&[&["service"], arguments, &["--key", "worker.key", "--json"]].concat());
+        let report: serde_json::Value = serde_json::from_str(&output.stdout).unwrap();
+        assert!(output.exit_code != Some(0) && report["outcome"] == "rejected", "{output:?}");
+    }
     for (arguments, expected_text) in [
-        (&["service", "remove-worker", name, "cards", key][..], "removed the worker"),
+        (&["service", "remove-worker", name, "card", key][..], "still serves cards"),
+        (&["service", "remove-worker", name, "cards", key], "removed the worker"),
         (&["service", "remove-worker", name, "cards", key], "is no worker of the endpoint cards"),
         (&["service", "remove-controller", name, "dev/admin"], "dev/admin is no controller"),
         (&["registry", "set-namespace", "shpo"], "has no namespace shpo"),
