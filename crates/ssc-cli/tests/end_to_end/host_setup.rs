@@ -46,13 +46,15 @@ fn build_bind_script(path: &str, option: &str) -> String {
 #[test]
 fn replica_needs_a_writable_data_directory_and_reports_an_irreplaceable_key_file() {
     let cluster = create_cluster();
-    for (path, option, is_unerasable) in [(".ssc/keys", "ro", true), (".ssc/keys/0.0.key", "rw", false)] {
+    for (path, option, is_unerasable, cause) in
+        [(".ssc/keys", "ro", true, "Read-only"), (".ssc/keys/0.0.key", "rw", false, "Device or resource busy")]
+    {
         let node = spawn_with_mount(&cluster, &build_bind_script(path, option), 0);
         wait_until("the replica serves", || cluster.run_line("status").exit_code == Some(0));
         let report = cluster.run_line("status").parse_json(0);
         assert!(report["problems"].to_string().contains("replica 0.0 cannot replace its key file"), "{report}");
         assert_eq!(report["groups"][0]["replicas"][0]["key_file"]["is_unerasable"], is_unerasable);
-        node.stop(Signal::TERM).assert_error(0, "cannot replace the key file");
+        node.stop(Signal::TERM).assert_error(0, &format!("cannot replace the key file: {cause}"));
     }
     let node = spawn_with_mount(&cluster, &build_bind_script(".ssc/data", "ro"), 0);
     node.wait_for_exit().assert_error(1, "0.0: the replica needs write access");
