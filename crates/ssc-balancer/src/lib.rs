@@ -14,7 +14,7 @@ mod watch;
 mod weights;
 
 pub use group_load::GroupLoad;
-pub use measurement::{LoadMeter, fetch_slot_hosts, fetch_slot_layout, find_unfinished_move};
+pub use measurement::{LoadMeter, fetch_slot_hosts, fetch_slot_layout, list_unfinished_moves};
 pub use plan::{PlanSettings, PlannedMove, Usage, plan_rebalance};
 pub use shares::{plan_evacuation, plan_shares};
 pub use slot_moves::{MoveProgress, MoveTotals, run_slot_moves};

@@ -57,10 +57,10 @@ impl LoadMeter {
     }
 }
 
-/// Returns one of the unfinished moves of the cluster.
-pub async fn find_unfinished_move(client: &Client, key: &SigningKey) -> Result<Option<MoveStatus>> {
+/// Returns the unfinished moves of the cluster.
+pub async fn list_unfinished_moves(client: &Client, key: &SigningKey) -> Result<Vec<MoveStatus>> {
     let list_moves = |group| client.run_inspection::<Vec<MoveStatus>>(key, group, Inspection::ListMoves);
-    Ok(client.run_in_all_groups(list_moves).await?.concat().pop())
+    Ok(client.run_in_all_groups(list_moves).await?.concat())
 }
 
 /// Returns the group of each slot, from certified routes. Services that were moved singly do not count.

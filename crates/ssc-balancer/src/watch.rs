@@ -12,7 +12,7 @@ use ssc_client::{Client, ClientSettings, SigningKey};
 use ssc_types::{GroupId, MoveStatus, Registry};
 
 use crate::group_load::GroupLoad;
-use crate::measurement::{LoadMeter, fetch_slot_layout, find_unfinished_move};
+use crate::measurement::{LoadMeter, fetch_slot_layout, list_unfinished_moves};
 use crate::plan::PlanSettings;
 use crate::policy::{Policy, Verdict};
 use crate::slot_moves::{MoveProgress, MoveTotals, run_slot_moves};
@@ -181,7 +181,7 @@ impl Balancer {
     async fn run_round(&mut self, groups: &[GroupId], hot_groups: &[GroupId], max_load_ratio: f64) -> Result<()> {
         let Self { client, key, policy, report_event, .. } = self;
         // The measurements do not cover what another command is moving.
-        if let Some(MoveStatus { source, destination, .. }) = find_unfinished_move(client, key).await? {
+        if let Some(MoveStatus { source, destination, .. }) = list_unfinished_moves(client, key).await?.pop() {
             bail!("a round is postponed, because a move from group {source} to group {destination} is unfinished");
         }
         let layout = fetch_slot_layout(client, key, groups, |group| hot_groups.contains(&group)).await?;

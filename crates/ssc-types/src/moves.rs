@@ -79,6 +79,11 @@ pub struct MoveStatus {
 }
 
 impl MoveStatus {
+    /// Returns whether `other` describes the same move, at any time.
+    pub fn is_same_move(&self, other: &Self) -> bool {
+        (self.source, self.id) == (other.source, other.id)
+    }
+
     /// Returns whether the move has finished or failed.
     pub fn has_ended(&self) -> bool {
         matches!(self.phase, MovePhase::Finished | MovePhase::Failed(_))

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use ssc_balancer::{MoveProgress, MoveTotals, SlotMove, find_unfinished_move, run_slot_moves};
+use ssc_balancer::{MoveProgress, MoveTotals, SlotMove, list_unfinished_moves, run_slot_moves};
 use ssc_client::{Client, SigningKey};
 use ssc_types::{DEFAULT_MOVE_BYTES_PER_SECOND, MoveStatus};
 
@@ -23,13 +23,14 @@ impl RateArguments {
     }
 }
 
+/// Waits for the moves that are in progress at the call. Later ones may leave no instant without a move.
 pub async fn wait_for_unfinished_moves(client: &Client, key: &SigningKey) -> Result<()> {
-    let mut reported_move = None;
-    while let Some(MoveStatus { id, source, destination, .. }) = find_unfinished_move(client, key).await? {
-        if reported_move.replace((source, id)) != Some((source, id)) {
-            print_diagnostic(format_args!("waiting for an earlier move from group {source} to group {destination}"));
+    for earlier_move in list_unfinished_moves(client, key).await? {
+        let MoveStatus { source, destination, .. } = earlier_move;
+        print_diagnostic(format_args!("waiting for an earlier move from group {source} to group {destination}"));
+        while list_unfinished_moves(client, key).await?.iter().any(|status| status.is_same_move(&earlier_move)) {
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
     }
     Ok(())
 }

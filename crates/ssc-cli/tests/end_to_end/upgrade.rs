@@ -340,16 +340,9 @@ fn gateways_without_a_connection_to_the_group_wait_for_its_pause() {
     upgrade.wait_for_exit().parse_json(0);
 }
 
-#[test]
-fn no_upgrade_stays_pending_during_a_move() {
-    let mut cluster = Cluster::prepare();
-    cluster.dev_environment.push(("SSC_RELEASE_DIR", cluster.get_path("")));
-    install_script(
-        &cluster.get_path(&format!("ssc-v{NEXT_VERSION}")),
-        &format!("SSC_TEST_RELEASE=1 exec '{SSC}' \"$@\""),
-    );
-    cluster.start_dev(&["--groups", "2", "--replicas", "1", "--no-balancer"]);
-    let (service, client, key) = (cluster.deploy("mover", 0, TEST_MODULE), cluster.create_client(), cluster.load_key());
+/// Deploys a service in group 0, starts its move to group 1, and returns its name.
+fn start_slow_move(cluster: &Cluster, prefix: &str) -> String {
+    let (service, client, key) = (cluster.deploy(prefix, 0, TEST_MODULE), cluster.create_client(), cluster.load_key());
     (0..4).for_each(|_| _ = service.call("append", json!(["x".repeat(100_000)])));
     // At this rate it outlasts the test.
     let (scope, runtime) = (MoveScope::Service(service.name.parse().unwrap()), tokio::runtime::Runtime::new().unwrap());
@@ -363,8 +356,38 @@ fn no_upgrade_stays_pending_during_a_move() {
     }
     wait_until("the destination has accepted the move", || {
         let moves = client.run_inspection::<Vec<MoveStatus>>(&key, GroupId(0), Inspection::ListMoves);
-        runtime.block_on(moves).unwrap()[0].phase == MovePhase::Copying
+        runtime.block_on(moves).unwrap().iter().all(|status| status.phase == MovePhase::Copying)
     });
+    service.name
+}
+
+#[test]
+fn rebalance_waits_for_no_move_that_starts_after_it() {
+    let mut cluster = Cluster::prepare();
+    cluster.start_dev(&["--groups", "2", "--replicas", "1", "--no-balancer"]);
+    let (name, log_path) = (start_slow_move(&cluster, "earlier"), cluster.get_path("rebalance.log"));
+    let mut command = cluster.build_command();
+    command.args(["cluster", "rebalance", "--measure-s=1"]).stderr(fs::File::create(&log_path).unwrap());
+    let _rebalance = Process::spawn(&mut command);
+    let has_logged = |text| fs::read_to_string(&log_path).unwrap().contains(text);
+    wait_until("the command waits", || has_logged("waiting for an earlier move"));
+    start_slow_move(&cluster, "later");
+    assert!(!has_logged("measuring the load"));
+    cluster.run_line(&format!("service move {name} --group 0")).parse_json(0);
+    wait_until("the command proceeds", || has_logged("measuring the load"));
+}
+
+#[test]
+fn no_upgrade_stays_pending_during_a_move() {
+    let mut cluster = Cluster::prepare();
+    cluster.dev_environment.push(("SSC_RELEASE_DIR", cluster.get_path("")));
+    install_script(
+        &cluster.get_path(&format!("ssc-v{NEXT_VERSION}")),
+        &format!("SSC_TEST_RELEASE=1 exec '{SSC}' \"$@\""),
+    );
+    cluster.start_dev(&["--groups", "2", "--replicas", "1", "--no-balancer"]);
+    start_slow_move(&cluster, "mover");
+    let (client, runtime) = (cluster.create_client(), tokio::runtime::Runtime::new().unwrap());
     let run_upgrade = |options: &str| cluster.run_line(&format!("cluster upgrade {NEXT_VERSION} {options}"));
     for group in 0..2 {
         run_upgrade(&format!("--group {group} --timeout-s 1"))

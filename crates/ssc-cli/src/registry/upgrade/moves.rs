@@ -4,13 +4,13 @@
 //! Only the source lists a move. So one from a group that does not answer shows only once the upgrade is pending.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use ssc_client::{Client, SigningKey};
 use ssc_types::{GroupId, Inspection, MoveStatus, ReplicaId, ReplicaPhase};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::output::print_diagnostic;
 
@@ -52,12 +52,30 @@ fn describe_move(MoveStatus { id, source, destination, .. }: &MoveStatus) -> Str
     format!("move {id} from group {source} to group {destination}")
 }
 
-/// Waits until no listed move involves `groups`.
 pub async fn wait_for_moves(client: &Client, groups: &[GroupId], max_duration: Duration) -> Result<()> {
+    wait_for_listed_moves(|| MoveList::fetch(client), groups, max_duration).await
+}
+
+/// Waits in rounds, each for the moves that involve `groups` at its start. Overlapping moves may leave no instant without one,
+/// and only a pending upgrade refuses new ones. So no round follows one that was shorter than [`HANDOVER_TIMEOUT`].
+async fn wait_for_listed_moves<F: Future<Output = MoveList>>(
+    fetch_list: impl Fn() -> F,
+    groups: &[GroupId],
+    max_duration: Duration,
+) -> Result<()> {
     let (deadline, mut last_description) = (Instant::now() + max_duration, String::new());
+    let mut round: Option<(Instant, Vec<MoveStatus>)> = None;
     loop {
-        let list = MoveList::fetch(client).await;
-        let Some(status) = list.find_move(groups) else { return Ok(()) };
+        let mut list = fetch_list().await;
+        let (start_time, awaited_moves) = round.get_or_insert_with(|| (Instant::now(), list.moves.clone()));
+        list.moves.retain(|status| awaited_moves.iter().any(|other| status.is_same_move(other)));
+        let Some(status) = list.find_move(groups) else {
+            if start_time.elapsed() < HANDOVER_TIMEOUT {
+                return Ok(());
+            }
+            round = None;
+            continue;
+        };
         let description = describe_move(status);
         if list.silent_groups.contains(&status.destination) {
             bail!(
@@ -115,5 +133,45 @@ pub async fn detect_blocked_upgrade(client: &Client, groups: &[GroupId]) -> (Gro
                 return (id, cause);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ssc_types::MovePhase;
+
+    use super::*;
+
+    /// Returns the duration of the wait beside `move_count` moves of `duration_s`, each of which overlaps the next by half.
+    async fn wait_beside_moves(move_count: u64, duration_s: u64) -> Result<u64> {
+        let start_time = Instant::now();
+        let fetch_list = || {
+            let first_id = 2 * start_time.elapsed().as_secs() / duration_s;
+            let moves = (first_id..move_count).take(2).map(|id| MoveStatus {
+                id,
+                source: GroupId(0),
+                destination: GroupId(1),
+                phase: MovePhase::Copying,
+                service_count: 0,
+                total_bytes: 0,
+                copied_bytes: 0,
+            });
+            std::future::ready(MoveList { moves: moves.collect(), silent_groups: Vec::new() })
+        };
+        wait_for_listed_moves(fetch_list, &[GroupId(1)], Duration::from_secs(600)).await?;
+        Ok(start_time.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn later_moves_are_awaited_only_after_long_ones() {
+        assert_eq!(wait_beside_moves(u64::MAX, 2).await.unwrap(), 2);
+        assert_eq!(wait_beside_moves(5, 30).await.unwrap(), 75);
+    }
+
+    /// A known issue: only a pending upgrade would end the sequence, and it would postpone draws for as long as a move lasts.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "is unfinished after 600s")]
+    async fn wait_ends_although_long_moves_keep_overlapping() {
+        wait_beside_moves(u64::MAX, 30).await.unwrap();
     }
 }

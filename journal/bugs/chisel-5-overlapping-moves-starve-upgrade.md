@@ -1,0 +1,21 @@
+# chisel-5: overlapping moves kept an upgrade from starting
+
+**Found by** a model, as the tester "chisel".
+
+**Symptom.** Beside three overlapping moves of 1 to 2 s, `ssc cluster upgrade` timed out while 130 moves finished. A growth and a shrink waited likewise.
+
+**Cause.** The commands waited for an instant without any move. Only the pending upgrade refuses new moves.
+
+**Fix.** A growth, shrink or rebalance waits only for the moves of its first listing. The upgrade does that in rounds, and signs after one that took less than 10 s.
+
+| Other option for the upgrade | Why not |
+|---|---|
+| Only the first listing | Amid a finite series of long moves, the command would sign, postpone draws for 10 s, withdraw and fail, although waiting succeeds |
+| Stay pending during a move whose groups both answer | A group of version 4 would postpone its draws for as long as that move lasts |
+
+**Tests.** `later_moves_are_awaited_only_after_long_ones`, `rebalance_waits_for_no_move_that_starts_after_it`.
+
+**Cost.** A long move that starts during the last round makes the command withdraw the upgrade and fail.
+
+**Open.** Moves of more than 10 s that keep overlapping still make the command time out, with no change. Version 4 cannot refuse new moves without postponing draws.
+`wait_ends_although_long_moves_keep_overlapping` is the expected failure.
