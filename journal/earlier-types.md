@@ -31,6 +31,9 @@ The record is in the storage formats, which moves and exports already carry. Ver
 An argument does not show its order, so another order or default still drains. The price is that undone code can start again. A timer that sets itself again with a
 withdrawn member keeps it running, until a module reads that member or the timer is cancelled.
 
+The reply of an own call was overlooked at first (dowel-3). A drain would refuse the undo of each added reply field, and running all own calls on the undone module would
+keep a withdrawn bug alive for the invocations of the deployed one. So the module of the calling invocation decides.
+
 ## Calls in transit when the order changes
 
 | Option | Assessment |

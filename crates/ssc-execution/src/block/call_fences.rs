@@ -3,7 +3,10 @@
 //! An argument does not say for which module it was encoded. So such an upgrade starts a *fence*: the group repeats its
 //! [grant](super::call_windows) to each peer, whose confirmation follows all calls that the peer had sent until then.
 //!
-//! **Invariant:** a call to a reinterpreted method is inducted only behind that confirmation.
+//! After a move, earlier calls can also arrive through a previous host or from a hold, until the batch is
+//! [settled](crate::moves::settlement). The entry of the own group keeps the fences that long, and the names do not move on meanwhile.
+//!
+//! **Invariant:** a call to a reinterpreted method is inducted only behind those confirmations.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +15,7 @@ use ssc_types::{CallOutcome, GroupId, MethodName, RejectionReason, ServiceName, 
 
 use crate::block::context::BlockContext;
 use crate::resources::cost::STATE_ENTRY_FUEL;
+use crate::scheduler::task::CallOrigin;
 use crate::state::keys::{Key, Table, read_record, scan_records};
 use crate::state::outcomes::build_rejection;
 
@@ -59,7 +63,8 @@ pub fn start_call_fence(
         return Ok(());
     }
     let sequence = context.state.counters.allocate_sequence();
-    for (peer, _) in context.registry.iter_active_groups().filter(|(peer, _)| *peer != context.group) {
+    let is_unsettled = context.state.moves.may_have_diverted_call(name, None, sequence);
+    for (peer, _) in context.registry.iter_active_groups().filter(|(peer, _)| *peer != context.group || is_unsettled) {
         let fences = UnconfirmedFences { first_sequence: sequence, last_sequence: sequence };
         context.state.call_fences.0.entry(peer).or_insert(fences).last_sequence = sequence;
     }
@@ -95,15 +100,21 @@ pub fn confirm_call_fences(context: &mut BlockContext, peer: GroupId, grant_id: 
     Ok(())
 }
 
-/// Returns whether a call from `peer` to `method` of `name`, which is inducted now, precedes a fence.
+/// Returns whether the call `origin` to `method` of `name`, which is inducted now, precedes a fence.
 #[inline]
 pub fn is_call_fenced(
     context: &BlockContext,
-    peer: GroupId,
+    origin: &CallOrigin,
     name: &ServiceName,
     method: &MethodName,
 ) -> Result<bool, StateError> {
-    let Some(fences) = context.state.call_fences.0.get(&peer) else { return Ok(false) };
+    let CallFences(peers) = &context.state.call_fences;
+    if peers.is_empty() || ![origin.group, context.group].iter().any(|group| peers.contains_key(group)) {
+        return Ok(false);
+    }
     let methods: Option<FencedMethods> = read_record(context.tree, &Table::CallFence.build_name_key(name))?;
-    Ok(methods.is_some_and(|methods| methods.get(method.as_str()) >= Some(&fences.first_sequence)))
+    let Some(sequence) = methods.and_then(|methods| methods.get(method.as_str()).copied()) else { return Ok(false) };
+    let sender = (!origin.is_relay()).then_some(origin.group);
+    Ok(peers.get(&origin.group).is_some_and(|fences| sequence >= fences.first_sequence)
+        || context.state.moves.may_have_diverted_call(name, sender, sequence))
 }

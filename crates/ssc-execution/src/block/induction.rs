@@ -147,7 +147,7 @@ impl BlockContext<'_> {
                 return Ok(0);
             }
         }
-        if is_call_fenced(self, source, &callee, &call.payload.method)? {
+        if is_call_fenced(self, &call.origin, &callee, &call.payload.method)? {
             self.send_response(call.origin, reject_earlier_argument(&callee, &call.payload.method))?;
             return Ok(0);
         }

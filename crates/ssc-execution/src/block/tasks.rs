@@ -1,7 +1,7 @@
 //! Dispatches one task: it ends in a rejection, a lifecycle instruction or a [transaction](crate::block::transaction).
 
 use ssc_runtime::Entry;
-use ssc_types::{CallOutcome, Caller, MethodCall, MethodName, RejectionReason, ServiceName, codec};
+use ssc_types::{CallOutcome, Caller, MethodCall, MethodName, Rejection, RejectionReason, ServiceName, codec};
 
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
@@ -137,7 +137,12 @@ impl BlockContext<'_> {
         if service.checks_arguments {
             match check_task_argument(self, (name, &service), (origin, &caller), (method, argument))? {
                 Ok(selected_id) => module_id = selected_id,
-                Err(rejection) => return Ok(self.send_outcome(origin, rejection)?),
+                Err(rejection) => {
+                    if let (Origin::Timer, CallOutcome::Rejected(Rejection { message, .. })) = (origin, &rejection) {
+                        self.report_errors(name, service.id, ErrorKind::FailedTimer, message.clone(), 1);
+                    }
+                    return Ok(self.send_outcome(origin, rejection)?);
+                }
             }
         }
         self.charge_module_load(module_id)?;

@@ -4,7 +4,7 @@
 //!
 //! | The task | If it has a withdrawn member | If it was sent before an upgrade reinterpreted its method |
 //! |---|---|---|
-//! | A timer, or a call of the service itself | It runs on a [withdrawn module](super::withdrawn_modules) | It has refused that upgrade |
+//! | A timer, or a call of the service itself | It runs on a [withdrawn module](super::withdrawn_modules). After an import, which has none, it fails | It has refused that upgrade |
 //! | A request | It is rejected | It is rejected |
 //! | A call of another service | It is rejected | In the queue, it has refused that upgrade. Its [fence](crate::block::call_fences) rejects it later |
 
@@ -31,8 +31,10 @@ pub fn check_task_argument(
     (origin, caller): (Origin, &Caller),
     (method, argument): (&MethodName, &[u8]),
 ) -> Result<Result<u64, CallOutcome>, StateError> {
-    if matches!(caller, Caller::Service(caller) if caller == name) {
-        return select_own_module(context, service, (method, argument)).map(Ok);
+    if matches!(caller, Caller::Service(caller) if caller == name)
+        && let Some(selection) = select_own_module(context, (service, origin), (method, argument))?
+    {
+        return Ok(selection);
     }
     let (history, accepted_time) =
         (&load_interface_history(context, service.id)?, context.output.request_accepted_time);

@@ -86,7 +86,7 @@ pub struct WithdrawnModule {
     /// It has a fixed size, so that the formats also fit after a move.
     #[serde(with = "postcard::fixint::le")]
     pub module_id: u64,
-    /// The methods whose arguments the deployed module may not read whole.
+    /// The methods whose arguments the deployed module may not read whole, or whose replies from it this module may misread.
     pub methods: BTreeSet<String>,
 }
 

@@ -20,6 +20,7 @@ use ssc_types::{
 use ssc_value::schema::{Mismatch, StepBudget};
 
 use self::checks::ModulePair;
+pub(super) use self::interface::find_reply_change;
 use self::interface::{plan_interface, propagate_parameters};
 pub use self::pending::{
     PendingUpgrade, PendingUpgrades, check_timer_during_upgrade, check_transaction_during_upgrade,

@@ -1,7 +1,8 @@
 //! The modules that an undo has withdrawn while their invocations were suspended.
 //!
 //! Those invocations can still send *own work*: timers, and calls to their own service. Own work is acknowledged, so it is never
-//! rejected or truncated. If the deployed module would lose a part of it, it runs on the withdrawn module that reads it.
+//! rejected or truncated. If the deployed module would lose a part of it, it runs on the withdrawn module that reads it. A call
+//! also runs on the withdrawn module of its caller if that would misread the reply of another one.
 //!
 //! **Invariant:** a withdrawn module is compatible with the storage of the deployed one, like a suspended one. An upgrade keeps it
 //! only if it is still suspended, and first checks that the new module reads all pending own work whole.
@@ -9,15 +10,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ssc_types::{FieldFormat, MethodName, StateError};
+use ssc_types::{CallOutcome, FieldFormat, MethodName, RejectionReason, StateError};
 use ssc_value::schema::{Mismatch, Schema, StepBudget, ValueSource, check_argument};
 
 use super::schema::{ModuleSchema, StorageFormats};
 use super::type_cache::{load_cached_schema, load_interface_history};
+use super::upgrade::find_reply_change;
 use crate::block::context::BlockContext;
 use crate::resources::cost::{SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
+use crate::scheduler::task::Origin;
 use crate::scheduler::timers::MethodTimer;
 use crate::state::keys::{Table, scan_records};
+use crate::state::outcomes::build_rejection;
 use crate::state::services::Service;
 
 /// Returns `formats` with the ID that `module_ids` has for each of their withdrawn modules.
@@ -84,20 +88,60 @@ pub(super) fn select_withdrawn_module(
     selected_index
 }
 
-/// Returns the ID of the module on which the own `work` of `service` runs.
+/// Returns whether `caller` may misread the reply of `method` from `callee`.
+pub(super) fn may_misread_reply(
+    caller: &ModuleSchema,
+    callee: &ModuleSchema,
+    method: &MethodName,
+    budget: &mut StepBudget,
+) -> bool {
+    let [Some(expected), Some(written)] = [caller, callee].map(|module| {
+        let schema = module.get_interface()?;
+        Some(schema.get_type(schema.find_method(method.as_str())?.reply))
+    }) else {
+        return false;
+    };
+    !matches!(find_reply_change(written, expected, budget), Ok(None))
+}
+
+/// Returns the ID of the module on which the own `work` of `service` runs, or `None` if no withdrawn module lists its method.
+///
+/// A call that a move has forwarded no longer identifies its caller. It is rejected if a suspended module may misread its reply.
 pub(super) fn select_own_module(
     context: &mut BlockContext,
-    service: &Service,
+    (service, origin): (&Service, Origin),
     work @ (method, _): (&MethodName, &[u8]),
-) -> Result<u64, StateError> {
+) -> Result<Option<Result<u64, CallOutcome>>, StateError> {
     let modules = &load_interface_history(context, service.id)?.withdrawn_modules;
     if !modules.iter().any(|module| module.methods.contains(method.as_str())) {
-        return Ok(service.module_id);
+        return Ok(None);
     }
     let (deployed, mut budget) = (load_cached_schema(context, service.module_id)?, StepBudget::default());
-    let index = select_withdrawn_module(&deployed, &load_withdrawn_schemas(context, service.id)?, work, &mut budget);
+    let withdrawn = load_withdrawn_schemas(context, service.id)?;
+    let index = select_withdrawn_module(&deployed, &withdrawn, work, &mut budget);
+    let (callee_id, callee) =
+        index.map_or((service.module_id, &deployed), |index| (modules[index].module_id, &withdrawn[index]));
+    let (caller_ids, is_forwarded) = match origin {
+        Origin::Call(call) if !call.is_one_way && (call.is_relay() || call.group != context.group) => {
+            (Vec::from_iter(context.state.invocations.iter_suspended_modules(service.id)), true)
+        }
+        Origin::Call(call) if !call.is_one_way => {
+            let invocation = context.state.invocations.find_invocation(context.tree, call.invocation)?;
+            (Vec::from_iter(invocation.and_then(|caller| Some(caller.suspension.as_ref()?.frame.module_id))), false)
+        }
+        _ => (Vec::new(), false),
+    };
+    let misreading_caller = modules.iter().zip(&withdrawn).find(|(module, caller)| {
+        caller_ids.contains(&module.module_id) && may_misread_reply(caller, callee, method, &mut budget)
+    });
     context.charge_fuel(budget.get_step_count() * SCHEMA_STEP_FUEL);
-    Ok(index.map_or(service.module_id, |index| modules[index].module_id))
+    if is_forwarded && misreading_caller.is_some() {
+        let message = format!(
+            "the service has moved while its call to `{method}` was queued, and an undone module expects another reply; send it again"
+        );
+        return Ok(Some(Err(build_rejection(RejectionReason::Conflict, message))));
+    }
+    Ok(Some(Ok(misreading_caller.map_or(callee_id, |(module, _)| module.module_id))))
 }
 
 /// Returns the method of a timer of `service` that runs on a withdrawn module.

@@ -57,7 +57,7 @@ pub use self::route_pages::{InductedPages, find_route_certificate};
 use self::route_pages::{RoutePublication, publish_all_routes, reset_publication};
 use self::routes::send_redirects;
 pub use self::routes::{dispatch_call, find_foreign_route};
-use self::settlement::{Settlements, confirm_settlements, repair_settlements};
+use self::settlement::{Settlements, confirm_settlements, end_settled_call_fences, repair_settlements};
 pub use self::settlement::{count_arrived_bytes, is_deleted_name_reserved, reserve_deleted_name};
 use self::source::{OutgoingMove, Stage, fail_moves_to};
 pub use self::source::{advance_moves, parse_service_key};
@@ -212,6 +212,7 @@ pub fn answer_move_peers(context: &mut BlockContext, loaded_module_id: Option<u6
     send_redirects(context);
     publish_all_routes(context)?;
     confirm_settlements(context);
+    end_settled_call_fences(context)?;
     answer_sources(context, loaded_module_id);
     Ok(())
 }

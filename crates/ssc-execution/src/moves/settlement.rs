@@ -17,6 +17,7 @@ use super::messages::{DestinationMessage, MoveMessage, send_move_message};
 use super::space::GRANT_SHARE_DIVISOR;
 use super::trust::{may_host_names, may_speak_for};
 use super::{Moves, read_records};
+use crate::block::call_fences::confirm_call_fences;
 use crate::block::call_windows::compute_min_capacity;
 use crate::block::context::BlockContext;
 use crate::state::keys::{Key, Table, join_key, read_key_number, read_record};
@@ -82,6 +83,14 @@ impl Moves {
     pub fn count_unsettled_batches(&self, peer: GroupId) -> u64 {
         self.settlements.batches.values().filter(|batch| batch.awaited_groups.contains(&peer)).count() as u64
     }
+
+    /// Returns whether a move of `name` that precedes `sequence` may still delay a call from `sender`, or with `None` from any group.
+    pub fn may_have_diverted_call(&self, name: &ServiceName, sender: Option<GroupId>, sequence: u64) -> bool {
+        self.settlements.batches.range(..sequence).any(|(_, batch)| {
+            batch.names.contains_hash(name.compute_hash())
+                && sender.is_none_or(|sender| batch.awaited_groups.contains(&sender))
+        })
+    }
 }
 
 /// Returns the `grant_bytes` of an offer of `names` to `destination`, or the group whose confirmation it must await.
@@ -96,7 +105,11 @@ pub(super) fn compute_offered_grants(
     let Some(awaited_group) = settlements.find_awaited_group(names, context.group) else { return Ok(own_bytes) };
     let is_unavailable = |group: &GroupId| state.counters.unavailable_groups.contains(group);
     let batches = settlements.batches.values().filter(|batch| batch.names.has_overlap(names));
-    if !batches.flat_map(|batch| &batch.awaited_groups).all(is_unavailable) {
+    // A call to an earlier host could bypass this group, and with it the call fence.
+    let mut fenced_batches = settlements.batches.range(..state.call_fences.get_last_sequence(context.group));
+    if !batches.flat_map(|batch| &batch.awaited_groups).all(is_unavailable)
+        || fenced_batches.any(|(_, batch)| batch.names.has_overlap(names))
+    {
         return Err(awaited_group);
     }
     // A host reserves only the largest offer of each source, so this one covers the other unsettled batches too.
@@ -219,6 +232,15 @@ pub(super) fn confirm_settlements(context: &mut BlockContext) {
         context.state.moves.settlements.requests.remove(&key);
         send_move_message(context, host, &MoveMessage::SettlementConfirmation(id));
     }
+}
+
+/// Ends the call fences that have waited for settlements, once all batches before them are settled.
+pub(super) fn end_settled_call_fences(context: &mut BlockContext) -> Result<(), StateError> {
+    let last_sequence = context.state.call_fences.get_last_sequence(context.group);
+    if last_sequence > 0 && context.state.moves.settlements.batches.range(..last_sequence).next().is_none() {
+        confirm_call_fences(context, context.group, u64::MAX)?;
+    }
+    Ok(())
 }
 
 /// Ends the waits for the confirmations of `peer`.

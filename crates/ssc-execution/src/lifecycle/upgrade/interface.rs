@@ -103,7 +103,7 @@ fn find_method_change(
 }
 
 /// Returns where a receiver with the type `old` fails on a reply or an event of the type `new`, or misses a member.
-fn find_reply_change(new: Type, old: Type, budget: &mut StepBudget) -> Result<Option<Mismatch>> {
+pub fn find_reply_change(new: Type, old: Type, budget: &mut StepBudget) -> Result<Option<Mismatch>> {
     let comparison = compare_types(Some(new), old, Usage::Reply, budget)?;
     Ok(comparison.mismatch.or(comparison.absent_member))
 }
@@ -166,8 +166,8 @@ fn plan_events(
     graph.extract_history(roots, |name| new_types.contains_key(name), budget)
 }
 
-/// Returns the methods for which the suspended `module` can send a timer or a call to its own service that `new` does not read whole.
-/// The inner error is why `module` must be drained: `new` would misread such work, or `may_withdraw` is not set.
+/// Returns the methods for which the suspended `module` can send a timer or a call to its own service that `new` does not read whole,
+/// or whose reply from `new` it would misread. The inner error is why `module` must be drained: `new` would misread such work, or `may_withdraw` is not set.
 pub fn list_withdrawn_methods(
     module: &LiveModule,
     new: &Schema,
@@ -197,14 +197,14 @@ pub fn list_withdrawn_methods(
             return Ok(Err(format!("{action} whose {}", mismatch.describe_at("argument"))));
         }
         if module.can_call
-            && !may_withdraw
             && let Some(mismatch) =
                 find_reply_change(new.get_type(new_method.reply), old.get_type(method.reply), budget)?
         {
-            return Ok(Err(format!(
-                "they can call their own service's `{name}` whose {}",
-                mismatch.describe_at("reply")
-            )));
+            if !may_withdraw {
+                let change = mismatch.describe_at("reply");
+                return Ok(Err(format!("they can call their own service's `{name}` whose {change}")));
+            }
+            names.insert(method.name.clone());
         }
     }
     Ok(Ok(names))

@@ -71,6 +71,79 @@ fn timer_that_needs_an_undone_module_refuses_a_complete_export_and_an_upgrade_th
 }
 
 #[test]
+fn imported_timer_that_needs_an_undone_module_fails_unless_a_module_reads_it() {
+    for is_extended_again in [false, true] {
+        let timers = build_extended_calls(0).into_iter().map(|timer| SetTimer(timer, HOUR_MS));
+        let mut fixture = undo_beside_sleeper(FIRST, EXTENDED, |_| timers.collect());
+        fixture.skip_hour();
+        fixture.cluster.run_rounds(3);
+        let snapshot: SnapshotDescription =
+            decode_reply(&fixture.run_command(Command::StartExport { allows_incomplete: true }));
+        let pages = export::read_pages(&mut fixture.cluster, &fixture.service, snapshot.id, |_| {});
+        decode_reply::<()>(&fixture.run_command(Command::ForceDelete));
+        decode_reply::<()>(&fixture.run_import(&(snapshot, pages)));
+        if is_extended_again {
+            decode_reply::<()>(&fixture.run_upgrade(EXTENDED));
+        }
+        fixture.skip_hour();
+        fixture.cluster.drain_work();
+        let expected_trace = if is_extended_again { vec![(0, 2), (1, 2), (2, 2), (3, 2)] } else { vec![(0, 0)] };
+        assert_eq!(fixture.read_trace(), expected_trace);
+        let errors = fixture.cluster.describe_service(&fixture.service).errors;
+        assert_eq!(errors.failed_timer_count, 4 - expected_trace.len() as u64);
+    }
+}
+
+/// Pairs of replies of which the second one cannot read the first.
+const CHANGED_REPLIES: [(&str, &str); 3] = [
+    ("{amount: u8}", "{amount: u8, fee: u8}"),
+    ("{amount: u8}", "{amount: u8, fee: u8 = 0}"),
+    ("array {amount: u8, fee: u8}", "array {fee: u8, amount: u8}"),
+];
+
+/// Returns a service that runs version 0 again, while an invocation of version 1 is about to await `trace(1)` and to send `trace(2)`.
+fn undo_reply_beside_sleeper((first, undone): (&str, &str)) -> Fixture {
+    let mut fixture = Fixture::new(&format!("trace(id: u8): {first}"));
+    let (upgrade, service) = (fixture.upload_version(&format!("trace(id: u8): {undone}")), fixture.service.clone());
+    decode_reply::<()>(&fixture.run_command(Command::Upgrade(allow_break(upgrade))));
+    let [awaited, sent] = [1, 2].map(|id| build_trace(json!([id])));
+    fixture.submit_script([Sleep(HOUR_MS), Await(service.clone(), awaited), Send(service, sent)]);
+    decode_reply::<()>(&fixture.run_undo());
+    fixture
+}
+
+#[test]
+fn own_call_runs_on_the_undone_module_of_a_caller_that_would_misread_the_deployed_reply() {
+    for (replies, moves) in CHANGED_REPLIES.into_iter().flat_map(|replies| [(replies, false), (replies, true)]) {
+        let mut fixture = undo_reply_beside_sleeper(replies);
+        if moves {
+            decode_reply::<()>(&fixture.run_upgrade(&format!("trace(id: u8): {} others: u8", replies.0)));
+            fixture.cluster.move_service(&fixture.service, 1);
+        }
+        fixture.run_script([Await(fixture.service.clone(), build_trace(json!([0])))]);
+        fixture.skip_hour();
+        fixture.cluster.drain_work();
+        let version = if moves { 2 } else { 0 };
+        assert_eq!(fixture.read_trace(), [(0, version), (1, 1), (2, version)], "{replies:?}");
+        fixture.cluster.verify_replay(1);
+        fixture.finish_test();
+    }
+}
+
+#[test]
+fn own_call_that_has_moved_in_the_queue_is_rejected_if_its_caller_may_misread_the_reply() {
+    let mut fixture = undo_reply_beside_sleeper(CHANGED_REPLIES[2]);
+    decode_reply::<()>(&fixture.run_command(Command::Pause));
+    fixture.skip_hour();
+    fixture.cluster.run_rounds(3);
+    fixture.cluster.move_service(&fixture.service, 1);
+    decode_reply::<()>(&fixture.run_command(Command::Resume));
+    fixture.cluster.drain_work();
+    assert_eq!(fixture.read_trace(), [(2, 0)]);
+    fixture.finish_test();
+}
+
+#[test]
 fn invocation_that_can_call_its_service_with_another_meaning_is_drained() {
     let cases = [
         (SWAPPED, "`argument` has `fee` at index 1"),
@@ -156,6 +229,47 @@ fn call_in_a_stream_is_rejected_exactly_if_it_was_sent_before_its_parameters_wer
         fixture.cluster.drain_work();
         assert_eq!(fixture.read_trace(), [(0, 0), (4, 0)], "{case}");
         assert_eq!(fixture.cluster.describe_service(&fixture.controllers[1]).errors.discarded_error_count, 1, "{case}");
+        fixture.cluster.verify_replay(1);
+        fixture.finish_test();
+    }
+}
+
+#[test]
+fn call_to_an_earlier_host_is_rejected_if_it_was_sent_before_its_parameters_were_reordered() {
+    use crate::moves::{build_order, build_scope};
+    for moves_again in [false, true] {
+        let (mut cluster, [first, second, caller, other]) =
+            Cluster::with_module(build_scan_limits(), [0, 1, 2, 3], build_guest("", 0));
+        let (service, first_module) =
+            (cluster.find_name(0, "dev/guest"), cluster.upload_module(build_guest(ORDERED, 0)));
+        let command = Command::Create { module: first_module, argument: Bytes::new(), controllers: Vec::new() };
+        cluster.call_command::<()>(&service, command);
+        // The first move of a group waits for all groups.
+        cluster.move_service(&first, 1);
+        cluster.move_service(&second, 3);
+        let mut fixture = Fixture { cluster, service, controllers: [other, caller], first_module, last_version: 0 };
+        let upgrade = allow_break(fixture.upload_version(SWAPPED));
+        fixture.cluster.drain_work();
+        fixture.cluster.stalled_stream = Some((GroupId(2), GroupId(0)));
+        let id = fixture.send_calls(1, [build_trace(json!([10, 3])), build_script([Trace(0)])]);
+        fixture.cluster.wait_for_reply::<()>(id);
+        fixture.cluster.groups[2].is_down = true;
+        fixture.cluster.move_service(&fixture.service, 1);
+        decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
+        if moves_again {
+            fixture.cluster.start_move(GroupId(1), build_order(build_scope(&fixture.service), 3));
+        }
+        for _ in 0..30 {
+            fixture.cluster.time = fixture.cluster.time.add_ms(1000);
+            fixture.cluster.run_rounds(3);
+        }
+        fixture.send_calls(0, [build_trace(json!([4, 10]))]);
+        fixture.cluster.run_rounds(10);
+        (fixture.cluster.stalled_stream, fixture.cluster.groups[2].is_down) = (None, false);
+        fixture.cluster.drain_work();
+        fixture.send_calls(1, [build_trace(json!([5, 10]))]);
+        fixture.cluster.drain_work();
+        assert_eq!(fixture.read_trace(), [(4, 1), (0, 1), (5, 1)], "moves_again={moves_again}");
         fixture.cluster.verify_replay(1);
         fixture.finish_test();
     }
