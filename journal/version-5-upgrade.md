@@ -20,6 +20,8 @@ Version 5 changes execution results, and `ssc cluster upgrade` had only run agai
 
 That assertion found the first version of the test too weak: with one erasing client, the group had deleted all range tombstones before its freeze. Four concurrent erasures outrun it.
 
+At first it also allowed no failed request. That failed once beside the other suites, and in 3 of 3 concurrent runs on three shared cores, always before the upgrade: the load saturated the unoptimized binary of version 4, whose gateway then answered 503. So it now repeats a declined request, and accepts a refused call that has not run. A second test has the same kills and only the calls between the groups, and allows neither.
+
 ## Groups that a bug of version 4 has stopped
 
 Each remedy ran on the released binary, after the script that shows the halt, and was followed by the upgrade.

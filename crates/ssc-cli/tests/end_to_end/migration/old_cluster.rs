@@ -175,12 +175,16 @@ impl OldCluster {
         stream.write_all(&[head.as_bytes(), &body].concat()).map(|()| stream)
     }
 
-    pub fn try_request(&self, request: &PreparedRequest) -> Option<Receipt> {
+    /// An error has the response of the gateway, or why there is none.
+    pub fn try_request(&self, request: &PreparedRequest) -> Result<Receipt, String> {
         let mut response = Vec::new();
-        self.send_request(request).ok()?.read_to_end(&mut response).ok()?;
-        let body = &response[response.windows(4).position(|window| window == b"\r\n\r\n")? + 4..];
-        let replies = response.starts_with(b"HTTP/1.1 200").then(|| codec::decode(body).ok())??;
-        Some(Receipt { request: request.get_request().clone(), replies })
+        let result = self.send_request(request).and_then(|mut stream| stream.read_to_end(&mut response));
+        result.map_err(|error| error.to_string())?;
+        let body_index = response.windows(4).position(|window| window == b"\r\n\r\n").map(|index| index + 4);
+        let body = body_index.filter(|_| response.starts_with(b"HTTP/1.1 200")).map(|index| &response[index..]);
+        let replies = body.and_then(|body| codec::decode(body).ok());
+        let replies = replies.ok_or_else(|| String::from_utf8_lossy(&response).into_owned())?;
+        Ok(Receipt { request: request.get_request().clone(), replies })
     }
 
     /// Runs `action`, which must get a reply.
@@ -188,7 +192,7 @@ impl OldCluster {
     pub fn run_action(&self, group: u16, action: Action) -> Receipt {
         let (mut request, mut receipt) = (self.sign_request(group, action.clone()), None);
         wait_until("the outcome is certified", || {
-            receipt = self.try_request(&request);
+            receipt = self.try_request(&request).ok();
             // A signed read is answered once, and the gateway may have lost that answer.
             let replayed = RequestOutcome::Unknown(ssc_types::UnknownReason::Replayed);
             if receipt.take_if(|receipt| receipt.replies.replies[0].outcome == replayed).is_some() {

@@ -89,12 +89,17 @@ fn count_serving_members(cluster: &Cluster, group: u16, version: u32) -> usize {
 
 /// Upgrades `group` with the command of `release`, and kills its leader: in group 0 once the state is frozen, and in group 1
 /// between the two binaries. Returns the process of that member, which is started again as version 4.
-fn upgrade_group(old: &OldCluster, group: u16, release: Release, calls: &CallLoad) -> Process {
+fn upgrade_group(
+    old: &OldCluster,
+    group: u16,
+    release: Release,
+    calls: &CallLoad,
+    handle_freeze: impl FnOnce(),
+) -> Process {
     let cluster = &old.hosts.cluster;
     let leader = cluster.fetch_statuses(group.into())[0]["leader"].as_u64().unwrap() as usize;
     let replica = format!("{group}.{leader}");
     let log_paths = [0, 1, 2, 3].map(|member| cluster.get_path(&format!(".ssc/logs/{group}.{member}.log")));
-    let erasures = ErasureLoad::start(cluster, group);
     if group == 1 {
         fs::write(cluster.get_path(&format!("kill-{replica}")), "").unwrap();
     }
@@ -109,7 +114,7 @@ fn upgrade_group(old: &OldCluster, group: u16, release: Release, calls: &CallLoa
     if group == 0 {
         cluster.kill_replicas(leader..leader + 1);
     }
-    erasures.stop_and_check(cluster);
+    handle_freeze();
     wait_until("three members serve in version 5", || count_serving_members(cluster, group, 5) == 3);
     calls.wait_for_progress();
 
@@ -117,11 +122,16 @@ fn upgrade_group(old: &OldCluster, group: u16, release: Release, calls: &CallLoa
         VERSION_4.build_command(cluster, &format!("node run --cluster .ssc/cluster.toml --replica {replica}"));
     let member = Process::spawn(restart.stderr(fs::File::options().append(true).open(&log_paths[leader]).unwrap()));
     wait_until("all members serve in version 5", || count_serving_members(cluster, group, 5) == 4);
-    assert_eq!(
-        command.wait_for_exit().parse_json(0)["outdated_groups"],
-        if group == 0 { json!([1]) } else { json!([]) }
-    );
+    let report = command.wait_for_exit().parse_json(0);
+    assert!(!report["outdated_groups"].as_array().unwrap().contains(&json!(group)), "{report}");
+    member
+}
 
+/// As [`upgrade_group`], while rows are erased. It checks that the last state of version 4 has [`EXPECTED_RECORDS`].
+fn upgrade_group_with_state(old: &OldCluster, group: u16, release: Release, calls: &CallLoad) -> Process {
+    let cluster = &old.hosts.cluster;
+    let erasures = ErasureLoad::start(cluster, group);
+    let member = upgrade_group(old, group, release, calls, || erasures.stop_and_check(cluster));
     let paths = run_shell(cluster, &format!("dirname handover/{group}.*/checkpoint"));
     let mut states = paths.lines().map(|path| decode_checkpoint(cluster, path));
     let names = states.find(|names| names.contains("KeyGeneration.frozen")).expect("a member has the last checkpoint");
@@ -222,20 +232,20 @@ fn released_version_upgrades_under_load_and_loses_nothing() {
     let server = server;
     let works = works.map(|work| work.start_work(cluster));
     server.wait_for_requests(works.len());
-    let members = CallLoad::run_during(&old, |calls| {
+    let members = CallLoad::run_during(&old, true, |calls| {
         let wait_for_progress = |step| {
             print_step(step);
             calls.wait_for_progress();
             shop.wait_for_progress();
         };
         wait_for_progress("the load runs");
-        let first_member = upgrade_group(&old, 0, VERSION_4, calls);
+        let first_member = upgrade_group_with_state(&old, 0, VERSION_4, calls);
         wait_for_progress("group 0 runs version 5");
         exchange_exports(cluster);
         inspect_services(cluster);
         wait_until("group 1 still serves in version 4", || count_serving_members(cluster, 1, 4) == 4);
         print_step("the exports are imported");
-        let second_member = upgrade_group(&old, 1, CURRENT_VERSION, calls);
+        let second_member = upgrade_group_with_state(&old, 1, CURRENT_VERSION, calls);
         wait_for_progress("group 1 runs version 5");
         server.answer_requests();
         works.iter().for_each(|work| work.finish_unblocked_work(cluster));
@@ -260,4 +270,19 @@ fn released_version_upgrades_under_load_and_loses_nothing() {
     cluster.start_dev(&[]);
     works.iter().for_each(|work| work.finish_timed_work(cluster));
     print_step("the timers have run");
+}
+
+/// The load of the previous test can saturate the unoptimized binary of version 4, which then declines requests without any upgrade.
+#[test]
+#[ignore = "needs the old binaries; run scripts/test-migration"]
+fn no_request_and_no_call_fails_at_the_handovers_of_the_released_version() {
+    let old = start_cluster();
+    CallLoad::deploy_services(&old.hosts.cluster);
+    let _members = CallLoad::run_during(&old, false, |calls| {
+        calls.wait_for_progress();
+        let members = [(0, VERSION_4), (1, CURRENT_VERSION)]
+            .map(|(group, release)| upgrade_group(&old, group, release, calls, || {}));
+        calls.wait_for_progress();
+        members
+    });
 }

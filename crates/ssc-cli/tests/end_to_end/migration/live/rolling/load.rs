@@ -35,10 +35,13 @@ impl Drop for StopGuard<'_> {
     }
 }
 
-/// Updates through the gateway of version 4 that call the other group. None is repeated, so none may fail. Each client has its
-/// own log, whose indices show that every call has run exactly once and in order.
+/// Updates through the gateway of version 4 that call the other group. Each client has its own log, whose indices show that every
+/// call has run exactly once and in order.
 #[derive(Default)]
 pub struct CallLoad {
+    /// Whether other load may saturate the groups. They then decline updates, which are sent again, and refuse calls.
+    /// Otherwise no update and no call may fail.
+    allows_overload: bool,
     update_counts: [AtomicU64; CLIENT_COUNT],
     is_stopping: AtomicBool,
 }
@@ -56,8 +59,8 @@ impl CallLoad {
         }
     }
 
-    pub fn run_during<T>(old: &OldCluster, run_steps: impl FnOnce(&Self) -> T) -> T {
-        let load = &Self::default();
+    pub fn run_during<T>(old: &OldCluster, allows_overload: bool, run_steps: impl FnOnce(&Self) -> T) -> T {
+        let load = &Self { allows_overload, ..Self::default() };
         std::thread::scope(|scope| {
             let _guard = StopGuard(&load.is_stopping);
             (0..CLIENT_COUNT).for_each(|client| _ = scope.spawn(move || load.run_client(old, client)));
@@ -74,11 +77,21 @@ impl CallLoad {
         while !self.is_stopping.load(SeqCst) {
             let request =
                 old.sign_request(group, build_update(&source, "append_to_all", &([&log.name], CALLS_PER_UPDATE)));
-            let receipt =
-                old.try_request(&request).unwrap_or_else(|| panic!("an update of client {client} has failed"));
-            let indices: Vec<Result<u64, Value>> = decode_cbor(receipt.get_reply()).unwrap();
-            assert_eq!(indices, Vec::from_iter((line_count..line_count + CALLS_PER_UPDATE).map(Ok)), "client {client}");
-            line_count += CALLS_PER_UPDATE;
+            let mut result = Err(String::new());
+            wait_until("the update has an outcome", || {
+                result = old.try_request(&request);
+                let is_overload =
+                    |error: &String| ["HTTP/1.1 503", "HTTP/1.1 504"].iter().any(|status| error.starts_with(status));
+                !(self.allows_overload && result.as_ref().is_err_and(is_overload))
+            });
+            let receipt = result.unwrap_or_else(|error| panic!("an update of client {client} has failed: {error}"));
+            let mut indices: Vec<Result<u64, Value>> = decode_cbor(receipt.get_reply()).unwrap();
+            assert_eq!(indices.len() as u64, CALLS_PER_UPDATE);
+            let refusal = Err(json!({ "Refused": "GroupUnavailable" }));
+            indices.retain(|index| !(self.allows_overload && *index == refusal));
+            let expected_indices = Vec::from_iter((line_count..).take(indices.len()).map(Ok));
+            assert_eq!(indices, expected_indices, "client {client}");
+            line_count += indices.len() as u64;
             self.update_counts[client].fetch_add(1, SeqCst);
         }
         assert_eq!(log.query("get_line_count", json!([])), line_count);
