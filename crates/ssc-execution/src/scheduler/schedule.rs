@@ -43,8 +43,8 @@ fn parse_cron(expression: &str) -> Result<Cron, String> {
     if expression.len() > MAX_CRON_BYTES || !expression.is_ascii() {
         return Err(format!("the cron expression is not ASCII text of at most {MAX_CRON_BYTES} bytes"));
     }
-    // As in Vixie cron, the day and the weekday must both match if one starts with `*`. The library counts only a plain `*`.
-    let has_star = expression.split_whitespace().skip(2).step_by(2).any(|field| field.starts_with('*'));
+    // `*/1` as the day or the weekday means `*`, so the other field decides. The library counts only a plain `*`.
+    let has_star = expression.split_whitespace().skip(2).step_by(2).any(|field| field == "*/1");
     let parser =
         CronParser::builder().seconds(Seconds::Disallowed).year(Year::Disallowed).dom_and_dow(has_star).build();
     parser.parse(expression).map_err(|error| format!("invalid cron expression {expression:?}: {error}"))
@@ -264,8 +264,8 @@ mod tests {
             ("0 0 20 * 1", "2027-01-11T00:00:00Z"),
             ("0 0 20 * */1", "2027-01-20T00:00:00Z"),
             ("0 0 */1 * 3", "2027-01-13T00:00:00Z"),
-            ("0 0 */2 * 4", "2027-01-21T00:00:00Z"),
-            ("0 0 15-21 * */7", "2027-01-17T00:00:00Z"),
+            ("0 0 */2 * 4", "2027-01-11T00:00:00Z"),
+            ("0 0 15-21 * */7", "2027-01-10T00:00:00Z"),
             ("0 0 1-31/2 * 4", "2027-01-11T00:00:00Z"),
             ("0 0 L * *", "2027-01-31T00:00:00Z"),
             ("0 0 29 2 *", "2028-02-29T00:00:00Z"),
