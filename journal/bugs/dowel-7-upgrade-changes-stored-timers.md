@@ -4,7 +4,7 @@
 
 **Symptom.** After `ssc cluster upgrade 5`, without a deployment: (a) `0 6 */2 * MON` needs both fields to match, and (b) setting an interval again no longer postpones it.
 
-**Cause.** (a) The fix of specs-10 took the whole rule of Vixie cron, although version 4 documents that either field matches. (b) The fix of reports-2, by design.
+**Cause.** (a) The fix of specs-10 took the whole rule of Vixie cron, although version 4 documents that either field matches. (b) The fix of [reports-2](builder-3-timer-set-again.md), by design.
 
 **Fix.** (a) Only `*/1` counts as `*`. (b) Not changed. A service that sets its interval in every call, and one that postpones it in every call, make the same host calls, so only one meaning can hold. The meaning of version 4 loses runs, and the other has `cancel_timer` and `from_delay_ms`. The changelog has the step to take before the upgrade.
 
