@@ -15,4 +15,4 @@ owns it. The plan, the scan and the drain use them.
 `invariant_needs_each_check` finds a changed default in history 18 if the scan ignores the recorded types.
 
 **Cost.** The formats of a service hold a copy of each storage type that has a hidden member, within their 128 KiB. A name that was hidden
-keeps its default for as long as its storage field has data. What version 4 has hidden has no recorded type, and gets only the checks of that version.
+keeps its default for as long as its storage field has data. What version 4 has hidden has no recorded type, and gets the [samples of a port](dowel-8-data-hidden-by-version-4.md).

@@ -10,6 +10,12 @@
 moves before a fence are settled, it also rejects forwarded calls, and those of the groups that have not confirmed the move. The names do not move on meanwhile, because
 the first host would then forward past the group that has the fence.
 
-**Test.** `call_to_an_earlier_host_is_rejected_if_it_was_sent_before_its_parameters_were_reordered`, which failed without the fix.
+The held calls of a moved *caller* passed it too. Their group now delays its confirmation until it has sent them, and the callee's own group rejects them at the upgrade.
 
-**Cost.** After a move and such an upgrade, a further move of that batch waits for an unavailable group. No format changes.
+**Test.** `held_call_of_a_moved_caller_is_rejected_if_it_was_sent_before_its_parameters_were_reordered` and
+`call_to_an_earlier_host_is_rejected_if_it_was_sent_before_its_parameters_were_reordered`, which failed without the fix.
+
+**Cost.** After a move and such an upgrade, a further move of that batch waits for an unavailable group. A hold of moved callers also delays the
+confirmation of a smaller window. No format changes.
+
+**What remains** (reasoned, not run): a held call of a moved caller is not fenced if its group runs version 4, or if the callee also moves before the hold ends.

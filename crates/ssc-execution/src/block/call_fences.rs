@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use ssc_types::{CallOutcome, GroupId, MethodName, RejectionReason, ServiceName, StateError, StateRead, StateWrite};
 
 use crate::block::context::BlockContext;
+use crate::moves::reject_held_calls;
 use crate::resources::cost::STATE_ENTRY_FUEL;
 use crate::scheduler::task::CallOrigin;
 use crate::state::keys::{Key, Table, read_record, scan_records};
@@ -62,6 +63,9 @@ pub fn start_call_fence(
     if methods.is_empty() {
         return Ok(());
     }
+    reject_held_calls(context, name, |method| {
+        methods.contains(method.as_str()).then(|| reject_earlier_argument(name, method))
+    })?;
     let sequence = context.state.counters.allocate_sequence();
     let is_unsettled = context.state.moves.may_have_diverted_call(name, None, sequence);
     for (peer, _) in context.registry.iter_active_groups().filter(|(peer, _)| *peer != context.group || is_unsettled) {

@@ -228,8 +228,10 @@ pub fn apply_received_grants(context: &mut BlockContext) {
             change_windows(context, peer, |windows| windows.usable_bytes = received_bytes);
         }
         let (credits, held_bytes) = (&context.state.credits, context.state.moves.get_held_bytes());
-        // All open calls but the held ones precede the confirmation in the stream.
+        // All open calls but the held ones precede the confirmation in the stream. It also ends the call fences of `peer`, which knows
+        // only the holds that a move of its own services has caused.
         if let Some(grant_id) = unconfirmed_id
+            && !context.state.moves.may_hold_moved_caller_call(peer)
             && (held_bytes == 0 || credits.get_open_bytes(peer) <= credits.compute_max_open_bytes(received_bytes))
         {
             change_windows(context, peer, |windows| windows.unconfirmed_id = None);

@@ -11,12 +11,12 @@
 //! repeated fence of a refresh has a *probe*, which no hold stops. It is answered only after [`MAX_HOP_COUNT`] hops.
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{CallOutcome, GroupId, HashRanges, ServiceName, StateError, StateWrite, Timestamp};
+use ssc_types::{CallOutcome, GroupId, HashRanges, MethodName, ServiceName, StateError, StateWrite, Timestamp};
 
 use super::messages::{MoveMessage, send_move_message};
 use super::routes::{MAX_HOP_COUNT, RoutedCall, dispatch_routed_call, route_call, set_routes};
 use super::trust::{exchange_successors, may_speak_for};
-use super::{Moves, build_prefix_end};
+use super::{Moves, build_prefix_end, read_records};
 use crate::block::context::BlockContext;
 use crate::resources::cost::STATE_ENTRY_FUEL;
 use crate::scheduler::task::Origin;
@@ -145,6 +145,12 @@ impl Moves {
         self.holds.values().any(|hold| hold.peer == peer)
     }
 
+    /// Returns whether a hold of moved callers may have calls that will go to `peer`.
+    pub fn may_hold_moved_caller_call(&self, peer: GroupId) -> bool {
+        let mut holds = self.holds.values().filter(|hold| matches!(hold.kind, HoldKind::Callers(_)));
+        self.held_bytes > 0 && holds.any(|hold| !self.routes.select_hashes(&hold.callees, peer).is_empty())
+    }
+
     /// Returns whether a route that leads to `peer` is being replaced.
     pub fn has_refresh_from(&self, peer: GroupId) -> bool {
         self.holds.values().any(|hold| hold.kind == HoldKind::Refresh && hold.peer == peer)
@@ -251,6 +257,21 @@ pub fn reject_held_call(context: &mut BlockContext, key: &[u8], rejection: CallO
         None => context.send_outcome(Origin::Call(routed.call.origin), rejection)?,
     }
     Ok(routed.measure_size())
+}
+
+/// Ends each held call to `name` for whose method `build_rejection` returns an outcome.
+pub fn reject_held_calls(
+    context: &mut BlockContext,
+    name: &ServiceName,
+    build_rejection: impl Fn(&MethodName) -> Option<CallOutcome>,
+) -> Result<(), StateError> {
+    for (key, routed) in read_records::<RoutedCall>(context.tree, Table::HeldCall, &[name.compute_hash()])? {
+        context.charge_fuel(STATE_ENTRY_FUEL);
+        if let Some(rejection) = build_rejection(&routed.call.payload.method).filter(|_| routed.callee == *name) {
+            reject_held_call(context, &key, rejection)?;
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn handle_fence(context: &mut BlockContext, source: GroupId, fence: Fence) -> Result<(), StateError> {

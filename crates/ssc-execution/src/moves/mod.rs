@@ -44,7 +44,7 @@ pub use self::deleted_data::{drain_next_members, has_outgoing_copy, list_streams
 use self::destination::{IncomingBatch, answer_sources, discard_batches};
 pub use self::ended_calls::record_ended_call;
 use self::holds::Hold;
-pub use self::holds::reject_held_call;
+pub use self::holds::{reject_held_call, reject_held_calls};
 pub use self::key_expiry::find_retention_start;
 use self::messages::take_fragments;
 pub use self::messages::{has_move_message_space, induct_move_message};

@@ -1,14 +1,15 @@
 //! Finds the data whose meaning an upgrade may change although it decodes. The developer must confirm each such *path*.
 //!
-//! An undeclared module shows neither the defaults of its fields nor the order in its arrays. No schema shows what an `Encoded<T>` means,
-//! so the new module [re-encodes](super::reencoding) each stored one.
+//! An undeclared module shows neither the defaults of its fields nor the order in its arrays, and neither does the record of what
+//! protocol version 4 has hidden. No schema shows what an `Encoded<T>` means, so the new module
+//! [re-encodes](super::reencoding) each stored one.
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, CallOutcome, MethodName, RejectionReason};
 use ssc_value::cbor::{NULL, Reader};
 use ssc_value::schema::{
-    Field, LOG_KEY_LAYOUT, Node, NodeIndex, OpaqueParts, Schema, StepBudget, list_opaque_argument_parts,
-    list_opaque_parts,
+    Field, LOG_KEY_LAYOUT, Node, NodeIndex, OpaqueParts, Schema, StepBudget, ValueSource, check_retyped_value,
+    list_opaque_argument_parts, list_opaque_parts,
 };
 
 use super::checks::ModulePair;
@@ -87,6 +88,31 @@ fn format_fields(fields: &[Field], item: &[u8]) -> String {
     Vec::from_iter(fields.iter().take(MAX_PRINTED_FIELD_COUNT).map_while(format_field)).join(", ")
 }
 
+/// Returns whether the new module reads a part of `value`, in the storage field `prefix`, whose written type the service lacks.
+fn reads_untyped_data(modules: ModulePair, prefix: &str, value: &[u8], budget: &mut StepBudget) -> bool {
+    let ModulePair { deployed, new, formats, .. } = modules;
+    if deployed.declared.is_none() {
+        return true;
+    }
+    let Some(written) = formats.stored_types.find_type(prefix).or(deployed.find_value_type(prefix)) else {
+        return true;
+    };
+    let (hidden, Some(read)) = (&formats.hidden_members, new.find_value_type(prefix)) else { return false };
+    if hidden.is_empty() {
+        return false;
+    }
+    let [Ok(old_members), Ok(new_members)] =
+        [written, read].map(|value_type| check_retyped_value(value_type, None, value, ValueSource::Storage, budget))
+    else {
+        return false;
+    };
+    let claimed_names = old_members.into_keys().filter(|name| !new_members.contains_key(name));
+    claimed_names.map(String::from_utf8_lossy).any(|name| {
+        (hidden.is_incomplete || hidden.types.contains_key(&*name))
+            && !formats.stored_types.list_hidden_names().contains(&*name)
+    })
+}
+
 impl Review {
     pub fn new(confirmed_paths: &[String]) -> Self {
         let mut confirmed_paths = confirmed_paths.to_vec();
@@ -112,12 +138,15 @@ impl Review {
         let (Some(new), Some(value_type)) = (&modules.new.declared, modules.new.find_value_type(prefix)) else {
             return 0;
         };
-        let (is_port, key) = (modules.deployed.declared.is_none(), &key[prefix.len()..]);
-        let layout = &modules.new.key_layouts[prefix];
-        if (!is_port && new.encoded_nodes.is_empty()) || (key.is_empty() && layout.parts == LOG_KEY_LAYOUT) {
+        let (key, layout) = (&key[prefix.len()..], &modules.new.key_layouts[prefix]);
+        if key.is_empty() && layout.parts == LOG_KEY_LAYOUT {
             return 0;
         }
         let budget = &mut StepBudget::default();
+        let is_port = reads_untyped_data(modules, prefix, value, budget);
+        if !is_port && new.encoded_nodes.is_empty() {
+            return budget.get_step_count();
+        }
         let parts = list_opaque_parts(value_type, value, budget);
         if is_port {
             let locate = || {

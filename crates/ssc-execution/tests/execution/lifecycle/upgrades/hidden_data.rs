@@ -58,13 +58,40 @@ fn repeated_releases_and_undos_do_not_grow_the_formats() {
     assert_eq!(sizes, [sizes[0]; 4]);
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Version4Members {
+    types: std::collections::BTreeMap<String, Option<Digest>>,
+    is_incomplete: bool,
+}
+
+#[test]
+fn data_that_version_4_has_hidden_shows_a_sample_until_its_path_is_confirmed() {
+    let cases = [
+        ("others: u8", "others: u8, items: T", json!([100, 3]), None),
+        ("items: enum {A, *}", "items: enum {A, B: T, *}", json!({"B": [100, 3]}), Some("B")),
+    ];
+    for (first, template, value, hidden_name) in cases {
+        let mut fixture = Fixture::new(first);
+        decode_reply::<()>(&fixture.run_upgrade(&template.replace('T', "array {amount: u8, fee: u8}")));
+        fixture.run_script([Put(0, value)]);
+        decode_reply::<()>(&fixture.run_undo());
+        let mut export = export::export_pages(&mut fixture.cluster, &fixture.service);
+        let types = hidden_name.into_iter().map(|name| (name.into(), Some(Digest::default()))).collect();
+        export.0.formats.iter_mut().find(|format| format.prefix.is_empty()).unwrap().schema =
+            encode_cbor(&Version4Members { types, is_incomplete: false });
+        decode_reply::<()>(&fixture.run_import(&export));
+        decode_reply::<()>(&fixture.run_upgrade(&format!("{first}, more: u8")));
+        let outcome = fixture.run_upgrade(&template.replace('T', "array {fee: u8, amount: u8}"));
+        assert_conflict(outcome, "{ fee: 100, amount: 3 }");
+        let upgrade = fixture.upload_version(&template.replace('T', "array {amount: u8, fee: u8}"));
+        let upgrade = Upgrade { unchecked_fields: vec!["items.Struct".into()], ..upgrade };
+        decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
+        decode_reply::<()>(&fixture.run_upgrade(&template.replace('T', "array {amount: u16, fee: u8}")));
+    }
+}
+
 #[test]
 fn formats_of_version_4_keep_their_checks_and_that_version_reads_the_new_ones() {
-    #[derive(serde::Serialize, serde::Deserialize)]
-    struct Version4Members {
-        types: std::collections::BTreeMap<String, Option<Digest>>,
-        is_incomplete: bool,
-    }
     let mut fixture = Fixture::new("items: {*}");
     decode_reply::<()>(&fixture.run_upgrade("items: {b: ?u16, *}"));
     fixture.run_script([Put(0, json!({"b": 300}))]);

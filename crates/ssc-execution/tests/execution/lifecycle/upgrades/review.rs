@@ -95,3 +95,13 @@ fn upgrade_refuses_an_encoded_item_that_is_written_during_its_scan_or_makes_the_
         fixture.finish_test();
     }
 }
+
+/// The expected failure of dowel-6. The SDK of version 4 describes an `Encoded<T>` as `Dynamic`, and cannot re-encode it.
+#[test]
+#[should_panic(expected = "the item 9 at the key 0x00000000 would read as 5")]
+fn first_rebuild_accepts_an_encoded_item_that_the_deployed_module_reads_alike() {
+    let mut fixture = Fixture::with_module(build_reencoding_guest("items: dynamic", 0, 5));
+    fixture.run_script([Put(0, json!(9))]);
+    let upgrade = fixture.upload_reencoder("items: encoded", 5);
+    decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
+}
