@@ -18,4 +18,4 @@ The held calls of a moved *caller* passed it too. Their group now delays its con
 **Cost.** After a move and such an upgrade, a further move of that batch waits for an unavailable group. A hold of moved callers also delays the
 confirmation of a smaller window. No format changes.
 
-**What remains** (reasoned, not run): a held call of a moved caller is not fenced if its group runs version 4, or if the callee also moves before the hold ends.
+**What remains:** a held call of a moved caller is not fenced if the callee also moves before the hold ends, which is an expected failure, or (not run) if its group runs version 4.

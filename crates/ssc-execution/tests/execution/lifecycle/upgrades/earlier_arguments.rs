@@ -275,41 +275,53 @@ fn call_to_an_earlier_host_is_rejected_if_it_was_sent_before_its_parameters_were
     }
 }
 
+/// Returns the trace of a service whose parameters are swapped while the group `destination` holds the calls of a moved caller.
+fn swap_beside_held_calls(destination: u16, moves_callee: bool) -> Vec<(u32, u32)> {
+    use crate::moves::{build_order, build_scope};
+    let (mut cluster, [caller]) = Cluster::with_module(build_scan_limits(), [2], build_guest("", 0));
+    let (service, first_module) = (cluster.find_name(0, "dev/guest"), cluster.upload_module(build_guest(ORDERED, 0)));
+    let command = Command::Create { module: first_module, argument: Bytes::new(), controllers: Vec::new() };
+    cluster.call_command::<()>(&service, command);
+    let controllers = [caller.clone(), caller.clone()];
+    let mut fixture = Fixture { cluster, service, controllers, first_module, last_version: 0 };
+    let upgrade = allow_break(fixture.upload_version(SWAPPED));
+    // A call that is open at the handoff makes the destination hold the later ones.
+    decode_reply::<()>(&fixture.run_command(Command::Pause));
+    fixture.send_calls(0, [build_script([Trace(0)])]);
+    fixture.cluster.run_rounds(3);
+    fixture.cluster.start_move(GroupId(2), build_order(build_scope(&caller), destination));
+    fixture.cluster.wait_for_handoff(&caller);
+    fixture.cluster.stalled_stream = Some((GroupId(destination), GroupId(2)));
+    fixture.cluster.run_rounds(5);
+    let id = fixture.send_calls(0, [build_trace(json!([10, 3])), build_script([Trace(1)])]);
+    fixture.cluster.wait_for_reply::<()>(id);
+    decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
+    decode_reply::<()>(&fixture.run_command(Command::Resume));
+    fixture.cluster.run_rounds(5);
+    if moves_callee {
+        fixture.cluster.start_move(GroupId(0), build_order(build_scope(&fixture.service), 2));
+        fixture.cluster.run_rounds(50);
+    }
+    fixture.cluster.stalled_stream = None;
+    fixture.cluster.drain_work();
+    fixture.send_calls(0, [build_trace(json!([4, 10]))]);
+    fixture.cluster.drain_work();
+    let trace = fixture.read_trace();
+    fixture.cluster.verify_replay(1);
+    fixture.finish_test();
+    trace
+}
+
 #[test]
 fn held_call_of_a_moved_caller_is_rejected_if_it_was_sent_before_its_parameters_were_reordered() {
-    use crate::moves::{build_order, build_scope};
-    let traces = [0, 1].map(|destination| {
-        let (mut cluster, [caller]) = Cluster::with_module(build_scan_limits(), [2], build_guest("", 0));
-        let (service, first_module) =
-            (cluster.find_name(0, "dev/guest"), cluster.upload_module(build_guest(ORDERED, 0)));
-        let command = Command::Create { module: first_module, argument: Bytes::new(), controllers: Vec::new() };
-        cluster.call_command::<()>(&service, command);
-        let controllers = [caller.clone(), caller.clone()];
-        let mut fixture = Fixture { cluster, service, controllers, first_module, last_version: 0 };
-        let upgrade = allow_break(fixture.upload_version(SWAPPED));
-        // A call that is open at the handoff makes the destination hold the later ones.
-        decode_reply::<()>(&fixture.run_command(Command::Pause));
-        fixture.send_calls(0, [build_script([Trace(0)])]);
-        fixture.cluster.run_rounds(3);
-        fixture.cluster.start_move(GroupId(2), build_order(build_scope(&caller), destination));
-        fixture.cluster.wait_for_handoff(&caller);
-        fixture.cluster.stalled_stream = Some((GroupId(destination), GroupId(2)));
-        fixture.cluster.run_rounds(5);
-        let id = fixture.send_calls(0, [build_trace(json!([10, 3])), build_script([Trace(1)])]);
-        fixture.cluster.wait_for_reply::<()>(id);
-        decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
-        decode_reply::<()>(&fixture.run_command(Command::Resume));
-        fixture.cluster.run_rounds(5);
-        fixture.cluster.stalled_stream = None;
-        fixture.cluster.drain_work();
-        fixture.send_calls(0, [build_trace(json!([4, 10]))]);
-        fixture.cluster.drain_work();
-        let trace = fixture.read_trace();
-        fixture.cluster.verify_replay(1);
-        fixture.finish_test();
-        trace
-    });
-    assert_eq!(traces, [[(0, 1), (1, 1), (4, 1)]; 2]);
+    assert_eq!([0, 1].map(|destination| swap_beside_held_calls(destination, false)), [[(0, 1), (1, 1), (4, 1)]; 2]);
+}
+
+/// An expected failure: the released call goes directly to the new host of its callee, which has no fence.
+#[test]
+#[should_panic(expected = "the held call has run with swapped arguments")]
+fn held_call_of_a_moved_caller_is_rejected_if_its_callee_also_moves() {
+    assert!(!swap_beside_held_calls(1, true).contains(&(10, 1)), "the held call has run with swapped arguments");
 }
 
 #[test]
