@@ -68,7 +68,7 @@ impl BlockContext<'_> {
         Ok(())
     }
 
-    /// Rejects the queued calls of `name`, which its running task has deleted, so that none waits for a later service of that name.
+    /// Rejects the queued calls of `name`, which has been deleted, so that none waits for a later service of that name.
     /// A creation and the later calls of its caller are meant for that service, and stay.
     pub fn reject_queued_calls(&mut self, name: &ServiceName) -> Result<(), StateError> {
         let mut creators = BTreeSet::new();

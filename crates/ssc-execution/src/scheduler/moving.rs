@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 
 use ssc_types::{ServiceName, StateError, StateWrite};
 
-use super::{Scheduler, Status};
+use super::{QueueIndex, Scheduler, Status};
 use crate::scheduler::task::{LaneId, Task};
 use crate::state::keys::Table;
 
@@ -41,13 +41,9 @@ impl Scheduler {
         }
     }
 
-    /// Ends the pause of `service`, which has a queue, and removes its tasks. The calls of each caller keep their order.
-    pub fn take_tasks(&mut self, service: &ServiceName, state: &mut impl StateWrite) -> Result<Vec<Task>, StateError> {
-        let index = self.open_queue(service);
-        self.list_queue(index);
-        let queue = &mut self.queues[index];
-        let mut record = std::mem::take(&mut queue.record);
-        let status = std::mem::take(&mut queue.status);
+    /// Gives queue `index`, whose tasks are removed outside its turn, the status [`Status::Empty`].
+    pub(super) fn deactivate_queue(&mut self, index: QueueIndex) {
+        let status = std::mem::take(&mut self.queues[index].status);
         if status == Status::Stalled {
             self.stalled_count -= 1;
         } else if status != Status::Empty {
@@ -55,6 +51,14 @@ impl Scheduler {
             self.heap.retain(|Reverse((.., other))| *other != index);
             self.arrivals.retain(|(.., other)| *other != index);
         }
+    }
+
+    /// Ends the pause of `service`, which has a queue, and removes its tasks. The calls of each caller keep their order.
+    pub fn take_tasks(&mut self, service: &ServiceName, state: &mut impl StateWrite) -> Result<Vec<Task>, StateError> {
+        let index = self.open_queue(service);
+        self.list_queue(index);
+        self.deactivate_queue(index);
+        let mut record = std::mem::take(&mut self.queues[index].record);
         self.request_bytes -= record.request_bytes;
         self.paused_count -= u64::from(record.is_paused);
         record.lanes.sort_by_key(|lane| lane.id > LaneId::HeldCalls && !lane.id.is_sealed());

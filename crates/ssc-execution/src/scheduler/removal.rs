@@ -5,7 +5,7 @@
 
 use ssc_types::{ServiceName, StateError, StateRead, StateWrite, Timestamp};
 
-use super::{QueueIndex, QueueRecord, Scheduler};
+use super::{QueueIndex, QueueRecord, Scheduler, Status};
 use crate::scheduler::lane::{Lane, SegmentId};
 use crate::scheduler::task::{LaneId, QueuedCall, Task, compute_task_bytes};
 use crate::state::keys::{Table, decode_record, read_key_number, scan_records};
@@ -97,8 +97,8 @@ impl Scheduler {
         Ok((expiry.calls, expiry.written_bytes))
     }
 
-    /// Takes the calls to `service`, whose task is running, for which `is_selected` holds. That function gets the calls of each
-    /// caller in their order. The other calls are stored again, and wait for the next wave.
+    /// Takes the calls to `service` for which `is_selected` holds, in its turn or outside a wave. That function gets the calls
+    /// of each caller in their order. The other calls are stored again, and wait for the next wave.
     pub fn take_calls(
         &mut self,
         state: &mut impl StateWrite,
@@ -106,6 +106,7 @@ impl Scheduler {
         mut is_selected: impl FnMut(&QueuedCall) -> bool,
     ) -> Result<Vec<QueuedCall>, StateError> {
         let index = self.open_queue(service);
+        let is_in_wave = self.queues[index].status == Status::InWave;
         let (record, mut calls) = (&mut self.queues[index].record, Vec::new());
         let lanes = record.lanes.iter_mut().filter(|lane| matches!(lane.id, LaneId::Calls(_)) || lane.id.is_sealed());
         let mut lanes = Vec::from_iter(lanes);
@@ -115,7 +116,7 @@ impl Scheduler {
             while !previous.is_empty() {
                 match previous.pop_task(state)? {
                     Task::Call(call) if is_selected(&call) => calls.push(call),
-                    task => lane.push_task(task, true),
+                    task => lane.push_task(task, is_in_wave),
                 }
             }
         }
@@ -123,6 +124,13 @@ impl Scheduler {
         for call in &calls {
             record.remove_call(call);
             self.source_usage.remove_call(call);
+        }
+        if !is_in_wave {
+            if !record.has_work() {
+                self.deactivate_queue(index);
+            }
+            (self.queues[index].is_changed, self.has_stale_statuses) = (true, true);
+            self.list_queue(index);
         }
         Ok(calls)
     }

@@ -186,6 +186,24 @@ fn forced_deletion_needs_no_previous_host_and_no_arriving_call_reaches_a_success
     cluster.expect_final_runs(&callee, 0);
 }
 
+#[test]
+fn end_of_an_arrival_leaves_no_queue_of_a_deleted_service() {
+    for call_count in [3, 4, 5] {
+        let (mut cluster, [_, callee, caller]) = start_cluster([0, 1, 1], &[]);
+        cluster.call_command::<()>(&callee, Command::Pause);
+        assert_eq!(cluster.send_one_way_calls(&caller, &callee, call_count, VALUE_BYTES), call_count);
+        cluster.start_arrival(&callee, 0);
+        cluster.groups[1].is_down = true;
+        assert!(cluster.try_forced_deletion(&callee));
+        cluster.groups[1].is_down = false;
+        // The harness compares the state in memory with the stored one.
+        cluster.run_checked_rounds(200);
+        let queues = cluster.groups[0].replica.executor.list_queues();
+        let backlog = queues.iter().find(|queue| queue.name == "backlogged_services").unwrap();
+        assert_eq!(backlog.count, Some(0));
+    }
+}
+
 const GROUP_COUNT: usize = 4;
 
 /// Deletes and creates `child` repeatedly. It is paused meanwhile, so its next state must run exactly the calls of its parent
