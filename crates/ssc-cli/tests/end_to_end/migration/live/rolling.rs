@@ -88,14 +88,14 @@ fn count_serving_members(cluster: &Cluster, group: u16, version: u32) -> usize {
 }
 
 /// Upgrades `group` with the command of `release`, and kills its leader: in group 0 once the state is frozen, and in group 1
-/// between the two binaries. Returns the process of that member, which is started again as version 4.
+/// between the two binaries. Returns the process of that member, which is started again as version 4, and the report.
 fn upgrade_group(
     old: &OldCluster,
     group: u16,
     release: Release,
     calls: &CallLoad,
     handle_freeze: impl FnOnce(),
-) -> Process {
+) -> (Process, serde_json::Value) {
     let cluster = &old.hosts.cluster;
     let leader = cluster.fetch_statuses(group.into())[0]["leader"].as_u64().unwrap() as usize;
     let replica = format!("{group}.{leader}");
@@ -124,14 +124,15 @@ fn upgrade_group(
     wait_until("all members serve in version 5", || count_serving_members(cluster, group, 5) == 4);
     let report = command.wait_for_exit().parse_json(0);
     assert!(!report["outdated_groups"].as_array().unwrap().contains(&json!(group)), "{report}");
-    member
+    (member, report)
 }
 
 /// As [`upgrade_group`], while rows are erased. It checks that the last state of version 4 has [`EXPECTED_RECORDS`].
 fn upgrade_group_with_state(old: &OldCluster, group: u16, release: Release, calls: &CallLoad) -> Process {
     let cluster = &old.hosts.cluster;
     let erasures = ErasureLoad::start(cluster, group);
-    let member = upgrade_group(old, group, release, calls, || erasures.stop_and_check(cluster));
+    let (member, report) = upgrade_group(old, group, release, calls, || erasures.stop_and_check(cluster));
+    assert_eq!(report["outdated_groups"], if group == 0 { json!([1]) } else { json!([]) });
     let paths = run_shell(cluster, &format!("dirname handover/{group}.*/checkpoint"));
     let mut states = paths.lines().map(|path| decode_checkpoint(cluster, path));
     let names = states.find(|names| names.contains("KeyGeneration.frozen")).expect("a member has the last checkpoint");
