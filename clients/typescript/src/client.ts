@@ -284,7 +284,9 @@ export class Client {
     const operation = await this.describeUpdate(call, idempotencyKey);
     // If no group answers, `submit` learns the outcome once this one returns or is retired.
     await this.routeUpdate(operation, this.createStepLimits(limits));
-    await this.refreshCorrection(operation.group, limits);
+    // Without a correction, an untimely delegation cannot sign a valid request, so the correction is retried.
+    const isOptional = !this.isDelegationUntimely(operation.group);
+    await this.refreshCorrection(operation.group, { ...limits, isOptional });
     return this.signOperation(operation);
   }
 

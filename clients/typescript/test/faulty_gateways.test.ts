@@ -115,6 +115,20 @@ test("prepareUpdate does not retry a gateway that is down", async (context) => {
   assert.equal(requestCount, 1);
 });
 
+test("prepareUpdate retries the clock correction if the delegation seems expired", async (context) => {
+  const [readTimeMs, device] = [Date.now, await ssc.SigningKey.generateKey()];
+  const terms = { device: device.publicKey, scope: "dev", expiryMs: Date.now() + 3_600_000 };
+  const delegation = await ssc.signDelegation(clusterKeys, signer, terms);
+  let requestCount = 0;
+  const proxy = await startProxy(context, gateway, async (relayRequest) =>
+    ++requestCount <= 3 ? undefined : new Response(Buffer.from(await relayRequest())),
+  );
+  const client = createClient({ gateways: [proxy], signer: device, delegation });
+  context.mock.method(Date, "now", () => readTimeMs() + 7_200_000);
+  const request = await client.prepareUpdate(new TestServiceCalls("dev/clock").append("line"));
+  assert.ok(request.expiryMs < terms.expiryMs);
+});
+
 test("a hop refreshes the clock correction of its group", async (context) => {
   const [name, readTimeMs, device] = ["dev/hop", Date.now, await ssc.SigningKey.generateKey()];
   const [service, first] = [await deployService(name), await ssc.routeService(clusterKeys, name)];
