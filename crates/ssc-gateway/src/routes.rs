@@ -142,7 +142,7 @@ async fn add_common_headers(response: Response) -> impl IntoResponse {
     ([(header::CACHE_CONTROL, "no-store"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")], response)
 }
 
-pub(crate) fn identify_client_address(context: &Context, request: &Request) -> IpAddr {
+pub(crate) fn identify_client_address<B>(context: &Context, request: &Request<B>) -> IpAddr {
     let &PeerAddress(peer) = request.extensions().get().expect("the connection adds its peer");
     let hops = request.headers().get_all("x-forwarded-for").iter().map(|value| value.to_str().unwrap_or_default());
     find_client_address(peer, hops, &context.settings.trusted_proxies)

@@ -30,13 +30,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectReader;
-use tower_http::add_extension::AddExtension;
 
 use crate::accept_pacing::AcceptPacer;
 use crate::admission::ConnectionPermit;
 use crate::departure::DepartureDetector;
 use crate::keep_alive::{Phase, PhaseTracker, ResponseGuard};
-use crate::routes::{Context, PeerAddress, build_router};
+use crate::routes::{Context, PeerAddress, build_router, identify_client_address};
 use crate::streaming::{DetachedBody, LongResponse, accepts_chunks, may_close, write_chunks};
 use crate::warnings::WarningThrottle;
 use crate::write_timeout::WriteTimeout;
@@ -134,8 +133,17 @@ impl Gateway {
             };
             let (router, context) = (router.clone(), self.context.clone());
             let (keep_alive, start_time) = (keep_alive.clone(), Instant::now());
-            let connection =
-                Connection { router, context, peer, permit, client_permit, max_peer_count, keep_alive, start_time };
+            let connection = Connection {
+                router,
+                context,
+                peer,
+                permit,
+                client_address: Mutex::new(peer),
+                client_permit,
+                max_peer_count,
+                keep_alive,
+                start_time,
+            };
             tokio::spawn(connection.serve_stream(stream, self.tls_acceptor.clone()));
         }
     }
@@ -146,6 +154,8 @@ struct Connection {
     router: Router,
     context: Arc<Context>,
     peer: IpAddr,
+    /// The address to which the bodies of the latest request are charged. It differs from `peer` behind a trusted proxy.
+    client_address: Mutex<IpAddr>,
     permit: OwnedSemaphorePermit,
     client_permit: ConnectionPermit,
     /// The limit of the connections of `peer`.
@@ -159,7 +169,7 @@ impl Connection {
     /// Each large future is boxed, so that the task of a subscriber holds only what its connection needs.
     async fn serve_stream(self, stream: TcpStream, tls_acceptor: Option<TlsAcceptor>) {
         configure_socket(&stream);
-        let are_resources_scarce = || self.are_connections_scarce() || self.context.clients.is_memory_scarce(self.peer);
+        let are_resources_scarce = || self.are_connections_scarce() || self.is_memory_scarce();
         let stream = Box::new(WriteTimeout::new(stream, self.context.settings.timeout, are_resources_scarce));
         let Some(tls_acceptor) = tls_acceptor else { return self.serve_http(stream).await };
         let handshake = Box::pin(timeout(self.context.settings.timeout, tls_acceptor.accept(stream).map_ok(Box::new)));
@@ -173,6 +183,10 @@ impl Connection {
         let free_peer_count = self.max_peer_count.saturating_sub(self.client_permit.get_connection_count());
         self.permit.semaphore().available_permits() <= self.context.settings.max_connection_count / SCARCITY_DIVISOR
             || free_peer_count as usize <= self.max_peer_count as usize / SCARCITY_DIVISOR
+    }
+
+    fn is_memory_scarce(&self) -> bool {
+        self.context.clients.is_memory_scarce(*self.client_address.lock().expect("no holder panics"))
     }
 
     fn get_lease_duration(&self) -> Duration {
@@ -246,9 +260,11 @@ impl Connection {
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         tracker: &Arc<PhaseTracker>,
     ) -> RequestsEnd {
-        let router = TowerToHyperService::new(AddExtension::new(self.router.clone(), PeerAddress(self.peer)));
+        let router = TowerToHyperService::new(self.router.clone());
         let detached = &Mutex::new(None);
-        let service = service_fn(|request| {
+        let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
+            request.extensions_mut().insert(PeerAddress(self.peer));
+            *self.client_address.lock().expect("no holder panics") = identify_client_address(&self.context, &request);
             tracker.set_phase(Phase::Pending);
             let (accepts_chunks, may_be_last) = (accepts_chunks(&request), may_close(&request));
             router.call(request).map_ok(move |mut response: Response| {
@@ -404,6 +420,34 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn stalled_response_is_closed_if_its_forwarded_address_is_short_of_memory() {
+        let registry = ssc_crypto::deal_cluster(&[1], |_| "127.0.0.1:1".into(), [1; 32]).0;
+        let (peer, forwarded_address) = (IpAddr::from([127, 0, 0, 1]), IpAddr::from([192, 0, 2, 1]));
+        let settings = GatewaySettings { trusted_proxies: vec![peer], ..Default::default() };
+        let context = Arc::new(Context::new(Client::new(registry.into(), Default::default()).unwrap(), settings));
+        let mut body_permit = crate::admission::BodyPermit::new(context.clients.clone(), forwarded_address);
+        assert!(body_permit.add_bytes(48 << 20));
+        let connection = Connection {
+            router: Router::new().fallback(async || vec![7; 32 << 20]),
+            permit: Arc::new(Semaphore::new(context.settings.max_connection_count)).try_acquire_owned().unwrap(),
+            client_permit: context.clients.admit_connection(peer, 1).unwrap(),
+            context: context.clone(),
+            peer,
+            client_address: Mutex::new(peer),
+            max_peer_count: u32::MAX,
+            keep_alive: HeaderValue::from_static("timeout=1"),
+            start_time: Instant::now(),
+        };
+        let listener = open_listener((peer, 0).into()).unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        client.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\nX-Forwarded-For: 192.0.2.1\r\n\r\n").await.unwrap();
+        let task = tokio::spawn(connection.serve_stream(listener.accept().await.unwrap().0, None));
+        client.read_u8().await.unwrap();
+        tokio::time::pause();
+        timeout(10 * context.settings.timeout, task).await.expect("the connection is open after 10 timeouts").unwrap();
+    }
+
     #[tokio::test(start_paused = true)]
     async fn response_with_progress_outlasts_the_age_limit_of_its_connection() {
         let registry = ssc_crypto::deal_cluster(&[1], |_| "127.0.0.1:1".into(), [1; 32]).0;
@@ -415,6 +459,7 @@ mod tests {
             client_permit: context.clients.admit_connection(peer, 1).unwrap(),
             context: context.into(),
             peer,
+            client_address: Mutex::new(peer),
             max_peer_count: u32::MAX,
             keep_alive: HeaderValue::from_static("timeout=1"),
             start_time: Instant::now(),
