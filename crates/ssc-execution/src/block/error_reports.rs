@@ -78,10 +78,12 @@ pub fn describe_discarded_error(outcome: &CallOutcome) -> Option<String> {
     })
 }
 
-/// Like [`describe_error`], for the run of a scheduled timer. It also fails if its tail call was refused, or with any later one in the chain.
+/// Like [`describe_error`], for the run of a scheduled timer. It also fails if its tail call was refused.
+///
+/// With `has_tail_call`, the reply is that of the callee. It is not searched, because a forwarder's looks like any list of two results.
 pub fn describe_run_error(outcome: &CallOutcome, has_tail_call: bool) -> Option<String> {
     let is_refused = matches!(outcome, CallOutcome::Replied(reply) if is_refused_tail_call(reply));
-    if has_tail_call || is_refused { describe_discarded_error(outcome) } else { describe_error(outcome) }
+    if is_refused && !has_tail_call { describe_discarded_error(outcome) } else { describe_error(outcome) }
 }
 
 #[cold]

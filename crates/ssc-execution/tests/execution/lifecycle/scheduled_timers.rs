@@ -245,7 +245,18 @@ fn run_lasts_until_the_response_of_its_tail_call_and_fails_with_it() {
 }
 
 #[test]
-fn run_fails_if_its_tail_call_is_refused_or_ends_in_a_failed_one() {
+fn run_fails_if_its_tail_call_is_refused_and_no_pair_of_its_callee_repeats_it() {
+    check_failed_runs(&[("refused", 3), ("pair", 0), ("callee's pair", 0), ("callee's refusal", 0)]);
+}
+
+/// The expected failure of dowel-2.
+#[test]
+#[should_panic(expected = "forwarded")]
+fn run_fails_if_the_tail_call_of_its_callee_fails() {
+    check_failed_runs(&[("forwarded", 3)]);
+}
+
+fn check_failed_runs(cases: &[(&str, u64)]) {
     use crate::program::{Instruction, Operand::*, encode_programs};
     let build_tail_call = |callee: &str, method: &str, argument| {
         let call = [callee.into(), method.into(), Data(argument), Number(0), Number(0)];
@@ -256,7 +267,8 @@ fn run_fails_if_its_tail_call_is_refused_or_ends_in_a_failed_one() {
     };
     let build_reply =
         |reply: &'static [u8]| vec![Instruction::new("reply", [Data(Bytes::from_static(reply)), Number(0)])];
-    for (case, expected_count) in [("forwarded", 3), ("refused", 3), ("pair", 0)] {
+    let (pair, refusal) = (b"\x82\xf6\xa1\x63Err\x00", b"\x82\xf6\xa1\x63Err\xa1\x67Refused\x68NoCredit");
+    for &(case, expected_count) in cases {
         let mut cluster = Cluster::new(1, build_limits());
         let [service, callee] = cluster.deploy_program_services();
         let run = match case {
@@ -267,8 +279,10 @@ fn run_fails_if_its_tail_call_is_refused_or_ends_in_a_failed_one() {
             )
             .into(),
             // The SDK replies so for a refused `TailCall`.
-            "refused" => build_reply(b"\x82\xf6\xa1\x63Err\xa1\x67Refused\x68NoCredit"),
-            _ => build_reply(b"\x82\xf6\xa1\x63Err\x00"),
+            "refused" => build_reply(refusal),
+            "callee's pair" => build_tail_call(&callee, "run", encode_programs(&[], &build_reply(pair))).into(),
+            "callee's refusal" => build_tail_call(&callee, "run", encode_programs(&[], &build_reply(refusal))).into(),
+            _ => build_reply(pair),
         };
         let schedule = Data([1, 10_000, 2, 100, 200].map(u64::to_le_bytes).concat().into());
         let operands = ["job".into(), "run".into(), Data(encode_programs(&[], &run)), schedule, Number(1000)];
