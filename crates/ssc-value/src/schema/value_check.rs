@@ -178,6 +178,26 @@ fn find_element_type(container: Option<Type>, index: usize) -> Option<Type> {
     Some(container?.schema.get_type(node))
 }
 
+/// Returns whether `new` is another kind of container with the encoding of `old`, so that the check cannot pair their
+/// contents to compare field indices and defaults. A collection of scalars has neither.
+fn has_unpaired_contents(old: Type, new: &Node) -> bool {
+    let is_composite = |child: &NodeIndex| {
+        use Node::{Enum, List, Map, Option, Set, Struct, Tuple};
+        matches!(
+            old.schema.resolve_node(*child),
+            Option(_) | List(_) | Set(_) | Map(..) | Tuple(_) | Struct(_) | Enum(_)
+        )
+    };
+    let is_array_struct = matches!(new, Node::Struct(definition) if definition.layout == StructLayout::Array);
+    match (old.get_node(), new) {
+        (Node::Enum(_), Node::Struct(_) | Node::Map(..)) | (Node::Struct(_), Node::Enum(_) | Node::Map(..)) => true,
+        (Node::Map(key, value), Node::Struct(_) | Node::Enum(_)) => is_composite(key) || is_composite(value),
+        (Node::List(element) | Node::Set(element), _) if is_array_struct => is_composite(element),
+        (Node::Tuple(elements), _) if is_array_struct => elements.iter().any(is_composite),
+        _ => false,
+    }
+}
+
 fn is_uuid_text(text: &[u8]) -> bool {
     let is_valid = |(index, byte): (usize, &u8)| match index {
         8 | 13 | 18 | 23 => *byte == b'-',
@@ -360,13 +380,10 @@ impl<'a, 'b> Checker<'a, 'b> {
             }
             return self.append_canonical(item);
         }
-        // A variant with content is encoded like a struct with one field, but nothing could compare the contents.
-        if let (Some(old @ Node::Enum(_)), Node::Struct(_)) | (Some(old @ Node::Struct(_)), Node::Enum(_)) =
-            (replaced.map(Type::get_node), node)
-        {
+        if let Some(old) = replaced.filter(|old| has_unpaired_contents(*old, node)) {
             return Err(Mismatch::new(format!(
                 "is written as {} and read as {}",
-                describe_node(old),
+                describe_node(old.get_node()),
                 describe_node(node)
             )));
         }

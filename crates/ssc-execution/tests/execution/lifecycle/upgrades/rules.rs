@@ -121,6 +121,38 @@ fn change_is_refused_exactly_while_a_stored_value_does_not_fit() {
 }
 
 #[test]
+fn changed_container_kind_cannot_hide_a_change_of_its_contents() {
+    // Two containers of `T` that share an encoding, and whether it is an array.
+    let containers = [
+        ("(T, T)", "array {a: T, b: T}", true),
+        ("list T", "array {a: T, b: T}", true),
+        ("map text T", "{a: T}", false),
+        ("map text T", "enum {a: T}", false),
+        ("{a: T}", "map text T", false),
+        ("enum {a: T}", "map text T", false),
+    ];
+    let contents = [
+        ("array {amount: u8, fee: u8}", "array {fee: u8, amount: u8}", json!([100, 3])),
+        ("{fee: u8 = 3}", "{fee: u8 = 50}", json!({})),
+    ];
+    for (old, new, is_array) in containers {
+        for (old_content, new_content, content) in &contents {
+            let mut fixture = Fixture::new(&format!("items: {}", old.replace('T', old_content)));
+            fixture.run_script([Put(0, if is_array { json!([content, content]) } else { json!({"a": content}) })]);
+            let upgrade = fixture.upload_version(&format!("items: {}", new.replace('T', new_content)));
+            assert_incompatible(fixture.run_command(Command::ForceDeploy(upgrade)), "`value` is written as");
+        }
+    }
+    for (old, new, value) in
+        [("(u8, u8)", "array {a: u8, b: u8}", json!([1, 2])), ("map text u8", "{a: u8}", json!({"a": 1}))]
+    {
+        let mut fixture = Fixture::new(&format!("items: {old}"));
+        fixture.run_script([Put(0, value)]);
+        decode_reply::<()>(&fixture.run_upgrade(&format!("items: {new}")));
+    }
+}
+
+#[test]
 fn hiding_a_member_or_a_storage_field_needs_force_and_keeps_the_data_typed() {
     let cases = [
         ("items: {a: u16, c: ?u16, *}", "does not read `b` in the storage field `items`"),
