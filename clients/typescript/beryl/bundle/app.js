@@ -1844,7 +1844,8 @@ var Client = class {
     const limits = { ...this.createLimits({}), isOptional: true };
     const operation = await this.describeUpdate(call, idempotencyKey);
     await this.routeUpdate(operation, this.createStepLimits(limits));
-    await this.refreshCorrection(operation.group, limits);
+    const isOptional = !this.isDelegationUntimely(operation.group);
+    await this.refreshCorrection(operation.group, { ...limits, isOptional });
     return this.signOperation(operation);
   }
   /** Sends an update until its outcome is certified. Submitting it again returns the recorded outcome. */
