@@ -11,7 +11,7 @@ def find_violation(cluster: Cluster) -> str | None:
     cluster.start_groups(1)
     sample_count = 2000 if IS_CONTROL else 6000
     update = run_ssc("call", create_service("samples", module_path), "fill_samples", f"[{sample_count}]")
-    output = update.stdout + update.stderr
+    output = " ".join((update.stdout + update.stderr).split())
     if "exceeded its fuel limit" in output:
         return f"writing {sample_count} elements fails: {output}"
     update.check_returncode()
