@@ -13,8 +13,9 @@ mod workload;
 use std::ops::Bound;
 use std::time::{Duration, Instant};
 
-use harness::{BLOCK_INTERVAL_MS, Cluster, OWNER, TEST_SERVICE, USER, build_call, decode_reply};
-use ssc_types::{AUTHORIZATION_METHOD, Action, Bytes, Limits, SubscriptionRequest};
+use harness::{BLOCK_INTERVAL_MS, Cluster, OWNER, Replica, TEST_SERVICE, USER, build_call, decode_reply};
+use ssc_execution::{ExecutedBlock, Payload};
+use ssc_types::{AUTHORIZATION_METHOD, Action, Bytes, Limits, SubscriptionRequest, Timestamp};
 use workload::{CASES, FEED, MODULES, ROUND_COUNT, SERVICE_COUNT_PER_ROLE_AND_GROUP, Workload, measure_cpu_time};
 
 /// The allocator of the `ssc` binary.
@@ -40,10 +41,22 @@ struct Totals {
     slice_bytes: usize,
 }
 
+/// Does the work of an execution job. A profiler can select the samples below this function.
+#[inline(never)]
+fn execute_measured_block(replica: &mut Replica, time: Timestamp, payload: &Payload) -> ExecutedBlock {
+    let block = replica.execute_block(time, Some(payload));
+    std::hint::black_box(replica.executor.build_status());
+    block
+}
+
 impl Benchmark {
     fn new(group_count: u32, service_factor: u32) -> Self {
         let mut cluster = Cluster::new(group_count as usize, Limits::default());
         cluster.is_recording = false;
+        for group in &mut cluster.groups {
+            group.replica.disable_checks();
+            group.replica.executor.set_cpu_clock(Some(measure_cpu_time));
+        }
         let service_count = SERVICE_COUNT_PER_ROLE_AND_GROUP * group_count * service_factor;
         let workload = Workload::new(USER, service_count);
         let start = Instant::now();
@@ -87,7 +100,7 @@ impl Benchmark {
             let group = &mut self.cluster.groups[index];
             let payload = std::mem::take(&mut group.payload);
             let (start_time, start) = (measure_cpu_time(), Instant::now());
-            let block = group.replica.execute_block(self.cluster.time, Some(&payload));
+            let block = execute_measured_block(&mut group.replica, self.cluster.time, &payload);
             totals.elapsed += measure_cpu_time() - start_time;
             totals.wall_time += start.elapsed();
             let statistics = block.statistics;
@@ -125,12 +138,14 @@ impl Benchmark {
         (0..operation_count_per_block * scale).for_each(|_| self.submit_operation(case));
     }
 
-    /// Runs one round for each case that is named on a line of stdin, and prints its CPU time in nanoseconds.
+    /// Runs one round for each line of stdin, which is `CASE` or `CASE:OPERATIONS_PER_BLOCK`, and prints its CPU time in nanoseconds.
     fn run_lockstep(&mut self) {
         for line in std::io::stdin().lines().map(Result::unwrap) {
-            let (case, operation_count, _) = CASES.iter().find(|(case, ..)| *case == line).expect("the line is a case");
+            let (name, count) = line.split_once(':').map_or((&*line, None), |(name, count)| (name, Some(count)));
+            let (case, default_count, _) = CASES.iter().find(|(case, ..)| *case == name).expect("the line is a case");
+            let operation_count = count.map_or(*default_count, |text| text.parse().expect("the count is a number"));
             let mut totals = Totals::default();
-            self.submit_round(case, *operation_count);
+            self.submit_round(case, operation_count);
             self.run_round(&mut totals);
             println!("{}", totals.elapsed.as_nanos());
         }

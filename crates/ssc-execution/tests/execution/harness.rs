@@ -73,6 +73,7 @@ pub struct Replica {
     pub file_system: MemoryFileSystem,
     /// The quality of the time of the next blocks.
     pub time_quality: TimeQuality,
+    has_checks: bool,
 }
 
 /// The number of blocks between two comparisons of the state in memory with the stored one.
@@ -94,7 +95,14 @@ impl Replica {
         let tree = StateTree::open(Arc::new(file_system.clone()), settings, &registry.limits).unwrap();
         let mut executor = Executor::open(registry.clone(), group, tree).unwrap();
         executor.set_block_checks(true);
-        Self { executor, file_system, time_quality: TimeQuality::Exact }
+        Self { executor, file_system, time_quality: TimeQuality::Exact, has_checks: true }
+    }
+
+    /// Turns off the checks that a released replica does not make.
+    #[allow(dead_code, reason = "only the benchmark calls it")]
+    pub fn disable_checks(&mut self) {
+        self.has_checks = false;
+        self.executor.set_block_checks(false);
     }
 
     /// Executes `payload`, or a block that executes nothing.
@@ -128,7 +136,7 @@ impl Replica {
             executes_nothing: payload.is_none(),
             payloads: payload.as_slice(),
         };
-        self.executor.set_state_check(input.height.is_multiple_of(*STATE_CHECK_INTERVAL));
+        self.executor.set_state_check(self.has_checks && input.height.is_multiple_of(*STATE_CHECK_INTERVAL));
         match reply_root {
             Some(reply_root) => self.executor.replay_block(&input, reply_root),
             None => self.executor.execute_block(&input),
@@ -238,7 +246,12 @@ impl Cluster {
         let file_system = MemoryFileSystem::new();
         let tree = StateTree::open(Arc::new(file_system.clone()), TreeSettings::default(), &self.registry.limits);
         let executor = Executor::open(history.build_genesis(group).unwrap(), group, tree.unwrap()).unwrap();
-        self.groups.push(TestGroup::new(Replica { executor, file_system, time_quality: TimeQuality::Exact }));
+        self.groups.push(TestGroup::new(Replica {
+            executor,
+            file_system,
+            time_quality: TimeQuality::Exact,
+            has_checks: true,
+        }));
     }
 
     /// Returns a cluster with one test service in each of `service_groups`, and their names.
