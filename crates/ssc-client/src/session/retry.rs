@@ -26,8 +26,9 @@ use super::member::{Attempt, Member};
 use super::restart::MAX_RESTART_BACKOFF_COUNT;
 use super::{MemberSet, OperationId, Phase, Rotation, Session};
 
-/// First attempts move to the next member after this time or [`ROTATION_BYTES`].
-const ROTATION_INTERVAL: Duration = Duration::from_millis(20);
+/// First attempts move to the next member after this time or [`ROTATION_BYTES`]. Each member that holds requests sends a
+/// packet per block, so this interval must exceed the latency of an update with calls.
+const ROTATION_INTERVAL: Duration = Duration::from_millis(500);
 const ROTATION_BYTES: usize = 32 << 10;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
