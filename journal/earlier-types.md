@@ -41,7 +41,8 @@ keep a withdrawn bug alive for the invocations of the deployed one. So the modul
 | A send time in each message of calls | It depends on the clocks of two groups, and version 4 drops a message with an unknown item |
 | Wait for the next acknowledgement | It is delayed by up to 250 ms, in which the calls of an updated caller would be rejected |
 | A new request and answer | Version 4 never answers |
-| **Repeat the grant of the call window** | Chosen. Version 4 confirms it at once and behind all earlier calls, and a stream repair repeats it |
+| Repeat the grant of the call window | Chosen first. Its confirmation covers only the direct stream, so holds and earlier paths each needed a further condition, and version 4 has none of those ([dowel-1](bugs/dowel-1-forwarded-call-passes-the-fence.md)) |
+| **Request the settlement of that name** | Chosen. Version 4 confirms it behind all calls to the name, wherever they wait. The name does not move until then |
 
 A queued call has no mark of its age, so the fence rejects at the induction. All other rejections are where a task starts.
 

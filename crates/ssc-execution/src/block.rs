@@ -2,7 +2,6 @@
 
 pub(crate) mod abort;
 mod admission;
-pub(crate) mod call_fences;
 pub(crate) mod call_windows;
 pub(crate) mod capacity;
 pub(crate) mod commit;

@@ -15,7 +15,6 @@ use ssc_messaging::{Credits, Grant};
 use ssc_store::StateTree;
 use ssc_types::{GroupId, StateError, StateWrite, codec};
 
-use crate::block::call_fences::confirm_call_fences;
 use crate::block::context::BlockContext;
 use crate::calls::message_kind::MessageKind;
 use crate::moves::may_host_names;
@@ -145,13 +144,9 @@ fn send_grant(context: &mut BlockContext, peer: GroupId, window_bytes: u64) {
 
 /// Handles the `encoding` that follows [`MessageKind::Window`]. A malformed message changes nothing.
 #[cold]
-pub fn induct_window_message(context: &mut BlockContext, peer: GroupId, encoding: &[u8]) -> Result<(), StateError> {
-    let Some(&previous) = context.state.call_windows.0.get(peer.to_index()) else { return Ok(()) };
-    let message = codec::decode(encoding);
-    if let Ok(WindowMessage::Confirmation { grant_id }) = message {
-        confirm_call_fences(context, peer, grant_id)?;
-    }
-    match message {
+pub fn induct_window_message(context: &mut BlockContext, peer: GroupId, encoding: &[u8]) {
+    let Some(&previous) = context.state.call_windows.0.get(peer.to_index()) else { return };
+    match codec::decode(encoding) {
         Ok(WindowMessage::Grant { grant_id, window_bytes }) => {
             if window_bytes < previous.usable_bytes {
                 exempt_excess_calls(context, peer, window_bytes);
@@ -169,7 +164,6 @@ pub fn induct_window_message(context: &mut BlockContext, peer: GroupId, encoding
         }
         Ok(WindowMessage::Confirmation { .. }) | Err(_) => {}
     }
-    Ok(())
 }
 
 /// Exempts the calls that were sent to `peer`, if they exceed what it reserves for a window of `window_bytes`.
@@ -228,10 +222,8 @@ pub fn apply_received_grants(context: &mut BlockContext) {
             change_windows(context, peer, |windows| windows.usable_bytes = received_bytes);
         }
         let (credits, held_bytes) = (&context.state.credits, context.state.moves.get_held_bytes());
-        // All open calls but the held ones precede the confirmation in the stream. It also ends the call fences of `peer`, which knows
-        // only the holds that a move of its own services has caused.
+        // All open calls but the held ones precede the confirmation in the stream.
         if let Some(grant_id) = unconfirmed_id
-            && !context.state.moves.may_hold_moved_caller_call(peer)
             && (held_bytes == 0 || credits.get_open_bytes(peer) <= credits.compute_max_open_bytes(received_bytes))
         {
             change_windows(context, peer, |windows| windows.unconfirmed_id = None);
@@ -260,7 +252,7 @@ fn compute_next_window(window_bytes: u64, max_bytes: u64, full_bytes: u64) -> u6
     }
 }
 
-/// Sends the grants that the capacity or a move has changed, or that a fence needs. It follows the redirects of its block.
+/// Sends the grants that the capacity or a move has changed. It follows the redirects of its block.
 pub fn send_grants(context: &mut BlockContext) {
     let (own_group, credits) = (context.group, &context.state.credits);
     let own_bytes = compute_next_window(
@@ -275,11 +267,9 @@ pub fn send_grants(context: &mut BlockContext) {
         moves.iter_destinations().map(|destination| windows[destination.to_index()].received_bytes);
     let (window_bytes, may_grow) = (destination_windows.fold(own_bytes, u64::min), !moves.has_open_offer());
     for (peer, _) in context.registry.iter_active_groups().filter(|(peer, _)| *peer != own_group) {
-        let PeerWindows { granted_bytes, grant_id, .. } = context.state.call_windows.0[peer.to_index()];
+        let granted_bytes = context.state.call_windows.0[peer.to_index()].granted_bytes;
         if window_bytes < granted_bytes || (may_grow && window_bytes > granted_bytes) {
             send_grant(context, peer, window_bytes);
-        } else if grant_id < context.state.call_fences.get_last_sequence(peer) {
-            send_grant(context, peer, granted_bytes);
         }
     }
 }

@@ -13,7 +13,6 @@ use ssc_types::{
 };
 
 pub use self::open_calls::OpenCalls;
-use crate::block::call_fences::CallFences;
 use crate::block::call_windows::CallWindows;
 use crate::block::disk_space::DiskState;
 use crate::calls::call_deadlines::CallDeadlines;
@@ -106,7 +105,6 @@ pub struct GroupState {
     pub outbox: Outbox,
     pub shortcut_targets: ShortcutTargets,
     pub call_windows: CallWindows,
-    pub call_fences: CallFences,
     pub call_deadlines: CallDeadlines,
     pub moves: crate::moves::Moves,
     /// All that guests write. The other fields are the ledgers of the group.
@@ -162,7 +160,6 @@ impl GroupState {
             outbox: Outbox::new(registry.groups.len()),
             shortcut_targets: ShortcutTargets::load(tree)?,
             call_windows: CallWindows::load(tree, registry.groups.len())?,
-            call_fences: CallFences::load(tree)?,
             call_deadlines: CallDeadlines::load(tree)?,
             moves: crate::moves::Moves::load(registry, tree)?,
         })
@@ -324,7 +321,7 @@ impl DescribeState for GroupState {
             GroupState = self,
             loaded: [
                 protocol_version, frozen, key_generations, counters, earlier_limits, clock, timer_jumps, scrub, waiters,
-                draws, worker_polls, call_windows, call_fences, call_deadlines
+                draws, worker_polls, call_windows, call_deadlines
             ],
             nested: [
                 disk, costs, requests, services, scheduler, upgrades, invocations, timed_waits, shortcut_targets, moves

@@ -7,13 +7,13 @@ use ssc_messaging::{Slice, SliceError};
 use ssc_types::{Bytes, GroupId, RejectionReason, ServiceName, StateError};
 
 use crate::Payload;
-use crate::block::call_fences::{is_call_fenced, reject_earlier_argument};
 use crate::block::call_windows::induct_window_message;
 use crate::block::context::BlockContext;
 use crate::calls::message_kind::MessageKind;
 use crate::calls::wire::{Incoming, MessageReader, iter_receivers};
 use crate::moves::{
-    InductedPages, count_arrived_bytes, dispatch_call, has_move_message_space, induct_move_message, may_send_call,
+    InductedPages, count_arrived_bytes, dispatch_call, has_move_message_space, induct_move_message, is_call_fenced,
+    may_send_call, reject_earlier_argument,
 };
 use crate::scheduler::task::{QueuedCall, Task, compute_task_bytes};
 use crate::state::outcomes::build_rejection;
@@ -72,7 +72,7 @@ impl BlockContext<'_> {
                 }
                 MessageKind::Move => induct_move_message(self, source, &message)?,
                 MessageKind::RoutePage => route_pages.induct_page(self, slice, message_index, &message),
-                MessageKind::Window => induct_window_message(self, source, &message[1..])?,
+                MessageKind::Window => induct_window_message(self, source, &message[1..]),
             }
             message_count += 1;
         }
@@ -147,7 +147,7 @@ impl BlockContext<'_> {
                 return Ok(0);
             }
         }
-        if is_call_fenced(self, &call.origin, &callee, &call.payload.method)? {
+        if is_call_fenced(self, &call.origin, &callee, &call.payload.method) {
             self.send_response(call.origin, reject_earlier_argument(&callee, &call.payload.method))?;
             return Ok(0);
         }

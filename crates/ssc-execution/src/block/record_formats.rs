@@ -131,8 +131,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         Controlled => Single, ();
         DeletedEventBytes => Single, u64;
         RemovedPin => Single, ();
-        CallFence.peers if |key| key.len() == 1 => Single, block::call_fences::CallFences;
-        CallFence.methods if |key| key.len() > 1 => Single, block::call_fences::FencedMethods;
+        CallFence => Single, moves::call_fences::CallFence;
         Route => Single, GroupId;
         Relay => Single, moves::relays::RelayTarget;
         ShortcutTarget => Single, (CallOrigin, shortcut::ShortcutTarget);

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | A timer, or a call of the service itself | It runs on a [withdrawn module](super::withdrawn_modules). After an import, which has none, it fails | It has refused that upgrade |
 //! | A request | It is rejected | It is rejected |
-//! | A call of another service | It is rejected | In the queue, it has refused that upgrade. Its [fence](crate::block::call_fences) rejects it later |
+//! | A call of another service | It is rejected | In the queue, it has refused that upgrade. Its [fence](crate::moves::call_fences) rejects it later |
 
 use std::collections::BTreeSet;
 
@@ -16,8 +16,8 @@ use ssc_value::schema::{StepBudget, find_withdrawn_member};
 use super::schema::InterfaceHistory;
 use super::type_cache::load_interface_history;
 use super::withdrawn_modules::select_own_module;
-use crate::block::call_fences::reject_earlier_argument;
 use crate::block::context::BlockContext;
+use crate::moves::reject_earlier_argument;
 use crate::resources::cost::SCHEMA_STEP_FUEL;
 use crate::scheduler::task::Origin;
 use crate::state::outcomes::build_rejection;

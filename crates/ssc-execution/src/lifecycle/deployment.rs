@@ -13,10 +13,10 @@ use super::{
     CommandResult, Controller, Metadata, SUCCESS, allocate_service, build_command_error, check_controllers,
     fail_storage_full, index_controllers, require_free_name, require_service, write_metadata,
 };
-use crate::block::call_fences::start_call_fence;
 use crate::block::context::BlockContext;
 use crate::block::transaction::Step;
 use crate::calls::invocation::Frame;
+use crate::moves::start_call_fence;
 use crate::resources::cost::{DATA_BYTE_FUEL, DEPLOYMENT_FUEL};
 use crate::scheduler::task::{Origin, Task};
 use crate::state::services::Service;

@@ -21,11 +21,11 @@ use super::{
     CommandError, CommandResult, Metadata, SUCCESS, allocate_service, build_command_error, build_reply, delete_service,
     fail_storage_full, index_controllers, measure_records, require_free_name, require_no_work, write_metadata,
 };
-use crate::block::call_fences::start_call_fence;
 use crate::block::context::BlockContext;
 use crate::guest::storage::compute_entry_bytes;
 use crate::lifecycle::reclaim::start_reclaiming;
 use crate::moves::parse_service_key;
+use crate::moves::start_call_fence;
 use crate::requests::idempotency::{KeyStore, import_known_account, open_key_store};
 use crate::resources::cost::{DATA_BYTE_FUEL, RESCHEDULE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
 use crate::scheduler::schedule::Schedule;

@@ -145,12 +145,6 @@ impl Moves {
         self.holds.values().any(|hold| hold.peer == peer)
     }
 
-    /// Returns whether a hold of moved callers may have calls that will go to `peer`.
-    pub fn may_hold_moved_caller_call(&self, peer: GroupId) -> bool {
-        let mut holds = self.holds.values().filter(|hold| matches!(hold.kind, HoldKind::Callers(_)));
-        self.held_bytes > 0 && holds.any(|hold| !self.routes.select_hashes(&hold.callees, peer).is_empty())
-    }
-
     /// Returns whether a route that leads to `peer` is being replaced.
     pub fn has_refresh_from(&self, peer: GroupId) -> bool {
         self.holds.values().any(|hold| hold.kind == HoldKind::Refresh && hold.peer == peer)
@@ -260,7 +254,7 @@ pub fn reject_held_call(context: &mut BlockContext, key: &[u8], rejection: CallO
 }
 
 /// Ends each held call to `name` for whose method `build_rejection` returns an outcome.
-pub fn reject_held_calls(
+pub(super) fn reject_held_calls(
     context: &mut BlockContext,
     name: &ServiceName,
     build_rejection: impl Fn(&MethodName) -> Option<CallOutcome>,

@@ -61,9 +61,9 @@ pub enum MoveMessage {
     Repair(BTreeMap<u64, HashRanges>),
     /// Protocol version 3 has used this tag.
     Retired,
-    /// The sender has become the host of these names, and awaits the confirmation of this settlement ID.
+    /// The sender hosts these names, and awaits the confirmation of this settlement ID.
     SettlementRequest(u64, HashRanges),
-    /// The sender has no further call to those names within the window of their previous host.
+    /// The sender has no further call to those names on an earlier path or in a hold.
     SettlementConfirmation(u64),
     /// A route page of this retired group, with the proof under which the sender stores it.
     RetiredPage(GroupId, Box<ssc_messaging::MessageCertificate>),

@@ -8,6 +8,7 @@
 //! - A path between a caller and a callee is used only after a fence has passed the previous path.
 //! - A name moves again only after its last move is settled, so a forwarded call has reserved space in each group that it reaches.
 
+pub mod call_fences;
 mod conditions;
 pub mod copy;
 mod deleted_data;
@@ -39,12 +40,14 @@ use serde::de::DeserializeOwned;
 use ssc_store::StateTree;
 use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, StateError, Timestamp};
 
+use self::call_fences::{CallFences, repair_call_fences};
+pub use self::call_fences::{is_call_fenced, reject_earlier_argument, start_call_fence};
 pub use self::copy::mirror_writes;
 pub use self::deleted_data::{drain_next_members, has_outgoing_copy, list_streams_with_copies};
 use self::destination::{IncomingBatch, answer_sources, discard_batches};
 pub use self::ended_calls::record_ended_call;
 use self::holds::Hold;
-pub use self::holds::{reject_held_call, reject_held_calls};
+pub use self::holds::reject_held_call;
 pub use self::key_expiry::find_retention_start;
 use self::messages::take_fragments;
 pub use self::messages::{has_move_message_space, induct_move_message};
@@ -57,7 +60,7 @@ pub use self::route_pages::{InductedPages, find_route_certificate};
 use self::route_pages::{RoutePublication, publish_all_routes, reset_publication};
 use self::routes::send_redirects;
 pub use self::routes::{dispatch_call, find_foreign_route};
-use self::settlement::{Settlements, confirm_settlements, end_settled_call_fences, repair_settlements};
+use self::settlement::{Settlements, confirm_settlements, repair_settlements};
 pub use self::settlement::{count_arrived_bytes, is_deleted_name_reserved, reserve_deleted_name};
 use self::source::{OutgoingMove, Stage, fail_moves_to};
 pub use self::source::{advance_moves, parse_service_key};
@@ -85,6 +88,7 @@ pub struct Moves {
     /// By source and batch ID.
     incoming: BTreeMap<(GroupId, u64), IncomingBatch>,
     settlements: Settlements,
+    call_fences: CallFences,
     closures: Closures,
     /// Whether [`Table::StagedKeyCursor`] has an entry.
     has_staged_keys: bool,
@@ -152,6 +156,7 @@ impl Moves {
             outgoing,
             incoming: incoming.into_iter().map(|(_, batch)| ((batch.source, batch.id), batch)).collect(),
             settlements: Settlements::load(tree)?,
+            call_fences: CallFences::load(tree)?,
             closures: Closures::load(tree)?,
             redirects: BTreeMap::new(),
         })
@@ -212,7 +217,6 @@ pub fn answer_move_peers(context: &mut BlockContext, loaded_module_id: Option<u6
     send_redirects(context);
     publish_all_routes(context)?;
     confirm_settlements(context);
-    end_settled_call_fences(context)?;
     answer_sources(context, loaded_module_id);
     Ok(())
 }
@@ -225,6 +229,7 @@ pub fn repair_moves(context: &mut BlockContext, peer: GroupId) -> Result<(), Sta
     fail_moves_to(context, peer)?;
     retransmit_messages(context, peer)?;
     repair_settlements(context, peer);
+    repair_call_fences(context, peer);
     discard_batches(context, |batch| batch.source == peer && !batch.is_accepted())?;
     end_relays(context, &[peer.0.into()])
 }
@@ -236,7 +241,7 @@ impl DescribeState for Moves {
             Moves = self,
             loaded: [
                 routes, has_changed_routes, holds, held_bytes, foreign_requests, trust, publication, outgoing, incoming,
-                settlements, closures, has_staged_keys, redirects
+                settlements, call_fences, closures, has_staged_keys, redirects
             ],
         );
         Ok(())

@@ -20,7 +20,6 @@ use super::route_pages::restart_publication;
 use super::routes::set_routes;
 use super::settlement::handle_retired_group;
 use super::trust::{inherit_successors, may_host_names};
-use crate::block::call_fences::confirm_call_fences;
 use crate::block::call_windows::close_windows;
 use crate::block::context::BlockContext;
 use crate::state::keys::{Table, read_record, scan_records};
@@ -91,7 +90,6 @@ pub fn retire_peer(context: &mut BlockContext, peer: GroupId) -> Result<(), Stat
     let entry = &context.registry.groups[peer.to_index()];
     let Some((successor, retirement)) = entry.successor.zip(entry.retirement.as_ref()) else { return Ok(()) };
     close_windows(context, peer);
-    confirm_call_fences(context, peer, u64::MAX)?;
     handle_retired_group(context, peer);
     // No route leads to a group that has never moved a name.
     if retirement.destinations.is_empty() {

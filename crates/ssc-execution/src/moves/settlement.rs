@@ -11,13 +11,13 @@ use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
 use ssc_types::{GroupId, HashRanges, ServiceName, StateError, StateWrite};
 
+use super::call_fences::confirm_call_fence;
 use super::destination::IncomingBatch;
 use super::holds::refresh_routes;
 use super::messages::{DestinationMessage, MoveMessage, send_move_message};
 use super::space::GRANT_SHARE_DIVISOR;
 use super::trust::{may_host_names, may_speak_for};
 use super::{Moves, read_records};
-use crate::block::call_fences::confirm_call_fences;
 use crate::block::call_windows::compute_min_capacity;
 use crate::block::context::BlockContext;
 use crate::state::keys::{Key, Table, join_key, read_key_number, read_record};
@@ -83,14 +83,6 @@ impl Moves {
     pub fn count_unsettled_batches(&self, peer: GroupId) -> u64 {
         self.settlements.batches.values().filter(|batch| batch.awaited_groups.contains(&peer)).count() as u64
     }
-
-    /// Returns whether a move of `name` that precedes `sequence` may still delay a call from `sender`, or with `None` from any group.
-    pub fn may_have_diverted_call(&self, name: &ServiceName, sender: Option<GroupId>, sequence: u64) -> bool {
-        self.settlements.batches.range(..sequence).any(|(_, batch)| {
-            batch.names.contains_hash(name.compute_hash())
-                && sender.is_none_or(|sender| batch.awaited_groups.contains(&sender))
-        })
-    }
 }
 
 /// Returns the `grant_bytes` of an offer of `names` to `destination`, or the group whose confirmation it must await.
@@ -105,11 +97,7 @@ pub(super) fn compute_offered_grants(
     let Some(awaited_group) = settlements.find_awaited_group(names, context.group) else { return Ok(own_bytes) };
     let is_unavailable = |group: &GroupId| state.counters.unavailable_groups.contains(group);
     let batches = settlements.batches.values().filter(|batch| batch.names.has_overlap(names));
-    // A call to an earlier host could bypass this group, and with it the call fence.
-    let mut fenced_batches = settlements.batches.range(..state.call_fences.get_last_sequence(context.group));
-    if !batches.flat_map(|batch| &batch.awaited_groups).all(is_unavailable)
-        || fenced_batches.any(|(_, batch)| batch.names.has_overlap(names))
-    {
+    if !batches.flat_map(|batch| &batch.awaited_groups).all(is_unavailable) {
         return Err(awaited_group);
     }
     // A host reserves only the largest offer of each source, so this one covers the other unsettled batches too.
@@ -167,15 +155,21 @@ fn store_batch(context: &mut BlockContext, id: u64, batch: UnsettledBatch) {
     context.state.moves.settlements.batches.insert(id, batch);
 }
 
-/// Asks all groups that can have sent a call to confirm `batch`, which a message of `handoff_bytes` has installed.
-pub(super) fn start_settlement(context: &mut BlockContext, batch: &IncomingBatch, handoff_bytes: u64) {
-    let (id, names, own_group) = (context.state.counters.allocate_sequence(), batch.offer.names.clone(), context.group);
+/// Asks all other groups that can have sent a call to `names` for a confirmation. Returns the settlement ID and those groups.
+pub(super) fn request_settlement(context: &mut BlockContext, names: &HashRanges) -> (u64, BTreeSet<GroupId>) {
+    let id = context.state.counters.allocate_sequence();
     let peers = context.registry.iter_groups().map(|(peer, _)| peer);
-    let mut awaited_groups =
-        BTreeSet::from_iter(peers.filter(|peer| *peer != own_group && may_host_names(context, *peer)));
+    let peers = BTreeSet::from_iter(peers.filter(|peer| *peer != context.group && may_host_names(context, *peer)));
     let request = MoveMessage::SettlementRequest(id, names.clone());
-    awaited_groups.iter().for_each(|peer| _ = send_move_message(context, *peer, &request));
-    awaited_groups.insert(own_group);
+    peers.iter().for_each(|peer| _ = send_move_message(context, *peer, &request));
+    (id, peers)
+}
+
+/// Starts the settlement of `batch`, which a message of `handoff_bytes` has installed.
+pub(super) fn start_settlement(context: &mut BlockContext, batch: &IncomingBatch, handoff_bytes: u64) {
+    let names = batch.offer.names.clone();
+    let (id, mut awaited_groups) = request_settlement(context, &names);
+    awaited_groups.insert(context.group);
     let (source, batch_id, grant_bytes) = (batch.source, batch.id, batch.offer.grant_bytes);
     let arriving_bytes = batch.offer.pending_bytes.saturating_sub(handoff_bytes);
     store_batch(context, id, UnsettledBatch { source, batch_id, names, grant_bytes, arriving_bytes, awaited_groups });
@@ -206,6 +200,7 @@ pub(super) fn handle_settlement_request(context: &mut BlockContext, host: GroupI
 }
 
 pub(super) fn handle_settlement_confirmation(context: &mut BlockContext, peer: GroupId, id: u64) {
+    confirm_call_fence(context, peer, id);
     if let Some(mut batch) = context.state.moves.settlements.batches.remove(&id) {
         batch.awaited_groups.remove(&peer);
         if peer == context.group {
@@ -234,18 +229,10 @@ pub(super) fn confirm_settlements(context: &mut BlockContext) {
     }
 }
 
-/// Ends the call fences that have waited for settlements, once all batches before them are settled.
-pub(super) fn end_settled_call_fences(context: &mut BlockContext) -> Result<(), StateError> {
-    let last_sequence = context.state.call_fences.get_last_sequence(context.group);
-    if last_sequence > 0 && context.state.moves.settlements.batches.range(..last_sequence).next().is_none() {
-        confirm_call_fences(context, context.group, u64::MAX)?;
-    }
-    Ok(())
-}
-
 /// Ends the waits for the confirmations of `peer`.
 pub(super) fn handle_retired_group(context: &mut BlockContext, peer: GroupId) {
-    for id in Vec::from_iter(context.state.moves.settlements.batches.keys().copied()) {
+    let Moves { settlements, call_fences, .. } = &context.state.moves;
+    for id in Vec::from_iter(settlements.batches.keys().copied().chain(call_fences.list_ids())) {
         handle_settlement_confirmation(context, peer, id);
     }
 }

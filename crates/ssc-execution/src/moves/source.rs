@@ -359,7 +359,10 @@ fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Step
     if time < batch.min_handoff_time {
         return Ok(Ok(()));
     }
-    if let Some(peer) = find_unfinished_hold(context, &batch.names).or(find_awaited_handoff(context, outgoing)?) {
+    // A call could go directly to the next host, which has no call fence.
+    let fence_peer = context.state.moves.call_fences.find_awaited_group(&batch.names);
+    let hold_peer = find_unfinished_hold(context, &batch.names);
+    if let Some(peer) = fence_peer.or(hold_peer).or(find_awaited_handoff(context, outgoing)?) {
         outgoing.status.phase = MovePhase::Waiting(peer);
         return Ok(Ok(()));
     }

@@ -148,7 +148,7 @@ pub enum Table {
     PendingUpgrade = 0x5a,
     /// Module ID → the signatures of an undeclared module, from its first port on.
     InferredInterface = 0x5b,
-    /// Nothing → the fences that each group has yet to confirm. Name → its methods with a fence. It is empty without such a group.
+    /// Settlement ID → an unconfirmed call fence.
     CallFence = 0x5f,
     /// First name hash → group. It is empty until a route has changed.
     Route = 0x60,

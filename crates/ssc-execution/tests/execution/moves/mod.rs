@@ -21,7 +21,7 @@ use crate::harness::*;
 
 pub const SERVICE_MOVING: RequestOutcome = RequestOutcome::Unknown(UnknownReason::ServiceMoving);
 
-fn get_operator() -> PublicKey {
+pub fn get_operator() -> PublicKey {
     ssc_crypto::SigningKey::from_seed(OPERATOR_SEED).get_public_key()
 }
 

@@ -237,7 +237,7 @@ fn call_in_a_stream_is_rejected_exactly_if_it_was_sent_before_its_parameters_wer
 #[test]
 fn call_to_an_earlier_host_is_rejected_if_it_was_sent_before_its_parameters_were_reordered() {
     use crate::moves::{build_order, build_scope};
-    for moves_again in [false, true] {
+    for second_move in ["none", "after the upgrade", "around the upgrade"] {
         let (mut cluster, [first, second, caller, other]) =
             Cluster::with_module(build_scan_limits(), [0, 1, 2, 3], build_guest("", 0));
         let (service, first_module) =
@@ -255,21 +255,30 @@ fn call_to_an_earlier_host_is_rejected_if_it_was_sent_before_its_parameters_were
         fixture.cluster.wait_for_reply::<()>(id);
         fixture.cluster.groups[2].is_down = true;
         fixture.cluster.move_service(&fixture.service, 1);
+        let order = build_order(build_scope(&fixture.service), 3);
+        let run_outage = |cluster: &mut Cluster| {
+            for _ in 0..30 {
+                cluster.time = cluster.time.add_ms(1000);
+                cluster.run_rounds(3);
+            }
+        };
+        if second_move == "around the upgrade" {
+            run_outage(&mut fixture.cluster);
+            let status = fixture.cluster.start_move(GroupId(1), order.clone());
+            fixture.cluster.wait_for_move(&status, |status| status.phase == MovePhase::Waiting(GroupId(3)));
+        }
         decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
-        if moves_again {
-            fixture.cluster.start_move(GroupId(1), build_order(build_scope(&fixture.service), 3));
+        if second_move == "after the upgrade" {
+            fixture.cluster.start_move(GroupId(1), order);
         }
-        for _ in 0..30 {
-            fixture.cluster.time = fixture.cluster.time.add_ms(1000);
-            fixture.cluster.run_rounds(3);
-        }
+        run_outage(&mut fixture.cluster);
         fixture.send_calls(0, [build_trace(json!([4, 10]))]);
         fixture.cluster.run_rounds(10);
         (fixture.cluster.stalled_stream, fixture.cluster.groups[2].is_down) = (None, false);
         fixture.cluster.drain_work();
         fixture.send_calls(1, [build_trace(json!([5, 10]))]);
         fixture.cluster.drain_work();
-        assert_eq!(fixture.read_trace(), [(4, 1), (0, 1), (5, 1)], "moves_again={moves_again}");
+        assert_eq!(fixture.read_trace(), [(4, 1), (0, 1), (5, 1)], "{second_move}");
         fixture.cluster.verify_replay(1);
         fixture.finish_test();
     }
@@ -295,9 +304,23 @@ fn swap_beside_held_calls(destination: u16, moves_callee: bool) -> Vec<(u32, u32
     fixture.cluster.run_rounds(5);
     let id = fixture.send_calls(0, [build_trace(json!([10, 3])), build_script([Trace(1)])]);
     fixture.cluster.wait_for_reply::<()>(id);
-    decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
+    decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade.clone())));
     decode_reply::<()>(&fixture.run_command(Command::Resume));
     fixture.cluster.run_rounds(5);
+    // The hold delays no fence of another service.
+    let (neighbour, other_caller) =
+        (fixture.cluster.find_name(0, "dev/neighbour"), fixture.cluster.find_name(destination, "dev/other"));
+    let callee = std::mem::replace(&mut fixture.service, neighbour.clone());
+    for name in [&neighbour, &other_caller] {
+        let command = Command::Create { module: first_module, argument: Bytes::new(), controllers: Vec::new() };
+        fixture.cluster.call_command::<()>(name, command);
+    }
+    decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
+    fixture.cluster.run_rounds(5);
+    fixture.submit_script_to(&other_caller, [Send(neighbour, build_trace(json!([4, 10])))]);
+    fixture.cluster.run_rounds(5);
+    assert_eq!(fixture.read_trace(), [(4, 1)]);
+    fixture.service = callee;
     if moves_callee {
         fixture.cluster.start_move(GroupId(0), build_order(build_scope(&fixture.service), 2));
         fixture.cluster.run_rounds(50);
@@ -314,14 +337,96 @@ fn swap_beside_held_calls(destination: u16, moves_callee: bool) -> Vec<(u32, u32
 
 #[test]
 fn held_call_of_a_moved_caller_is_rejected_if_it_was_sent_before_its_parameters_were_reordered() {
-    assert_eq!([0, 1].map(|destination| swap_beside_held_calls(destination, false)), [[(0, 1), (1, 1), (4, 1)]; 2]);
+    for (destination, moves_callee) in [(0, false), (1, false), (1, true)] {
+        assert_eq!(swap_beside_held_calls(destination, moves_callee), [(0, 1), (1, 1), (4, 1)]);
+    }
 }
 
-/// An expected failure: the released call goes directly to the new host of its callee, which has no fence.
 #[test]
-#[should_panic(expected = "the held call has run with swapped arguments")]
-fn held_call_of_a_moved_caller_is_rejected_if_its_callee_also_moves() {
-    assert!(!swap_beside_held_calls(1, true).contains(&(10, 1)), "the held call has run with swapped arguments");
+fn stream_repair_repeats_the_request_of_a_call_fence() {
+    use crate::registry::{build_payload, sign_change};
+    let mut fixture = Fixture::new(ORDERED);
+    let upgrade = allow_break(fixture.upload_version(SWAPPED));
+    fixture.cluster.stalled_stream = Some((GroupId(0), GroupId(1)));
+    decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
+    let change = RegistryChange::RepairStreams { group: GroupId(0), peers: vec![GroupId(1)] };
+    let repair = sign_change(&fixture.cluster.registry, change);
+    (0..2).for_each(|group| fixture.cluster.run_block(group, Some(build_payload(&[&repair]))));
+    fixture.cluster.stalled_stream = None;
+    fixture.cluster.drain_work();
+    fixture.send_calls(1, [build_trace(json!([4, 10]))]);
+    fixture.cluster.drain_work();
+    assert_eq!(fixture.read_trace(), [(4, 1)]);
+    fixture.finish_test();
+}
+
+/// Moves a caller and its callee at random while one stream at a time stalls, and swaps the parameters of the callee in between.
+/// Returns the number of rejected calls.
+fn swap_beside_random_moves(seed: u64) -> usize {
+    use rand::{Rng, SeedableRng};
+
+    use crate::moves::{build_order, build_scope};
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+    let (mut cluster, [caller]) = Cluster::with_module(build_scan_limits(), [2], build_guest("", 0));
+    let (service, first_module) = (cluster.find_name(0, "dev/guest"), cluster.upload_module(build_guest(ORDERED, 0)));
+    let command = Command::Create { module: first_module, argument: Bytes::new(), controllers: Vec::new() };
+    cluster.call_command::<()>(&service, command);
+    let controllers = [caller.clone(), caller.clone()];
+    let mut fixture = Fixture { cluster, service: service.clone(), controllers, first_module, last_version: 0 };
+    let upgrade = allow_break(fixture.upload_version(SWAPPED));
+    let (mut upgrade_id, mut call_ids, mut version) = (None, Vec::new(), 0);
+    let has_replied = |cluster: &Cluster, id: &RequestId| {
+        let outcome = cluster.outcomes.get(id).and_then(|outcomes| outcomes.first());
+        outcome.map(|outcome| matches!(outcome, RequestOutcome::Completed(CallOutcome::Replied(_))))
+    };
+    // The first move of each group waits for all groups.
+    [1, 2, 0].into_iter().for_each(|group| fixture.cluster.move_service(&service, group));
+    let mut caller_host = GroupId(2);
+    for step in 0..70 {
+        let [source, destination] = [(); 2].map(|()| GroupId(random.random_range(0..3)));
+        // A stall towards the previous host of the caller prolongs the hold of its calls.
+        if let Some(host) = fixture.cluster.find_host(&caller).filter(|host| *host != caller_host) {
+            fixture.cluster.stalled_stream = Some((host, std::mem::replace(&mut caller_host, host)));
+        } else if random.random_ratio(1, 60) {
+            fixture.cluster.stalled_stream = Some((source, destination));
+        }
+        let name = if step < 20 && random.random_ratio(4, 5) { &caller } else { &service };
+        if let Some(host) = fixture.cluster.find_host(name).filter(|_| random.random_ratio(1, 4)) {
+            let (order, operator) = (build_order(build_scope(name), destination.0), Some(crate::moves::get_operator()));
+            fixture.cluster.submit_action(destination, operator, Action::PermitMove(order.scope.clone()));
+            fixture.cluster.submit_action(host, operator, Action::StartMove(order));
+        }
+        // Each call names the version for which it is encoded. None is sent while an upgrade has no outcome.
+        match upgrade_id.map_or(Some(false), |id| has_replied(&fixture.cluster, &id)) {
+            None => {}
+            Some(false) if step >= 15 && random.random_ratio(1, 5) => {
+                upgrade_id = Some(fixture.submit_command(Command::Upgrade(upgrade.clone())));
+            }
+            Some(is_upgraded) => {
+                version = u32::from(is_upgraded);
+                let id = fixture.send_calls(0, [build_trace(json!([version, 3]))]);
+                call_ids.extend((!is_upgraded).then_some(id));
+            }
+        }
+        fixture.cluster.run_rounds(1);
+    }
+    fixture.cluster.stalled_stream = None;
+    fixture.cluster.drain_work();
+    fixture.send_calls(0, [build_trace(json!([2, 3]))]);
+    fixture.cluster.drain_work();
+    let trace = fixture.read_trace();
+    assert!(!trace.contains(&(0, 1)), "seed {seed}: a call has run with swapped arguments");
+    assert!(trace.last() >= Some(&(2, version)), "seed {seed}: the last call is missing in {trace:?}");
+    assert_eq!(fixture.cluster.count_keys(2, 0x5f..0x60), 0);
+    let sent_count = call_ids.iter().filter(|id| has_replied(&fixture.cluster, id) == Some(true)).count();
+    fixture.finish_test();
+    sent_count - trace.iter().filter(|entry| **entry == (0, 0)).count()
+}
+
+#[test]
+fn no_call_runs_with_reordered_parameters_beside_random_moves_and_stalls() {
+    // The seeds 24 and 30 fail if a handoff does not wait for the fence.
+    assert!((20..32).map(swap_beside_random_moves).sum::<usize>() > 10);
 }
 
 #[test]
