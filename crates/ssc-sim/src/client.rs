@@ -1,5 +1,6 @@
 //! Clients that send each operation to random replicas until they hold a certified outcome, and record what they saw.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ssc_client::{PreparedRequest, verify_events, verify_replies};
@@ -84,6 +85,8 @@ pub struct Clients {
     pub avoids_stopped_replicas: bool,
     /// Whether they also avoid replicas that are paused, lead or are slow, as a client does that gets `Standby`.
     pub avoids_standby_replicas: bool,
+    /// If set, they take these replicas for paused, instead of those that are.
+    pub suspected_processes: Option<BTreeSet<ProcessIndex>>,
     /// The error of the clock from which expiries are derived.
     pub clock_offset_ms: i64,
     /// By operation.
@@ -202,7 +205,7 @@ impl Simulation {
         let is_preferred = |index: &ProcessIndex| {
             let process = &self.processes[*index];
             process.running.as_ref().is_some_and(|running| {
-                !process.is_paused
+                !self.clients.suspected_processes.as_ref().map_or(process.is_paused, |set| set.contains(index))
                     && running.replica.get_leader() != process.config.id
                     && !running.replica.get_controller_status().is_slow
             })
@@ -234,6 +237,7 @@ impl Simulation {
             ServerMessage::Declined { tag, reason } => {
                 let is_invalid = matches!(reason, DeclineReason::Invalid(_));
                 require!(!is_invalid, Property::NoCrash, "replica {replica} declined a valid request: {reason}");
+                self.count_occurrence("decline");
                 self.retry_attempt(tag);
             }
             ServerMessage::Replies(replies) => {

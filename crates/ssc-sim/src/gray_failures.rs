@@ -143,11 +143,11 @@ impl Simulation {
         (0..GROUP_SIZES.len() as u16).map(start_fault).collect()
     }
 
-    fn sum_views(&self) -> u64 {
+    pub(crate) fn sum_views(&self) -> u64 {
         let find_view = |group| {
             let members = self.list_group_processes(GroupId(group));
             members.into_iter().filter_map(|index| self.get_status(index)).map(|status| status.view).max()
         };
-        (0..GROUP_SIZES.len() as u16).filter_map(find_view).sum()
+        (0..self.scenario.registry.groups.len() as u16).filter_map(find_view).sum()
     }
 }

@@ -18,6 +18,7 @@ mod disk_cases;
 mod event;
 mod excusal;
 mod export;
+mod failover;
 mod fault;
 mod gray_failures;
 mod group_rollback;
@@ -47,6 +48,7 @@ use serde::Serialize;
 pub use crate::checker::{Property, Violation};
 pub use crate::command::{SeedRange, SimArguments, SimReport, run_seeds, run_sim};
 pub use crate::disk_cases::DiskCase;
+pub use crate::failover::{FailoverCase, FailoverFault, FailoverFigures};
 use crate::fault::Fault;
 pub use crate::gray_failures::{GrayCase, GrayFigures};
 pub use crate::overload::OverloadCase;
@@ -92,6 +94,11 @@ pub fn run_disk_seed(case: DiskCase, seed: u64) -> SeedReport {
 /// Runs `case` with the delays and stalls of `seed`.
 pub fn run_gray_seed(case: GrayCase, seed: u64) -> Result<GrayFigures, Violation> {
     Simulation::new(seed).run_gray_case(case)
+}
+
+/// Runs `case` with the delays and stalls of `seed`.
+pub fn run_failover_seed(case: FailoverCase, seed: u64) -> Result<FailoverFigures, Violation> {
+    Simulation::new(seed).run_failover_case(case)
 }
 
 /// Takes backups under the faults of `seed`, and runs the seed on a cluster that is restored from one of them.

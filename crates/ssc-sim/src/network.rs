@@ -61,6 +61,10 @@ pub struct Network {
     /// The (sender, recipient) pairs that each partition blocks.
     pub partitions: BTreeMap<u64, BTreeSet<(ProcessIndex, ProcessIndex)>>,
     update_time: Option<Duration>,
+    /// The CPU time of a handshake on each side.
+    pub handshake_time: Duration,
+    /// Replaces [`KEEP_ALIVE_TIMEOUT`].
+    pub keep_alive_timeout: Option<Duration>,
 }
 
 impl Network {
@@ -209,9 +213,10 @@ impl Simulation {
         let is_reset = processes.into_iter().zip(incarnations).any(|(index, incarnation)| {
             self.processes[index].incarnation != incarnation && self.processes[index].has_power
         });
+        let timeout = self.network.keep_alive_timeout.unwrap_or(KEEP_ALIVE_TIMEOUT);
         let silence_start = &mut self.network.connections[id].silence_start;
         *silence_start = if is_clear { None } else { silence_start.or(Some(now)) };
-        let is_expired = silence_start.is_some_and(|start| now >= start + KEEP_ALIVE_TIMEOUT);
+        let is_expired = silence_start.is_some_and(|start| now >= start + timeout);
         if is_reset || is_expired || (is_clear && !self.is_connection_requested(processes)) {
             return self.close_connection(id);
         }
@@ -237,8 +242,12 @@ impl Simulation {
             silence_start: None,
         });
         self.network.open_connections.insert(processes, id);
+        self.count_occurrence("handshake");
         for (process, peer) in processes.into_iter().zip([ids[1], ids[0]]) {
             self.push_input(process, Input::Connected { connection: id, peer });
+            if !self.network.handshake_time.is_zero() {
+                self.stall_process(process, self.network.handshake_time);
+            }
         }
     }
 }
