@@ -95,6 +95,10 @@ struct Peer {
     highest_vote: Option<Vote>,
     has_answered_probe: bool,
     response_budget: ResponseBudget,
+    /// When the oldest ping was sent that no message has followed.
+    ping_time: Option<MonotonicTime>,
+    /// Whether it counts as paused or cut off until its next message.
+    is_silent: bool,
 }
 
 /// The volatile state that ends with the view.
@@ -150,6 +154,8 @@ pub struct Consensus {
     requested_blocks: Vec<BlockId>,
 
     view_state: ViewState,
+    /// The leader of the previous view, if it has ended that view itself.
+    resigned_leader: Option<MemberIndex>,
     view_timer: ViewTimer,
     proposal_clock: ProposalClock,
     failure_detector: FailureDetector,
@@ -230,6 +236,7 @@ impl Consensus {
             executed_tip: None,
             requested_blocks: Vec::new(),
             view_state: ViewState::default(),
+            resigned_leader: None,
             view_timer: ViewTimer::new(&settings),
             proposal_clock: ProposalClock::new(&settings),
             failure_detector: FailureDetector::new(settings.min_view_timeout),
@@ -258,6 +265,7 @@ impl Consensus {
     /// Handles a message from the authenticated member `from`. An error shows that `from` is faulty.
     pub fn handle_message(&mut self, now: Now, from: MemberIndex, message: Message) -> Result<(), MessageError> {
         self.set_time(now);
+        self.set_member_silent(from, false);
         let result = self.verifier.check_member(from).and_then(|()| self.dispatch_message(from, message));
         if from == self.get_leader() {
             self.failure_detector.handle_leader_message(now.monotonic);
@@ -445,6 +453,7 @@ impl Consensus {
         assert_ne!(member, self.member, "a replica has no connection to itself");
         self.set_time(now);
         self.peers[usize::from(member)].connection = connection;
+        self.set_member_silent(member, false);
         self.coordinator.reset_signer(now.monotonic, member);
         if member == self.get_leader() {
             self.signer.discard_nonces();

@@ -42,12 +42,25 @@ impl FailureDetector {
         self.gap.as_ref().filter(|_| !self.is_leader_unresponsive()).map(|gap| gap.interval_end_time)
     }
 
+    pub fn compute_interval(&self, now: MonotonicTime, backoff_factor: u32) -> Duration {
+        self.longest_gap.get_peak(now).max(self.min_interval * backoff_factor)
+    }
+
+    /// Takes the leader for unresponsive without a wait, and returns whether that is new.
+    pub fn skip_wait(&mut self, now: MonotonicTime) -> bool {
+        let is_new = !self.is_leader_unresponsive();
+        if is_new {
+            self.gap = Some(Gap { start_time: now, interval_end_time: now, interval_count: MAX_INTERVAL_COUNT });
+        }
+        is_new
+    }
+
     /// Starts or continues the wait for a message, and returns whether an interval has just ended.
     pub fn poll_interval(&mut self, now: MonotonicTime, backoff_factor: u32) -> bool {
         if self.is_leader_unresponsive() || self.get_deadline() > Some(now) {
             return false;
         }
-        let interval_end_time = now + self.longest_gap.get_peak(now).max(self.min_interval * backoff_factor);
+        let interval_end_time = now + self.compute_interval(now, backoff_factor);
         let Some(gap) = &mut self.gap else {
             self.gap = Some(Gap { start_time: now, interval_end_time, interval_count: 0 });
             return false;

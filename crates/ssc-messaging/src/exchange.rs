@@ -66,8 +66,10 @@ pub struct StreamExchange {
     presumed_members: MemberSet,
     grace_period_end: Option<MonotonicTime>,
     standby_members: MemberSet,
-    /// The arguments of the last [`Self::set_preferred_carrier`], and the number of groups then.
-    carrier_preference: (MemberIndex, usize, usize),
+    /// The argument of the last [`Self::set_preferred_carriers`], and the number of groups then.
+    carrier_preference: (Vec<(MemberIndex, usize)>, usize),
+    /// See [`Self::observe_stall`].
+    timeout_resume_time: MonotonicTime,
     /// The peer groups that need a step at the next [`Self::advance`].
     scheduled_peers: Vec<GroupId>,
     deadlines: BTreeSet<(MonotonicTime, GroupId)>,
@@ -93,6 +95,7 @@ impl StreamExchange {
             grace_period_end: None,
             standby_members: MemberSet::default(),
             carrier_preference: Default::default(),
+            timeout_resume_time: MonotonicTime::ZERO,
             scheduled_peers: Vec::new(),
             deadlines: BTreeSet::new(),
             ready_peers: VecDeque::new(),
@@ -128,6 +131,7 @@ impl StreamExchange {
             standby_members: self.standby_members,
             preferred_carrier: entry.preferred_carrier,
             induction_latency: self.induction_latency.get_estimate(self.now),
+            timeout_resume_time: self.timeout_resume_time,
             actions: &mut self.actions,
             deadline: None,
         };
@@ -199,15 +203,22 @@ impl StreamExchange {
         self.peers.len()
     }
 
-    /// Makes `member` of the own group carry `pair_count` pairs of streams, even if it is on standby. All groups take the
-    /// pairs in the same order, so both sides of a pair tend to agree.
-    pub fn set_preferred_carrier(&mut self, member: MemberIndex, pair_count: usize) {
-        let preference = (member, pair_count, self.peers.len());
-        if std::mem::replace(&mut self.carrier_preference, preference) == preference {
+    /// Records that the certified state of this replica does not advance. That explains overdue inductions and
+    /// acknowledgements, so probes and takeovers would only add handshakes and copies of slices to the backlog.
+    pub fn observe_stall(&mut self, now: Now) {
+        self.timeout_resume_time = now.monotonic + self.settings.takeover_timeout;
+    }
+
+    /// Makes each member of `carriers` carry the given number of pairs of streams, even if it is on standby, except those that an
+    /// earlier entry takes. All groups take the pairs in the same order, so both sides of a pair tend to agree.
+    pub fn set_preferred_carriers(&mut self, carriers: &[(MemberIndex, usize)]) {
+        if self.carrier_preference.0 == carriers && self.carrier_preference.1 == self.peers.len() {
             return;
         }
+        self.carrier_preference = (carriers.to_vec(), self.peers.len());
         for index in 0..self.peers.len() {
-            let carrier = ((self.own_group.id.to_index() + index) % self.peers.len() < pair_count).then_some(member);
+            let pair_index = (self.own_group.id.to_index() + index) % self.peers.len();
+            let carrier = carriers.iter().find(|(_, pair_count)| pair_index < *pair_count).map(|(member, _)| *member);
             if std::mem::replace(&mut self.peers[index].preferred_carrier, carrier) != carrier {
                 self.peers[index].group.puller.handle_standby_change();
                 self.schedule_peer(GroupId(index as u16));

@@ -3,6 +3,9 @@
 //! A suspicion is not binding, so a replica that was paused or cut off keeps voting in the current view. It times out
 //! only together with f others. Suspicions and timeouts are held for the current view only; a replica that sends one
 //! for another view is told, or asked for, the certificates that prove the later view.
+//!
+//! The pings for a leader go to all peers, because members often fail together. The view of one that has not answered either is
+//! suspected at once. That changes only when a replica suspects, on which safety does not depend.
 
 use ssc_types::{Height, MemberIndex, MonotonicTime, Now, Signature, View};
 
@@ -34,6 +37,23 @@ impl Consensus {
         if member == self.get_leader() {
             self.failure_detector.handle_leader_message(now.monotonic);
         }
+    }
+
+    /// Sets whether `member` counts as paused or cut off. Its next message ends that.
+    pub fn set_member_silent(&mut self, member: MemberIndex, is_silent: bool) {
+        if let Some(peer) = self.peers.get_mut(usize::from(member)) {
+            (peer.is_silent, peer.ping_time) = (is_silent, None);
+        }
+    }
+
+    /// Iterates over the members that count as paused or cut off.
+    pub fn iter_silent_members(&self) -> impl Iterator<Item = MemberIndex> {
+        (0..).zip(&self.peers).filter(|(_, peer)| peer.is_silent).map(|(member, _)| member)
+    }
+
+    /// Returns the leader of the previous view, if it has ended that view itself.
+    pub fn get_resigned_leader(&self) -> Option<MemberIndex> {
+        self.resigned_leader
     }
 
     /// Returns whether this replica leads the current view, and neither drains nor has resigned.
@@ -78,13 +98,18 @@ impl Consensus {
         if !expects_certificate || self.is_leader() || !self.is_participating() || self.highest_certificate.is_none() {
             return self.failure_detector.cancel_wait();
         }
-        if !self.failure_detector.poll_interval(self.now.monotonic, self.view_timer.get_backoff_factor()) {
+        let (now, is_silent) = (self.now.monotonic, self.peers[usize::from(self.get_leader())].is_silent);
+        let has_skipped_wait = is_silent && self.failure_detector.skip_wait(now);
+        if !has_skipped_wait && !self.failure_detector.poll_interval(now, self.view_timer.get_backoff_factor()) {
             return;
         }
         if self.failure_detector.is_leader_unresponsive() {
             self.send(Recipient::AllPeers, Message::LeaderUnresponsive { view: self.safety.view });
         } else {
-            self.send(Recipient::Member(self.get_leader()), Message::Ping);
+            self.send(Recipient::AllPeers, Message::Ping);
+            for (_, peer) in (0..).zip(&mut self.peers).filter(|(member, _)| *member != self.member) {
+                peer.ping_time.get_or_insert(now);
+            }
         }
     }
 
@@ -140,6 +165,13 @@ impl Consensus {
 
     pub(super) fn enter_view(&mut self, view: View, timeout_certificate: Option<TimeoutCertificate>) {
         let has_timeout_certificate = timeout_certificate.is_some();
+        let (now, leader) = (self.now.monotonic, self.get_leader());
+        let interval = self.failure_detector.compute_interval(now, self.view_timer.get_backoff_factor());
+        for peer in &mut self.peers {
+            peer.is_silent |= peer.ping_time.is_some_and(|time| now >= time + interval);
+        }
+        let has_resigned = if self.is_leader() { self.must_resign() } else { self.has_suspicion_from(leader) };
+        self.resigned_leader = (has_resigned && view == self.safety.view + 1).then_some(leader);
         self.failure_detector.cancel_wait();
         self.view_timer.handle_view_change(has_timeout_certificate && !self.is_leader_absent());
         self.safety.enter_view(view, timeout_certificate);

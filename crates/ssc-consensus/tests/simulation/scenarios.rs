@@ -102,6 +102,19 @@ fn the_paused_successor_of_a_paused_leader_costs_a_fraction_of_the_view_timeout(
 }
 
 #[test]
+fn f_leaders_in_a_row_that_are_paused_under_load_are_replaced_within_250_ms() {
+    for (member_count, paused_count) in [(7, 2), (13, 4)] {
+        let mut cluster = start_honest_cluster(member_count);
+        cluster.submit_work(1000);
+        cluster.run_for(SECOND / 100);
+        (0..paused_count).for_each(|index| cluster.nodes[index].pause_end = cluster.time + 5 * SECOND);
+        let is_replaced =
+            cluster.run_until(SECOND / 4, |cluster| cluster.nodes[5].get_root().view == paused_count as u64);
+        assert!(is_replaced, "{member_count} members");
+    }
+}
+
+#[test]
 fn a_leader_that_is_paused_or_cut_off_under_load_is_replaced_within_250_ms() {
     for (member_count, is_paused) in [(4, true), (4, false), (7, true), (7, false), (13, true)] {
         let mut cluster = start_honest_cluster(member_count);

@@ -8,6 +8,9 @@ use ssc_types::{GroupId, MemberIndex, MonotonicTime, ReplicaId, StreamGeneration
 use super::assignment::Assignment;
 use super::{ExchangeAction, ExchangeSettings, StreamMessage};
 
+/// The longest time by which a stall of the own group postpones a timeout.
+const MAX_POSTPONEMENT: Duration = Duration::from_secs(2);
+
 /// A set of members of one group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct MemberSet(u16);
@@ -88,6 +91,8 @@ pub(super) struct Context<'a> {
     /// The member of the own group that comes before all others.
     pub preferred_carrier: Option<MemberIndex>,
     pub induction_latency: Duration,
+    /// The time before which a stall of the own group may explain a timeout.
+    pub timeout_resume_time: MonotonicTime,
     pub actions: &'a mut VecDeque<ExchangeAction>,
     /// The earliest time at which this peer group needs another step.
     pub deadline: Option<MonotonicTime>,
@@ -131,6 +136,11 @@ impl Context<'_> {
         if self.connected_peers.contains(member) {
             self.actions.push_back(ExchangeAction::Send(ReplicaId { group: self.peer, member }, message));
         }
+    }
+
+    /// Like [`Self::poll_deadline`], for a wait that only a block of the own group can end.
+    pub fn poll_timeout(&mut self, deadline: MonotonicTime) -> bool {
+        self.poll_deadline(self.timeout_resume_time.clamp(deadline, deadline + MAX_POSTPONEMENT))
     }
 
     /// Returns whether `deadline` has passed, and otherwise schedules a step for it.

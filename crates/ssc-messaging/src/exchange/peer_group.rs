@@ -113,7 +113,7 @@ impl PeerGroup {
                     member,
                     Subscription { id, generation, next_index, ack_index, window_bytes },
                 );
-                self.puller.handle_server_available(context, member);
+                self.puller.handle_subscriber(context, member);
             }
             StreamMessage::ExtendWindow { released_bytes } => self.server.extend_window(member, released_bytes),
             StreamMessage::Unsubscribe => self.server.unsubscribe(member),

@@ -33,6 +33,8 @@ const REDIRECT_INTERVAL: Duration = Duration::from_millis(500);
 /// The wait before a takeover from an announcer that is on no link. It exceeds the time in which the links end a stall,
 /// so a faulty announcer cannot disturb them.
 const FALLBACK_TAKEOVER_DELAY: Duration = Duration::from_secs(2);
+/// How long a new preferred carrier waits for the subscriber that the previous carrier redirects to it. That one is the right server.
+const SUBSCRIBER_WAIT: Duration = Duration::from_millis(200);
 /// Timeouts double at most this often.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 
@@ -93,6 +95,10 @@ pub(super) struct Puller {
     next_takeover_time: MonotonicTime,
     /// The member that appeared to pull at the last takeover. While a backlog remains, this replica does not yield to it.
     displaced_puller: Option<MemberIndex>,
+    /// The last member that has subscribed to this replica, and when.
+    last_subscriber: Option<(MemberIndex, MonotonicTime)>,
+    /// The end of the wait for a subscriber.
+    subscriber_deadline: Option<MonotonicTime>,
 }
 
 fn precedes_own_member(context: &Context, member: MemberIndex) -> bool {
@@ -191,8 +197,14 @@ impl Puller {
         }
     }
 
+    /// Handles a subscription of `member` to the reverse stream.
+    pub fn handle_subscriber(&mut self, context: &mut Context, member: MemberIndex) {
+        self.last_subscriber = Some((member, context.now));
+        self.handle_server_available(context, member);
+    }
+
     /// Returns to the preferred server, if that is `member`, so that one connection carries both streams again.
-    pub fn handle_server_available(&mut self, context: &mut Context, member: MemberIndex) {
+    fn handle_server_available(&mut self, context: &mut Context, member: MemberIndex) {
         if member == self.get_preferred_server(context)
             && self.upstream.is_some_and(|upstream| upstream.server != member || !upstream.is_subscribed)
             && context.now >= self.preferred_server_penalty_end
@@ -329,7 +341,9 @@ impl Puller {
             return self.stop_pulling(context);
         }
         if self.upstream.is_none() && is_pair_used && self.is_responsible(context) {
-            self.select_server(context, self.get_preferred_server(context), Duration::ZERO);
+            self.start_pulling(context);
+        } else {
+            self.subscriber_deadline = None;
         }
         self.yield_idle_stream(context);
         self.follow_new_carrier(context);
@@ -343,6 +357,23 @@ impl Puller {
         self.check_announcements(context);
         self.check_induction_timeout(context);
         self.maintain_subscription(context);
+    }
+
+    /// Selects the first server. A preferred carrier replaces one that still pulls, so it can wait and save a handshake.
+    fn start_pulling(&mut self, context: &mut Context) {
+        if context.preferred_carrier == Some(context.assignment.get_own_member()) {
+            let deadline = *self.subscriber_deadline.get_or_insert(context.now + SUBSCRIBER_WAIT);
+            let subscriber = self.last_subscriber.filter(|&(member, time)| {
+                context.now < time + SUBSCRIBER_WAIT && context.connected_peers.contains(member)
+            });
+            match subscriber.filter(|_| context.now >= self.preferred_server_penalty_end) {
+                Some((member, _)) => self.redirect_target = Some(member),
+                None if !context.poll_deadline(deadline) => return,
+                None => {}
+            }
+        }
+        self.subscriber_deadline = None;
+        self.select_server(context, self.get_preferred_server(context), Duration::ZERO);
     }
 
     fn yield_idle_stream(&mut self, context: &mut Context) {
@@ -388,7 +419,7 @@ impl Puller {
         let timeout = context.settings.takeover_timeout.max(2 * context.induction_latency) * u32::from(is_being_pulled);
         while let Some(index) = self.announcements.iter().position(|announcement| {
             let deadline = announcement.time + timeout + announcement.takeover_delay;
-            !received.covers(announcement.progress) && context.poll_deadline(deadline.max(self.next_takeover_time))
+            !received.covers(announcement.progress) && context.poll_timeout(deadline.max(self.next_takeover_time))
         }) {
             let announcement = self.announcements.remove(index);
             if !self.is_draining_backlog(context, &announcement) {
@@ -429,7 +460,7 @@ impl Puller {
         let (Some(batch_time), Some(server)) = (self.inbox.get_oldest_batch_time(), self.get_server()) else { return };
         let backoff = 1 << self.induction_timeout_count.min(MAX_BACKOFF_EXPONENT);
         let timeout = context.settings.induction_timeout.max(3 * context.induction_latency) * backoff;
-        if context.poll_deadline(batch_time + timeout) {
+        if context.poll_timeout(batch_time + timeout) {
             self.induction_timeout_count = self.induction_timeout_count.saturating_add(1);
             self.reset_inbox();
             self.select_server(context, server, Duration::ZERO);

@@ -190,12 +190,12 @@ impl Server {
     /// to keep connected.
     pub fn send_probes(&mut self, context: &mut Context, streams: &CertifiedStreams) -> MemberSet {
         let overdue_time = self.unacknowledged_ranges.front().map(|(_, time)| *time + context.settings.probe_timeout);
-        let Some(start_time) = context.is_broken.then_some(context.now).or(overdue_time) else {
+        let Some(start_time) = context.is_broken.then_some(MonotonicTime::ZERO).or(overdue_time) else {
             return MemberSet::default();
         };
         let fallback_member = self.choose_fallback_member(context, streams);
         let has_links = context.assignment.has_links() || fallback_member.is_some();
-        if !context.is_active || !has_links || !context.poll_deadline(start_time) {
+        if !context.is_active || !has_links || !context.poll_timeout(start_time) {
             return MemberSet::default();
         }
         let links: MemberSet =

@@ -136,6 +136,26 @@ fn stalled_destination_holds_one_window_and_then_drains_the_backlog() {
 }
 
 #[test]
+fn stalled_destination_adds_no_puller_unless_the_stall_lasts() {
+    for (stall_ms, has_takeover) in [(1700, false), (4000, true)] {
+        let mut network = Network::new(&[7, 7], ExchangeSettings::default());
+        network.stall_end_ms = network.time_ms + stall_ms;
+        network.push_message(0, 1, b"call");
+        network.run_for(100);
+        let slice_bytes = network.sent_slice_bytes;
+        while network.time_ms < network.stall_end_ms {
+            let now = network.get_now();
+            let exchanges = network.exchanges.iter_mut().filter(|(id, _)| id.group == GroupId(1));
+            exchanges.for_each(|(_, exchange)| exchange.observe_stall(now));
+            network.run_for(100);
+        }
+        assert_eq!(network.sent_slice_bytes > slice_bytes, has_takeover, "{stall_ms} ms");
+        network.run_for(100);
+        assert_eq!(network.count_inducted(0, 1), 1);
+    }
+}
+
+#[test]
 fn backup_keeps_pulling_when_the_first_puller_resends_an_inducted_slice() {
     let mut network = Network::new(&[7, 7], ExchangeSettings::default());
     let (healthy_ms, first_puller) = (measure_delivery_ms(&mut network), get_ranked_member(1, 7, 0));
@@ -298,7 +318,7 @@ fn prefer_last_members(network: &mut Network, is_preferred: [bool; 2]) {
     for (id, exchange) in &mut network.exchanges {
         let member = get_ranked_member(id.group.0, 7, 6).member;
         exchange.set_standby_members([member].into_iter());
-        exchange.set_preferred_carrier(member, 2 * usize::from(is_preferred[id.group.to_index()]));
+        exchange.set_preferred_carriers(&[(member, 2 * usize::from(is_preferred[id.group.to_index()]))]);
     }
 }
 

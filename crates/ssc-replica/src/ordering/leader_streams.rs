@@ -4,15 +4,18 @@
 //! therefore takes eight message delays instead of ten, and passes fewer members that may stall; see `journal/leader-streams.md`.
 //! The leader decides alone and tells its followers in its reports. If it lies, it is a faulty carrier like any other.
 //!
-//! Each view starts with the streams at the followers, so those of a paused leader move at once. A leader that is saturated
-//! or slow returns them before it resigns, and tries again after a backoff.
+//! A leader that resigns keeps the streams until its successor takes them, so they move once. Any other view starts with the streams
+//! at the followers, so those of a paused leader move at once. A leader that is saturated or slow returns them before it resigns,
+//! and tries again after a backoff.
 
 use std::time::Duration;
 
-use ssc_types::MonotonicTime;
+use ssc_types::{MemberIndex, MonotonicTime};
 
 /// How long a group certifies blocks in a view before its leader takes the streams.
 const START_DELAY: Duration = Duration::from_millis(500);
+/// How long a leader that has resigned keeps the streams that its successor does not take.
+const MAX_HANDOVER_DURATION: Duration = Duration::from_secs(3);
 /// A longer interval between two measurements restarts that delay, so an idle group opens no connections.
 const MAX_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// How many further pairs of streams the leader takes per measurement. Each costs it up to two handshakes.
@@ -39,8 +42,17 @@ pub(crate) struct LeaderLoad {
     pub block_cost: Duration,
 }
 
+/// A leader that has resigned while it carried streams.
+#[derive(Clone, Copy)]
+struct PreviousCarrier {
+    member: MemberIndex,
+    pair_count: u16,
+    end_time: MonotonicTime,
+}
+
 #[derive(Default)]
 pub(crate) struct LeaderStreams {
+    previous_carrier: Option<PreviousCarrier>,
     /// The number of pairs of streams that the leader carries.
     pair_count: u16,
     /// When the leader has started to carry, or may start.
@@ -68,8 +80,25 @@ impl LeaderStreams {
         self.pair_count = pair_count;
     }
 
-    pub fn handle_view_change(&mut self, now: MonotonicTime) {
-        *self = Self { start_time: now + START_DELAY, measurement_time: now, ..Self::default() };
+    pub fn handle_view_change(&mut self, now: MonotonicTime, resigned_leader: Option<MemberIndex>) {
+        let (pair_count, end_time) = (self.pair_count, now + MAX_HANDOVER_DURATION);
+        let previous_carrier = match pair_count {
+            0 => self.previous_carrier,
+            _ => resigned_leader.map(|member| PreviousCarrier { member, pair_count, end_time }),
+        };
+        *self = Self { previous_carrier, start_time: now + START_DELAY, measurement_time: now, ..Self::default() };
+    }
+
+    /// Returns the leader that has resigned and its number of pairs, until the handover ends or it satisfies `is_standby`.
+    pub fn poll_previous_carrier(
+        &mut self,
+        now: MonotonicTime,
+        is_standby: impl Fn(MemberIndex) -> bool,
+    ) -> Option<(MemberIndex, usize)> {
+        self.previous_carrier.take_if(|carrier| {
+            now >= carrier.end_time || self.pair_count >= carrier.pair_count || is_standby(carrier.member)
+        });
+        self.previous_carrier.map(|carrier| (carrier.member, carrier.pair_count.into()))
     }
 
     pub fn observe_busy_time(&mut self, duration: Duration) {
@@ -95,6 +124,12 @@ impl LeaderStreams {
             || (self.utilization > MAX_UTILIZATION && load.block_cost > MAX_BLOCK_COST)
             || self.slice_bytes_per_s > MAX_SLICE_BYTES_PER_S;
         if self.is_carrying() && is_overloaded {
+            tracing::info!(
+                load.is_slow,
+                self.utilization,
+                self.slice_bytes_per_s,
+                "returning the streams to the followers"
+            );
             let (min_backoff, max_backoff) = BACKOFF_LIMITS;
             let is_repeated = now < self.start_time + max_backoff;
             self.backoff = (2 * self.backoff * u32::from(is_repeated)).clamp(min_backoff, max_backoff);
@@ -116,7 +151,7 @@ mod tests {
     /// Runs `count` intervals on 60 groups, in each of which `measure_load` is called. Returns the pair count after each.
     fn run_intervals(count: u32, mut measure_load: impl FnMut(&mut LeaderStreams) -> LeaderLoad) -> Vec<u16> {
         let mut streams = LeaderStreams::default();
-        streams.handle_view_change(Duration::ZERO);
+        streams.handle_view_change(Duration::ZERO, None);
         let run_interval = |index| {
             let load = measure_load(&mut streams);
             streams.update_pair_count(index * INTERVAL, load, 60);

@@ -23,6 +23,8 @@ use crate::dissemination::message::LoadReport;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A member that has not reported during this many own measurements is on standby.
 const MAX_MISSED_REPORT_COUNT: u32 = 4;
+/// It stays there for this many reports, because the first ones may precede the certificates that show its lag.
+const RETURN_REPORT_COUNT: u32 = 3;
 /// For how many report intervals a lag keeps a member on standby. They span at least two measurements.
 const LAG_STANDBY_COUNT: u32 = 10;
 /// A delay is excessive if it exceeds the others by this margin plus a multiple of the typical one.
@@ -48,7 +50,8 @@ const MIN_DISK_BOUND_COUNT: u32 = 6;
 struct PeerLoad {
     report: Option<LoadReport>,
     missed_report_count: u32,
-    has_led_since_report: bool,
+    /// The number of reports until the standby after a silence ends.
+    pending_report_count: u32,
     link: LinkDelay,
 }
 
@@ -105,15 +108,28 @@ impl LoadBalancer {
         (self.peers.len() - 1) / 3
     }
 
-    /// Returns whether `view` is new. The previous leader may be paused, so it is on standby until its next report.
-    pub fn enter_view(&mut self, view: View, leader: MemberIndex) -> bool {
+    /// Returns whether `view` is new. The previous leader may be paused, so it is on standby until its next report, unless it is
+    /// `resigned_leader`.
+    pub fn enter_view(&mut self, view: View, leader: MemberIndex, resigned_leader: Option<MemberIndex>) -> bool {
         let previous = self.leadership.replace((view, leader));
-        if let Some((_, previous_leader)) = previous.filter(|(_, previous_leader)| *previous_leader != leader)
-            && let Some(peer) = self.peers.get_mut(usize::from(previous_leader))
+        if let Some((_, member)) = previous.filter(|(_, member)| *member != leader && Some(*member) != resigned_leader)
+            && let Some(peer) = self.peers.get_mut(usize::from(member))
         {
-            peer.has_led_since_report = true;
+            peer.pending_report_count = peer.pending_report_count.max(1);
         }
         previous != self.leadership
+    }
+
+    /// Records that `member` answers no ping, which counts like missed reports.
+    pub fn observe_silence(&mut self, member: MemberIndex) {
+        if let Some(peer) = self.peers.get_mut(usize::from(member)) {
+            peer.missed_report_count = peer.missed_report_count.max(MAX_MISSED_REPORT_COUNT);
+        }
+    }
+
+    /// Returns whether `peer` has stopped reporting.
+    pub fn is_silent(&self, peer: MemberIndex) -> bool {
+        self.peers[usize::from(peer)].missed_report_count >= MAX_MISSED_REPORT_COUNT
     }
 
     /// Sets whether this replica carries the streams as the leader. The threshold then rises by the excess of its rounds, and at
@@ -157,8 +173,11 @@ impl LoadBalancer {
 
     pub fn handle_report(&mut self, member: MemberIndex, report: LoadReport) {
         if report.link_delays_us.len() == self.peers.len() {
+            let is_silent = self.is_silent(member);
             let peer = &mut self.peers[usize::from(member)];
-            (peer.report, peer.missed_report_count, peer.has_led_since_report) = (Some(report), 0, false);
+            peer.pending_report_count =
+                if is_silent { RETURN_REPORT_COUNT } else { peer.pending_report_count.saturating_sub(1) };
+            (peer.report, peer.missed_report_count) = (Some(report), 0);
         }
     }
 
@@ -340,8 +359,7 @@ impl LoadBalancer {
 
     /// Returns whether `peer` lags, drains or has stopped reporting.
     pub fn is_lagging(&self, peer: MemberIndex) -> bool {
-        let PeerLoad { report, missed_report_count, .. } = &self.peers[usize::from(peer)];
-        *missed_report_count >= MAX_MISSED_REPORT_COUNT || report.as_ref().is_some_and(|report| report.is_lagging)
+        self.is_silent(peer) || self.peers[usize::from(peer)].report.as_ref().is_some_and(|report| report.is_lagging)
     }
 
     /// Returns whether `member` is on standby while `leader` leads.
@@ -353,7 +371,7 @@ impl LoadBalancer {
         } else {
             let peer = &self.peers[usize::from(member)];
             self.is_lagging(member)
-                || peer.has_led_since_report
+                || peer.pending_report_count > 0
                 || peer.report.as_ref().is_some_and(|report| report.is_slow)
         }
     }
@@ -516,10 +534,24 @@ mod tests {
     #[test]
     fn previous_leader_is_on_standby_until_it_reports() {
         let mut balancer = LoadBalancer::new(0, 4, Duration::ZERO);
-        assert!(balancer.enter_view(1, 1) && !balancer.enter_view(1, 1) && balancer.enter_view(2, 2));
+        assert!(balancer.enter_view(1, 1, None) && !balancer.enter_view(1, 1, None) && balancer.enter_view(2, 2, None));
         assert!(balancer.is_standby(1, 2) && !balancer.is_lagging(1) && !balancer.is_standby(3, 2));
         run_intervals(&mut balancer, 1, |_, _| 0);
         assert!(!balancer.is_standby(1, 2));
+    }
+
+    #[test]
+    fn silent_member_stays_on_standby_for_its_first_reports_and_resigned_leader_does_not() {
+        let mut balancer = LoadBalancer::new(0, 4, Duration::ZERO);
+        balancer.enter_view(1, 1, None);
+        balancer.enter_view(2, 2, Some(1));
+        balancer.observe_silence(3);
+        assert!(!balancer.is_standby(1, 2));
+        for _ in 0..=RETURN_REPORT_COUNT {
+            assert!(balancer.is_standby(3, 2));
+            run_intervals(&mut balancer, 1, |_, _| 0);
+        }
+        assert!(!balancer.is_standby(3, 2));
     }
 
     #[test]

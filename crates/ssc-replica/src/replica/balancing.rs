@@ -12,6 +12,9 @@ use crate::ordering::leader_streams::LeaderLoad;
 /// How far, in blocks and in block time, execution may trail the certificates while the replica admits requests.
 const MAX_LAG_BLOCK_COUNT: Height = 3;
 const MAX_LAG_MS: u64 = 200;
+/// The group stalls if batches wait for a block for this long, plus this many times the usual duration of the first phase.
+const MIN_STALL_DURATION: Duration = Duration::from_millis(200);
+const STALL_PREPARE_LATENCY_COUNT: u32 = 4;
 
 /// Which controllers currently act on a replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -108,6 +111,7 @@ impl Replica {
             self.leader_streams.follow_leader(report.carried_pair_count);
         }
         self.load_balancer.handle_report(member, report);
+        self.consensus.set_member_silent(member, false);
     }
 
     /// Sends a report if one is due. At a commit, it shares a packet with the next batch.
@@ -118,6 +122,12 @@ impl Replica {
         self.load_balancer.set_extra_load(has_extra_load);
         if !self.load_balancer.measure_delays(now.monotonic, leader, is_host_saturated) {
             return;
+        }
+        // Only a commit renews this, so a member that has no commit to report on keeps its views.
+        for &peer in self.outbox.get_connected_peers() {
+            if peer != leader && self.load_balancer.is_silent(peer) {
+                self.consensus.set_member_silent(peer, true);
+            }
         }
         if self.is_leader() && self.config.get_group().members.len() > 1 {
             let is_slow =
@@ -137,8 +147,10 @@ impl Replica {
     /// Reports a lag at once, and tells the exchange who is on standby. A slow member resigns before its first proposal.
     pub(super) fn balance_load(&mut self, now: Now) {
         let status = self.consensus.get_status();
-        if self.load_balancer.enter_view(status.view, status.leader) {
-            self.leader_streams.handle_view_change(now.monotonic);
+        let resigned_leader = self.consensus.get_resigned_leader();
+        if self.load_balancer.enter_view(status.view, status.leader, resigned_leader) {
+            self.leader_streams.handle_view_change(now.monotonic, resigned_leader);
+            self.consensus.iter_silent_members().for_each(|member| self.load_balancer.observe_silence(member));
         }
         if self.consensus.is_leading() && self.load_balancer.poll_resignation() {
             self.consensus.resign(now);
@@ -149,6 +161,14 @@ impl Replica {
             self.outbox.broadcast(&self.build_load_report());
         }
         self.exchange.set_standby_members(self.load_balancer.iter_standby_members(status.leader));
-        self.exchange.set_preferred_carrier(status.leader, self.leader_streams.get_pair_count().into());
+        let is_standby =
+            |member| !self.config.get_group().has_index(member) || self.load_balancer.is_standby(member, status.leader);
+        let previous_carrier = self.leader_streams.poll_previous_carrier(now.monotonic, is_standby);
+        let leader_carrier = (status.leader, self.leader_streams.get_pair_count().into());
+        self.exchange.set_preferred_carriers(&[leader_carrier, previous_carrier.unwrap_or_default()]);
+        let max_block_interval = MIN_STALL_DURATION + STALL_PREPARE_LATENCY_COUNT * self.pacer.get_prepare_latency();
+        if self.is_execution_delayed() || now.monotonic > self.availability.last_progress_time + max_block_interval {
+            self.exchange.observe_stall(now);
+        }
     }
 }
