@@ -40,7 +40,7 @@ follower's CPU time on them, with its standard error: six runs of `one_of_60.tom
 | mimalloc purges after 3 s instead of 250 ms | -0.1 ± 0.6% | -37% | No |
 
 **A wrong guess, for the [second time](ingress.md#what-gained-nothing).** Those copies had about 2.5% of the samples, half of that in page faults. But that profile came from
-a crowded host, where a replica had ten times as many faults and probably a colder cache. `experiments/hot-path` has the first two changes.
+a crowded host, where a replica had ten times as many faults and probably a colder cache. The first two changes were [kept later](data-path.md), for crowded hosts.
 
 **The clock, which is kept.** The search for [slow services](slow-services.md) timed every turn after a block with a long *wall* time, at two system calls per turn. On a host whose
 replicas wait for cores, that was every block. Without workers, the condition now uses the CPU time and disk waits of the block. In four runs of `peer_mix.toml` at a

@@ -66,7 +66,7 @@ pub enum PeerMessage {
     /// Subscriptions and slices between groups.
     Stream(StreamMessage),
     /// An encoded batch, broadcast by its origin or sent on request.
-    Batch(Bytes),
+    Batch(#[serde(deserialize_with = "ssc_types::codec::deserialize_shared")] Bytes),
     /// Tells the leader of a batch that has waited for long.
     OfferBatch {
         /// The batch.

@@ -267,9 +267,9 @@ impl BlockLog {
     }
 
     fn append_record(&mut self, record: &Record) {
-        let bytes = codec::encode(record);
-        let position = self.log.append(&[&bytes]);
-        index_record(&mut self.index, record, position, bytes.len());
+        let size = codec::compute_encoded_size(record);
+        let position = self.log.append_with(size, |buffer| codec::encode_into(record, buffer));
+        index_record(&mut self.index, record, position, size);
     }
 
     pub fn append_safety(&mut self, safety: SafetyRecord) {

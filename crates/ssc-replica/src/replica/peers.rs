@@ -91,7 +91,7 @@ impl Replica {
         if self.upgrade.has_ended_version() {
             return Ok(());
         }
-        let message = codec::decode(&message)?;
+        let message = codec::decode_shared(&message)?;
         if peer.group != self.config.id.group {
             return self.dispatch_peer_message(now, peer, message);
         }

@@ -33,6 +33,9 @@ pub const MAX_RECORD_BYTES: usize = 16 << 20;
 /// The number of trimmed segments that are kept for recycling.
 const MAX_RECYCLED_SEGMENTS: usize = 6;
 
+/// A buffer grows by this much more than a record needs, so that the small records after a large one do not move it.
+const SPARE_BUFFER_BYTES: usize = 2 << 10;
+
 /// The position of a record. Later records have greater positions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LogPosition {
@@ -153,29 +156,42 @@ impl Log {
 
     /// Buffers the concatenation of `parts` as one record, and returns its position.
     pub fn append(&mut self, parts: &[&[u8]]) -> LogPosition {
-        let length: usize = parts.iter().map(|part| part.len()).sum();
+        let length = parts.iter().map(|part| part.len()).sum();
+        self.append_with(length, |buffer| parts.iter().for_each(|part| buffer.extend_from_slice(part)))
+    }
+
+    /// As [`Self::append`], but without a copy: `write_payload` must append exactly `length` bytes to its argument.
+    pub fn append_with(&mut self, length: usize, write_payload: impl FnOnce(&mut Vec<u8>)) -> LogPosition {
         assert!(length <= MAX_RECORD_BYTES, "a record of {length} bytes exceeds {MAX_RECORD_BYTES} bytes");
         let required_capacity = self.end.offset + (compute_record_size(length) + RECORD_HEADER_BYTES) as u64;
         if (required_capacity > self.get_last_segment().capacity || self.end.segment < self.retired_sequence)
             && let Some(segment) = self.next_segment.take()
         {
-            self.buffer_record(RecordKind::SegmentEnd, &[], 0);
+            self.buffer_record(RecordKind::SegmentEnd, 0, |_| {});
             self.end = LogPosition::at_segment_start(segment.sequence);
             self.segments.push_back(segment);
         }
-        self.buffer_record(RecordKind::Data, parts, length)
+        self.buffer_record(RecordKind::Data, length, write_payload)
     }
 
-    fn buffer_record(&mut self, kind: RecordKind, parts: &[&[u8]], length: usize) -> LogPosition {
+    fn buffer_record(
+        &mut self,
+        kind: RecordKind,
+        length: usize,
+        write_payload: impl FnOnce(&mut Vec<u8>),
+    ) -> LogPosition {
         let (position, salt, size) = (self.end, self.get_last_segment().salt, compute_record_size(length));
         if self.buffers.last().is_none_or(|(start, _)| start.segment != position.segment) {
             self.buffers.push((position, Vec::new()));
         }
         let (_, buffer) = self.buffers.last_mut().expect("a buffer exists for the last segment");
         let (header_start, payload_start) = (buffer.len(), buffer.len() + RECORD_HEADER_BYTES);
-        buffer.reserve(size);
+        if buffer.capacity() < header_start + size {
+            buffer.reserve(size + SPARE_BUFFER_BYTES);
+        }
         buffer.resize(payload_start, 0);
-        parts.iter().for_each(|part| buffer.extend_from_slice(part));
+        write_payload(buffer);
+        assert_eq!(buffer.len() - payload_start, length, "the payload differs from its announced length");
         let header = RecordHeader::new(kind, &buffer[payload_start..], self.synced_end);
         buffer[header_start..payload_start].copy_from_slice(&header.encode(position, salt));
         buffer.resize(header_start + size, 0);
@@ -341,4 +357,24 @@ fn read_record(segment: &Segment, position: LogPosition) -> Result<Option<Vec<u8
     };
     let payload = segment.file.read_range(position.offset + RECORD_HEADER_BYTES as u64, header.length)?;
     Ok(payload.filter(|payload| header.matches_payload(payload)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryFileSystem;
+
+    #[test]
+    fn payload_is_written_in_place_and_not_moved_by_a_small_record() {
+        let (mut log, _) = Log::open(Arc::new(MemoryFileSystem::default()), LogSettings::default(), |_, _| {}).unwrap();
+        let (payload, mut allocation) = (vec![7; 100_000], None);
+        log.append(&[b"block"]);
+        let position = log.append_with(payload.len(), |buffer| {
+            allocation = Some((buffer.as_ptr(), buffer.capacity()));
+            buffer.extend_from_slice(&payload);
+        });
+        log.append(&[&[1; 1200]]);
+        assert_eq!(allocation, log.buffers.last().map(|(_, buffer)| (buffer.as_ptr(), buffer.capacity())));
+        assert_eq!(log.read(position).unwrap(), payload);
+    }
 }
