@@ -58,7 +58,7 @@ fn measure_streams(group_count: usize, messages_per_slice: u64) {
             |peer: &Group| certified.build_slice(&hub.state, peer.id, start_index, 1 << 20).unwrap().unwrap().0;
         let slices: Vec<_> = peers.iter().map(build_slice).collect();
         serve_time += start.elapsed();
-        fixed_bytes = codec::encode(&slices[0]).len() - slices[0].messages.0.len();
+        fixed_bytes = codec::encode(&slices[0]).len() - slices[0].messages.get_encoding().len();
 
         let mut reverse_slices = Vec::new();
         for (peer, slice) in peers.iter_mut().zip(&slices) {

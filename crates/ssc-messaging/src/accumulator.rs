@@ -51,6 +51,33 @@ pub(crate) fn hash_message(message: &[u8]) -> Digest {
     Digest::hash_parts(Domain::StreamMessage, &[message])
 }
 
+/// The roots of the subtrees of [`iter_subtrees`] over consecutive messages. They do not depend on earlier messages.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct HashedRange {
+    start_index: StreamIndex,
+    end_index: StreamIndex,
+    roots: Vec<Digest>,
+}
+
+impl HashedRange {
+    pub fn new<'a>(start_index: StreamIndex, messages: impl Iterator<Item = &'a [u8]>) -> Self {
+        let (mut end_index, mut roots) = (start_index, Vec::new());
+        for message in messages {
+            end_index += 1;
+            let mut root = hash_message(message);
+            for _ in 0..end_index.trailing_zeros().min((end_index - start_index).ilog2()) {
+                root = hash_merkle_node(&roots.pop().expect("the left sibling lies within the range"), &root);
+            }
+            roots.push(root);
+        }
+        Self { start_index, end_index, roots }
+    }
+
+    pub fn get_start_index(&self) -> StreamIndex {
+        self.start_index
+    }
+}
+
 /// The roots of the mountain range over the messages below `end_index`, largest tree first.
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Frontier {
@@ -100,6 +127,18 @@ impl Frontier {
         self.end_index += 1 << level;
     }
 
+    /// Appends the messages of `range`, which must start at the end of the frontier.
+    pub fn push_range(&mut self, range: &HashedRange) {
+        assert_eq!(range.start_index, self.end_index, "a range must start at the end_index of the frontier");
+        self.push_subtrees(range.end_index, &range.roots);
+    }
+
+    fn push_subtrees(&mut self, end_index: StreamIndex, roots: &[Digest]) {
+        for (subtree, root) in iter_subtrees(self.end_index, end_index).zip(roots) {
+            self.push_subtree(subtree.level, *root, |_| {});
+        }
+    }
+
     /// Returns the root of the tree of the frontier that has `2^level` messages.
     pub fn get_root(&self, level: u32) -> Digest {
         self.roots[(self.end_index >> level).count_ones() as usize - 1]
@@ -118,18 +157,51 @@ impl Frontier {
             return Some(self.compute_accumulator());
         }
         let mut frontier = self.clone();
-        for (subtree, root) in iter_subtrees(self.end_index, end_index).zip(range_proof) {
-            frontier.push_subtree(subtree.level, *root, |_| {});
-        }
+        frontier.push_subtrees(end_index, range_proof);
         Some(frontier.compute_accumulator())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use ssc_types::codec;
 
     use super::*;
+    use crate::MessageList;
+    use crate::message_list::append_message;
+
+    #[test]
+    fn range_gives_the_same_frontier_as_its_messages_at_any_cached_index() {
+        let mut encoding = Vec::new();
+        for message_count in 0..40 {
+            let messages = MessageList::new(encoding.clone());
+            for first_index in [0, 1 << 40, u64::MAX - 200] {
+                let mut frontier = Frontier {
+                    end_index: first_index,
+                    roots: vec![Digest([7; 32]); first_index.count_ones() as usize],
+                };
+                for _ in 0..70 {
+                    let mut expected = frontier.clone();
+                    messages.iter().for_each(|message| expected.push_message(message, |_| {}));
+                    let mut actual = frontier.clone();
+                    actual.push_range(&messages.hash_range(frontier.end_index));
+                    assert_eq!(actual, expected, "{message_count} messages from index {}", frontier.end_index);
+                    frontier.push_message(b"earlier", |_| {});
+                }
+            }
+            append_message(&mut encoding, &vec![message_count; message_count.into()]);
+        }
+    }
+
+    #[test]
+    fn unchanged_list_is_hashed_once() {
+        let messages = MessageList::new(&b"\x01a\x02bc\x00"[..]);
+        let range = messages.hash_range(5);
+        assert!(Arc::ptr_eq(&range, &messages.skip_messages(0).hash_range(5)));
+        assert_eq!(*messages.skip_messages(1).hash_range(5), HashedRange::new(5, [&b"bc"[..], b""].into_iter()));
+    }
 
     #[test]
     fn roots_keep_their_bytes_even_if_those_are_a_nan() {

@@ -39,7 +39,7 @@ impl MessageCertificate {
             }
             tree.get_root(subtree.level)
         });
-        let (messages, range_proof) = (MessageList(encoding.into()), range_proof.collect());
+        let (messages, range_proof) = (MessageList::new(encoding), range_proof.collect());
         Self { slice: Slice { start_index: index, messages, range_proof, ..slice.clone() }, frontier }
     }
 

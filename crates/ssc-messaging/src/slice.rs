@@ -144,7 +144,7 @@ impl Slice {
 
     /// Returns an upper bound of the size of the encoding.
     pub fn get_size_bytes(&self) -> usize {
-        self.messages.0.len() + 32 * (self.head_proof.len() + self.range_proof.len()) + 256
+        self.messages.get_encoding().len() + 32 * (self.head_proof.len() + self.range_proof.len()) + 256
     }
 
     /// Checks all that needs no state, and returns the signature that remains to be verified.
@@ -161,6 +161,13 @@ impl Slice {
         let scope = Scope { cluster, group: self.source, epoch: self.epoch };
         let statement = scope.build_statement(Purpose::Header, &header_digest);
         Ok(SignedStatement { key: self.key, statement, signature: self.signature })
+    }
+
+    /// Hashes the messages now, so that an induction from `start_index` does not. It changes no result.
+    pub fn precompute_digests(&self) {
+        if self.compute_stop_index().is_ok_and(|stop_index| stop_index > self.start_index) {
+            self.messages.hash_range(self.start_index);
+        }
     }
 
     fn check_destination(&self, expected: GroupId) -> Result<(), SliceError> {
@@ -183,7 +190,9 @@ impl Slice {
 
     /// Checks the sizes and the framing, and returns the index after the last message.
     pub(crate) fn compute_stop_index(&self) -> Result<StreamIndex, SliceError> {
-        if self.messages.0.len() > MAX_SLICE_MESSAGE_BYTES || self.range_proof.len() > MAX_RANGE_PROOF_LENGTH {
+        if self.messages.get_encoding().len() > MAX_SLICE_MESSAGE_BYTES
+            || self.range_proof.len() > MAX_RANGE_PROOF_LENGTH
+        {
             return Err(SliceError::TooLarge);
         }
         let stop_index = self.messages.count_messages().and_then(|count| self.start_index.checked_add(count));
@@ -207,7 +216,7 @@ impl Slice {
         }
         let messages = self.messages.skip_messages(next_index - self.start_index);
         let mut frontier = frontier.clone();
-        messages.iter().for_each(|message| frontier.push_message(message, |_| {}));
+        frontier.push_range(&messages.hash_range(next_index));
         if frontier.compute_later_accumulator(self.head.end_index, &self.range_proof) != Some(self.head.accumulator) {
             return Err(SliceError::WrongAccumulator(next_index));
         }

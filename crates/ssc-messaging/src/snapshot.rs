@@ -86,8 +86,8 @@ impl PairSnapshot {
         let position = self.recent_segments.iter().rposition(|(index, _)| *index == start_index)?;
         let parts = self.recent_segments[position..].iter().map(|(_, messages)| &messages[..]);
         (parts.clone().map(<[u8]>::len).sum::<usize>() <= max_bytes).then(|| match &self.recent_segments[position..] {
-            [(_, messages)] => MessageList(messages.clone()),
-            _ => MessageList(Vec::from_iter(parts).concat().into()),
+            [(_, messages)] => MessageList::new(messages.clone()),
+            _ => MessageList::new(Vec::from_iter(parts).concat()),
         })
     }
 }
@@ -229,7 +229,7 @@ impl CertifiedStreams {
             slice.range_proof.push(root);
         }
         slice.start_index = start_index;
-        slice.messages = MessageList(messages.into());
+        slice.messages = MessageList::new(messages);
         Ok((index <= end_index).then_some((slice, index)))
     }
 }

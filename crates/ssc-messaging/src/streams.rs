@@ -398,14 +398,14 @@ impl Streams {
         let Induction { messages, source, head, frontier, .. } = induction;
         let pair = self.mark_changed(source);
         let incoming = Arc::make_mut(&mut pair.incoming);
-        let mut message_bytes = messages.0.len() as u64;
+        let mut message_bytes = messages.get_encoding().len() as u64;
         if incoming.frontier.get_end_index() + message_count == frontier.get_end_index() {
             incoming.frontier = frontier;
         } else {
             for message in messages.iter().take(message_count as usize) {
                 incoming.frontier.push_message(message, |_| {});
             }
-            message_bytes -= messages.skip_messages(message_count).0.len() as u64;
+            message_bytes -= messages.skip_messages(message_count).get_encoding().len() as u64;
         }
         incoming.history.inducted_head = Some(head);
         incoming.trim_acknowledged_heads();

@@ -277,10 +277,10 @@ impl Adversary {
     fn forge_batch(&self, batch: &[u8]) -> Bytes {
         rewrite_batch(batch, |serial_number, _, slices| {
             for slice in slices {
-                if slice.messages.0.len() > 8 && serial_number.is_multiple_of(2) {
-                    let mut messages = slice.messages.0.to_vec();
-                    messages[slice.messages.0.len() - 8] ^= 1;
-                    slice.messages = MessageList(messages.into());
+                if slice.messages.get_encoding().len() > 8 && serial_number.is_multiple_of(2) {
+                    let mut messages = slice.messages.get_encoding().to_vec();
+                    messages[slice.messages.get_encoding().len() - 8] ^= 1;
+                    slice.messages = MessageList::new(messages);
                 } else {
                     self.forge_acknowledgement(slice);
                 }
@@ -397,7 +397,7 @@ fn alter_block(random: &mut Random, block: &Block) -> Arc<Block> {
 
 fn forge_slice(random: &mut Random, slice: &mut Slice) {
     match random.draw_index(7) {
-        0 => slice.messages = MessageList(corrupt_bytes(random, &slice.messages.0)),
+        0 => slice.messages = MessageList::new(corrupt_bytes(random, slice.messages.get_encoding())),
         1 => slice.messages = MessageList::default(),
         2 => slice.start_index ^= 1,
         3 => slice.head.ack_index += 1,

@@ -190,7 +190,7 @@ impl InductedPages {
     pub fn store_certificates(self, context: &mut BlockContext, slice: &Slice) {
         for (page_index, message_index) in self.0 {
             let certificate = context.state.streams.build_message_certificate(slice, message_index);
-            context.charge_fuel(STATE_ENTRY_FUEL + slice.messages.0.len() as u64 * DATA_BYTE_FUEL);
+            context.charge_fuel(STATE_ENTRY_FUEL + slice.messages.get_encoding().len() as u64 * DATA_BYTE_FUEL);
             context.state.disk.add_written_bytes(codec::compute_encoded_size(&certificate) as u64);
             context.tree.put_record(&build_certificate_key(slice.source, page_index), &certificate, false);
         }

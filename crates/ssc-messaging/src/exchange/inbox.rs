@@ -153,10 +153,10 @@ impl Inbox {
         self.ack_index = self.ack_index.max(slice.head.ack_index);
         if let Some(previous) = self.queued.pop_back_if(|previous| can_merge(previous, &slice, settings)) {
             window_bytes += previous.window_bytes;
-            if !previous.slice.messages.0.is_empty() {
-                let mut messages = Vec::from(previous.slice.messages.0);
-                messages.extend_from_slice(&slice.messages.0);
-                (slice.start_index, slice.messages) = (previous.slice.start_index, MessageList(messages.into()));
+            if !previous.slice.messages.get_encoding().is_empty() {
+                let mut messages = Vec::from(previous.slice.messages.into_encoding());
+                messages.extend_from_slice(slice.messages.get_encoding());
+                (slice.start_index, slice.messages) = (previous.slice.start_index, MessageList::new(messages));
             }
         }
         self.queued.push_back(QueuedSlice { slice, progress: self.get_received_progress(), window_bytes });
@@ -201,7 +201,8 @@ impl Inbox {
 
 /// Returns whether the certificate and the range proof of `slice` also prove all of `previous`.
 fn can_merge(previous: &QueuedSlice, slice: &Slice, settings: &ExchangeSettings) -> bool {
-    let (previous_bytes, new_bytes) = (previous.slice.messages.0.len(), slice.messages.0.len());
+    let (previous_bytes, new_bytes) =
+        (previous.slice.messages.get_encoding().len(), slice.messages.get_encoding().len());
     let is_contiguous = new_bytes > 0 && previous.progress.end_index == slice.start_index;
     slice.head.ack_index >= previous.slice.head.ack_index
         && (previous_bytes == 0 || is_contiguous && previous_bytes + new_bytes <= settings.max_slice_bytes)

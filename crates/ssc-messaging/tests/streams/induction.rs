@@ -52,7 +52,7 @@ proptest! {
         while actual.len() < expected.len() {
             for start_index in [(actual.len() as u64).saturating_sub(overlap), actual.len() as u64] {
                 let slice = source.build_slice(DESTINATION, start_index, max_bytes);
-                prop_assert!(slice.messages.0.len() <= max_bytes || slice.messages.count_messages() == Some(1));
+                prop_assert!(slice.messages.get_encoding().len() <= max_bytes || slice.messages.count_messages() == Some(1));
                 prop_assert!(codec::encode(&slice).len() <= slice.get_size_bytes());
                 actual.extend(destination.induct_slice(&slice, 0).unwrap());
                 prop_assert_eq!(destination.induct_slice(&slice, 0), Ok(Vec::new()));
@@ -106,7 +106,7 @@ fn misaddressed_and_forged_slices_name_their_error() {
         (Slice { source: DESTINATION, ..slice.clone() }, SliceError::InvalidSource(DESTINATION)),
         (Slice { messages: foreign.messages, ..slice.clone() }, SliceError::WrongAccumulator(0)),
         (Slice { start_index: u64::MAX, ..slice.clone() }, SliceError::MalformedMessages(3)),
-        (Slice { messages: MessageList(vec![0; 2 << 20].into()), ..slice.clone() }, SliceError::TooLarge),
+        (Slice { messages: MessageList::new(vec![0; 2 << 20]), ..slice.clone() }, SliceError::TooLarge),
         (source.build_slice(DESTINATION, 1, 100), SliceError::Gap { actual: 1, expected: 0 }),
     ];
     for (forged, expected) in cases {

@@ -345,10 +345,10 @@ fn get_delay_ms(fault: Option<Fault>) -> u64 {
 
 fn forge_slice(fault: Option<Fault>, slice: &mut Slice) {
     match fault {
-        Some(Fault::ForgingMessages) if !slice.messages.0.is_empty() => {
-            let mut messages = slice.messages.0.to_vec();
+        Some(Fault::ForgingMessages) if !slice.messages.get_encoding().is_empty() => {
+            let mut messages = slice.messages.get_encoding().to_vec();
             *messages.last_mut().unwrap() ^= 1;
-            slice.messages = MessageList(messages.into());
+            slice.messages = MessageList::new(messages);
         }
         Some(Fault::ForgingSignatures) => slice.signature = [3; 64].into(),
         _ => {}

@@ -60,6 +60,7 @@ pub struct HistoryTip {
 
 /// A message between two replicas. All but [`Self::Stream`] stay within a group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost an allocation per slice")]
 pub enum PeerMessage {
     /// Ordering and certification.
     Consensus(ssc_consensus::Message),

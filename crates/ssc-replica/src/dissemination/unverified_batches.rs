@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ssc_crypto::verify_signatures;
+use ssc_messaging::Slice;
 use ssc_types::{ClusterId, Digest, GroupId, MemberIndex, MonotonicTime};
 
 use crate::dissemination::attestations::{Attestations, Verifiers};
@@ -73,7 +74,11 @@ impl VerificationJob {
     }
 
     pub fn run(self) -> Vec<(Digest, bool)> {
-        verify_received_batches(&self.batches, self.cluster, self.group)
+        let verdicts = verify_received_batches(&self.batches, self.cluster, self.group);
+        // Most slices arrive well before their proposal, whereas the certificate waits for the execution.
+        let valid_batches = self.batches.iter().zip(&verdicts).filter(|(_, (_, is_valid))| *is_valid);
+        valid_batches.flat_map(|(batch, _)| &batch.payload.slices).for_each(Slice::precompute_digests);
+        verdicts
     }
 }
 

@@ -429,7 +429,7 @@ fn blocked_calls_of_a_group_without_quorum_take_no_share_from_other_groups() {
         let ids = [(); 2].map(|()| {
             let id = cluster.submit_guest_update(&caller, "send_calls", parameters);
             cluster.run_checked_rounds(3);
-            assert!(cluster.pull_slices(GroupId(0)).iter().all(|slice| slice.messages.0.is_empty()));
+            assert!(cluster.pull_slices(GroupId(0)).iter().all(|slice| slice.messages.get_encoding().is_empty()));
             id
         });
         ids.into_iter().for_each(|id| cluster.expect_all_replies(id, 20));
