@@ -199,8 +199,11 @@ impl Instance {
             Err(error) => error,
         };
         create_trap(match error.downcast_ref::<Trap>() {
-            Some(Trap::UnreachableCodeReached) if fuel.0 < 0 => return Interruption::OutOfFuel,
-            Some(Trap::UnreachableCodeReached) if self.get_state().memory.get_counter(Counter::Stack) < 0 => {
+            // A check of a counter traps as a load does.
+            Some(Trap::MemoryOutOfBounds | Trap::UnreachableCodeReached) if fuel.0 < 0 => {
+                return Interruption::OutOfFuel;
+            }
+            Some(Trap::MemoryOutOfBounds) if self.get_state().memory.get_counter(Counter::Stack) < 0 => {
                 let message = format!("the call stack exceeded its limit of {MAX_STACK_BYTES} bytes");
                 return Interruption::Failed(FailureReason::LimitExceeded, message);
             }

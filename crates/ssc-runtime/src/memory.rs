@@ -21,13 +21,13 @@ pub const LINE_BYTES: usize = 256;
 pub const WINDOW_BYTES: usize = 192;
 /// How far a store may reach beyond the line that its barrier marks: a window, and the width of a store.
 const OVERHANG_BYTES: usize = WINDOW_BYTES + 8;
-/// The control memory holds the counters, and from this offset 8 bytes for each mutable global.
-pub const GLOBALS_OFFSET: usize = 32;
+/// The control memory starts with the dirty map, so that a barrier adds no offset. The counters follow it.
+pub const DIRTY_MAP_BYTES: usize = MAX_MEMORY_BYTES / LINE_BYTES;
+/// From this offset, the control memory has 8 bytes for each mutable global.
+pub const GLOBALS_OFFSET: usize = DIRTY_MAP_BYTES + 32;
 /// The table index of an indirect call, for its selector, as an `i32`.
 pub const CALLEE_OFFSET: usize = GLOBALS_OFFSET + 8 * Limit::GLOBALS.maximum;
-pub const DIRTY_MAP_OFFSET: usize = (CALLEE_OFFSET + 4).next_multiple_of(64);
-pub const DIRTY_MAP_BYTES: usize = MAX_MEMORY_BYTES / LINE_BYTES;
-pub const CONTROL_BYTES: usize = DIRTY_MAP_OFFSET + DIRTY_MAP_BYTES;
+pub const CONTROL_BYTES: usize = CALLEE_OFFSET + 4;
 /// The dirty map is scanned in chunks of this size, which divides the number of lines in a page.
 const SCAN_CHUNK_BYTES: usize = 64;
 const PAGE_LINE_COUNT: usize = PAGE_BYTES / LINE_BYTES;
@@ -49,7 +49,7 @@ pub enum Counter {
 
 impl Counter {
     pub fn get_offset(self) -> usize {
-        self as usize * size_of::<i64>()
+        DIRTY_MAP_BYTES + self as usize * size_of::<i64>()
     }
 }
 
@@ -147,10 +147,7 @@ impl GuestMemory {
         let (bytes, dirty_map) = unsafe {
             (
                 std::slice::from_raw_parts_mut(self.base.as_ptr(), self.size_bytes),
-                std::slice::from_raw_parts_mut(
-                    self.control.add(DIRTY_MAP_OFFSET).as_ptr(),
-                    self.size_bytes / LINE_BYTES,
-                ),
+                std::slice::from_raw_parts_mut(self.control.as_ptr(), self.size_bytes / LINE_BYTES),
             )
         };
         (bytes, dirty_map, &self.image, &mut self.dirty_ranges)

@@ -1,14 +1,14 @@
 //! The instruction sequences that access the counters and the dirty map.
 //!
-//! An access to the control memory takes three machine instructions, and one to a Wasm global takes one. So the counters that
+//! An access to the control memory takes four machine instructions, and one to a Wasm global takes one. So the counters that
 //! change often are *cached* in globals while guest code runs. It *saves* them in the control memory before the host can read
 //! them, and *restores* them after the host can have changed them.
 
-use wasm_encoder::{BlockType, InstructionSink, MemArg, ValType};
+use wasm_encoder::{InstructionSink, MemArg, ValType};
 
 use super::CONTROL_MEMORY;
 use super::metering::Charge;
-use crate::memory::{Counter, DIRTY_MAP_OFFSET, LINE_BYTES};
+use crate::memory::{Counter, LINE_BYTES};
 
 /// The first globals of a rewritten module. Those of the guest follow.
 pub const CACHED_COUNTERS: [Counter; 3] = [Counter::Fuel, Counter::Stack, Counter::LoadSurcharge];
@@ -44,17 +44,14 @@ pub trait ControlSink {
     /// Pushes the value of the cached `counter`.
     fn load_counter(&mut self, counter: Counter) -> &mut Self;
 
-    /// Sets the cached `counter` to the value of the local `source`.
-    fn store_counter(&mut self, counter: Counter, source: u32) -> &mut Self;
-
-    /// Pushes the fuel that remains after `charge`.
-    fn compute_remaining_fuel(&mut self, charge: Charge) -> &mut Self;
+    /// Pops the new value of the cached `counter`.
+    fn set_counter(&mut self, counter: Counter) -> &mut Self;
 
     /// Charges without a check.
     fn subtract_fuel(&mut self, charge: Charge) -> &mut Self;
 
-    /// Pops the remaining fuel, stores it, and traps if it is negative. It overwrites the `i64` local `temporary`.
-    fn store_and_check_fuel(&mut self, temporary: u32) -> &mut Self;
+    /// Pops an `i64`, and traps as an out-of-bounds load does if it is negative.
+    fn trap_if_negative(&mut self) -> &mut Self;
 
     /// Replaces the top operand, an address, by the index of its line.
     fn compute_line_index(&mut self) -> &mut Self;
@@ -63,22 +60,17 @@ pub trait ControlSink {
     fn mark_line(&mut self) -> &mut Self;
 }
 
-fn create_memarg(offset: usize) -> MemArg {
-    MemArg { offset: offset as u64, align: 0, memory_index: CONTROL_MEMORY }
-}
+/// Winch adds a static offset with an instruction of its own, so each address is an operand.
+const CONTROL_ACCESS: MemArg = MemArg { offset: 0, align: 0, memory_index: CONTROL_MEMORY };
 
-fn emit_store<'a, 'b>(
-    sink: &'a mut InstructionSink<'b>,
-    value_type: ValType,
-    offset: usize,
-) -> &'a mut InstructionSink<'b> {
+fn emit_store<'a, 'b>(sink: &'a mut InstructionSink<'b>, value_type: ValType) -> &'a mut InstructionSink<'b> {
     let store = match value_type {
         ValType::I32 => InstructionSink::i32_store,
         ValType::F32 => InstructionSink::f32_store,
         ValType::F64 => InstructionSink::f64_store,
         _ => InstructionSink::i64_store,
     };
-    store(sink, create_memarg(offset))
+    store(sink, CONTROL_ACCESS)
 }
 
 impl ControlSink for InstructionSink<'_> {
@@ -89,16 +81,16 @@ impl ControlSink for InstructionSink<'_> {
             ValType::F64 => Self::f64_load,
             _ => Self::i64_load,
         };
-        load(self.i32_const(0), create_memarg(offset))
+        load(self.i32_const(offset as i32), CONTROL_ACCESS)
     }
 
     fn store_number(&mut self, value_type: ValType, offset: usize, source: u32) -> &mut Self {
-        emit_store(self.i32_const(0).local_get(source), value_type, offset)
+        emit_store(self.i32_const(offset as i32).local_get(source), value_type)
     }
 
     fn save_numbers(&mut self, numbers: &[CachedNumber]) -> &mut Self {
         numbers.iter().fold(self, |sink, number| {
-            emit_store(sink.i32_const(0).global_get(number.global_index), number.value_type, number.offset)
+            emit_store(sink.i32_const(number.offset as i32).global_get(number.global_index), number.value_type)
         })
     }
 
@@ -112,28 +104,31 @@ impl ControlSink for InstructionSink<'_> {
         self.global_get(CachedNumber::from(counter).global_index)
     }
 
-    fn store_counter(&mut self, counter: Counter, source: u32) -> &mut Self {
-        self.local_get(source).global_set(CachedNumber::from(counter).global_index)
-    }
-
-    fn compute_remaining_fuel(&mut self, charge: Charge) -> &mut Self {
-        // The counter is read last, so that a charge without a check compiles to one addition to memory.
-        if charge.load_count == 0 {
-            self.i64_const(-charge.cost);
-        } else {
-            self.load_counter(Counter::LoadSurcharge).i64_const(-charge.load_count).i64_mul();
-            self.i64_const(charge.cost).i64_sub();
-        }
-        self.load_counter(Counter::Fuel).i64_add()
+    fn set_counter(&mut self, counter: Counter) -> &mut Self {
+        self.global_set(CachedNumber::from(counter).global_index)
     }
 
     fn subtract_fuel(&mut self, charge: Charge) -> &mut Self {
-        self.compute_remaining_fuel(charge).global_set(CachedNumber::from(Counter::Fuel).global_index)
+        if charge == Charge::default() {
+            return self;
+        }
+        // Winch encodes a constant as an immediate only if it is the second operand.
+        self.load_counter(Counter::Fuel);
+        if charge.cost != 0 {
+            self.i64_const(charge.cost).i64_sub();
+        }
+        match charge.load_count {
+            0 => self,
+            1 => self.load_counter(Counter::LoadSurcharge).i64_sub(),
+            -1 => self.load_counter(Counter::LoadSurcharge).i64_add(),
+            count => self.load_counter(Counter::LoadSurcharge).i64_const(count).i64_mul().i64_sub(),
+        }
+        .set_counter(Counter::Fuel)
     }
 
-    fn store_and_check_fuel(&mut self, temporary: u32) -> &mut Self {
-        self.local_tee(temporary).store_counter(Counter::Fuel, temporary);
-        self.i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end()
+    fn trap_if_negative(&mut self) -> &mut Self {
+        // The address is 0 or `u32::MAX`. At a branch, Winch would spill the operands and jump over the trap.
+        self.i64_const(63).i64_shr_s().i32_wrap_i64().i32_load8_u(CONTROL_ACCESS).drop()
     }
 
     fn compute_line_index(&mut self) -> &mut Self {
@@ -141,6 +136,6 @@ impl ControlSink for InstructionSink<'_> {
     }
 
     fn mark_line(&mut self) -> &mut Self {
-        self.i32_const(1).i32_store8(create_memarg(DIRTY_MAP_OFFSET))
+        self.i32_const(1).i32_store8(CONTROL_ACCESS)
     }
 }

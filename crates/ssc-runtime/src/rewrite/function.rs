@@ -1,11 +1,11 @@
 //! Rewrites one function: fuel charges, the stack check, write barriers and canonical NaNs.
 
-use wasm_encoder::{BlockType, Function, Ieee32, Ieee64, InstructionSink, ValType};
+use wasm_encoder::{Function, Ieee32, Ieee64, InstructionSink, ValType};
 use wasmparser::Operator;
 
 use super::barrier::{Barrier, BarrierTracker, KnownValue};
+use super::branch::BranchRewriter;
 use super::control::ControlSink;
-use super::metering::Charge;
 use super::reachability::ReachabilityTracker;
 use super::{Layout, convert_type, map_global};
 use crate::complexity::FunctionComplexity;
@@ -21,8 +21,6 @@ const CANONICAL_F64_NAN: u64 = 0x7ff8_0000_0000_0000;
 enum InjectedLocal {
     /// The stack that remains below this function's frame.
     Stack,
-    /// The remaining fuel, during a charge.
-    Fuel,
     /// The address of a store, or the table index of a call.
     Address,
     /// The value of a store, or the result of a float instruction.
@@ -68,10 +66,22 @@ pub fn rewrite_function(function: &ParsedFunction, index: usize, layout: Layout)
         rewriter.emit_prologue(compute_frame_bytes(&function.complexity));
     }
     let (mut reachability, mut charges) = (ReachabilityTracker::default(), plan.charges.iter().peekable());
+    let mut branches = BranchRewriter::default();
     for (position, (operator, encoding)) in instructions.iter().enumerate() {
         let charge = charges.next_if(|charge| charge.index == position);
-        if reachability.handle_operator(operator) {
-            charge.into_iter().for_each(|inner| rewriter.emit_charge(inner.charge, inner.is_checked));
+        if !reachability.handle_operator(operator) {
+            continue;
+        }
+        let sink = &mut rewriter.get_sink();
+        if let Some(inner) = charge {
+            sink.subtract_fuel(inner.charge);
+            if inner.is_checked {
+                sink.load_counter(Counter::Fuel).trap_if_negative();
+            }
+        }
+        if branches.replace_operator(sink, operator, instructions.get(position + 1).map(|(next, _)| next)) {
+            rewriter.barriers.handle_operator(operator);
+        } else {
             rewriter.emit_instruction(operator, encoding);
         }
     }
@@ -82,7 +92,7 @@ pub fn rewrite_function(function: &ParsedFunction, index: usize, layout: Layout)
         locals.push((count, convert_type(value_type)));
     }
     locals.extend(rewriter.injected_locals.iter().map(|local| match *local {
-        InjectedLocal::Stack | InjectedLocal::Fuel => (1, ValType::I64),
+        InjectedLocal::Stack => (1, ValType::I64),
         InjectedLocal::Address => (1, ValType::I32),
         InjectedLocal::Value(value_type) => (1, value_type),
     }));
@@ -104,22 +114,12 @@ impl FunctionRewriter<'_> {
         self.guest_local_count + position as u32
     }
 
-    /// Charges the frame, and checks the stack and the fuel with one branch.
+    /// Charges the frame, and checks the stack and the fuel together. The host tells a stack overflow by its counter.
     fn emit_prologue(&mut self, frame_bytes: i64) {
         let stack = self.get_local(InjectedLocal::Stack);
         let mut sink = self.get_sink();
-        sink.load_counter(Counter::Stack).i64_const(frame_bytes).i64_sub().local_tee(stack);
-        sink.load_counter(Counter::Fuel).i64_or().i64_const(0).i64_lt_s().if_(BlockType::Empty);
-        sink.store_counter(Counter::Stack, stack).unreachable().end();
-    }
-
-    fn emit_charge(&mut self, charge: Charge, is_checked: bool) {
-        if is_checked {
-            let fuel = self.get_local(InjectedLocal::Fuel);
-            self.get_sink().compute_remaining_fuel(charge).store_and_check_fuel(fuel);
-        } else {
-            self.get_sink().subtract_fuel(charge);
-        }
+        sink.load_counter(Counter::Stack).i64_const(frame_bytes).i64_sub().local_tee(stack).set_counter(Counter::Stack);
+        sink.local_get(stack).load_counter(Counter::Fuel).i64_or().trap_if_negative();
     }
 
     fn emit_instruction(&mut self, operator: &Operator, encoding: &[u8]) {
@@ -181,7 +181,7 @@ impl FunctionRewriter<'_> {
     /// Tells the callee how much stack remains. Nothing needs to be restored when it returns.
     fn emit_stack_handover(&mut self) {
         let stack = self.get_local(InjectedLocal::Stack);
-        self.get_sink().store_counter(Counter::Stack, stack);
+        self.get_sink().local_get(stack).set_counter(Counter::Stack);
     }
 
     /// The barrier follows the store, so its address is known to be within the memory.

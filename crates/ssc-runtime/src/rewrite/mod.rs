@@ -13,6 +13,7 @@
 //! runtime writes the initial memory itself.
 
 mod barrier;
+mod branch;
 mod bulk;
 mod control;
 mod dispatch;

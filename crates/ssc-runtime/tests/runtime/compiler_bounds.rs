@@ -113,3 +113,22 @@ fn nested_blocks_copy_no_locals() {
     let blocks = "block local.get 0 br_if 0 ".repeat(block_count);
     check_bounds(&format!("(func $compute (param i32) (local {locals}) {loads} {blocks} {loads} {ends} {stores})"), 1);
 }
+
+/// The size of an image is a number of pages, so each limit has one spare byte.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn injected_sequences_stay_short() {
+    let runtime = Runtime::new().unwrap();
+    for (statement, max_bytes) in [
+        ("(block (br_if 0 (i32.eqz (local.get 0))) (return))", 65),
+        ("(i32.store (local.tee 0 (local.get 0)) (local.get 0))", 50),
+        ("(loop (br_if 0 (i32.load (local.get 0))))", 83),
+    ] {
+        let [first_bytes, second_bytes] = [4096, 8192].map(|count| {
+            let wasm = build_wasm(1, &format!("(func (local i32) {})", statement.repeat(count)));
+            runtime.load_module(&wasm).unwrap().measure_code_bytes()
+        });
+        let statement_bytes = (second_bytes - first_bytes) / 4096;
+        assert!(statement_bytes <= max_bytes, "{statement} has {statement_bytes} bytes of machine code");
+    }
+}

@@ -162,3 +162,51 @@ fn operand_before_unreachable_is_not_the_address_of_a_later_store() {
     let (wasm, method_count) = add_entry_points(&wat::parse_str(module).unwrap());
     compare_with_oracle(&wasm, method_count);
 }
+
+#[test]
+fn branches_on_an_equality_agree_with_wasmi() {
+    // Each returns a number that depends on `$condition`. The loops end, since their counter is the first operand.
+    const CONSUMERS: &[&str] = &[
+        "block $condition br_if 0 i32.const 1 return end i32.const 2",
+        "i32.const 3 block block $condition br_if 1 i32.const 1 return end i32.const 2 return end",
+        "block (result i32) i32.const 1 $condition br_if 0 drop i32.const 2 end",
+        "block (result i32) block i32.const 1 $condition br_if 1 drop end i32.const 2 end",
+        "block (result i32) block i32.const 1 $condition br_if 0 br 1 end i32.const 2 end",
+        "block (result i32) block br 0 block end end i32.const 1 $condition br_if 0 drop i32.const 2 end",
+        "i32.const 1 $condition br_if 0 drop i32.const 2",
+        "loop (local.set 0 (i32.and (i32.add (local.get 0) (i32.const 1)) (i32.const 7))) $condition br_if 0 end local.get 0",
+        "$condition if (result i32) i32.const 1 else i32.const 2 end",
+        "i32.const 1 i32.const 2 $condition select",
+        "$condition",
+    ];
+    let mut functions = String::new();
+    for consumer in CONSUMERS {
+        for condition in ["i32.eqz", "i32.const 4 i32.eq", "i32.const 4 i32.ne", "i32.const 4 i32.ne i32.eqz"] {
+            let body = consumer.replace("$condition", &format!("local.get 0 {condition}"));
+            functions.extend(
+                [0, 3, 4, 7]
+                    .map(|value| format!("(func (result i32) (local i32) (local.set 0 (i32.const {value})) {body})")),
+            );
+        }
+    }
+    let (wasm, method_count) = add_entry_points(&wat::parse_str(format!("(module (memory 1) {functions})")).unwrap());
+    compare_with_oracle(&wasm, method_count);
+}
+
+#[test]
+fn copies_and_fills_at_the_ends_of_the_address_space_agree_with_wasmi() {
+    let mut functions = String::new();
+    for length in [0, 1, 3, 7, 15, 31, 33, 64, 65, 256, 257] {
+        for address in [-1, -length, 255, 65_536 - length, 65_537 - length] {
+            functions += &format!(
+                "(func (memory.copy (i32.const {address}) (i32.const 1000) (i32.const {length})))
+                 (func (memory.copy (i32.const 1001) (i32.const {address}) (i32.const {length})))
+                 (func (memory.fill (i32.const {address}) (i32.const 0x1ab) (i32.const {length})))"
+            );
+        }
+    }
+    let data = String::from_iter((0..300).map(|index| format!("\\{:02x}", index % 255 + 1)));
+    let module = format!(r#"(module (memory 1) (data (i32.const 1000) "{data}") {functions})"#);
+    let (wasm, method_count) = add_entry_points(&wat::parse_str(module).unwrap());
+    compare_with_oracle(&wasm, method_count);
+}
