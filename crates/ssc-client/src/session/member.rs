@@ -15,6 +15,10 @@ const INITIAL_DELAY: Duration = Duration::from_millis(20);
 const MAX_DELAY: Duration = Duration::from_secs(1);
 /// How long a replica gets no requests for a service that it reports to be overloaded.
 const SERVICE_DECLINE_DURATION: Duration = Duration::from_millis(50);
+/// How long after a decline for overload the attempts at a replica stay limited.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
+/// The lowest such limit. Fewer attempts bring too few replies to clock the next ones.
+const MIN_ATTEMPT_LIMIT: usize = 8;
 /// The interval at which a suspected replica gets a copy of a request.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long other replicas are preferred to one that reports to be on standby.
@@ -69,6 +73,9 @@ pub(super) struct Member {
     /// Until this time the replica gets no requests, because it declined one.
     declining_until: Instant,
     decline_count: u32,
+    /// Until this time the replica counts as overloaded, and gets requests only while it has fewer than `attempt_limit`.
+    overloaded_until: Instant,
+    attempt_limit: Option<usize>,
     /// The service that it last reported to be overloaded, and the time until which it gets no requests for it.
     overloaded_service: Option<(ServiceName, Instant)>,
     standby_until: Instant,
@@ -100,6 +107,8 @@ impl Member {
             failure_count: 0,
             declining_until: now,
             decline_count: 0,
+            overloaded_until: now,
+            attempt_limit: None,
             overloaded_service: None,
             standby_until: now,
             bypassing_attempt_count: 0,
@@ -124,6 +133,32 @@ impl Member {
 
     pub(super) fn is_declining(&self, now: Instant) -> bool {
         now < self.declining_until
+            || self.is_overloaded(now) && self.attempt_limit.is_some_and(|limit| self.attempts.len() >= limit)
+    }
+
+    pub(super) fn is_overloaded(&self, now: Instant) -> bool {
+        now < self.overloaded_until
+    }
+
+    /// Limits the attempts to those that the replica has not declined, so that the excess is refused or waits in the client,
+    /// and not in the socket. With few attempts, the replica gets no request for `retry_after`.
+    pub(super) fn record_overload(&mut self, now: Instant, retry_after: Duration) {
+        let has_many_attempts = self.attempts.len() >= MIN_ATTEMPT_LIMIT;
+        self.attempt_limit = match self.attempt_limit.filter(|_| self.is_overloaded(now)) {
+            Some(limit) => Some(MIN_ATTEMPT_LIMIT.max(limit - 1)),
+            None => has_many_attempts.then_some(self.attempts.len()),
+        };
+        (self.overloaded_until, self.failure_count, self.next_probe_time) = (now + OVERLOAD_DURATION, 0, None);
+        if !has_many_attempts {
+            self.record_decline(now, retry_after);
+        }
+    }
+
+    /// Lets two attempts follow each of `reply_count` that are about to close. So the replica gets at most twice what it completes.
+    pub(super) fn raise_attempt_limit(&mut self, reply_count: usize) {
+        if let Some(limit) = &mut self.attempt_limit {
+            *limit = (*limit + reply_count).min(2 * self.attempts.len()).max(*limit);
+        }
     }
 
     pub(super) fn is_declining_service(&self, now: Instant, service: &ServiceName) -> bool {
@@ -236,7 +271,7 @@ impl Member {
     pub(super) fn record_decline(&mut self, now: Instant, retry_after: Duration) {
         // The replica is not silent, and a request that it declines loses no time.
         (self.failure_count, self.next_probe_time) = (0, None);
-        if !self.is_declining(now) {
+        if now >= self.declining_until {
             let requested_delay = retry_after.min(MAX_DELAY).mul_f64(rand::random_range(1.0..1.5));
             self.declining_until =
                 now + requested_delay.max(compute_backoff(INITIAL_DELAY / 2, MAX_DELAY / 4, self.decline_count));

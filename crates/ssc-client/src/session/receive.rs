@@ -145,6 +145,7 @@ impl Session {
         let latency = attempts.map(|attempt| now - attempt.send_time).min().unwrap_or_default();
         let is_slow = self.is_latency_slow(latency);
         self.members[member].record_reply(now, latency, is_slow);
+        self.members[member].raise_attempt_limit(replies.replies.len());
         self.restart.record_reply(now);
         let (height, time) = (replies.header.height, replies.header.time);
         let mut single_proofs = self.split_reply_proof(member, &replies).into_iter();
@@ -251,7 +252,7 @@ impl Session {
         match reason {
             DeclineReason::Overloaded { .. } | DeclineReason::ServiceOverloaded if tag >> FLOW_INDEX_SHIFT != 0 => {}
             DeclineReason::Overloaded { retry_after_ms } => {
-                self.members[member].record_decline(now, Duration::from_millis(retry_after_ms.into()));
+                self.members[member].record_overload(now, Duration::from_millis(retry_after_ms.into()));
             }
             DeclineReason::Unavailable => self.members[member].record_decline(now, Duration::ZERO),
             DeclineReason::ServiceOverloaded => {

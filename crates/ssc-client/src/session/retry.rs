@@ -5,7 +5,7 @@
 //! | Closed connection, `Unavailable`, invalid message | At once to a healthy member that was not asked, else after a backoff |
 //! | Timeout, member silent | At once to a healthy member that was not asked, else with a token |
 //! | Timeout, member delivers other replies | After a second timeout, with a token |
-//! | `Overloaded` | After a backoff, with a token. With `fail_fast`, at once until f + 1 members have declined |
+//! | `Overloaded` | After a backoff, with a token. With `fail_fast`, at once until f + 1 members have recently declined |
 //! | `ServiceMoving` | After a backoff, with a token |
 //!
 //! An attempt after a backoff takes a token of the retry budget. An immediate attempt needs none, because the failure
@@ -72,6 +72,11 @@ impl Session {
         self.members.iter().rev().fold(0, |set, member| set << 1 | MemberSet::from(is_included(member)))
     }
 
+    /// Returns whether f + 1 members have recently declined a request for overload.
+    fn is_group_overloaded(&self, now: Instant) -> bool {
+        self.collect_members(|member| member.is_overloaded(now)).count_ones() >= self.get_witness_count()
+    }
+
     fn is_request_large(&self, id: OperationId) -> bool {
         self.operations[&id].submission.request.get_payload_bytes() >= MIN_PACED_REQUEST_BYTES
     }
@@ -95,7 +100,10 @@ impl Session {
         // While f + 1 members decline, a suspected one would only hold the request.
         let decliners = self.collect_decliners(now, id);
         let is_confirmed = decliners.count_ones() >= self.get_witness_count();
-        let member = match self.choose_member(now, endpoint, id, decliners) {
+        // A member on standby would add no capacity to an overloaded group, only its lag to the latency.
+        let is_overloaded = is_confirmed && self.fails_fast(now) && self.is_group_overloaded(now);
+        let chosen = self.choose_member(now, endpoint, id, decliners);
+        let member = match chosen.filter(|&member| !(is_overloaded && self.members[member].is_standby(now))) {
             None if is_confirmed && self.fails_fast(now) => {
                 self.finish_as_unavailable(id);
                 return true;
@@ -300,7 +308,8 @@ impl Session {
     ) {
         let operation = &self.operations[&id];
         let decliners = operation.overloaded_members | self.collect_decliners(now, id);
-        let is_confirmed = decliners.count_ones() >= self.get_witness_count();
+        let is_confirmed =
+            decliners.count_ones() >= self.get_witness_count() || is_overloaded && self.is_group_overloaded(now);
         let may_retry_at_once = !is_overloaded || self.settings.fail_fast && !is_confirmed;
         let may_be_running = operation.open_attempt_count > 0
             || operation.has_lost_attempt && !operation.submission.request.is_read_only();
