@@ -35,7 +35,7 @@ const LISTENER_TOKEN: Token = Token(usize::MAX - 2);
 
 /// The most that is read from one replica between two calls of [`Endpoint::wait`].
 const REPLICA_READ_BYTES: usize = 1 << 20;
-/// The size of one read, and the most that is read from one client between two calls of [`Endpoint::wait`].
+/// The size of one read. Clients take turns, with one read each.
 const READ_BUFFER_BYTES: usize = 128 << 10;
 /// Reading from clients and handshakes stops after this many bytes, until the next call of [`Endpoint::wait`].
 const TOTAL_CLIENT_READ_BYTES: usize = 512 << 10;
@@ -367,7 +367,11 @@ impl Endpoint {
                 connection.is_readable = false;
                 break Ok(());
             }
-            if !is_replica || total_bytes >= REPLICA_READ_BYTES {
+            if !is_replica {
+                self.readable_clients.push_back(id);
+                break Ok(());
+            }
+            if total_bytes >= REPLICA_READ_BYTES {
                 self.deferred_reads.push(id);
                 break Ok(());
             }
