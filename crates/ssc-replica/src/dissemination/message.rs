@@ -42,6 +42,8 @@ pub struct LoadReport {
     pub carried_pair_count: u16,
     /// The thousandths of the CPU time of its host that the hypervisor has recently withheld.
     pub steal_permille: u16,
+    /// The part of the time since its previous measurement in which it was busy.
+    pub busy_percent: u8,
 }
 
 impl LoadReport {

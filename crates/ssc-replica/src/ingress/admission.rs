@@ -1,13 +1,13 @@
-//! The limits on the requests that one replica has admitted and no certified block contains yet.
+//! The limits on the requests that one replica has admitted and not yet applied.
 //!
 //! The limits are in estimated CPU time, which is wrong by the speed of the host, the share of it that the replica
 //! gets, and the work that requests cause in services. Two controllers therefore follow measured delays.
 //!
-//! - The *window* bounds the uncertified own batches. It starts small, and each full batch corrects it by the ratio of
-//!   the target to the time until its certificate. Blocks thus stay short, and the excess waits in the queue, where it
-//!   has cost nothing and can still be declined.
-//! - The queue is deep, so that a stall or a burst declines nothing. The replica is *overloaded* once the wait in the
-//!   queue is long and does not fall. The queue then holds 1.5 windows, and requests expire in it.
+//! - The *window* bounds the own batches in progress. It starts small, and each full batch corrects it by the ratio of
+//!   the target to the time until its block is applied. Calls and responses take the same path and have no window, so requests
+//!   get only the time that those leave. The excess waits in the queue, where it has cost nothing and can still be declined.
+//! - A request may wait in the queue for twice its target, or twice the last stall. The replica is *overloaded* once one has
+//!   waited longer. The queue then holds less than a window, and requests expire at the target.
 //!
 //! Both targets include the *base delay*, which admitting less would not remove: distance, disks and long blocks.
 //! The settings limit both sizes, in proportion to the measured throughput where that exceeds the nominal one.
@@ -32,28 +32,32 @@ const MAX_GROWTH_FACTOR: f64 = 2.0;
 const MAX_BACKLOG_FACTOR: f64 = 0.875;
 /// A batch that is less than half full shrinks the scale by itself divided by this.
 const UNUSED_DECAY_DIVISOR: u64 = 32;
-/// The target for the time until a certificate is the sum of these multiples of `queueing_delay`, of the base delay, and
-/// of the part of that time in which the replica was idle.
+/// The target for the delay of a batch is the sum of these multiples of `queueing_delay`, of the base delay, and of the time
+/// by which the busiest member that the batch needs was below [`SATURATED_UTILIZATION`].
 const QUEUEING_DELAY_MULTIPLE: f64 = 0.5;
 const BASE_DELAY_MULTIPLE: f64 = 1.5;
-const IDLE_TIME_MULTIPLE: u32 = 2;
+const IDLE_TIME_MULTIPLE: f64 = 2.5;
+const SATURATED_UTILIZATION: f64 = 0.9;
+/// Without an overload, requests may wait for this multiple of their target or of the last stall.
+const MAX_WAIT_MULTIPLE: u32 = 2;
 /// The estimated cost of own requests per second for which the settings suffice.
 const NOMINAL_THROUGHPUT: Duration = Duration::from_millis(125);
 /// The highest multiple of the settings that a higher throughput allows.
 const MAX_THROUGHPUT_FACTOR: f64 = 16.0;
-/// The size of the queue during an overload, in windows.
-const OVERLOADED_QUEUE_WINDOW_COUNT: f64 = 1.5;
+/// The size of the queue of one flow during an overload, in windows. A full queue declines at once, so it should fill before
+/// its requests expire.
+const OVERLOADED_QUEUE_WINDOW_COUNT: f64 = 0.75;
 /// How long the overload lasts after the queue has shed a request.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
 /// How much longer requests may wait while the disks limit the group. It then completes so few large requests that a
 /// declined one could lose against the others until its expiry.
 const SLOW_DISK_QUEUE_DELAY: Duration = Duration::from_secs(5);
-/// The cost of requests per member that is too small to explain a delay.
+/// The cost of the blocks, per member, that is too small to explain a delay.
 const NEGLIGIBLE_MEMBER_COST_US: u64 = 1000;
 /// The number of services with queued requests or calls at which execution counts as overloaded. Fewer ones are declined singly.
 const MAX_BACKLOGGED_SERVICE_COUNT: u64 = 64;
-/// How many own batches with requests may be uncertified, and how many full ones make a window.
-const MAX_UNCERTIFIED_BATCH_COUNT: usize = 6;
+/// How many own batches with requests may be in progress, and how many full ones make a window.
+const MAX_UNAPPLIED_BATCH_COUNT: usize = 6;
 const WINDOW_BATCH_COUNT: u64 = 3;
 const MAX_BATCH_COST_US: u64 = MAX_BLOCK_COST_US / 2;
 
@@ -62,29 +66,18 @@ pub(crate) struct BatchedRequests {
     pub digest: Digest,
     pub cost_us: u64,
     pub size: usize,
-    /// The longest time that one of them has waited in the queue.
-    pub queue_delay: Duration,
 }
 
 /// What has happened since the start of the replica.
 #[derive(Clone, Copy, Default)]
 struct Totals {
-    /// The cost of the certified requests of all members.
-    certified_cost_us: u64,
-    own_certified_cost_us: u64,
+    /// The cost of the applied requests of all members, and of the inducted messages.
+    applied_cost_us: u64,
+    own_applied_cost_us: u64,
     busy_time: Duration,
 }
 
-/// A run of batches whose queue delay exceeds its target.
-struct LatePeriod {
-    /// When the delay last fell, and to what.
-    time: MonotonicTime,
-    delay: Duration,
-    /// How long it may take to fall again: the first late delay, which after a stall is the length of the stall.
-    timeout: Duration,
-}
-
-struct UncertifiedBatch {
+struct UnappliedBatch {
     requests: BatchedRequests,
     send_time: MonotonicTime,
     /// The values of [`Admission`] at that time.
@@ -101,25 +94,31 @@ pub(crate) struct Admission {
     queue_cost_us: u64,
     queueing_delay: Duration,
     scale: u64,
-    /// The estimated cost of the own requests that are certified per second.
+    /// The estimated cost of the own requests that are applied per second.
     throughput: DecayingPeak,
-    /// Its ratio to the nominal throughput at the last own certificate, and at least 1.
+    /// Its ratio to the nominal throughput at the last own batch, and at least 1.
     throughput_factor: f64,
     base_delay: Option<MovingAverage>,
-    late_period: Option<LatePeriod>,
+    /// The longest recent time for which an own batch has made no progress.
+    stall_duration: DecayingPeak,
+    /// When a block was last applied.
+    progress_time: MonotonicTime,
+    /// The fraction of the time for which the busiest peer that a block needs has recently been busy.
+    quorum_utilization: f64,
+    shedding_end_time: MonotonicTime,
     overload_end_time: MonotonicTime,
     totals: Totals,
     /// The cost of requests that explains no delay. It is above that of the smallest windows of all members.
     negligible_cost_us: u64,
     has_execution_backlog: bool,
-    uncertified: Vec<UncertifiedBatch>,
+    unapplied: Vec<UnappliedBatch>,
 }
 
 fn apply_factor(value: u64, factor: f64) -> u64 {
     (value as f64 * factor) as u64
 }
 
-impl UncertifiedBatch {
+impl UnappliedBatch {
     fn get_delay(&self, now: MonotonicTime) -> Duration {
         now.saturating_sub(self.send_time).max(Duration::from_micros(1))
     }
@@ -137,17 +136,25 @@ impl Admission {
             throughput: DecayingPeak::default(),
             throughput_factor: 1.0,
             base_delay: None,
-            late_period: None,
+            stall_duration: DecayingPeak::default(),
+            progress_time: MonotonicTime::ZERO,
+            quorum_utilization: 0.0,
+            shedding_end_time: MonotonicTime::ZERO,
             overload_end_time: MonotonicTime::ZERO,
             totals: Totals::default(),
             negligible_cost_us: member_count as u64 * NEGLIGIBLE_MEMBER_COST_US,
             has_execution_backlog: false,
-            uncertified: Vec::new(),
+            unapplied: Vec::new(),
         }
     }
 
     pub fn set_member_count(&mut self, member_count: usize) {
         self.negligible_cost_us = member_count as u64 * NEGLIGIBLE_MEMBER_COST_US;
+    }
+
+    /// Returns whether the queue has recently declined a request. A stall can cause that without an overload.
+    pub fn is_shedding(&self, now: MonotonicTime) -> bool {
+        now < self.shedding_end_time
     }
 
     pub fn is_overloaded(&self, now: MonotonicTime) -> bool {
@@ -191,51 +198,55 @@ impl Admission {
         }
     }
 
-    /// Returns the time before which the requests that a batch could take now are too old, if the replica is overloaded.
+    /// Returns the time before which the requests that a batch could take now are too old.
     pub fn get_expiry_time(&self, now: MonotonicTime) -> Option<MonotonicTime> {
-        (self.is_overloaded(now) && self.has_batch_capacity()).then(|| now.saturating_sub(self.get_max_queue_delay()))
-    }
-
-    fn get_max_queue_delay(&self) -> Duration {
-        self.queueing_delay + self.disk_delay + self.base_delay.unwrap_or_default().get_mean()
+        let target = self.queueing_delay + self.disk_delay + self.base_delay.unwrap_or_default().get_mean();
+        let stall_wait = if self.is_overloaded(now) { Duration::ZERO } else { self.stall_duration.get_peak(now) };
+        let target_multiple = if self.is_shedding(now) { 1 } else { MAX_WAIT_MULTIPLE };
+        let max_wait = (target_multiple * target).max(MAX_WAIT_MULTIPLE * stall_wait);
+        self.has_batch_capacity().then(|| now.saturating_sub(max_wait))
     }
 
     /// Returns whether another own batch may contain requests.
     pub fn has_batch_capacity(&self) -> bool {
-        let batches = self.uncertified.iter().map(|batch| &batch.requests);
-        batches.len() < MAX_UNCERTIFIED_BATCH_COUNT
+        let batches = self.unapplied.iter().map(|batch| &batch.requests);
+        batches.len() < MAX_UNAPPLIED_BATCH_COUNT
             && batches.clone().map(|batch| batch.size).sum::<usize>() < MAX_UNCERTIFIED_REQUEST_BYTES
             && batches.map(|batch| batch.cost_us).sum::<u64>() < self.get_window_cost_us()
     }
 
-    /// Records a new own batch, and detects an overload by its queue delay.
+    /// Records an own batch that has been sent.
     pub fn insert_batch(&mut self, now: MonotonicTime, requests: BatchedRequests) {
-        let delay = requests.queue_delay;
-        if delay <= self.get_max_queue_delay() {
-            self.late_period = None;
-        } else {
-            let period = self.late_period.get_or_insert(LatePeriod { time: now, delay, timeout: delay });
-            if delay < period.delay {
-                (period.time, period.delay) = (now, delay);
-            } else if now >= period.time + period.timeout {
-                self.overload_end_time = now + OVERLOAD_DURATION;
-            }
-        }
         let is_full = requests.cost_us >= self.get_batch_cost_us();
         let (scale, totals) = (self.scale, self.totals);
-        self.uncertified.push(UncertifiedBatch { requests, send_time: now, scale, totals, is_full });
+        self.unapplied.push(UnappliedBatch { requests, send_time: now, scale, totals, is_full });
     }
 
-    /// Records that the queue has declined a request, which prolongs an overload.
-    pub fn observe_shedding(&mut self, now: MonotonicTime) {
+    /// Records that a request has expired in the queue, which starts or prolongs an overload.
+    pub fn observe_expiry(&mut self, now: MonotonicTime) {
+        self.shedding_end_time = now + OVERLOAD_DURATION;
+        self.overload_end_time = self.shedding_end_time;
+    }
+
+    /// Records that a full queue has declined a request, which prolongs an overload.
+    pub fn observe_full_queue(&mut self, now: MonotonicTime) {
+        self.shedding_end_time = now + OVERLOAD_DURATION;
         if self.is_overloaded(now) {
-            self.overload_end_time = now + OVERLOAD_DURATION;
+            self.overload_end_time = self.shedding_end_time;
         }
     }
 
-    /// Records a certified block whose requests cost `cost_us`.
-    pub fn observe_commit(&mut self, cost_us: u64) {
-        self.totals.certified_cost_us += cost_us;
+    /// Records an applied block whose requests and messages cost `cost_us`.
+    pub fn observe_block(&mut self, now: MonotonicTime, cost_us: u64) {
+        self.totals.applied_cost_us += cost_us;
+        if let Some(oldest) = self.unapplied.first() {
+            self.stall_duration.add_sample(now, now.saturating_sub(oldest.send_time.max(self.progress_time)));
+        }
+        self.progress_time = now;
+    }
+
+    pub fn set_quorum_utilization(&mut self, utilization: f64) {
+        self.quorum_utilization = utilization;
     }
 
     pub fn observe_busy_time(&mut self, duration: Duration) {
@@ -248,41 +259,43 @@ impl Admission {
         self.has_execution_backlog = service_count >= MAX_BACKLOGGED_SERVICE_COUNT;
     }
 
-    /// Removes the own batches that are certified, and adjusts the window to their delays.
-    pub fn remove_certified(&mut self, now: MonotonicTime, is_certified: impl Fn(&Digest) -> bool) {
-        while let Some(index) = self.uncertified.iter().position(|batch| is_certified(&batch.requests.digest)) {
-            let batch = self.uncertified.remove(index);
+    /// Removes the own batches that are applied, and adjusts the window to their delays.
+    pub fn remove_applied(&mut self, now: MonotonicTime, is_applied: impl Fn(&Digest) -> bool) {
+        while let Some(index) = self.unapplied.iter().position(|batch| is_applied(&batch.requests.digest)) {
+            let batch = self.unapplied.remove(index);
             self.measure_throughput(now, &batch);
             self.adjust_scale(now, &batch);
         }
     }
 
-    fn measure_throughput(&mut self, now: MonotonicTime, batch: &UncertifiedBatch) {
-        self.totals.own_certified_cost_us += batch.requests.cost_us;
-        let cost = Duration::from_micros(self.totals.own_certified_cost_us - batch.totals.own_certified_cost_us);
+    fn measure_throughput(&mut self, now: MonotonicTime, batch: &UnappliedBatch) {
+        self.totals.own_applied_cost_us += batch.requests.cost_us;
+        let cost = Duration::from_micros(self.totals.own_applied_cost_us - batch.totals.own_applied_cost_us);
         self.throughput.add_sample(now, cost.div_f64(batch.get_delay(now).as_secs_f64()));
         let factor = self.throughput.get_peak(now).div_duration_f64(NOMINAL_THROUGHPUT);
         self.throughput_factor = factor.clamp(1.0, MAX_THROUGHPUT_FACTOR);
     }
 
     /// Returns the base delay, which falls to the delay of `batch` at once, and rises toward it slowly.
-    fn update_base_delay(&mut self, delay: Duration, batch: &UncertifiedBatch) -> Duration {
+    fn update_base_delay(&mut self, delay: Duration, batch: &UnappliedBatch) -> Duration {
         self.base_delay.take_if(|base_delay| delay < base_delay.get_mean());
         let base_delay = self.base_delay.get_or_insert(MovingAverage::new(delay));
         // The windows of all members cause the delay. If one could raise its base by it, that one would displace the others.
-        if self.totals.certified_cost_us - batch.totals.certified_cost_us <= self.negligible_cost_us {
+        if self.totals.applied_cost_us - batch.totals.applied_cost_us <= self.negligible_cost_us {
             base_delay.add_sample(delay);
         }
         base_delay.get_mean()
     }
 
-    fn adjust_scale(&mut self, now: MonotonicTime, batch: &UncertifiedBatch) {
+    fn adjust_scale(&mut self, now: MonotonicTime, batch: &UnappliedBatch) {
         let delay = batch.get_delay(now);
-        // A smaller window shortens the delay only while the replica is busy.
-        let idle_time = delay.saturating_sub(self.totals.busy_time - batch.totals.busy_time);
+        // A smaller window shortens the delay only while some member on its path is busy. A fast member idles while it
+        // waits for a saturated quorum.
+        let busy_time = (self.totals.busy_time - batch.totals.busy_time).max(delay.mul_f64(self.quorum_utilization));
+        let idle_time = delay.mul_f64(SATURATED_UTILIZATION).saturating_sub(busy_time);
         let target_delay = self.queueing_delay.mul_f64(QUEUEING_DELAY_MULTIPLE)
             + self.update_base_delay(delay, batch).mul_f64(BASE_DELAY_MULTIPLE)
-            + IDLE_TIME_MULTIPLE * idle_time;
+            + idle_time.mul_f64(IDLE_TIME_MULTIPLE);
         let ratio = target_delay.div_duration_f64(delay);
         // A correction applies to the scale that caused the delay, so the batches in progress do not repeat it.
         let scale = if self.has_execution_backlog {

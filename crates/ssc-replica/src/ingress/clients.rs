@@ -72,7 +72,7 @@ impl Clients {
         let is_large = request.action.get_call().is_some_and(|call| call.argument.len() >= MIN_PACED_REQUEST_BYTES);
         let flow = FlowId { client, index: (tag >> FLOW_INDEX_SHIFT) as FlowIndex, is_for_dominant_service, is_large };
         if !self.request_queue.has_capacity(flow, max_cost_us) {
-            self.admission.observe_shedding(now);
+            self.admission.observe_full_queue(now);
             return Err(get_shedding_reason(flow));
         }
         Ok(flow)

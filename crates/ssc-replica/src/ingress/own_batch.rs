@@ -1,7 +1,6 @@
 //! The job that verifies admitted requests and received slices, and encodes the valid ones as an own batch.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use ssc_crypto::find_invalid_signatures;
 use ssc_execution::Payload;
@@ -18,8 +17,6 @@ pub(crate) struct OwnBatchJob {
     pub group: GroupId,
     pub serial_number: u64,
     pub requests: Vec<QueuedRequest>,
-    /// The longest time that one of `requests` has waited in the queue.
-    pub queue_delay: Option<Duration>,
     pub slices: Vec<Slice>,
 }
 
@@ -46,7 +43,7 @@ impl OwnBatchJob {
     }
 
     pub fn run(self) -> OwnBatchResult {
-        let Self { cluster, group, serial_number, requests, queue_delay, slices } = self;
+        let Self { cluster, group, serial_number, requests, slices } = self;
         let cost_us = requests.iter().map(|queued| queued.cost_us).sum();
         let size = requests.iter().map(|queued| queued.size).sum();
         let split_request = |QueuedRequest { id, waiter, admission_time, size, request, .. }| {
@@ -74,11 +71,10 @@ impl OwnBatchJob {
         let invalid_slices = payload.slices.extract_if(.., |_| verdicts.next() != Some(true)).collect();
         let has_entries = !payload.requests.is_empty() || !payload.slices.is_empty();
         let batch = has_entries.then(|| Arc::new(Batch::encode(serial_number, payload)));
-        let batched_requests = (batch.as_ref().zip(queue_delay)).map(|(batch, queue_delay)| BatchedRequests {
+        let batched_requests = (batch.as_ref().filter(|_| !checked_requests.is_empty())).map(|batch| BatchedRequests {
             digest: batch.digest,
             cost_us,
             size,
-            queue_delay,
         });
         OwnBatchResult { batch, batched_requests, requests: checked_requests, invalid_slices }
     }

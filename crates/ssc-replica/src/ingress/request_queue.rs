@@ -69,6 +69,8 @@ pub(crate) struct RequestQueue {
     cost_us: u64,
     size: u64,
     paced_count: usize,
+    /// No request was admitted before this time.
+    min_admission_time: MonotonicTime,
     /// The candidate of a Boyer-Moore majority vote over the arriving requests, and its lead.
     majority: Option<(ServiceName, u32)>,
 }
@@ -109,6 +111,9 @@ impl RequestQueue {
     }
 
     pub fn push_request(&mut self, id: FlowId, queued: QueuedRequest) {
+        if self.is_empty() {
+            self.min_admission_time = queued.admission_time;
+        }
         let flow = self.flows.entry(id).or_default();
         if flow.requests.is_empty() {
             self.turns.push_back(id);
@@ -121,12 +126,17 @@ impl RequestQueue {
         flow.requests.push_back(queued);
     }
 
-    /// Removes the requests that were admitted before `time`.
-    pub fn remove_expired(&mut self, time: MonotonicTime) -> Vec<(FlowId, Waiter)> {
+    /// Removes the requests that were admitted before `time`. Unless `includes_paced`, a paced request shields the rest of its flow.
+    pub fn remove_expired(&mut self, time: MonotonicTime, includes_paced: bool) -> Vec<(FlowId, Waiter)> {
         let mut expired = Vec::new();
+        if time <= self.min_admission_time {
+            return expired;
+        }
         self.turns.retain(|id| {
             let flow = self.flows.get_mut(id).expect("each turn has a flow");
-            while let Some(queued) = flow.requests.pop_front_if(|queued| queued.admission_time < time) {
+            let is_expired =
+                |queued: &mut QueuedRequest| queued.admission_time < time && (includes_paced || !queued.is_paced());
+            while let Some(queued) = flow.requests.pop_front_if(is_expired) {
                 self.cost_us -= queued.cost_us;
                 flow.cost_us -= queued.cost_us;
                 self.size -= queued.size as u64;
@@ -136,6 +146,8 @@ impl RequestQueue {
             }
             !flow.requests.is_empty() || self.flows.remove(id).is_none()
         });
+        let times = self.flows.values().map(|flow| flow.requests[0].admission_time);
+        self.min_admission_time = times.min().unwrap_or(time);
         expired
     }
 
@@ -278,7 +290,8 @@ mod tests {
             assert!(queue.iter_sizes().count() <= 10);
         }
         assert!(queue.has_capacity(light, u64::MAX));
-        queue.remove_expired(Duration::MAX);
+        assert!(queue.remove_expired(Duration::MAX, false).is_empty());
+        queue.remove_expired(Duration::MAX, true);
         assert_eq!(queue.size, 0);
     }
 
@@ -302,7 +315,7 @@ mod tests {
         for (time_ms, client) in [(1, 1), (1, 2), (5, 2)] {
             offer_queries(&mut queue, time_ms, client, 10, 0);
         }
-        assert_eq!(queue.remove_expired(Duration::from_millis(5)).len(), 20);
+        assert_eq!(queue.remove_expired(Duration::from_millis(5), false).len(), 20);
         assert_eq!((queue.flows.len(), queue.iter_sizes().count(), queue.get_cost_us()), (1, 10, 50));
     }
 

@@ -14,7 +14,7 @@
 
 use std::time::Duration;
 
-use ssc_types::{MemberIndex, MonotonicTime, View};
+use ssc_types::{MemberIndex, MonotonicTime, View, compute_quorum_size};
 
 use super::link_delay::{LinkDelay, MeanWait};
 use crate::dissemination::message::LoadReport;
@@ -63,6 +63,9 @@ pub(crate) struct LoadBalancer {
     /// The current view and its leader.
     leadership: Option<(View, MemberIndex)>,
     interval_start_time: MonotonicTime,
+    /// The busy time since the last measurement, and its part of the interval before.
+    busy_time: Duration,
+    busy_percent: u8,
     round_wait: MeanWait,
     response_delay_us: u32,
     link_delays_us: Vec<u32>,
@@ -142,6 +145,22 @@ impl LoadBalancer {
         self.round_wait.observe_stall(duration, Duration::ZERO);
     }
 
+    pub fn observe_busy_time(&mut self, duration: Duration) {
+        self.busy_time += duration;
+    }
+
+    /// Returns the utilization of the busiest member that a block needs: `leader`, or the last of the least busy quorum.
+    /// With f false reports, that is at most the utilization of an honest member or the claim of the leader.
+    pub fn compute_quorum_utilization(&self, leader: MemberIndex) -> f64 {
+        let mut percents = self.collect_values(|_, report| Some(report.busy_percent.into()));
+        percents.push(self.busy_percent.into());
+        percents.sort_unstable();
+        let quorum_percent = percents[compute_quorum_size(self.peers.len()).min(percents.len()) - 1];
+        let leader_report = self.iter_current_reports().find(|(member, _)| *member == usize::from(leader));
+        let leader_percent = leader_report.map_or(0, |(_, report)| report.busy_percent.into());
+        f64::from(quorum_percent.max(leader_percent).min(100)) / 100.0
+    }
+
     pub fn observe_steal(&mut self, fraction: f64, duration: Duration) {
         let weight = duration.div_duration_f64(duration + STEAL_SMOOTHING_DURATION);
         self.steal_permille += weight * (1000.0 * fraction.clamp(0.0, 1.0) - self.steal_permille);
@@ -189,6 +208,7 @@ impl LoadBalancer {
             return false;
         }
         self.interval_start_time = now;
+        self.busy_percent = (100.0 * std::mem::take(&mut self.busy_time).div_duration_f64(elapsed)) as u8;
         self.response_delay_us = self.round_wait.update_mean_us(elapsed);
         self.link_delays_us = self.peers.iter_mut().map(|peer| peer.link.wait.update_mean_us(elapsed)).collect();
 
@@ -345,6 +365,7 @@ impl LoadBalancer {
             is_lagging: self.lag_count > 0,
             is_slow: self.is_slow(),
             steal_permille: self.steal_permille as u16,
+            busy_percent: self.busy_percent,
             pause_us: pause.as_micros() as u32,
         }
     }
@@ -412,6 +433,23 @@ mod tests {
             assert!(!balancer.poll_resignation(), "a second resignation needs a commit");
             run_intervals(&mut balancer, 100, |_, _| 0);
             assert!(!balancer.is_standby(0, 1) && !balancer.poll_resignation());
+        }
+    }
+
+    #[test]
+    fn utilization_is_that_of_the_leader_or_of_the_last_member_of_the_quorum() {
+        for (percents, expected) in [
+            (&[20, 30, 40, 50, 100, 255][..], 0.5),
+            (&[90, 30, 40, 50, 100, 255], 0.9),
+            (&[20, 30, 40, 95], 0.95),
+            (&[20, 255], 1.0),
+        ] {
+            let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
+            for (peer, &busy_percent) in (1..).zip(percents) {
+                let report = LoadReport { busy_percent, link_delays_us: vec![0; 7], ..LoadReport::default() };
+                balancer.handle_report(peer, report);
+            }
+            assert_eq!(balancer.compute_quorum_utilization(1), expected, "{percents:?}");
         }
     }
 

@@ -106,12 +106,14 @@ impl Replica {
 
     pub(super) fn handle_load_report(&mut self, now: Now, member: MemberIndex, report: LoadReport) {
         self.idle_time.observe_report(now.monotonic, member);
-        if member == self.consensus.get_status().leader {
+        let leader = self.consensus.get_status().leader;
+        if member == leader {
             self.pacer.set_pause(Duration::from_micros(report.pause_us.into()));
             self.leader_streams.follow_leader(report.carried_pair_count);
         }
         self.load_balancer.handle_report(member, report);
         self.consensus.set_member_silent(member, false);
+        self.clients.admission.set_quorum_utilization(self.load_balancer.compute_quorum_utilization(leader));
     }
 
     /// Sends a report if one is due. At a commit, it shares a packet with the next batch.

@@ -68,6 +68,7 @@ impl Replica {
     pub fn observe_busy_time(&mut self, duration: Duration) {
         self.clients.admission.observe_busy_time(duration);
         self.leader_streams.observe_busy_time(duration);
+        self.load_balancer.observe_busy_time(duration);
     }
 
     /// Applies the checks that cost less than the signature, and returns the flow of `request`.
@@ -138,6 +139,22 @@ impl Replica {
         }
     }
 
+    /// Frees the window of the applied batches, and declines the requests that have waited too long.
+    fn update_admission(&mut self, now: Now) {
+        let applied_height = self.get_applied_height();
+        self.clients.admission.remove_applied(now.monotonic, |digest| {
+            self.pool.get(digest).is_none() && self.pool.find_certified_height(digest) <= applied_height
+        });
+        if let Some(expiry_time) = self.clients.admission.get_expiry_time(now.monotonic) {
+            // Large requests also wait for slow links, and a decline would only make their client upload them again.
+            let includes_paced = self.clients.admission.is_shedding(now.monotonic);
+            for (flow, waiter) in self.clients.request_queue.remove_expired(expiry_time, includes_paced) {
+                self.clients.admission.observe_expiry(now.monotonic);
+                self.decline_request(waiter, get_shedding_reason(flow));
+            }
+        }
+    }
+
     /// Broadcasts the queued slices and requests, if a batch is due.
     ///
     /// Each kind has its own limit, so slices, whose calls are accepted already, never wait for requests. While slices
@@ -149,13 +166,7 @@ impl Replica {
                 self.submit_request(now, waiter, request);
             }
         }
-        self.clients.admission.remove_certified(now.monotonic, |digest| self.pool.get(digest).is_none());
-        if let Some(expiry_time) = self.clients.admission.get_expiry_time(now.monotonic) {
-            for (flow, waiter) in self.clients.request_queue.remove_expired(expiry_time) {
-                self.clients.admission.observe_shedding(now.monotonic);
-                self.decline_request(waiter, get_shedding_reason(flow));
-            }
-        }
+        self.update_admission(now);
         self.clients
             .admission
             .follow_disks(self.write_throttle.get_max_batch_cost_us(), self.write_throttle.is_group_slow());
@@ -215,9 +226,8 @@ impl Replica {
     }
 
     fn start_own_batch(&mut self, now: Now, requests: Vec<QueuedRequest>, slices: Vec<Slice>) {
-        let queue_delay = requests.iter().map(|queued| now.monotonic - queued.admission_time).max();
         let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
-        let job = OwnBatchJob { cluster, group, serial_number: self.random.random(), requests, queue_delay, slices };
+        let job = OwnBatchJob { cluster, group, serial_number: self.random.random(), requests, slices };
         self.start_client_work(now, Work::BuildBatch(job));
     }
 

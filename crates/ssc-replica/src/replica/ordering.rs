@@ -210,7 +210,6 @@ impl Replica {
             let entry = self.window.blocks.get(&get_block_key(block));
             let cost_us = entry.map_or(0, WindowBlock::compute_cost_us);
             let batches = entry.into_iter().flat_map(WindowBlock::iter_batches);
-            self.clients.admission.observe_commit(batches.clone().map(|batch| batch.get_request_cost_us()).sum());
             self.pacer.observe_block_cost(cost_us);
             self.leader_streams.observe_slices(batches.map(|batch| batch.slice_bytes).sum());
             let has_capacity = self.write_throttle.find_max_block_bytes().is_none()

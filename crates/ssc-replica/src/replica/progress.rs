@@ -7,11 +7,13 @@ use ssc_types::{Certificate, ClockStatus, DeclineReason, Height, MIN_CLOCK_STEP_
 
 use super::Replica;
 use crate::action::Work;
+use crate::dissemination::batch::estimate_cost_us;
 use crate::error::ReplicaError;
 use crate::ingress::client_sink::ClientSink;
 use crate::ingress::reply_job::ReplyJob;
 use crate::ingress::waiters::Waiter;
 use crate::log::block_log::{BlockKey, get_block_key};
+use crate::pipeline::block_window::WindowBlock;
 use crate::pipeline::{ExecutionResult, Pipeline};
 
 impl Replica {
@@ -186,6 +188,11 @@ impl Replica {
             }
             let block = pipeline.apply_block();
             self.follow_applied_history(now, block.header.height, &block.history);
+            let entry = self.window.blocks.get(&(block.header.height, block.header.block_digest));
+            let batches = entry.into_iter().flat_map(WindowBlock::iter_batches);
+            let request_cost_us: u64 = batches.map(|batch| batch.get_request_cost_us()).sum();
+            let message_cost_us = block.statistics.inducted_message_count * estimate_cost_us(0, 0);
+            self.clients.admission.observe_block(now.monotonic, request_cost_us + message_cost_us);
             self.window.remove_through(block.header.height);
             self.consensus.set_applied_height(now, block.header.height);
             self.catch_up.observe_progress();

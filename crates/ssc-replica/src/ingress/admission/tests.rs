@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use super::*;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Member {
     admission: Admission,
@@ -15,7 +16,8 @@ struct Member {
 
 /// A batch, the time at which its oldest request was admitted, and its remaining work or its certification time.
 struct ModelBatch<T> {
-    member: usize,
+    /// `None` for the messages of other groups.
+    member: Option<usize>,
     digest: Digest,
     cost_us: u64,
     admission_time: MonotonicTime,
@@ -29,6 +31,12 @@ struct Model {
     /// The estimated cost that the CPU finishes in a step.
     capacity_us: u64,
     network_delay: Duration,
+    /// By this factor, the members that admit requests are faster than the slowest one of the quorum.
+    ingress_speedup: u32,
+    /// The cost of the messages that arrive from other groups in each step.
+    message_cost_us: u64,
+    /// The time for which the CPU has been busy since the last report of its utilization.
+    busy_time: Duration,
     running: VecDeque<ModelBatch<u64>>,
     finished: VecDeque<ModelBatch<MonotonicTime>>,
 }
@@ -36,6 +44,8 @@ struct Model {
 #[derive(Debug, Default)]
 struct Outcome {
     max_latency_ms: u128,
+    /// The same for the messages of other groups.
+    max_message_latency_ms: u128,
     declined_cost_us: u64,
     /// The completed cost in percent of the capacity, and the least share of a member in percent of the mean.
     goodput_percent: u64,
@@ -54,6 +64,9 @@ impl Model {
             members: (0..6).map(create_member).collect(),
             capacity_us,
             network_delay: network_delay_ms * MILLISECOND,
+            ingress_speedup: 1,
+            message_cost_us: 0,
+            busy_time: Duration::ZERO,
             running: VecDeque::new(),
             finished: VecDeque::new(),
         };
@@ -67,7 +80,9 @@ impl Model {
         self.members.iter_mut().for_each(|member| member.completed_cost_us = 0);
         for _ in 0..duration_ms {
             self.time += MILLISECOND;
+            self.induct_messages();
             self.run_cpu();
+            self.report_utilization();
             self.certify_batches(&mut outcome);
             (0..self.members.len()).for_each(|index| self.admit_requests(index, offered_us / 6, &mut outcome));
         }
@@ -78,11 +93,28 @@ impl Model {
         outcome
     }
 
+    fn induct_messages(&mut self) {
+        if let cost_us @ 1.. = self.message_cost_us {
+            let (digest, admission_time) = (Digest::default(), self.time);
+            self.running.push_back(ModelBatch { member: None, digest, cost_us, admission_time, progress: cost_us });
+        }
+    }
+
+    /// Reports are sent at commits, so there is none during a stall.
+    fn report_utilization(&mut self) {
+        if self.time.as_millis().is_multiple_of(REPORT_INTERVAL.as_millis()) && self.capacity_us > 0 {
+            let utilization = std::mem::take(&mut self.busy_time).div_duration_f64(REPORT_INTERVAL);
+            self.members.iter_mut().for_each(|member| member.admission.set_quorum_utilization(utilization));
+        }
+    }
+
     fn run_cpu(&mut self) {
         if self.running.is_empty() || self.capacity_us == 0 {
             return;
         }
-        self.members.iter_mut().for_each(|member| member.admission.observe_busy_time(MILLISECOND));
+        self.busy_time += MILLISECOND;
+        let busy_time = MILLISECOND / self.ingress_speedup;
+        self.members.iter_mut().for_each(|member| member.admission.observe_busy_time(busy_time));
         let mut remaining_us = self.capacity_us;
         while let Some(batch) = self.running.pop_front_if(|batch| batch.progress <= remaining_us) {
             let ModelBatch { member, digest, cost_us, admission_time, progress } = batch;
@@ -95,11 +127,15 @@ impl Model {
 
     fn certify_batches(&mut self, outcome: &mut Outcome) {
         while let Some(batch) = self.finished.pop_front_if(|batch| batch.progress <= self.time) {
-            self.members.iter_mut().for_each(|member| member.admission.observe_commit(batch.cost_us));
-            let member = &mut self.members[batch.member];
-            member.admission.remove_certified(self.time, |digest| *digest == batch.digest);
+            self.members.iter_mut().for_each(|member| member.admission.observe_block(self.time, batch.cost_us));
+            let latency_ms = (self.time - batch.admission_time).as_millis();
+            let Some(member) = batch.member.map(|index| &mut self.members[index]) else {
+                outcome.max_message_latency_ms = outcome.max_message_latency_ms.max(latency_ms);
+                continue;
+            };
+            member.admission.remove_applied(self.time, |digest| *digest == batch.digest);
             member.completed_cost_us += batch.cost_us;
-            outcome.max_latency_ms = outcome.max_latency_ms.max((self.time - batch.admission_time).as_millis());
+            outcome.max_latency_ms = outcome.max_latency_ms.max(latency_ms);
         }
     }
 
@@ -108,24 +144,26 @@ impl Model {
         let sum_costs = |queue: &VecDeque<(_, u64)>| queue.iter().map(|entry| entry.1).sum::<u64>();
         queue.push_back((now, offered_us));
         let is_excessive = sum_costs(queue) - offered_us >= admission.get_queue_cost_us(now);
-        let mut declined = Vec::from_iter(queue.pop_back_if(|_| is_excessive));
+        if let Some((_, cost_us)) = queue.pop_back_if(|_| is_excessive) {
+            admission.observe_full_queue(now);
+            outcome.declined_cost_us += cost_us;
+        }
         let expiry_time = admission.get_expiry_time(now).unwrap_or_default();
-        declined.extend(std::iter::from_fn(|| queue.pop_front_if(|entry| entry.0 < expiry_time)));
-        for (_, cost_us) in declined {
-            admission.observe_shedding(now);
+        while let Some((_, cost_us)) = queue.pop_front_if(|entry| entry.0 < expiry_time) {
+            admission.observe_expiry(now);
             outcome.declined_cost_us += cost_us;
         }
         let Some(&(admission_time, _)) = queue.front().filter(|_| admission.has_batch_capacity()) else { return };
-        let is_due = admission.uncertified.last().is_none_or(|batch| now >= batch.send_time + 40 * MILLISECOND);
+        let is_due = admission.unapplied.last().is_none_or(|batch| now >= batch.send_time + 40 * MILLISECOND);
         if is_due || sum_costs(queue) >= admission.get_batch_cost_us() {
             let mut cost_us = 0;
             while let Some(entry) = queue.pop_front_if(|_| cost_us < admission.get_batch_cost_us()) {
                 cost_us += entry.1;
             }
             let digest = Digest(blake3::hash(&now.as_nanos().to_le_bytes()).into());
-            admission
-                .insert_batch(now, BatchedRequests { digest, cost_us, size: 0, queue_delay: now - admission_time });
-            self.running.push_back(ModelBatch { member: index, digest, cost_us, admission_time, progress: cost_us });
+            admission.insert_batch(now, BatchedRequests { digest, cost_us, size: 0 });
+            let member = Some(index);
+            self.running.push_back(ModelBatch { member, digest, cost_us, admission_time, progress: cost_us });
         }
     }
 }
@@ -135,10 +173,10 @@ fn overload_keeps_the_goodput_and_short_delays_whatever_the_error_of_the_estimat
     for capacity_us in [120, 300, 1200] {
         let mut model = Model::new(capacity_us, 2);
         let start = model.run_load(2000, 5 * capacity_us);
-        assert!(start.max_latency_ms < 900 && start.goodput_percent >= 90, "{capacity_us}: {start:?}");
+        assert!(start.max_latency_ms < 600 && start.goodput_percent >= 90, "{capacity_us}: {start:?}");
         for _ in 0..3 {
             let steady = model.run_load(10_000, 5 * capacity_us);
-            assert!(steady.max_latency_ms < 350 && steady.goodput_percent >= 95, "{capacity_us}: {steady:?}");
+            assert!(steady.max_latency_ms < 250 && steady.goodput_percent >= 95, "{capacity_us}: {steady:?}");
             assert!(steady.min_share_percent >= 50, "{capacity_us}: {steady:?}");
         }
         model.run_load(1500, capacity_us * 8 / 10);
@@ -167,14 +205,43 @@ fn group_that_is_much_faster_than_the_estimate_reaches_its_capacity_and_declines
 }
 
 #[test]
+fn fast_members_do_not_queue_work_before_a_saturated_quorum() {
+    for capacity_us in [120, 300, 1200] {
+        let mut model = Model { ingress_speedup: 3, ..Model::new(capacity_us, 2) };
+        let start = model.run_load(2000, 2 * capacity_us);
+        assert!(start.max_latency_ms < 700 && start.goodput_percent >= 90, "{capacity_us}: {start:?}");
+        let steady = model.run_load(5000, 2 * capacity_us);
+        assert!(steady.max_latency_ms < 250 && steady.goodput_percent >= 95, "{capacity_us}: {steady:?}");
+    }
+}
+
+#[test]
+fn requests_get_only_the_time_that_the_messages_of_other_groups_leave() {
+    for message_percent in [30, 60, 85] {
+        let mut model = Model { message_cost_us: 3 * message_percent, ..Model::new(300, 2) };
+        // A burst of messages would raise a base delay that ignored them.
+        model.message_cost_us *= 3;
+        model.run_load(200, 600);
+        model.message_cost_us /= 3;
+        model.run_load(5000, 600);
+        let steady = model.run_load(5000, 600);
+        assert!(steady.max_message_latency_ms < 200, "{message_percent}: {steady:?}");
+        assert!(steady.goodput_percent + message_percent >= 95, "{message_percent}: {steady:?}");
+    }
+}
+
+#[test]
 fn backlog_of_a_stall_is_not_declined() {
-    let mut model = Model::new(300, 2);
-    model.capacity_us = 0;
-    let stall = model.run_load(1000, 180);
-    model.capacity_us = 300;
-    let recovery = model.run_load(3000, 180);
-    assert_eq!((stall.declined_cost_us, recovery.declined_cost_us), (0, 0), "{recovery:?}");
-    assert!(model.run_load(1000, 180).max_latency_ms < 50);
+    for (stall_ms, offered_us) in [(100, 270), (250, 270), (500, 240), (1000, 180)] {
+        let mut model = Model::new(300, 2);
+        model.run_load(1000, offered_us);
+        model.capacity_us = 0;
+        let stall = model.run_load(stall_ms, offered_us);
+        model.capacity_us = 300;
+        let recovery = model.run_load(3000, offered_us);
+        assert_eq!((stall.declined_cost_us, recovery.declined_cost_us), (0, 0), "{stall_ms}: {recovery:?}");
+        assert!(model.run_load(1000, offered_us).max_latency_ms < 100, "{stall_ms}");
+    }
 }
 
 #[test]
