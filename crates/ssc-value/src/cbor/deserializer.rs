@@ -31,6 +31,10 @@ fn describe_unexpected(head: Head, expected: &dyn Expected) -> Error {
 
 #[inline(never)]
 fn validate_text(bytes: &[u8]) -> Result<&str, Error> {
+    if bytes.len() < 24 && bytes.iter().all(u8::is_ascii) {
+        // SAFETY: ASCII is UTF-8. `from_utf8` takes more fuel for a short string.
+        return Ok(unsafe { str::from_utf8_unchecked(bytes) });
+    }
     str::from_utf8(bytes).map_err(|_| Error::new(format_args!("a CBOR text string is not UTF-8")))
 }
 
@@ -84,6 +88,18 @@ impl<'de> Reader<'de> {
     fn read_string(&mut self, major_type: u8, expected: &dyn Expected) -> Result<&'de [u8], Error> {
         let length = self.read_argument(major_type).ok_or_else(|| self.describe_next_item(expected))?;
         self.read_slice(length)
+    }
+
+    /// Like [`Self::read_string`], without a call for a short text string.
+    #[inline]
+    fn read_text(&mut self, expected: &dyn Expected) -> Result<&'de [u8], Error> {
+        if let [initial_byte @ TEXT..0x78, remainder @ ..] = self.input
+            && let Some((text, remainder)) = remainder.split_at_checked((initial_byte - TEXT).into())
+        {
+            self.input = remainder;
+            return Ok(text);
+        }
+        self.read_string(TEXT, expected)
     }
 
     #[inline(never)]
@@ -363,10 +379,7 @@ impl<'de> de::MapAccess<'de> for Container<'_, 'de> {
         if !self.is_struct {
             return self.reader.read_seed(seed).map(Some);
         }
-        match self.reader.read_head()? {
-            Head::Text(name) => seed.deserialize(FieldName(name)).map(Some),
-            head => Err(describe_unexpected(head, &"a field name")),
-        }
+        seed.deserialize(FieldName(self.reader.read_text(&"a field name")?)).map(Some)
     }
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Error> {

@@ -60,6 +60,21 @@ fn describe_unsupported(initial_byte: u8) -> Error {
     Error::new(format_args!("unsupported CBOR initial byte {initial_byte}"))
 }
 
+/// The size of the item that starts with each byte, or 0 if that byte does not determine it.
+const SCALAR_BYTES: [u8; 256] = {
+    let (mut sizes, mut byte) = ([0; 256], 0);
+    while byte < sizes.len() {
+        sizes[byte] = match (byte >> 5, byte as u8 & 0x1f) {
+            (0 | 1, 0..24) | (7, 20..=22) => 1,
+            (0 | 1, information @ 24..28) | (7, information @ 25..28) => 1 + (1 << (information & 3)),
+            (2 | 3, length @ 0..24) => 1 + length,
+            _ => 0,
+        };
+        byte += 1;
+    }
+    sizes
+};
+
 /// Splits the argument of a head from `input`, which follows an initial byte with this `additional_information`.
 #[inline(always)]
 fn split_argument(additional_information: u8, input: &[u8]) -> Option<(u64, &[u8])> {
@@ -220,6 +235,16 @@ impl<'a> Reader<'a> {
         })
     }
 
+    /// Skips the next item if it is a complete integer, short string or simple value. That takes less fuel than [`Self::read_head`].
+    #[inline(always)]
+    pub(crate) fn skip_common_scalar(&mut self) -> bool {
+        let Some(&initial_byte) = self.input.first() else { return false };
+        let item_bytes = usize::from(SCALAR_BYTES[usize::from(initial_byte)]);
+        let Some(remainder) = self.input.get(item_bytes..).filter(|_| item_bytes != 0) else { return false };
+        self.input = remainder;
+        true
+    }
+
     /// Reads the first head that is not a tag.
     pub(crate) fn read_untagged_head(&mut self) -> Result<Head<'a>, Error> {
         loop {
@@ -269,5 +294,25 @@ impl<'a> Reader<'a> {
             self.read_nested(Self::read_item)?;
         }
         Ok(&start[..start.len() - self.input.len()])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn skipping_a_common_scalar_consumes_what_reading_its_head_does() {
+        let mut skipped_count = 0;
+        for (initial_byte, length) in (0..=u8::MAX).flat_map(|byte| (1..=32).map(move |length| (byte, length))) {
+            let input = vec![initial_byte; length];
+            let (mut skipping, mut reading) = (Reader::new(&input), Reader::new(&input));
+            if skipping.skip_common_scalar() {
+                assert!(!matches!(reading.read_head().unwrap(), Head::Array(_) | Head::Map(_) | Head::Tag(_)));
+                skipped_count += usize::from(length == 32);
+            }
+            assert_eq!(skipping.get_remaining_bytes(), reading.get_remaining_bytes(), "{input:x?}");
+        }
+        assert_eq!(skipped_count, 2 * 28 + 2 * 24 + 6);
     }
 }

@@ -59,6 +59,7 @@ impl Hasher for WordHasher {
         words.chain(remainder.iter().map(|byte| u64::from(*byte))).for_each(|word| self.write_u64(word));
     }
 
+    #[inline(always)]
     fn write_u64(&mut self, word: u64) {
         self.0 = (self.0.rotate_left(23) ^ word).wrapping_mul(0x100_0000_01b3);
     }
@@ -84,39 +85,59 @@ impl Reader<'_> {
     /// Makes the variants of `T` part of a fingerprint, if this reader is for one.
     #[inline]
     pub(super) fn register_type<T>(&mut self) {
-        if let Some(hashers) = &mut self.variant_hashers {
-            let type_ids = [typeid::of::<T>(), typeid::of::<&T>()];
-            add_hasher(hashers, type_name::<T>(), VariantHasher { type_ids, hash_variant: hash_variant::<T> });
+        if may_hide_variant::<T>()
+            && let Some(hashers) = &mut self.variant_hashers
+            && hashers.iter().all(|other| other.type_ids[0] != typeid::of::<T>())
+        {
+            hashers.push(VariantHasher {
+                type_ids: [typeid::of::<T>(), typeid::of::<&T>()],
+                hash_variant: hash_variant::<T>,
+            });
         }
     }
 }
 
-#[inline(never)]
-fn add_hasher(hashers: &mut Vec<VariantHasher>, type_name: &str, hasher: VariantHasher) {
-    // The variant of a `Cow` only tells whether it owns its content.
-    if hashers.iter().all(|other| other.type_ids[0] != hasher.type_ids[0])
-        && !type_name.starts_with("alloc::borrow::Cow<")
-    {
-        hashers.push(hasher);
+/// Returns `false` for tuples, primitives and the types of the standard library, or references to them. It compiles to a constant.
+/// That includes `Cow`, whose variant only tells whether it owns its content.
+#[inline(always)]
+fn may_hide_variant<T: ?Sized>() -> bool {
+    let name = type_name::<T>().as_bytes();
+    let name = name.strip_prefix(b"&").unwrap_or(name);
+    !(matches!(name, [b'(' | b'[', ..] | [b'u' | b'i' | b'f', b'0'..=b'9', _] | [b'u' | b'i', b'8'] | b"bool" | b"str")
+        || name.starts_with(b"alloc::")
+        || name.starts_with(b"core::option::")
+        || name.starts_with(b"std::collections::"))
+}
+
+/// Returns the hash of the name of a type or a field. It compiles to a constant.
+#[inline(always)]
+fn hash_name(name: &str) -> u64 {
+    let mut state = WordHasher::default();
+    for byte in name.bytes() {
+        state.write_u64(byte.into());
     }
+    state.0
 }
 
 #[derive(Clone, Copy)]
 struct Fingerprint<'a> {
-    variant_hashers: &'a [VariantHasher],
+    variant_hashers: &'a Vec<VariantHasher>,
     state: WordHasher,
 }
 
 impl<'a> Fingerprint<'a> {
-    fn add_part(mut self, part: impl Hash) -> Self {
-        part.hash(&mut self.state);
+    #[inline(always)]
+    fn add_word(mut self, word: u64) -> Self {
+        self.state.write_u64(word);
         self
     }
 
     /// Returns the hash of the state and `item`.
     fn hash_item<T: Serialize + ?Sized>(mut self, item: &T) -> Result<u64, Error> {
-        // SAFETY: The ID is that of the type of `item`.
-        unsafe { self.add_variant(typeid::of::<T>(), std::ptr::from_ref(item).cast()) };
+        if may_hide_variant::<T>() {
+            // SAFETY: The ID is that of the type of `item`.
+            unsafe { self.add_variant(typeid::of::<T>(), std::ptr::from_ref(item).cast()) };
+        }
         item.serialize(self)
     }
 
@@ -136,13 +157,25 @@ impl<'a> Fingerprint<'a> {
         }
     }
 
-    fn hash_scalar(self, kind: &str, value: impl Hash) -> Result<u64, Error> {
-        Ok(self.add_part((kind, value)).state.finish())
+    #[inline(always)]
+    fn add_name(self, name: &str) -> Self {
+        self.add_word(hash_name(name))
     }
 
-    fn start_container(self, description: impl Hash) -> Result<Container<'a>, Error> {
-        let start = self.add_part(description);
-        Ok(Container { start, sum: start.state.finish(), key_hash: 0 })
+    #[inline(always)]
+    fn hash_scalar(self, kind: &str, value: u64) -> Result<u64, Error> {
+        Ok(self.add_name(kind).add_word(value).state.finish())
+    }
+
+    fn hash_string(mut self, content: &[u8]) -> Result<u64, Error> {
+        self.state.write(content);
+        self.hash_scalar("", content.len() as u64)
+    }
+
+    #[inline(always)]
+    fn start_container(self, name: &str, index: u32) -> Result<Container<'a>, Error> {
+        let start = self.add_name(name).add_word(index.into());
+        Ok(Container { start, sum: start.state.0, key_hash: 0 })
     }
 }
 
@@ -155,8 +188,8 @@ struct Container<'a> {
 }
 
 impl Container<'_> {
-    fn add_item<T: Serialize + ?Sized>(&mut self, position: impl Hash, item: &T) -> Status {
-        self.sum = self.sum.wrapping_add(self.start.add_part(position).hash_item(item)?);
+    fn add_item<T: Serialize + ?Sized>(&mut self, position: u64, item: &T) -> Status {
+        self.sum = self.sum.wrapping_add(self.start.add_word(position).hash_item(item)?);
         Ok(())
     }
 
@@ -168,8 +201,9 @@ impl Container<'_> {
 
 macro_rules! define_scalars {
     ($($method:ident($scalar:ty))*) => {
-        $(fn $method(self, value: $scalar) -> Result<u64, Error> {
-            self.hash_scalar(stringify!($scalar), value)
+        $(#[inline]
+        fn $method(self, value: $scalar) -> Result<u64, Error> {
+            self.hash_scalar(stringify!($scalar), value as u64)
         })*
     };
 }
@@ -186,43 +220,63 @@ impl<'a> ser::Serializer for Fingerprint<'a> {
     type SerializeStructVariant = Container<'a>;
 
     define_scalars! {
-        serialize_u8(u8) serialize_u16(u16) serialize_u32(u32) serialize_u64(u64) serialize_u128(u128)
-        serialize_i8(i8) serialize_i16(i16) serialize_i32(i32) serialize_i64(i64) serialize_i128(i128)
-        serialize_bool(bool) serialize_char(char) serialize_str(&str) serialize_bytes(&[u8])
+        serialize_u8(u8) serialize_u16(u16) serialize_u32(u32) serialize_u64(u64)
+        serialize_i8(i8) serialize_i16(i16) serialize_i32(i32) serialize_i64(i64)
+        serialize_bool(bool) serialize_char(char)
+    }
+
+    fn serialize_u128(self, value: u128) -> Result<u64, Error> {
+        self.add_word((value >> 64) as u64).hash_scalar("u128", value as u64)
+    }
+
+    fn serialize_i128(self, value: i128) -> Result<u64, Error> {
+        self.add_name("i128").serialize_u128(value as u128)
+    }
+
+    fn serialize_str(self, value: &str) -> Result<u64, Error> {
+        self.hash_string(value.as_bytes())
+    }
+
+    fn serialize_bytes(self, value: &[u8]) -> Result<u64, Error> {
+        self.add_name("bytes").hash_string(value)
     }
 
     fn serialize_f32(self, value: f32) -> Result<u64, Error> {
-        self.add_part("f32").serialize_f64(value.into())
+        self.add_name("f32").serialize_f64(value.into())
     }
 
     fn serialize_f64(self, value: f64) -> Result<u64, Error> {
-        self.hash_scalar("f64", (!value.is_nan()).then(|| value.to_bits()))
+        self.hash_scalar("f64", if value.is_nan() { u64::MAX } else { value.to_bits() })
     }
 
     fn serialize_none(self) -> Result<u64, Error> {
-        self.hash_scalar("None", ())
+        self.hash_scalar("None", 0)
     }
 
     fn serialize_some<T: Serialize + ?Sized>(self, content: &T) -> Result<u64, Error> {
-        self.add_part("Some").hash_item(content)
+        self.add_name("Some").hash_item(content)
     }
 
     fn serialize_unit(self) -> Result<u64, Error> {
-        self.hash_scalar("()", ())
+        self.hash_scalar("()", 0)
     }
 
+    #[inline(always)]
     fn serialize_unit_struct(self, name: &str) -> Result<u64, Error> {
-        self.hash_scalar(name, ())
+        self.hash_scalar(name, u64::MAX)
     }
 
+    #[inline(always)]
     fn serialize_unit_variant(self, name: &str, index: u32, _: &str) -> Result<u64, Error> {
-        self.hash_scalar(name, index)
+        self.hash_scalar(name, index.into())
     }
 
+    #[inline(always)]
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: &str, content: &T) -> Result<u64, Error> {
-        self.add_part(name).hash_item(content)
+        self.add_name(name).hash_item(content)
     }
 
+    #[inline(always)]
     fn serialize_newtype_variant<T: Serialize + ?Sized>(
         self,
         name: &str,
@@ -230,35 +284,39 @@ impl<'a> ser::Serializer for Fingerprint<'a> {
         _: &str,
         content: &T,
     ) -> Result<u64, Error> {
-        self.add_part((name, index)).hash_item(content)
+        self.add_name(name).add_word(index.into()).hash_item(content)
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Result<Container<'a>, Error> {
-        self.start_container("[]")
+        self.start_container("[]", u32::MAX)
     }
 
     fn serialize_tuple(self, _: usize) -> Result<Container<'a>, Error> {
-        self.start_container("(,)")
+        self.start_container("(,)", u32::MAX)
     }
 
+    #[inline(always)]
     fn serialize_tuple_struct(self, name: &str, _: usize) -> Result<Container<'a>, Error> {
-        self.start_container(name)
+        self.start_container(name, u32::MAX)
     }
 
+    #[inline(always)]
     fn serialize_tuple_variant(self, name: &str, index: u32, _: &str, _: usize) -> Result<Container<'a>, Error> {
-        self.start_container((name, index))
+        self.start_container(name, index)
     }
 
     fn serialize_map(self, _: Option<usize>) -> Result<Container<'a>, Error> {
-        self.start_container("{}")
+        self.start_container("{}", u32::MAX)
     }
 
+    #[inline(always)]
     fn serialize_struct(self, name: &str, _: usize) -> Result<Container<'a>, Error> {
-        self.start_container(name)
+        self.start_container(name, u32::MAX)
     }
 
+    #[inline(always)]
     fn serialize_struct_variant(self, name: &str, index: u32, _: &str, _: usize) -> Result<Container<'a>, Error> {
-        self.start_container((name, index))
+        self.start_container(name, index)
     }
 
     fn is_human_readable(&self) -> bool {
@@ -273,20 +331,22 @@ macro_rules! implement_container {
             type Ok = u64;
             type Error = Error;
 
-            $(fn $method<T: Serialize + ?Sized>(&mut self, $($field_name: &'static str,)? $item: &T) -> Status {
+            $(#[inline(always)]
+            fn $method<T: Serialize + ?Sized>(&mut self, $($field_name: &'static str,)? $item: &T) -> Status {
                 let $container = self;
                 $body
             })*
 
+            #[inline]
             fn end(self) -> Result<u64, Error> {
-                Ok(self.start.add_part(self.sum).state.finish())
+                Ok(self.start.add_word(self.sum).state.finish())
             }
         })*
     };
 }
 
 implement_container! {
-    SerializeSeq { serialize_element(sequence, [item]) { sequence.add_item((), item) } }
+    SerializeSeq { serialize_element(sequence, [item]) { sequence.add_item(0, item) } }
     SerializeTuple { serialize_element(tuple, [item]) { tuple.add_next_item(item) } }
     SerializeTupleStruct { serialize_field(tuple, [item]) { tuple.add_next_item(item) } }
     SerializeTupleVariant { serialize_field(tuple, [item]) { tuple.add_next_item(item) } }
@@ -294,6 +354,6 @@ implement_container! {
         serialize_key(map, [key]) { map.start.hash_item(key).map(|hash| map.key_hash = hash) }
         serialize_value(map, [item]) { map.add_item(map.key_hash, item) }
     }
-    SerializeStruct { serialize_field(fields, name, [item]) { fields.add_item(name, item) } }
-    SerializeStructVariant { serialize_field(fields, name, [item]) { fields.add_item(name, item) } }
+    SerializeStruct { serialize_field(fields, name, [item]) { fields.add_item(hash_name(name), item) } }
+    SerializeStructVariant { serialize_field(fields, name, [item]) { fields.add_item(hash_name(name), item) } }
 }

@@ -39,7 +39,9 @@ fn skip_item(reader: &mut Reader, depth: u32) -> Result<u32, Option<crate::cbor:
     let (depth, mut level_count) = (depth.checked_sub(1).ok_or(None)?, 0);
     while reader.has_next(&mut remaining_count) {
         for _ in 0..item_count {
-            level_count = level_count.max(skip_item(reader, depth)?);
+            if !reader.skip_common_scalar() {
+                level_count = level_count.max(skip_item(reader, depth)?);
+            }
         }
     }
     Ok(level_count + 1)
