@@ -9,7 +9,6 @@
 **Fix.** Own work for which no withdrawn module is kept gets the same check as any call. The timer then counts as failed, with the member in the error report. It runs whole
 if a module that reads it is deployed first. Refusing the import would have made a backup unusable because of one timer.
 
-**Test.** `imported_timer_that_needs_an_undone_module_fails_unless_a_module_reads_it`, which failed without the fix. `no_argument_reply_or_event_is_misread` asserts that
-the check rejects no own work without an import.
+**Test.** `imported_timer_that_needs_an_undone_module_fails_unless_a_module_reads_it`, which failed without the fix.
 
-**Cost.** Own work of a service with withdrawn members is now scanned for them.
+**Cost.** The check first applied to all own work, and dropped a timer without any import ([flint-3](flint-3-undo-drops-a-timer.md)).

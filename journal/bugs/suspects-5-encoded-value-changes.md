@@ -28,8 +28,6 @@ at 32 KiB of items per block. The record of a pending upgrade is followed by its
 
 **What remains** is in docs/sdk.md and docs/services.md: variants that serde shows alike, pending arguments, and later writes of suspended invocations.
 
-The model tester "dowel" found two costs that stay open, each with an expected failure:
+The model tester "dowel" found two costs. One is [dowel-4](dowel-4-encoded-value-becomes-unwritable.md), and the other stays open with an expected failure:
 
-- **dowel-4.** An update that decodes, extends and encodes a list of small structs fits 3,800 elements instead of 9,900, so a rebuild can make a stored value unwritable. By
-  those figures, even a free fingerprint would leave a third less than before, because of the second decoding. Skipping the check for large values would bring back the wrong value.
 - **dowel-6.** A module of the SDK of version 4 cannot re-encode, so an item that only gains a default refuses the first rebuild. Accepting added fields would also accept a changed default.

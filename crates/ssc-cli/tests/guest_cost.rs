@@ -153,6 +153,22 @@ fn list_with_unknown_fields_is_reordered_within_the_transaction_fuel() {
     assert!(stored.into_iter().eq((0..15_000).rev().map(build_line)));
 }
 
+/// The SDK of version 4, which has no check in `Encoded::new`, rewrites about 9,700 such elements.
+#[test]
+fn large_encoded_value_is_rewritten_within_the_transaction_fuel() {
+    let runtime = Runtime::new().unwrap();
+    let mut module = runtime.load_module(VALUE_SERVICE).unwrap();
+    let build_sample = |value| serde_json::json!({"time_ms": 1_800_000_000_000u64, "value": value, "label": "sensor"});
+    let samples = ssc_sdk::cbor::encode(&Vec::from_iter((0..9_000).map(build_sample)));
+    let values = BTreeMap::from([(b"samples\0".into(), samples.into())]);
+    let mut host = TestHost { argument: Vec::new(), name: "dev/a".parse().unwrap(), values, handle_count: 0 };
+    let entry = Entry::Method(module.find_method("append_sample").unwrap());
+    let Transaction { end, fuel_used } = runtime.run(&mut module, entry, 50_000_000, &mut host).unwrap();
+    assert!(matches!(end, End::Replied { is_error: false, .. }), "{fuel_used} fuel, {end:?}");
+    let stored: Vec<serde_json::Value> = ssc_sdk::cbor::decode(&host.values[&b"samples\0"[..]]).unwrap();
+    assert_eq!(stored.len(), 9_001);
+}
+
 #[test]
 fn only_a_module_with_an_encoded_value_contains_serde() {
     // Each serde decoder has this error message.

@@ -49,7 +49,7 @@ pub use self::moving::{
     read_moved_schemas, store_moved_module, store_moved_schema,
 };
 pub use self::retention::reclaim_unused;
-pub use self::type_cache::TypeCache;
+pub use self::type_cache::{TypeCache, load_cached_schema};
 pub use self::upgrade::{
     PendingUpgrade, PendingUpgrades, check_timer_during_upgrade, check_transaction_during_upgrade,
     run_task_during_upgrade,

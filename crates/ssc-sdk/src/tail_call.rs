@@ -4,7 +4,7 @@ use crate::codec::support::{Decoded, Decoder, Encoder, SchemaWriter};
 use crate::export::{ReplyProbe, encode_reply};
 use crate::{Call, CallError, Decode, Encode, Value, host};
 
-/// A reply of a value and the result of a call. It has the encoding and the schema of `(V, Result<T, CallError>)`.
+/// A reply of a value and the result of a call. It has the encoding of `(V, Result<T, CallError>)`.
 ///
 /// An update may return it, alone or in `Ok`, without awaiting the call. That commits the transaction, and the group adds
 /// the result without running the service again. A calling service in another group usually gets the reply one block
@@ -81,7 +81,9 @@ impl<V: Encode, T: Encode> Encode for TailCall<V, T> {
     }
 
     fn describe_type(schema: &mut SchemaWriter) {
-        <(V, CallResult<T>)>::describe_type(schema);
+        schema.begin_tail_call();
+        V::describe_type(schema);
+        CallResult::<T>::describe_type(schema);
     }
 }
 

@@ -23,6 +23,13 @@ pub struct Line {
     unknown: ssc_sdk::UnknownFields,
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Sample {
+    time_ms: u64,
+    value: u32,
+    label: String,
+}
+
 /// A way in which a value leaves an invocation.
 #[derive(ssc_sdk::Value)]
 pub enum Destination {
@@ -46,6 +53,7 @@ pub struct ValueService {
     log: Log<Value>,
     comment: Cell<Comment>,
     lines: Cell<Vec<Line>>,
+    samples: Cell<ssc_sdk::Encoded<Vec<Sample>>>,
 }
 
 #[ssc_sdk::service]
@@ -106,6 +114,13 @@ impl ValueService {
         let Value::Buffered(encoded) = value else { return Ok(value) };
         let reencoded = encoded.decode_value().and_then(|tagged| ssc_sdk::Encoded::new(&tagged));
         reencoded.map(Value::Buffered).map_err(|error| error.to_string())
+    }
+
+    #[update]
+    fn append_sample(&mut self) {
+        let mut samples = self.samples.get().unwrap_or_default().decode_value().unwrap();
+        samples.push(Sample { time_ms: 0, value: 0, label: String::new() });
+        self.samples.overwrite(&ssc_sdk::Encoded::new(&samples).unwrap());
     }
 
     /// Returns its parameters after a suspension.

@@ -115,6 +115,17 @@ export class ValueServiceCalls {
     };
   }
 
+  appendSample(): ssc.Call<"update", null> {
+    ssc.codec.checkArgumentCount(arguments.length, 0);
+    return {
+      kind: "update",
+      service: this.$service,
+      method: "append_sample",
+      argument: [],
+      reply: ssc.codec.unit,
+    };
+  }
+
   /** Returns its parameters after a suspension. */
   echoParameters(text: string, bytes: Uint8Array, id: string): ssc.Call<"update", [string, Uint8Array, bigint]> {
     ssc.codec.checkArgumentCount(arguments.length, 3);

@@ -27,13 +27,6 @@ fn join_bindings(bindings: impl Iterator<Item = Binding>, separator: &str) -> (S
     (types.join(separator), codecs.join(", "))
 }
 
-/// Returns the two types of a `Result`, which the client declares.
-fn split_result(node: &Node) -> Option<[NodeIndex; 2]> {
-    let Node::Enum(Enum { name, slot_name: None, variants }) = node else { return None };
-    let [value, error] = &variants[..] else { return None };
-    ([name, &value.name, &error.name] == ["Result", "Ok", "Err"]).then_some([value.content?, error.content?])
-}
-
 fn get_source_name(node: &Node) -> Option<&str> {
     match node {
         Node::Newtype(name, _) | Node::Struct(Struct { name, .. }) | Node::Enum(Enum { name, .. }) => {
@@ -61,7 +54,7 @@ fn list_children(node: &Node) -> Vec<(NodeIndex, Option<&str>)> {
 fn is_directly_recursive(schema: &Schema, root: NodeIndex) -> bool {
     let (mut pending, mut visited) = (vec![root], BTreeSet::new());
     while let Some(node) = pending.pop().map(|index| &schema.nodes[index]) {
-        if get_source_name(node).is_none() || split_result(node).is_some() {
+        if get_source_name(node).is_none() || node.split_result().is_some() {
             pending
                 .extend(list_children(node).into_iter().map(|(child, _)| child).filter(|&child| visited.insert(child)));
         }
@@ -85,7 +78,7 @@ fn find_declared_types(schema: &Schema) -> BTreeMap<&str, Vec<(NodeIndex, &str)>
         }
         pending.extend(list_children(node).into_iter().map(|(child, member)| (child, member.unwrap_or(user))));
         if let Some(name) = get_source_name(node)
-            && (split_result(node).is_none() || is_directly_recursive(schema, index))
+            && (node.split_result().is_none() || is_directly_recursive(schema, index))
         {
             types.entry(name).or_default().push((index, user));
         }
@@ -116,7 +109,7 @@ impl<'a> TypeMapper<'a> {
 
     pub fn map_type(&self, index: NodeIndex) -> Binding {
         let node = &self.schema.nodes[index];
-        match (self.names.get(&index), split_result(node)) {
+        match (self.names.get(&index), node.split_result()) {
             (Some(name), _) => Binding { type_text: name.clone(), codec: format!("{name}Codec") },
             (None, Some(arguments)) => self.map_generic_type("ssc.Result", "defineResult", &arguments),
             (None, None) => self.map_node(node),
@@ -173,16 +166,8 @@ impl<'a> TypeMapper<'a> {
             );
         }
         let (types, codecs) = self.map_types(elements);
-        let function = if self.is_tail_call(elements) { "defineTailCall" } else { "defineTuple" };
+        let function = if self.schema.find_call_reply(elements).is_some() { "defineTailCall" } else { "defineTuple" };
         Binding::new(format!("[{types}]"), format!("{function}({codecs})"))
-    }
-
-    /// Returns whether `elements` are those of `(V, Result<T, CallError>)`, as which a schema describes a `TailCall`.
-    fn is_tail_call(&self, elements: &[NodeIndex]) -> bool {
-        let [_, result] = *elements else { return false };
-        let error = split_result(&self.schema.nodes[result]).map(|[_, error]| &self.schema.nodes[error]);
-        matches!(error, Some(Node::Enum(error)) if error.name == "CallError"
-            && error.variants.iter().any(|variant| variant.name == "InvalidReply"))
     }
 
     fn map_struct(&self, Struct { layout, fields, .. }: &Struct) -> Binding {

@@ -14,6 +14,7 @@ use crate::calls::invocation_table::build_blob_key;
 use crate::guest::log_buffer::LogBuffer;
 use crate::guest::refusals::Refusals;
 use crate::guest::tail_reply::{ERROR_PREFIX, find_tail_error, is_refused_tail_call};
+use crate::lifecycle::load_cached_schema;
 use crate::resources::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::scheduler::task::InvocationKey;
 use crate::state::keys::{Table, decode_record, read_record, read_required};
@@ -72,18 +73,12 @@ pub fn describe_error(outcome: &CallOutcome) -> Option<String> {
 
 /// Like [`describe_error`], and also finds the error of a tail call within a reply.
 pub fn describe_discarded_error(outcome: &CallOutcome) -> Option<String> {
-    describe_error(outcome).or_else(|| {
-        let CallOutcome::Replied(reply) = outcome else { return None };
-        find_tail_error(reply).map(|error| format!("its tail call {}", describe_error_reply(error)))
-    })
+    describe_error(outcome).or_else(|| describe_tail_error(outcome, usize::MAX))
 }
 
-/// Like [`describe_error`], for the run of a scheduled timer. It also fails if its tail call was refused.
-///
-/// With `has_tail_call`, the reply is that of the callee. It is not searched, because a forwarder's looks like any list of two results.
-pub fn describe_run_error(outcome: &CallOutcome, has_tail_call: bool) -> Option<String> {
-    let is_refused = matches!(outcome, CallOutcome::Replied(reply) if is_refused_tail_call(reply));
-    if is_refused && !has_tail_call { describe_discarded_error(outcome) } else { describe_error(outcome) }
+fn describe_tail_error(outcome: &CallOutcome, max_count: usize) -> Option<String> {
+    let CallOutcome::Replied(reply) = outcome else { return None };
+    find_tail_error(reply, max_count).map(|error| format!("its tail call {}", describe_error_reply(error)))
 }
 
 #[cold]
@@ -123,6 +118,32 @@ impl BlockContext<'_> {
                 self.report_errors(name, service_id, kind, cause.into(), count);
             }
         }
+    }
+
+    /// Like [`describe_error`], for the run of a scheduled timer. With `has_tail_call`, `outcome` is that of its callee.
+    ///
+    /// **Invariant:** an error within a reply fails the run only where the reply type of its method declares a `TailCall`.
+    pub fn describe_run_error(
+        &mut self,
+        (module_id, method_index): (u64, u32),
+        outcome: &CallOutcome,
+        has_tail_call: bool,
+    ) -> Result<Option<String>, ExecutionError> {
+        let reply = match outcome {
+            CallOutcome::Replied(reply) if find_tail_error(reply, usize::MAX).is_some() => reply,
+            _ => return Ok(describe_error(outcome)),
+        };
+        let module_schema = load_cached_schema(self, module_id)?;
+        let method = self.modules.load_module(self.tree, module_id)?.1.find_method_name(method_index);
+        let Some(schema) = &module_schema.declared else { return Ok(None) };
+        let count =
+            method.and_then(|name| schema.find_method(name)).map_or(0, |method| schema.count_tail_calls(method.reply));
+        let max_count = match schema.has_marks {
+            true => count.saturating_sub(has_tail_call.into()),
+            // An awaited call can end a plain pair of the same type, so only the likeliest case counts.
+            false => count.min((!has_tail_call && is_refused_tail_call(reply)).into()),
+        };
+        Ok(describe_tail_error(outcome, max_count))
     }
 
     /// Reports that the invocation of a timer has ended with the error `cause`.

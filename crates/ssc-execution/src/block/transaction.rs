@@ -13,7 +13,7 @@ use self::postponement::{lacks_space, needs_suspension_space};
 use crate::ExecutionError;
 use crate::block::abort::abort_invocation;
 use crate::block::context::BlockContext;
-use crate::block::error_reports::{describe_error, describe_run_error};
+use crate::block::error_reports::describe_error;
 use crate::calls::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Start, Suspension};
 use crate::calls::invocation_table::{InvocationEntry, build_blob_key};
 use crate::calls::verdict::{Verdict, VerdictInput};
@@ -187,12 +187,13 @@ impl BlockContext<'_> {
                     self.remove_timer_sequence(frame.origin, *key)?;
                 }
                 if frame.origin == Origin::Timer {
+                    let method = (frame.module_id, start.method_index);
                     let cause = match timer_run {
-                        Some((_, has_tail_call)) => describe_run_error(&outcome, has_tail_call),
+                        Some((_, has_tail_call)) => self.describe_run_error(method, &outcome, has_tail_call)?,
                         None => describe_error(&outcome),
                     };
                     if let Some(cause) = &cause {
-                        self.report_timer_error(name, service.id, (frame.module_id, start.method_index), cause)?;
+                        self.report_timer_error(name, service.id, method, cause)?;
                     }
                     if let Some((run, _)) = timer_run {
                         self.finish_timer_run(name, service.id, &run, cause.is_some())?;

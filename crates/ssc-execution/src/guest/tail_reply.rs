@@ -72,15 +72,17 @@ fn find_tail_result(reply: &[u8]) -> Option<&[u8]> {
     Some(&pair[reader.read_item_of_any_depth().ok()?.len()..])
 }
 
-/// Returns the encoded error with which the chain of tail calls in `reply` has ended: a `CallError`, or the `Err` of the last callee.
-pub fn find_tail_error(mut reply: &[u8]) -> Option<&[u8]> {
-    loop {
+/// Returns the encoded error with which a chain of at most `max_count` tail calls in `reply` has ended: a `CallError`, or the `Err`
+/// of the last callee. Any list of two results has that form, so only a declared type gives an exact `max_count`.
+pub fn find_tail_error(mut reply: &[u8], max_count: usize) -> Option<&[u8]> {
+    for _ in 0..max_count {
         let result = find_tail_result(reply)?;
         reply = result.strip_prefix(OK_PREFIX).unwrap_or(result);
         if let Some(error) = reply.strip_prefix(ERROR_PREFIX) {
             return Some(error);
         }
     }
+    None
 }
 
 /// Returns whether `reply` has the form of a `TailCall` whose call was refused.

@@ -31,9 +31,8 @@ pub fn check_task_argument(
     (origin, caller): (Origin, &Caller),
     (method, argument): (&MethodName, &[u8]),
 ) -> Result<Result<u64, CallOutcome>, StateError> {
-    if matches!(caller, Caller::Service(caller) if caller == name)
-        && let Some(selection) = select_own_module(context, (service, origin), (method, argument))?
-    {
+    let is_own = matches!(caller, Caller::Service(caller) if caller == name);
+    if is_own && let Some(selection) = select_own_module(context, (service, origin), (method, argument))? {
         return Ok(selection);
     }
     let (history, accepted_time) =
@@ -45,7 +44,11 @@ pub fn check_task_argument(
     {
         return Ok(Err(reject_earlier_argument(name, method)));
     }
-    let Some(parameters) = history.parameters.find_type(method.as_str()) else { return Ok(Ok(service.module_id)) };
+    // An upgrade checks own work against the type of its writer. The history joins all earlier types, so it would reject more.
+    let is_checked = is_own && !history.unchecked_methods.contains(method.as_str());
+    let Some(parameters) = history.parameters.find_type(method.as_str()).filter(|_| !is_checked) else {
+        return Ok(Ok(service.module_id));
+    };
     let mut budget = StepBudget::default();
     let result = find_withdrawn_member(parameters, argument, &mut budget);
     context.charge_fuel(budget.get_step_count() * SCHEMA_STEP_FUEL);

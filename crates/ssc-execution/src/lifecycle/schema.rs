@@ -78,6 +78,8 @@ pub struct InterfaceHistory {
     pub last_reinterpretation: Option<(Timestamp, BTreeSet<String>)>,
     /// An import has none.
     pub withdrawn_modules: Vec<WithdrawnModule>,
+    /// The methods of the withdrawn modules that an import has omitted. No upgrade has checked their timers for the imported module.
+    pub unchecked_methods: BTreeSet<String>,
 }
 
 /// A [withdrawn module](super::withdrawn_modules), to which its service holds a reference.

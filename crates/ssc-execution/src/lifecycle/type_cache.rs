@@ -45,7 +45,7 @@ fn decode_formats<T>(
 }
 
 /// Returns the schema of a module that has been deployed.
-pub(super) fn load_cached_schema(context: &mut BlockContext, module_id: u64) -> Result<Arc<ModuleSchema>, StateError> {
+pub fn load_cached_schema(context: &mut BlockContext, module_id: u64) -> Result<Arc<ModuleSchema>, StateError> {
     if !context.state.types.schemas.contains_key(&module_id) {
         let (schema, fuel) = read_schema(context.tree, module_id)?;
         context.charge_fuel(fuel);

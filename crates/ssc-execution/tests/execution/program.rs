@@ -25,9 +25,17 @@ pub const HANDLE_IMPORTS: [&str; 6] =
 pub const FINAL_IMPORTS: [&str; 4] = ["suspend", "reply", "reply_with_call", "abort"];
 
 /// The guest without and with an authorization hook.
-pub static GUESTS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| [false, true].map(build_guest));
+pub static GUESTS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| [false, true].map(|has_hook| build_guest(has_hook, "")));
 
-fn build_guest(has_hook: bool) -> Vec<u8> {
+/// Returns a guest without a hook that declares `schema`.
+pub fn build_declared_guest(schema: &ssc_value::schema::Schema) -> Vec<u8> {
+    let encoded = schema.encode();
+    let data = String::from_iter(encoded.iter().map(|byte| format!("\\{byte:02x}")));
+    let reply = format!("(call $reply (i32.const 0) (i32.const {}) (i32.const 0))", encoded.len());
+    build_guest(false, &format!(r#"(data (i32.const 0) "{data}") (func (export "ssc_query___schema") {reply})"#))
+}
+
+fn build_guest(has_hook: bool, additions: &str) -> Vec<u8> {
     let (mut imports, mut cases) = (String::new(), String::new());
     for (index, (name, parameters, results)) in IMPORTS.iter().enumerate() {
         let [parameter_types, result_type] =
@@ -84,7 +92,7 @@ fn build_guest(has_hook: bool) -> Vec<u8> {
             (drop (call $get_argument (i32.const 0) (i32.const {CHECKSUM_ADDRESS})))
             (global.set $next_address (i32.load (local.get $header_address)))
             (call $run_instructions))
-          {hook}
+          {hook} {additions}
           (func $start_method (export "ssc_update_run") (export "ssc_update___http_update") (export "ssc_query_read")
             (export "ssc_query_{AUTHORIZATION_METHOD}") (export "ssc_init") (export "ssc_post_upgrade")
             (call $start_program (i32.const 4))))"#

@@ -195,7 +195,7 @@ fn schema_query_reencodes_the_items_of_each_encoded_type() {
         writer
     };
     assert_eq!(schema::Schema::decode(&write_schema().into_reply(|| vec![0x80])).unwrap().encoded_nodes, [1, 3]);
-    let reply = write_schema().into_reply(|| b"\x81\x83\x82\x00\x41\x07\x82\x01\x41\x07\x82\x00\x41\xf5".to_vec());
+    let reply = write_schema().into_reply(|| b"\x82\x83\x82\x00\x41\x07\x82\x01\x41\x07\x82\x00\x41\xf5\xf4".to_vec());
     let results: Vec<Result<&[u8], String>> = cbor::decode(&reply).unwrap();
     assert_eq!(results[..2], [Ok(&[7][..]), Ok(&cbor::encode(&7.0)[..])]);
     assert!(results[2].is_err());

@@ -155,7 +155,10 @@ impl<T: Serialize + DeserializeOwned> Encode for Encoded<T> {
     }
 
     fn describe_type(schema: &mut SchemaWriter) {
-        schema.write_encoded_type(|item| cbor::try_encode(&cbor::decode::<T>(item)?));
+        schema.write_encoded_type(|item, is_write| {
+            let value = cbor::decode::<T>(item)?;
+            if is_write { cbor::encode_reversibly(&value) } else { cbor::try_encode(&value) }
+        });
     }
 }
 

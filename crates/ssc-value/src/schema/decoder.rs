@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::writer::{ARRAY_END, ARRAY_START, ENCODED_TAG, EXPORTED_TYPE_TAG, FORMAT_VERSION, STORAGE_FIELD_TAG};
+use super::writer::{ARRAY_END, ARRAY_START, EXPORTED_TYPE_TAG, FORMAT_VERSION, MARK_BYTES, STORAGE_FIELD_TAG};
 use super::{
     Enum, Field, KeyLayout, Method, MethodKind, Node, NodeIndex, Schema, StorageField, Struct, StructLayout, TypeTag,
     Variant,
@@ -120,18 +120,21 @@ impl Decoder<'_> {
         let (index, depth) = (self.schema.nodes.len(), depth + 1);
         self.schema.nodes.push(Node::Unit);
         let start_bytes = self.reader.get_remaining_bytes();
-        self.schema.nodes[index] = match self.read_choice(&TYPE_TAGS)? {
+        let tag = self.read_choice(&TYPE_TAGS)?;
+        match tag {
+            _ if start_bytes - self.reader.get_remaining_bytes() != MARK_BYTES => {}
+            TypeTag::Dynamic => self.schema.encoded_nodes.push(index),
+            TypeTag::Tuple => self.schema.tail_call_nodes.push(index),
+            _ => {}
+        }
+        self.schema.nodes[index] = match tag {
             TypeTag::Unit => Node::Unit,
             TypeTag::Bool => Node::Bool,
             TypeTag::Char => Node::Char,
             TypeTag::Text => Node::Text,
             TypeTag::Bytes => Node::Bytes(None),
             TypeTag::Uuid => Node::Uuid,
-            TypeTag::Dynamic => {
-                let is_encoded = start_bytes - self.reader.get_remaining_bytes() == ENCODED_TAG.len();
-                self.schema.encoded_nodes.extend(is_encoded.then_some(index));
-                Node::Dynamic
-            }
+            TypeTag::Dynamic => Node::Dynamic,
             TypeTag::Unsigned => Node::Unsigned(self.read_bit_count(&[8, 16, 32, 64, 128])?),
             TypeTag::Signed => Node::Signed(self.read_bit_count(&[8, 16, 32, 64, 128])?),
             TypeTag::Float => Node::Float(self.read_bit_count(&[32, 64])?),
@@ -219,6 +222,8 @@ impl Schema {
         let (reader, schema) = (Reader::new(content), Self::default());
         let mut decoder = Decoder { reader, schema, definitions: Vec::new(), array_element_count: 0 };
         decoder.schema.service_type = decoder.read_name()?;
+        let head_bytes = content.len() - decoder.reader.get_remaining_bytes() - decoder.schema.service_type.len();
+        decoder.schema.has_marks = head_bytes == MARK_BYTES;
         while !decoder.reader.is_at_end() {
             decoder.read_declaration()?;
         }

@@ -8,6 +8,7 @@ mod comparison;
 mod decoder;
 mod history;
 mod mismatch;
+mod tail_calls;
 mod validation;
 mod value_check;
 mod writer;
@@ -50,6 +51,10 @@ pub struct Schema {
     pub nodes: Vec<Node>,
     /// The nodes that are an `Encoded<T>`, in ascending order. The schema query re-encodes their items.
     pub encoded_nodes: Vec<NodeIndex>,
+    /// The tuples that are a `TailCall`, in ascending order.
+    pub tail_call_nodes: Vec<NodeIndex>,
+    /// Whether those two lists are complete. The SDK of version 4 marks neither type.
+    pub has_marks: bool,
     /// The members that earlier versions of each struct or enum have had. Only a [`TypeHistory`] has any.
     pub hidden_members: BTreeMap<NodeIndex, Vec<HiddenMember>>,
 }
@@ -276,6 +281,19 @@ impl<'a> Type<'a> {
         self
     }
 
+    /// Returns whether it is an `Encoded<T>`, or a `Dynamic` that may stand for one.
+    fn may_be_encoded(self) -> bool {
+        *self.get_node() == Node::Dynamic
+            && (!self.schema.has_marks || self.schema.encoded_nodes.binary_search(&self.index).is_ok())
+    }
+
+    /// Returns whether any type of its schema may be an `Encoded<T>`.
+    pub fn may_have_encoded_schema(self, budget: &mut StepBudget) -> bool {
+        let Schema { nodes, encoded_nodes, has_marks, .. } = self.schema;
+        !encoded_nodes.is_empty()
+            || (!has_marks && (budget.take_steps(nodes.len() / 16).is_err() || nodes.contains(&Node::Dynamic)))
+    }
+
     /// Returns whether it contains an `Encoded<T>`.
     pub fn has_encoded_type(self, budget: &mut StepBudget) -> Result<bool, Mismatch> {
         let (Schema { nodes, encoded_nodes, .. }, mut visited) = (self.schema, BTreeSet::new());
@@ -293,7 +311,7 @@ impl<'a> Type<'a> {
 
     /// Returns a description that is equal for two types only if they have the same values. It omits the names of types.
     pub fn encode_structure(self, budget: &mut StepBudget) -> Result<Vec<u8>, Mismatch> {
-        let mut writer = SchemaWriter::<()>::new("");
+        let mut writer = SchemaWriter::<()>::with_marks("", false);
         let (mut pending, mut numbers) = (vec![self.index], BTreeMap::from([(self.index, 0)]));
         while let Some(index) = pending.pop() {
             let node = &self.schema.nodes[index];

@@ -95,7 +95,8 @@ pub fn find_withdrawn_member(
     budget.take_steps(0).map(|()| mismatch)
 }
 
-/// The parts of a value whose meaning the schema of their writer decides, and not their bytes.
+/// The parts of a value whose meaning the schema of their writer decides, and not their bytes. Defaults and arrays are listed only
+/// where the written type is unknown.
 #[derive(Debug, Default)]
 pub struct OpaqueParts<'a> {
     /// The item of each `Encoded<T>`, after the index of its type in [`Schema::encoded_nodes`].
@@ -106,19 +107,25 @@ pub struct OpaqueParts<'a> {
     pub array_structs: BTreeMap<NodeIndex, &'a [u8]>,
 }
 
-/// Returns the parts of the stored value `bytes`, up to the first mismatch.
-pub fn list_opaque_parts<'a>(value_type: Type, bytes: &'a [u8], budget: &mut StepBudget) -> OpaqueParts<'a> {
-    let checker = Checker::new(bytes, ValueSource::Storage, budget);
-    checker.collect_opaque_parts(|checker| checker.check_item(value_type, None))
+/// Returns the parts of the stored value `bytes`, up to the first mismatch. The type `written` does not describe the content of an
+/// `Encoded<T>`, or a member in a slot that is none of its hidden members.
+pub fn list_opaque_parts<'a>(
+    value_type: Type,
+    written: Option<Type>,
+    bytes: &'a [u8],
+    budget: &mut StepBudget,
+) -> OpaqueParts<'a> {
+    let checker = Checker { is_untyped: written.is_none(), ..Checker::new(bytes, ValueSource::Storage, budget) };
+    checker.collect_opaque_parts(|checker| checker.check_item(value_type, written))
 }
 
-/// Like [`list_opaque_parts`], for an argument.
+/// Like [`list_opaque_parts`], for an argument of an unknown type.
 pub fn list_opaque_argument_parts<'a>(
     (schema, parameters): (&Schema, &[Field]),
     bytes: &'a [u8],
     budget: &mut StepBudget,
 ) -> OpaqueParts<'a> {
-    let checker = Checker::new(normalize_argument(bytes), ValueSource::Service, budget);
+    let checker = Checker { is_untyped: true, ..Checker::new(normalize_argument(bytes), ValueSource::Service, budget) };
     checker.collect_opaque_parts(|checker| checker.check_parameters(Record::from_parameters(schema, parameters), None))
 }
 
@@ -179,7 +186,7 @@ fn find_element_type(container: Option<Type>, index: usize) -> Option<Type> {
 }
 
 /// Returns whether `new` is another kind of container with the encoding of `old`, so that the check cannot pair their
-/// contents to compare field indices and defaults. A collection of scalars has neither.
+/// contents to compare field indices and defaults. A collection of scalars has neither. A sequence applies no default.
 fn has_unpaired_contents(old: Type, new: &Node) -> bool {
     let is_composite = |child: &NodeIndex| {
         use Node::{Enum, List, Map, Option, Set, Struct, Tuple};
@@ -191,6 +198,9 @@ fn has_unpaired_contents(old: Type, new: &Node) -> bool {
     let is_array_struct = matches!(new, Node::Struct(definition) if definition.layout == StructLayout::Array);
     match (old.get_node(), new) {
         (Node::Enum(_), Node::Struct(_) | Node::Map(..)) | (Node::Struct(_), Node::Enum(_) | Node::Map(..)) => true,
+        (Node::Struct(definition), Node::List(_) | Node::Set(_) | Node::Tuple(_)) => {
+            definition.fields.iter().any(|field| field.default.is_some())
+        }
         (Node::Map(key, value), Node::Struct(_) | Node::Enum(_)) => is_composite(key) || is_composite(value),
         (Node::List(element) | Node::Set(element), _) if is_array_struct => is_composite(element),
         (Node::Tuple(elements), _) if is_array_struct => elements.iter().any(is_composite),
@@ -236,6 +246,8 @@ struct Checker<'a, 'b> {
     has_withdrawn_member: bool,
     /// It is set while they are collected.
     opaque_parts: Option<OpaqueParts<'a>>,
+    /// Whether the type that has written the current item is unknown.
+    is_untyped: bool,
 }
 
 impl<'a, 'b> Checker<'a, 'b> {
@@ -252,6 +264,7 @@ impl<'a, 'b> Checker<'a, 'b> {
             unknown_members: BTreeMap::new(),
             has_withdrawn_member: false,
             opaque_parts: None,
+            is_untyped: false,
         }
     }
 
@@ -259,6 +272,15 @@ impl<'a, 'b> Checker<'a, 'b> {
         self.opaque_parts = Some(OpaqueParts::default());
         let _ = check(&mut self);
         self.opaque_parts.unwrap_or_default()
+    }
+
+    /// Runs `check`, for an item that also has an unknown written type if `is_untyped`.
+    fn check_with_typing<T>(&mut self, is_untyped: bool, check: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = self.is_untyped;
+        self.is_untyped |= is_untyped;
+        let result = check(self);
+        self.is_untyped = outer;
+        result
     }
 
     /// Checks an array, or a map by name.
@@ -276,7 +298,8 @@ impl<'a, 'b> Checker<'a, 'b> {
 
     /// Checks the next item, without consuming it, for each of `hidden_types` that may have written it.
     fn check_hidden_types(&mut self, value_type: Type, hidden_types: &[Type]) -> Result<(), Mismatch> {
-        for hidden_type in hidden_types {
+        // Each part is collected once.
+        for hidden_type in if self.opaque_parts.is_none() { hidden_types } else { &[] } {
             let (reader, canonical) = (self.reader.clone(), self.canonical.take());
             self.check_item(value_type, Some(*hidden_type)).map_err(Mismatch::blame_earlier_module)?;
             (self.reader, self.canonical) = (reader, canonical);
@@ -380,6 +403,9 @@ impl<'a, 'b> Checker<'a, 'b> {
             }
             return self.append_canonical(item);
         }
+        if replaced.is_some_and(Type::may_be_encoded) {
+            return self.check_with_typing(true, |checker| checker.check_item(value_type, None));
+        }
         if let Some(old) = replaced.filter(|old| has_unpaired_contents(*old, node)) {
             return Err(Mismatch::new(format!(
                 "is written as {} and read as {}",
@@ -398,7 +424,9 @@ impl<'a, 'b> Checker<'a, 'b> {
             (Node::Struct(_), head) => {
                 let record = Record::from_type(value_type).expect("the type is a struct");
                 self.check_record(head, record, replaced.and_then(Record::from_type))?;
-                if let Some(parts) = self.opaque_parts.as_mut().filter(|_| record.layout == StructLayout::Array) {
+                if let Some(parts) =
+                    self.opaque_parts.as_mut().filter(|_| self.is_untyped && record.layout == StructLayout::Array)
+                {
                     let item = &start[..start.len() - self.reader.get_remaining_bytes()];
                     parts.array_structs.entry(value_type.index).or_insert(item);
                 }
@@ -633,6 +661,7 @@ impl<'a, 'b> Checker<'a, 'b> {
                 None => {
                     // Serde can give an absent field of any type a default, but no parameter.
                     if let Some(parts) = &mut checker.opaque_parts
+                        && checker.is_untyped
                         && (record.fields[index].default.is_some() || (!has_occurred && record.node.is_some()))
                     {
                         parts.defaulted_fields.insert((record.node, index));
@@ -652,7 +681,9 @@ impl<'a, 'b> Checker<'a, 'b> {
         let fields = replaced.list_hidden_fields(record.fields[index].name.as_bytes(), self.budget)?;
         let hidden_types = Vec::from_iter(fields.iter().map(|field| replaced.schema.get_type(field.node)));
         self.check_hidden_types(field_type, &hidden_types)?;
-        self.check_part(field_type, hidden_types.first().copied(), false)
+        self.check_with_typing(hidden_types.is_empty(), |checker| {
+            checker.check_part(field_type, hidden_types.first().copied(), false)
+        })
     }
 
     fn check_absent_field(&mut self, record: Record, replaced: Option<Record>, index: usize) -> Result<(), Mismatch> {
@@ -768,9 +799,12 @@ impl<'a, 'b> Checker<'a, 'b> {
         };
         let replaced = replaced_variant.and_then(|(schema, variant)| Some(schema.get_type(variant?.content?)));
         let result = match variant.content {
-            Some(content) if has_content => self
-                .check_hidden_types(schema.get_type(content), &hidden_types)
-                .and_then(|()| self.check_item(schema.get_type(content), replaced.or(hidden_types.first().copied()))),
+            Some(content) if has_content => {
+                let (content, replaced) = (schema.get_type(content), replaced.or(hidden_types.first().copied()));
+                let is_untyped = replaced_variant.is_some() && replaced.is_none();
+                self.check_hidden_types(content, &hidden_types)
+                    .and_then(|()| self.check_with_typing(is_untyped, |checker| checker.check_item(content, replaced)))
+            }
             Some(_) => Err(Mismatch::new("has no content")),
             None if !has_content || self.reader.skip_byte(NULL_BYTE) => Ok(()),
             None => Err(Mismatch::new("has content; expected a unit variant")),

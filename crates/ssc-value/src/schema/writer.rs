@@ -15,20 +15,22 @@ pub(super) const ARRAY_END: u8 = 0xff;
 /// The tags of declarations follow those of [`MethodKind`].
 pub(super) const STORAGE_FIELD_TAG: usize = 4;
 pub(super) const EXPORTED_TYPE_TAG: usize = 5;
-/// [`TypeTag::Dynamic`] in its longest encoding, which marks an `Encoded<T>`. Protocol version 4 reads it as a `Dynamic`.
-pub(super) const ENCODED_TAG: [u8; 9] = [0x1b, 0, 0, 0, 0, 0, 0, 0, TypeTag::Dynamic as u8];
+/// A head in its longest encoding is a *mark*, which protocol version 4 reads like any other encoding. That of [`TypeTag::Dynamic`]
+/// stands for an `Encoded<T>`, and that of [`TypeTag::Tuple`] for a `TailCall`. That of the service type says that all of them have one.
+pub(super) const MARK_BYTES: usize = 9;
 
-/// Decodes an item as a serde type, and encodes the result.
-pub type Reencode = fn(&[u8]) -> Result<Vec<u8>, cbor::Error>;
+/// Decodes an item as a serde type, and encodes the result. With `true`, it also has the checks of a write.
+pub type Reencode = fn(&[u8], bool) -> Result<Vec<u8>, cbor::Error>;
 /// Returns the reply to an argument of the schema query, if that has items to re-encode.
 type AnswerQuery = fn(&[Reencode], &[u8]) -> Option<Vec<u8>>;
 
-/// The one parameter lists items, each after the index of its type among the `reencoders`. The reply has a `Result` for each.
+/// The first parameter lists items, each after the index of its type among the `reencoders`, and the second one is passed on. The reply
+/// has a `Result` for each item.
 fn reencode_items(reencoders: &[Reencode], argument: &[u8]) -> Option<Vec<u8>> {
-    let (items,): (Vec<(usize, &[u8])>,) = cbor::decode(argument).ok()?;
-    let results = items
-        .into_iter()
-        .map(|(index, item)| Some(reencoders.get(index)?(item).map(Bytes).map_err(cbor::Error::into_message)));
+    let (items, is_write): (Vec<(usize, &[u8])>, bool) = cbor::decode(argument).ok()?;
+    let results = items.into_iter().map(|(index, item)| {
+        Some(reencoders.get(index)?(item, is_write).map(Bytes).map_err(cbor::Error::into_message))
+    });
     Some(cbor::encode(&results.collect::<Option<Vec<_>>>()?))
 }
 
@@ -89,13 +91,23 @@ pub struct SchemaWriter<Id = TypeId> {
 impl<Id: PartialEq> SchemaWriter<Id> {
     /// Starts the schema of the service struct `service_type`.
     pub fn new(service_type: &str) -> Self {
+        Self::with_marks(service_type, true)
+    }
+
+    #[inline(always)]
+    pub(super) fn with_marks(service_type: &str, has_marks: bool) -> Self {
         let mut writer = Self {
             output: vec![ARRAY_START, FORMAT_VERSION],
             definitions: Vec::new(),
             reencoders: Vec::new(),
             answer_query: None,
         };
-        writer.write_name(service_type);
+        if has_marks {
+            writer.write_mark(0x60, service_type.len());
+        } else {
+            writer.write_head(0x60, service_type.len());
+        }
+        writer.output.extend_from_slice(service_type.as_bytes());
         writer
     }
 
@@ -113,9 +125,15 @@ impl<Id: PartialEq> SchemaWriter<Id> {
 
     /// Writes the type of an `Encoded<T>`.
     pub fn write_encoded_type(&mut self, reencode: Reencode) {
-        self.output.extend_from_slice(&ENCODED_TAG);
+        self.write_mark(0x00, TypeTag::Dynamic as usize);
         self.reencoders.push(reencode);
         self.answer_query = Some(reencode_items);
+    }
+
+    /// Starts the type of a `TailCall<V, T>`. `V` and `Result<T, CallError>` follow.
+    pub fn begin_tail_call(&mut self) {
+        self.write_mark(0x00, TypeTag::Tuple as usize);
+        self.write_number(2);
     }
 
     /// Declares a storage field. The type of its values follows.
@@ -222,6 +240,11 @@ impl<Id: PartialEq> SchemaWriter<Id> {
         self.output.extend_from_slice(content);
     }
 
+    fn write_mark(&mut self, major_type: u8, argument: usize) {
+        self.output.push(major_type | 27);
+        self.output.extend_from_slice(&(argument as u64).to_be_bytes());
+    }
+
     #[inline(never)]
     fn write_head(&mut self, major_type: u8, argument: usize) {
         if argument < 24 {
@@ -254,7 +277,6 @@ impl SchemaWriter<NodeIndex> {
             Node::Bytes(None) => (TypeTag::Bytes, None),
             Node::Bytes(length) => (TypeTag::FixedBytes, length),
             Node::Uuid => (TypeTag::Uuid, None),
-            Node::Dynamic if schema.encoded_nodes.contains(&index) => return self.output.extend(ENCODED_TAG),
             Node::Dynamic => (TypeTag::Dynamic, None),
             Node::Option(_) => (TypeTag::Option, None),
             Node::List(_) => (TypeTag::List, None),
@@ -286,7 +308,11 @@ impl SchemaWriter<NodeIndex> {
                 return;
             }
         };
-        self.write_tag(tag);
+        if schema.encoded_nodes.contains(&index) || schema.tail_call_nodes.contains(&index) {
+            self.write_mark(0x00, tag as usize);
+        } else {
+            self.write_tag(tag);
+        }
         number.into_iter().for_each(|number| self.write_number(number));
         node.list_children().into_iter().for_each(|child| self.write_node(schema, child));
     }
@@ -295,7 +321,7 @@ impl SchemaWriter<NodeIndex> {
 impl Schema {
     /// Encodes a schema that a tool has constructed. Each cycle of its types must contain a named definition.
     pub fn encode(&self) -> Vec<u8> {
-        let mut writer = SchemaWriter::new(&self.service_type);
+        let mut writer = SchemaWriter::with_marks(&self.service_type, self.has_marks);
         for field in &self.storage_fields {
             writer.begin_storage_field(&field.prefix, &field.key_layout.parts, &field.key_layout.names);
             writer.write_node(self, field.node);

@@ -23,6 +23,9 @@ const MAX_PRINTED_ERROR_BYTES: usize = 200;
 /// Hashing one item of a value takes about this many steps.
 const HASH_STEP_COUNT: u64 = 16;
 
+/// Reading and storing an item takes about this fraction of the fuel of its rewrite.
+const STORAGE_FUEL_DIVISOR: u64 = 5;
+
 /// The encoding that a module gives an item, or why it has none.
 type Reencoding = Result<Bytes, String>;
 
@@ -44,7 +47,7 @@ impl Reencoder<'_, '_> {
         if items.is_empty() {
             return Ok(Ok(Vec::new()));
         }
-        let query = (SCHEMA_METHOD, &cbor::encode(&(&items,))[..]);
+        let query = (SCHEMA_METHOD, &cbor::encode(&(&items, false))[..]);
         let result = run_schema_query(self.context, (self.name, module_id), query, self.remaining_fuel)?;
         let (end, _, fuel) = result.expect("a declared module has the schema query");
         self.remaining_fuel = self.remaining_fuel.saturating_sub(fuel);
@@ -56,12 +59,26 @@ impl Reencoder<'_, '_> {
         Ok(results.filter(|results| results.len() == items.len()).ok_or_else(|| "its reply is malformed".into()))
     }
 
+    /// Returns whether one transaction of `module_id` can decode `item` and write it.
+    fn can_rewrite(&mut self, module_id: u64, item: &EncodedItem) -> Result<bool, ExecutionError> {
+        let argument = cbor::encode(&(vec![(item.type_indices.0, &item.bytes)], true));
+        let max_fuel = self.context.limits.max_transaction_fuel;
+        let fuel_limit = max_fuel - max_fuel / STORAGE_FUEL_DIVISOR;
+        let result = run_schema_query(self.context, (self.name, module_id), (SCHEMA_METHOD, &argument), fuel_limit)?;
+        Ok(matches!(result, Some((End::Replied { .. }, ..))))
+    }
+
     fn is_equivalent(&mut self, left: &[u8], right: &[u8]) -> bool {
         let mut item_count = 0;
         let mut hash_value = |bytes| hash_item(&mut Reader::new(bytes), &mut item_count).ok();
         let is_equivalent = left == right || hash_value(left).is_some_and(|digest| Some(digest) == hash_value(right));
         self.context.charge_fuel(item_count * HASH_STEP_COUNT * SCHEMA_STEP_FUEL);
         is_equivalent
+    }
+
+    fn is_deleted(&self, service_id: u64, item: &EncodedItem) -> Result<bool, ExecutionError> {
+        let key = build_storage_key(service_id, &[item.prefix.as_bytes(), &item.key].concat());
+        Ok(find_stored_tombstone(self.context.tree, service_id, &key)?.is_some())
     }
 
     /// Returns the first of `items` that the upgrade would change, and how.
@@ -80,6 +97,17 @@ impl Reencoder<'_, '_> {
                     )));
                 }
             };
+        // The SDK of version 4 has written without the check of `Encoded::new`, which takes fuel.
+        for item in items.iter().filter(|item| item.type_indices.1.is_none() && item.bytes.len() > MAX_STEP_ITEM_BYTES)
+        {
+            if !self.can_rewrite(new_module_id, item)? && !self.is_deleted(service_id, item)? {
+                let bytes = item.bytes.len();
+                return Ok(Some((
+                    item,
+                    format!("has {bytes} bytes, which no update has the fuel to decode and write again"),
+                )));
+            }
+        }
         let mut changes = Vec::from_iter(items.iter().zip(results));
         changes.retain(|(item, result)| !result.as_ref().is_ok_and(|bytes| self.is_equivalent(bytes, &item.bytes)));
         let old_items = changes.iter().filter_map(|(item, _)| Some((item.type_indices.1?, &item.bytes)));
@@ -89,8 +117,7 @@ impl Reencoder<'_, '_> {
                 (Some(Ok(old)), Ok(new)) => self.is_equivalent(&old, new),
                 (old, new) => matches!((old, new), (Some(Err(_)), Err(_))),
             };
-            let key = build_storage_key(service_id, &[item.prefix.as_bytes(), &item.key].concat());
-            if !is_unchanged && find_stored_tombstone(self.context.tree, service_id, &key)?.is_none() {
+            if !is_unchanged && !self.is_deleted(service_id, item)? {
                 let change = match result {
                     Ok(bytes) => format!("would read as {}", format_item(&bytes)),
                     Err(cause) => format!("would not decode: {}", truncate_error(&cause)),

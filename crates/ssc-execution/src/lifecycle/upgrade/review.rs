@@ -1,15 +1,15 @@
 //! Finds the data whose meaning an upgrade may change although it decodes. The developer must confirm each such *path*.
 //!
 //! An undeclared module shows neither the defaults of its fields nor the order in its arrays, and neither does the record of what
-//! protocol version 4 has hidden. No schema shows what an `Encoded<T>` means, so the new module
-//! [re-encodes](super::reencoding) each stored one.
+//! protocol version 4 has hidden. No schema shows what an `Encoded<T>` means, so the same holds for one that gets a declared type.
+//! The new module [re-encodes](super::reencoding) each stored one that remains.
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, CallOutcome, MethodName, RejectionReason};
 use ssc_value::cbor::{NULL, Reader};
 use ssc_value::schema::{
-    Field, LOG_KEY_LAYOUT, Node, NodeIndex, OpaqueParts, Schema, StepBudget, ValueSource, check_retyped_value,
-    list_opaque_argument_parts, list_opaque_parts,
+    Field, LOG_KEY_LAYOUT, Node, NodeIndex, OpaqueParts, Schema, StepBudget, list_opaque_argument_parts,
+    list_opaque_parts,
 };
 
 use super::checks::ModulePair;
@@ -88,31 +88,6 @@ fn format_fields(fields: &[Field], item: &[u8]) -> String {
     Vec::from_iter(fields.iter().take(MAX_PRINTED_FIELD_COUNT).map_while(format_field)).join(", ")
 }
 
-/// Returns whether the new module reads a part of `value`, in the storage field `prefix`, whose written type the service lacks.
-fn reads_untyped_data(modules: ModulePair, prefix: &str, value: &[u8], budget: &mut StepBudget) -> bool {
-    let ModulePair { deployed, new, formats, .. } = modules;
-    if deployed.declared.is_none() {
-        return true;
-    }
-    let Some(written) = formats.stored_types.find_type(prefix).or(deployed.find_value_type(prefix)) else {
-        return true;
-    };
-    let (hidden, Some(read)) = (&formats.hidden_members, new.find_value_type(prefix)) else { return false };
-    if hidden.is_empty() {
-        return false;
-    }
-    let [Ok(old_members), Ok(new_members)] =
-        [written, read].map(|value_type| check_retyped_value(value_type, None, value, ValueSource::Storage, budget))
-    else {
-        return false;
-    };
-    let claimed_names = old_members.into_keys().filter(|name| !new_members.contains_key(name));
-    claimed_names.map(String::from_utf8_lossy).any(|name| {
-        (hidden.is_incomplete || hidden.types.contains_key(&*name))
-            && !formats.stored_types.list_hidden_names().contains(&*name)
-    })
-}
-
 impl Review {
     pub fn new(confirmed_paths: &[String]) -> Self {
         let mut confirmed_paths = confirmed_paths.to_vec();
@@ -143,24 +118,28 @@ impl Review {
             return 0;
         }
         let budget = &mut StepBudget::default();
-        let is_port = reads_untyped_data(modules, prefix, value, budget);
-        if !is_port && new.encoded_nodes.is_empty() {
+        let ModulePair { deployed, formats, .. } = modules;
+        let written = formats.stored_types.find_type(prefix).filter(|_| deployed.declared.is_some());
+        let written = written.or(deployed.find_value_type(prefix));
+        if formats.hidden_members.is_empty()
+            && new.encoded_nodes.is_empty()
+            && written.is_some_and(|written| !written.may_have_encoded_schema(budget))
+        {
             return budget.get_step_count();
         }
-        let parts = list_opaque_parts(value_type, value, budget);
-        if is_port {
-            let locate = || {
-                if key.is_empty() {
-                    "the stored value".into()
-                } else {
-                    format!("the value at the key {}", format_key(key, layout))
-                }
-            };
-            self.review_port((new, &[]), &format_field_name(prefix), &parts, locate, budget);
-        }
+        let parts = list_opaque_parts(value_type, written, value, budget);
+        let locate = || {
+            if key.is_empty() {
+                "the stored value".into()
+            } else {
+                format!("the value at the key {}", format_key(key, layout))
+            }
+        };
+        self.review_port((new, &[]), &format_field_name(prefix), &parts, locate, budget);
         if !parts.encoded_items.is_empty() && self.needs_sample(&format_encoded_path(prefix)) {
             let old_type = modules.deployed.find_value_type(prefix);
-            let old_items = old_type.map(|old| list_opaque_parts(old, value, budget).encoded_items).unwrap_or_default();
+            let old_items =
+                old_type.map(|old| list_opaque_parts(old, None, value, budget).encoded_items).unwrap_or_default();
             let key = Bytes::copy_from_slice(key);
             for (index, item) in parts.encoded_items {
                 let position = old_items.binary_search_by_key(&item.as_ptr(), |(_, old)| old.as_ptr());

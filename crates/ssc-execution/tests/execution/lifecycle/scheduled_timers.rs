@@ -245,18 +245,33 @@ fn run_lasts_until_the_response_of_its_tail_call_and_fails_with_it() {
 }
 
 #[test]
-fn run_fails_if_its_tail_call_is_refused_and_no_pair_of_its_callee_repeats_it() {
-    check_failed_runs(&[("refused", 3), ("pair", 0), ("callee's pair", 0), ("callee's refusal", 0)]);
+fn run_fails_exactly_if_a_tail_call_that_its_reply_type_declares_has_failed() {
+    use ssc_sdk::{CallError, TailCall};
+    type Pair = ((), Result<(), CallError>);
+    let all_cases = ["refused", "pair", "forwarded", "callee's pair", "callee's refusal"];
+    let check_cases = |schema, failing_cases: &[&str]| {
+        check_failed_runs(schema, &all_cases.map(|case| (case, if failing_cases.contains(&case) { 3 } else { 0 })))
+    };
+    check_cases(describe_job::<Result<TailCall<(), Result<TailCall<(), ()>, u8>>, u8>>(true), &all_cases);
+    check_cases(describe_job::<TailCall<(), Pair>>(true), &all_cases[..2]);
+    check_cases(describe_job::<Pair>(true), &[]);
+    // The SDK of version 4 describes a `TailCall` as a pair.
+    check_cases(describe_job::<TailCall<(), Pair>>(false), &["refused"]);
+    check_cases(describe_job::<Vec<Result<(), CallError>>>(false), &[]);
 }
 
-/// The expected failure of dowel-2.
-#[test]
-#[should_panic(expected = "forwarded")]
-fn run_fails_if_the_tail_call_of_its_callee_fails() {
-    check_failed_runs(&[("forwarded", 3)]);
+/// Returns a schema whose update `run` replies with `T`.
+fn describe_job<T: ssc_sdk::Encode>(has_marks: bool) -> ssc_value::schema::Schema {
+    use ssc_value::schema::{MethodKind, Schema, SchemaWriter};
+    let mut writer = SchemaWriter::new("Job");
+    writer.begin_method(MethodKind::Update, "run", false, 0);
+    T::describe_type(&mut writer);
+    let schema = Schema::decode(&writer.into_bytes()).unwrap();
+    if has_marks { schema } else { Schema { has_marks, tail_call_nodes: Vec::new(), ..schema } }
 }
 
-fn check_failed_runs(cases: &[(&str, u64)]) {
+fn check_failed_runs(schema: ssc_value::schema::Schema, cases: &[(&str, u64)]) {
+    let wasm = crate::program::build_declared_guest(&schema).leak();
     use crate::program::{Instruction, Operand::*, encode_programs};
     let build_tail_call = |callee: &str, method: &str, argument| {
         let call = [callee.into(), method.into(), Data(argument), Number(0), Number(0)];
@@ -270,7 +285,14 @@ fn check_failed_runs(cases: &[(&str, u64)]) {
     let (pair, refusal) = (b"\x82\xf6\xa1\x63Err\x00", b"\x82\xf6\xa1\x63Err\xa1\x67Refused\x68NoCredit");
     for &(case, expected_count) in cases {
         let mut cluster = Cluster::new(1, build_limits());
-        let [service, callee] = cluster.deploy_program_services();
+        let ([callee], service) = (cluster.deploy_program_services(), cluster.find_name(0, "dev/job"));
+        let (module, argument) = (cluster.upload_module(wasm), encode_programs(&[], &[]));
+        let id = cluster.submit_action(
+            GroupId(0),
+            Some(OWNER),
+            Action::Deploy { service: service.parse().unwrap(), module, argument },
+        );
+        crate::program::assert_replied(&cluster.wait_for_outcome(id));
         let run = match case {
             "forwarded" => build_tail_call(
                 &callee,
@@ -288,7 +310,11 @@ fn check_failed_runs(cases: &[(&str, u64)]) {
         let operands = ["job".into(), "run".into(), Data(encode_programs(&[], &run)), schedule, Number(1000)];
         cluster.run_program(&service, &[Instruction::new("set_scheduled_timer", operands)]);
         cluster.run_rounds(3000 / BLOCK_INTERVAL_MS);
-        assert_eq!(cluster.sum_statistic(|statistics| statistics.failed_timer_count), expected_count, "{case}");
+        assert_eq!(
+            cluster.sum_statistic(|statistics| statistics.failed_timer_count),
+            expected_count,
+            "{case}: {schema:?}"
+        );
         cluster.run_program(&service, &[Instruction::new("cancel_timer", ["job".into()])]);
         cluster.finish_test();
     }

@@ -94,6 +94,18 @@ fn imported_timer_that_needs_an_undone_module_fails_unless_a_module_reads_it() {
     }
 }
 
+#[test]
+fn timer_that_an_undo_accepts_runs_although_its_type_has_hidden_another_default() {
+    let mut fixture = Fixture::new("trace(id: u8, money: {amount: u8}, price: ?same): unit");
+    let extended = "trace(id: u8, money: {amount: u8, tax: u8 = 0}, price: ?{amount: u8, tax: u8 = 19}): unit";
+    decode_reply::<()>(&fixture.run_upgrade(extended));
+    fixture.run_script([SetTimer(build_trace(json!([1, {"amount": 100, "tax": 0}])), HOUR_MS)]);
+    decode_reply::<()>(&fixture.run_undo());
+    fixture.skip_hour();
+    fixture.cluster.drain_work();
+    assert_eq!(fixture.read_trace(), [(1, 0)]);
+}
+
 /// Pairs of replies of which the second one cannot read the first.
 const CHANGED_REPLIES: [(&str, &str); 3] = [
     ("{amount: u8}", "{amount: u8, fee: u8}"),

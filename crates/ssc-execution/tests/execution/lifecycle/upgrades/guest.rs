@@ -95,8 +95,8 @@ pub fn build_described_guest(
 pub fn build_reencoding_guest(declarations: &str, version: u32, max_item: u8) -> &'static [u8] {
     let query = format!(
         r#"(func (export "ssc_query___schema") (local $end i32) (local $input i32) (local $output i32) (local $item i32)
-          (local.set $end (i32.add (i32.const 0x40000) (call $get_argument (i32.const 0x40000) (i32.const 0x20000))))
-          (if (i32.eq (local.get $end) (i32.const 0x40001)) (then (return (call $describe_schema))))
+          (local.set $end (i32.add (i32.const 0x3ffff) (call $get_argument (i32.const 0x40000) (i32.const 0x20000))))
+          (if (i32.eq (local.get $end) (i32.const 0x40000)) (then (return (call $describe_schema))))
           (local.set $input (i32.add (i32.const 0x40002)
             (i32.add (i32.ge_u (i32.load8_u (i32.const 0x40001)) (i32.const 0x98)) (i32.eq (i32.load8_u (i32.const 0x40001)) (i32.const 0x99)))))
           (i32.store8 (i32.const 0x60000) (i32.const 0x9f))
@@ -112,9 +112,24 @@ pub fn build_reencoding_guest(declarations: &str, version: u32, max_item: u8) ->
           (call $reply (i32.const 0x60000) (i32.sub (local.get $output) (i32.const 0x5ffff)) (i32.const 0)))
         (func $describe_schema"#
     );
-    wat::parse_str(build_guest_text(declarations, version).replace(r#"(func (export "ssc_query___schema")"#, &query))
-        .unwrap()
-        .leak()
+    replace_schema_query(declarations, version, &query)
+}
+
+/// Like [`build_guest`], for one `encoded` item, which it re-encodes as itself. It runs out of fuel for the checks of a write.
+pub fn build_slow_writer(declarations: &str, version: u32) -> &'static [u8] {
+    let query = r#"(func (export "ssc_query___schema") (local $length i32)
+          (local.set $length (call $get_argument (i32.const 0x40000) (i32.const 0x20000)))
+          (if (i32.eq (local.get $length) (i32.const 1)) (then (return (call $describe_schema))))
+          (loop $check (br_if $check (i32.eq (i32.load8_u offset=0x3ffff (local.get $length)) (i32.const 0xf5))))
+          (i64.store (i32.const 0x3fffc) (i64.const 0x6b4f62a181000000))
+          (call $reply (i32.const 0x3ffff) (local.get $length) (i32.const 0)))
+        (func $describe_schema"#;
+    replace_schema_query(declarations, version, query)
+}
+
+fn replace_schema_query(declarations: &str, version: u32, query: &str) -> &'static [u8] {
+    let text = build_guest_text(declarations, version).replace(r#"(func (export "ssc_query___schema")"#, query);
+    wat::parse_str(text).unwrap().leak()
 }
 
 fn escape_bytes(bytes: &[u8]) -> String {

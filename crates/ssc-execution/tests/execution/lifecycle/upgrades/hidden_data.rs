@@ -69,6 +69,8 @@ fn data_that_version_4_has_hidden_shows_a_sample_until_its_path_is_confirmed() {
     let cases = [
         ("others: u8", "others: u8, items: T", json!([100, 3]), None),
         ("items: enum {A, *}", "items: enum {A, B: T, *}", json!({"B": [100, 3]}), Some("B")),
+        // The type of the second element records another member of that name.
+        ("items: (enum {A, *}, {*})", "items: (enum {A, B: T, *}, {*})", json!([{"B": [100, 3]}, {}]), Some("B")),
     ];
     for (first, template, value, hidden_name) in cases {
         let mut fixture = Fixture::new(first);
@@ -80,7 +82,10 @@ fn data_that_version_4_has_hidden_shows_a_sample_until_its_path_is_confirmed() {
         export.0.formats.iter_mut().find(|format| format.prefix.is_empty()).unwrap().schema =
             encode_cbor(&Version4Members { types, is_incomplete: false });
         decode_reply::<()>(&fixture.run_import(&export));
-        decode_reply::<()>(&fixture.run_upgrade(&format!("{first}, more: u8")));
+        for declarations in [first.replace("{*}", "{B: ?u8, *}") + ", more: u8", format!("{first}, more: u8")] {
+            let upgrade = fixture.upload_version(&declarations);
+            decode_reply::<()>(&fixture.run_command(Command::ForceDeploy(upgrade)));
+        }
         let outcome = fixture.run_upgrade(&template.replace('T', "array {fee: u8, amount: u8}"));
         assert_conflict(outcome, "{ fee: 100, amount: 3 }");
         let upgrade = fixture.upload_version(&template.replace('T', "array {amount: u8, fee: u8}"));

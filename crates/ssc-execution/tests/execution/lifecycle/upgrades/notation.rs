@@ -4,6 +4,7 @@
 //! The types are
 //! primitives, `?T`, `list T`, `set T`, `map K V`, `(A B)`, `{FIELDS}`, `array {FIELDS}` and `enum {A B: T}`. A field is `name: TYPE` or
 //! `name: TYPE = DEFAULT`, and `*` is a slot, which `*Other` renames. A default is an integer or `{name DEFAULT ...}`. Commas are ignored.
+//! The type `same` is the previous one. With the word `version_4`, the schema has no marks.
 
 use std::collections::VecDeque;
 
@@ -54,6 +55,7 @@ impl<'a> Parser<'a> {
 
     fn parse_type(&mut self) -> NodeIndex {
         let node = match self.take_token() {
+            "same" => return self.schema.nodes.len() - 1,
             "unit" => Node::Unit,
             "text" => Node::Text,
             "bytes" => Node::Bytes(None),
@@ -124,8 +126,8 @@ impl<'a> Parser<'a> {
 pub fn parse_schema(text: &str) -> Schema {
     let text =
         "()[]{}:=?*".chars().fold(text.replace(',', " "), |text, symbol| text.replace(symbol, &format!(" {symbol} ")));
-    let schema = Schema { service_type: "Guest".into(), ..Schema::default() };
-    let mut parser = Parser { tokens: text.split_whitespace().collect(), schema };
+    let schema = Schema { service_type: "Guest".into(), has_marks: !text.contains("version_4"), ..Schema::default() };
+    let mut parser = Parser { tokens: text.split_whitespace().filter(|token| *token != "version_4").collect(), schema };
     while !parser.tokens.is_empty() {
         parser.parse_declaration();
     }

@@ -1,6 +1,6 @@
 //! The data that decodes, but whose meaning an upgrade may change: that of a port, and each `Encoded<T>`.
 
-use super::guest::build_reencoding_guest;
+use super::guest::{build_reencoding_guest, build_slow_writer};
 use super::*;
 
 fn confirm_paths(upgrade: &Upgrade, paths: &[&str]) -> Command {
@@ -93,6 +93,41 @@ fn upgrade_refuses_an_encoded_item_that_is_written_during_its_scan_or_makes_the_
         fixture.run_script([Put(0, json!(late_item))]);
         assert_conflict(fixture.cluster.wait_for_outcome(id), expected);
         fixture.finish_test();
+    }
+}
+
+#[test]
+fn declared_type_for_an_encoded_item_shows_its_defaults_and_arrays() {
+    let new = "items: {order: {tax: u8 = 0, split: array {fee: u8, amount: u8}}, note: ?u8}";
+    for (old, is_encoded) in
+        [("{order: encoded}", true), ("{order: dynamic} version_4", true), ("{order: dynamic}", false)]
+    {
+        let mut fixture = Fixture::new(&format!("items: {old}"));
+        fixture.run_script([Put(0, json!({"order": {"split": [100, 3]}}))]);
+        let (upgrade, paths) = (fixture.upload_version(new), ["items.Struct.tax", "items.Struct"]);
+        if is_encoded {
+            assert_conflict(
+                fixture.run_command(confirm_paths(&upgrade, &paths[1..])),
+                "lacks `Struct.tax`, which would read as 0",
+            );
+            assert_conflict(fixture.run_command(confirm_paths(&upgrade, &paths[..1])), "{ fee: 100, amount: 3 }");
+        }
+        decode_reply::<()>(&fixture.run_command(confirm_paths(&upgrade, if is_encoded { &paths } else { &[] })));
+    }
+}
+
+#[test]
+fn first_rebuild_refuses_an_encoded_item_that_no_update_can_rewrite() {
+    for (old, item_bytes, is_refused) in
+        [("dynamic version_4", 40_000, true), ("dynamic version_4", 20_000, false), ("encoded", 40_000, false)]
+    {
+        let mut fixture = Fixture::new(&format!("items: {old}"));
+        fixture.run_script([Put(0, json!("x".repeat(item_bytes)))]);
+        let upgrade = Upgrade::new(fixture.cluster.upload_module(build_slow_writer("items: encoded", 1)), Bytes::new());
+        match fixture.run_command(Command::Upgrade(upgrade)) {
+            outcome if is_refused => assert_conflict(outcome, "has 40003 bytes, which no update has the fuel"),
+            outcome => decode_reply(&outcome),
+        }
     }
 }
 

@@ -143,9 +143,16 @@ fn changed_container_kind_cannot_hide_a_change_of_its_contents() {
             assert_incompatible(fixture.run_command(Command::ForceDeploy(upgrade)), "`value` is written as");
         }
     }
-    for (old, new, value) in
-        [("(u8, u8)", "array {a: u8, b: u8}", json!([1, 2])), ("map text u8", "{a: u8}", json!({"a": 1}))]
-    {
+    for (new, value) in [("list u8", json!([100])), ("(u8, ?u8)", json!([100, null]))] {
+        let mut fixture = Fixture::new("items: array {amount: u8, fee: u8 = 3}");
+        fixture.run_script([Put(0, value)]);
+        assert_incompatible(fixture.run_upgrade(&format!("items: {new}")), "`value` is written as");
+    }
+    for (old, new, value) in [
+        ("(u8, u8)", "array {a: u8, b: u8}", json!([1, 2])),
+        ("array {a: u8, b: u8}", "(u8, u8)", json!([1, 2])),
+        ("map text u8", "{a: u8}", json!({"a": 1})),
+    ] {
         let mut fixture = Fixture::new(&format!("items: {old}"));
         fixture.run_script([Put(0, value)]);
         decode_reply::<()>(&fixture.run_upgrade(&format!("items: {new}")));

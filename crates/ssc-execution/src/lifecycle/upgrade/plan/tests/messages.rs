@@ -247,12 +247,6 @@ impl MessageHistory {
         if !accepts_argument(schema, work, budget).unwrap() {
             return Err(format!("the own argument {:?} fails", message.item));
         }
-        let parameters = self.formats.interface.parameters.find_type(METHOD);
-        if self.withdrawn_modules.is_empty()
-            && parameters.is_some_and(|parameters| find_withdrawn_member(parameters, work.1, budget) != Ok(None))
-        {
-            return Err(format!("the own argument {:?} is rejected", message.item));
-        }
         let result = message.check_argument(schema);
         if index.is_some() && self.random.random_bool(0.3) {
             self.live_modules.push(LiveModule {
