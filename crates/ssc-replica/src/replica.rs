@@ -181,6 +181,7 @@ impl Replica {
         let certified_height =
             recovered.highest_certificate.as_ref().map_or(0, |certificate| certificate.header.height);
         let certified_height = certified_height.max(recovered.root.height).max(checkpoint.height);
+        tracing::info!(checkpoint_height = checkpoint.height, certified_height, "the state and the log are open");
         if config.keys.may_outdate_log(&consensus_config.group, certified_height) {
             // Consensus completes the initial record only if it is unchanged or missing.
             recovered.safety.take_if(|safety| *safety == ssc_consensus::SafetyRecord::create_initial());

@@ -32,7 +32,7 @@ pub use log::{
 pub use sync::{BlobPart, ServeJob, StateSync, SyncJob, SyncJobResult, SyncRequest, SyncResponse, SyncSettings};
 pub use table::{DiskWaitObserver, count_disk_waits, get_thread_disk_wait, set_disk_wait_observer};
 pub use tree::{
-    BlockInfo, BlockSummary, CheckpointBacklog, FullMergeStep, MAX_PIN_COUNT, PinCommand, RecordedWrite, SizeScale,
-    StateEntry, StateTree, TreeJob, TreeJobResult, TreeSettings, TreeStatistics, WRITE_SET_KIND, WriteApplier,
-    WriteSet, estimate_headroom_bytes,
+    BlockInfo, BlockSummary, CheckpointBacklog, FullMergeStep, MAX_PIN_COUNT, PinCommand, ReadSampleRequest,
+    RecordedWrite, SizeScale, StateEntry, StateTree, TreeJob, TreeJobResult, TreeSettings, TreeStatistics,
+    WRITE_SET_KIND, WriteApplier, WriteSet, estimate_headroom_bytes,
 };

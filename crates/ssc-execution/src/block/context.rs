@@ -10,7 +10,7 @@ use crate::guest::modules::ModuleCache;
 use crate::guest::run_cost::RunCost;
 use crate::requests::Replies;
 use crate::requests::authorization::build_request_outcome;
-use crate::resources::disk_meter::CONCURRENT_READ_COUNT;
+use crate::resources::disk_meter::limit_read_fuel;
 use crate::resources::service_load::LoadSample;
 use crate::scheduler::task::RequestOrigin;
 use crate::{BlockStatistics, LogLine};
@@ -72,8 +72,7 @@ impl BlockContext<'_> {
     /// reads that are in flight at once, because fewer would take as long.
     #[inline]
     pub fn compute_read_fuel(&self, read_count: u64) -> u64 {
-        let max_read_fuel = self.limits.max_block_fuel / CONCURRENT_READ_COUNT as u64;
-        read_count * self.state.costs.get_group_costs().read_fuel.min(max_read_fuel)
+        read_count * limit_read_fuel(self.state.costs.get_group_costs().read_fuel, self.limits)
     }
 
     /// Charges the `cost` of a run in a task of `service`, whose reads have waited `wait_count` times on this thread.

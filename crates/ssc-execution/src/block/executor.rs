@@ -270,7 +270,9 @@ impl Executor {
             self.tree.get_disk_wait_ns(),
             output.statistics.transaction_count,
             read_count,
+            &previous_registry.limits,
         );
+        self.speculator.disk_meter.sample_disk(&mut self.tree, self.clock.timer_time);
         self.speculator.finish_block(self.clock.timer_time, &output, &mut self.modules);
         let BlockOutput { replies, mut events, statistics, logs, load_sample, turn_times, warm_meter, .. } = output;
         self.warm_meter = warm_meter;

@@ -2,6 +2,16 @@
 //!
 //! The fuel of a transaction assumes that its rows are in memory. So each member [reports](crate::resources::reported_costs) its
 //! wait per read as *read fuel*, which is charged to the block, and to the share of a service that is not [warm](super::warm_meter).
+//!
+//! A read from memory says nothing about the disk, so time alone does not lower the measurement. Two rules keep it from outlasting its cause:
+//! it covers the reads of a few full blocks at most, and while reads are few, a job samples the disk.
+
+use std::time::Duration;
+
+use ssc_store::{ReadSampleRequest, StateTree};
+use ssc_types::{Limits, Timestamp};
+
+use crate::resources::reported_costs::MAX_READ_FUEL;
 
 /// The number of reads that a replica keeps in flight.
 pub const CONCURRENT_READ_COUNT: usize = 32;
@@ -9,8 +19,13 @@ pub const CONCURRENT_READ_COUNT: usize = 32;
 const MIN_READ_FUEL: u64 = 1_000;
 /// The reads of a full block thus take 33 ms by default. Behind a longer block, the leader queues further ones.
 const FUEL_PER_NS: u64 = 3;
-/// The measurement covers about this many of the newest reads.
+/// A longer mean would raise no report, and take longer to fall.
+const MAX_READ_WAIT_NS: u64 = MAX_READ_FUEL.div_ceil(FUEL_PER_NS) * CONCURRENT_READ_COUNT as u64;
+/// The measurement covers about this many of the newest reads, or those of this many full blocks if they are fewer.
 const WINDOW_READ_COUNT: u64 = 4_096;
+const WINDOW_BLOCK_COUNT: u64 = 2;
+/// The disk is sampled after each such interval of timer time with less than a window of reads.
+const SAMPLE_INTERVAL_MS: u64 = 1_000;
 
 /// What overlapping the reads costs per block and per transaction. It is done while the recent waits exceed that.
 const OVERLAP_BLOCK_COST_NS: u64 = 500_000;
@@ -28,6 +43,14 @@ pub struct DiskMeter {
     recent_transaction_count: u64,
     /// The mean over the window.
     read_wait_ns: f64,
+    /// The timer time divided by [`SAMPLE_INTERVAL_MS`], and the reads since that has changed.
+    interval_index: u64,
+    interval_read_count: u64,
+}
+
+/// Returns what a block with `limits` is charged per read at a reported `read_fuel`. It has room for all reads in flight.
+pub fn limit_read_fuel(read_fuel: u64, limits: &Limits) -> u64 {
+    read_fuel.min(limits.max_block_fuel / CONCURRENT_READ_COUNT as u64)
 }
 
 impl DiskMeter {
@@ -48,15 +71,35 @@ impl DiskMeter {
     }
 
     /// Records a block. `read_count` includes the reads of workers whose results were not used.
-    pub fn observe_block(&mut self, total_wait_ns: u64, transaction_count: u64, read_count: u64) {
+    pub fn observe_block(&mut self, total_wait_ns: u64, transaction_count: u64, read_count: u64, limits: &Limits) {
         let wait_ns = total_wait_ns.saturating_sub(std::mem::replace(&mut self.total_wait_ns, total_wait_ns));
         let wait_ns = wait_ns + std::mem::take(&mut self.added_wait_ns);
         let apply_decay = |value: u64| value - value.div_ceil(DECAY_DIVISOR);
         self.recent_wait_ns = apply_decay(self.recent_wait_ns + wait_ns);
         self.recent_transaction_count = apply_decay(self.recent_transaction_count + transaction_count);
+        self.interval_read_count += read_count;
         if read_count > 0 {
-            let window_wait_ns = self.read_wait_ns * WINDOW_READ_COUNT as f64 + wait_ns as f64;
-            self.read_wait_ns = window_wait_ns / (WINDOW_READ_COUNT + read_count) as f64;
+            let block_read_count = limits.max_block_fuel / limit_read_fuel(self.compute_read_fuel(), limits).max(1);
+            let window_count = block_read_count.saturating_mul(WINDOW_BLOCK_COUNT).min(WINDOW_READ_COUNT);
+            let window_wait_ns = self.read_wait_ns * window_count as f64 + wait_ns as f64;
+            self.read_wait_ns = (window_wait_ns / (window_count + read_count) as f64).min(MAX_READ_WAIT_NS as f64);
+        }
+    }
+
+    /// Applies the newest sample of `tree`, and requests the next one if it is due after a block at `timer_time`.
+    ///
+    /// A read can queue behind all others in flight. So a sample replaces the measurement only if that many of its reads are faster together.
+    pub fn sample_disk(&mut self, tree: &mut StateTree, timer_time: Timestamp) {
+        if let Some(wait_ns) = tree.take_read_sample().map(|wait| wait.as_nanos() as f64) {
+            self.read_wait_ns = self.read_wait_ns.min(wait_ns);
+        }
+        let interval_index = timer_time.0 / SAMPLE_INTERVAL_MS;
+        if std::mem::replace(&mut self.interval_index, interval_index) != interval_index
+            && std::mem::take(&mut self.interval_read_count) < WINDOW_READ_COUNT
+            && self.compute_read_fuel() > 0
+        {
+            let max_total_wait = Duration::from_nanos(self.read_wait_ns as u64);
+            tree.request_read_sample(ReadSampleRequest { entry_count: CONCURRENT_READ_COUNT, max_total_wait });
         }
     }
 
@@ -75,10 +118,23 @@ mod tests {
     #[test]
     fn few_cached_reads_do_not_erase_the_measurement() {
         let mut meter = DiskMeter::default();
-        meter.observe_block(4_000_000_000, 400, 4000);
+        meter.observe_block(4_000_000_000, 400, 4000, &Limits::default());
         let fuel = meter.compute_read_fuel();
-        (0..100).for_each(|_| meter.observe_block(4_000_000_000, 1, 1));
+        (0..100).for_each(|_| meter.observe_block(4_000_000_000, 1, 1, &Limits::default()));
         assert!(meter.compute_read_fuel() > fuel * 9 / 10, "{meter:?}");
+    }
+
+    #[test]
+    fn full_blocks_of_cached_reads_erase_the_measurement_at_any_block_size() {
+        for max_block_fuel in [100_000, 1_000_000, 100_000_000] {
+            let (mut meter, limits) = (DiskMeter::default(), Limits { max_block_fuel, ..Limits::default() });
+            meter.observe_block(1 << 50, 1000, 1000, &limits);
+            for _ in 0..25 {
+                let read_count = max_block_fuel.checked_div(limit_read_fuel(meter.compute_read_fuel(), &limits));
+                meter.observe_block(1 << 50, 1, read_count.unwrap_or(0), &limits);
+            }
+            assert_eq!(meter.compute_read_fuel(), 0, "max_block_fuel is {max_block_fuel}");
+        }
     }
 
     #[test]
@@ -89,12 +145,12 @@ mod tests {
             (4000, 100, 0, false),
             (4000, 480_000, 45_000, true),
             (0, 0, 45_000, false),
-            (4000, 1 << 30, 3 << 25, true),
+            (4000, 1 << 30, MAX_READ_FUEL, true),
             (4000, 0, 0, false),
         ] {
             for _ in 0..200 {
                 total_wait_ns += read_count * read_wait_ns;
-                meter.observe_block(total_wait_ns, read_count / 4, read_count);
+                meter.observe_block(total_wait_ns, read_count / 4, read_count, &Limits::default());
             }
             assert!(meter.compute_read_fuel().abs_diff(expected_fuel) <= FUEL_PER_NS, "{meter:?}");
             assert_eq!(meter.is_disk_bound(total_wait_ns), is_disk_bound, "{meter:?}");

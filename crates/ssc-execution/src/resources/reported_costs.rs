@@ -11,7 +11,7 @@ use crate::state::description::{DescribeState, StateDescription, describe_fields
 use crate::state::keys::{Key, Table, read_record};
 
 /// A higher read fuel counts as this, which is that of a disk with about 1,000 reads per second.
-const MAX_READ_FUEL: u64 = 2_000_000;
+pub(super) const MAX_READ_FUEL: u64 = 2_000_000;
 /// A member reports a change of the read fuel by more than this plus a quarter.
 const MIN_READ_FUEL_CHANGE: u64 = 2_000;
 /// A lower code size counts as this, and a member reports a change by more than the second value.

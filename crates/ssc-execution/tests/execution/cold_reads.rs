@@ -105,6 +105,33 @@ fn reported_read_fuel_is_charged_to_the_block_and_not_to_the_transaction() {
 }
 
 #[test]
+fn measurement_of_an_almost_idle_replica_ends_with_the_slow_disk() {
+    let (mut cluster, names) = create_services(SERVICE_COUNT);
+    names[..100].iter().for_each(|name| _ = cluster.submit_query(name, "list_lines", ()));
+    let (payload, file_system) = (std::mem::take(&mut cluster.groups[0].payload), MemoryFileSystem::new());
+    file_system.restore_snapshot(&cluster.groups[0].replica.file_system.take_snapshot());
+    file_system.set_read_duration(Some(SLOW_READ_DURATION));
+    let mut replica = Replica::open(&cluster.registry, GroupId(0), file_system.clone());
+    replica.execute_block(cluster.time, Some(&payload));
+    // Each second has one block with one cached query.
+    let mut measure_after = |duration_s| {
+        for _ in 0..duration_s {
+            while let Some(job) = replica.executor.get_tree_mut().poll_job() {
+                replica.executor.get_tree_mut().handle_job_result(job.run()).unwrap();
+            }
+            cluster.time = cluster.time.add_ms(1000);
+            cluster.submit_query(&names[0], "list_lines", ());
+            replica.execute_block(cluster.time, Some(&std::mem::take(&mut cluster.groups[0].payload)));
+        }
+        replica.executor.build_status().measured_costs.read_fuel
+    };
+    let slow_read_fuel = measure_after(0);
+    assert!(slow_read_fuel > READ_FUEL && measure_after(20) > slow_read_fuel / 2, "{slow_read_fuel}");
+    file_system.set_read_duration(None);
+    assert_eq!(measure_after(2), 0);
+}
+
+#[test]
 fn small_block_has_room_for_the_reads_that_are_in_flight_at_once() {
     let mut cluster = Cluster::new(1, Limits { max_block_fuel: 1_000_000, ..build_limits() });
     let names = Vec::from_iter((0..8).map(|index| format!("dev/cold/{index}")));

@@ -237,7 +237,7 @@ impl Checkpointer {
                 self.is_exclusive_job_in_flight = false;
                 self.durable = id.unwrap_or(self.durable);
             }
-            Output::Released | Output::Metadata(_) => {}
+            Output::Released | Output::Metadata(_) | Output::ReadSample(_) => {}
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ssc_types::{CheckpointId, Digest, Timestamp};
@@ -10,6 +11,7 @@ use super::compaction::{RunExtension, flush_memtable, run_merge_step};
 use super::garbage::estimate_garbage;
 use super::memtable::Memtable;
 use super::plan::{Planner, advance_levels};
+use super::read_samples::{ReadSampleRequest, sample_reads};
 use crate::blob::remove_unlisted_blobs;
 use crate::checkpoint::{ChainState, Checkpoint, Forecast, Manifest, write_pointer};
 use crate::file_system::Directory;
@@ -50,6 +52,10 @@ pub(super) enum Task {
     Release(Arc<Memtable>),
     /// Reads filters and indexes before lookups need them.
     LoadMetadata(Vec<Arc<Table>>),
+    SampleReads {
+        request: ReadSampleRequest,
+        seed: u64,
+    },
 }
 
 /// Names the staged tables and writes the next manifest.
@@ -86,12 +92,13 @@ pub(super) enum Output {
     Published(Option<CheckpointId>),
     Released,
     Metadata(Vec<TableMetadata>),
+    ReadSample(Option<Duration>),
 }
 
 impl TreeJob {
-    /// Returns false for merge steps and the loading of filters. The other jobs should not queue behind them.
+    /// Returns false for merge steps, samples and the loading of filters. The other jobs should not queue behind them.
     pub fn is_urgent(&self) -> bool {
-        !matches!(self.task, Task::MergeStep { .. } | Task::LoadMetadata(_))
+        !matches!(self.task, Task::MergeStep { .. } | Task::LoadMetadata(_) | Task::SampleReads { .. })
     }
 
     /// Does the work.
@@ -135,6 +142,9 @@ impl Task {
                 Ok(Output::Released)
             }
             Task::LoadMetadata(tables) => Ok(Output::Metadata(read_metadata(directory, tables.iter(), token))),
+            Task::SampleReads { request, seed } => {
+                Ok(Output::ReadSample(sample_reads(directory, base, (request, seed), token)))
+            }
         }
     }
 }

@@ -28,6 +28,7 @@ mod overlapped_reads;
 mod partition;
 mod pins;
 mod plan;
+mod read_samples;
 mod record_arena;
 mod record_index;
 mod retention;
@@ -56,6 +57,7 @@ use memtable::Memtable;
 pub use migration::StateEntry;
 use parking_lot::RwLock;
 pub use pins::{MAX_PIN_COUNT, PinCommand};
+pub use read_samples::ReadSampleRequest;
 use retention::Retention;
 use schedule::Schedule;
 pub use size_scale::SizeScale;
@@ -170,6 +172,7 @@ pub struct StateTree {
     metadata_bytes: u64,
     read_thread_count: usize,
     is_metadata_job_in_flight: bool,
+    read_sampler: read_samples::ReadSampler,
     checkpointer: Checkpointer,
     job_scope: JobScope,
     open_error: Option<StoreError>,
@@ -215,6 +218,7 @@ impl StateTree {
             metadata_bytes: settings.metadata_bytes,
             read_thread_count: settings.read_thread_count,
             is_metadata_job_in_flight: false,
+            read_sampler: Default::default(),
             directory,
             limits: limits.clone(),
             job_scope: JobScope::with_pacing(JobPacing::new(settings.sleep)),
@@ -400,6 +404,7 @@ impl StateTree {
             .checkpointer
             .poll_task()
             .or_else(|| self.poll_metadata_task())
+            .or_else(|| self.read_sampler.poll_task(self.chain.height))
             .filter(|_| !self.job_scope.is_cancelled())?;
         Some(TreeJob {
             token: self.job_scope.create_token(),
@@ -435,6 +440,7 @@ impl StateTree {
                 self.is_metadata_job_in_flight = false;
                 tables.drain(..).for_each(|metadata| self.reader.install_metadata(metadata));
             }
+            Output::ReadSample(mean_wait) => self.read_sampler.handle_output(*mean_wait),
             _ => {}
         }
         self.checkpointer.handle_output(output)
