@@ -14,6 +14,10 @@ use crate::requests::diagnostics::answer_diagnostic_queries;
 use crate::requests::reads::{answer_reads, plan_reads};
 use crate::{BlockInput, BlockStatistics, ExecutionError};
 
+/// What the replay of a transaction takes beyond its fuel, at the 3 fuel per nanosecond of a guest that only computes: its
+/// decoding, scheduling and commit. It only brings checkpoints forward. See `journal/restart-time.md`.
+const TRANSACTION_REPLAY_FUEL: u64 = 50_000;
+
 /// Without `needs_replies`, reads are skipped unless one can change the state. Whether that one is answered
 /// depends on the budget that the other reads leave.
 pub fn execute_payloads(
@@ -60,11 +64,12 @@ pub fn execute_payloads(
     context.state.requests.write_changes(context.tree)?;
     let read_plan = plan_reads(context, admission.reads)?;
     let must_replay_reads = read_plan.can_change_state || !admission.diagnostic_queries.is_empty();
+    let transaction_fuel = context.output.statistics.transaction_count * TRANSACTION_REPLAY_FUEL;
     if must_replay_reads || needs_replies {
         answer_reads(context, speculator, read_plan)?;
     }
     let BlockStatistics { fuel_used, query_fuel_used, .. } = context.output.statistics;
-    context.tree.add_replay_fuel(fuel_used + if must_replay_reads { query_fuel_used } else { 0 });
+    context.tree.add_replay_fuel(transaction_fuel + fuel_used + if must_replay_reads { query_fuel_used } else { 0 });
     answer_move_peers(context, payloads.iter().find_map(|payload| payload.loaded_module_id))?;
     send_grants(context);
     context.state.write_changes(context.tree, context.limits);

@@ -101,6 +101,20 @@ fn small_blocks_that_burn_fuel_cause_checkpoints() {
 }
 
 #[test]
+fn short_transactions_cause_checkpoints_before_their_fuel_or_their_log_would() {
+    // That is the fuel of about 300 transactions.
+    let limits = Limits { flush_bytes: 16 << 20, flush_log_bytes: 128 << 10, ..Limits::default() };
+    let (mut cluster, [service]) = Cluster::with_services(limits, [0]);
+    for round in 0..150 {
+        (0..20).for_each(|_| _ = cluster.submit_update(&service, "set_numbers", ([0], 1)));
+        cluster.run_rounds(1);
+        let header = cluster.groups[0].replica.executor.get_header();
+        assert!(round < 30 || header.height - header.checkpoint.height <= 25, "{header:?}");
+    }
+    cluster.finish_test();
+}
+
+#[test]
 fn due_timers_of_many_services_wait_in_the_state_instead_of_in_queues() {
     let mut cluster = Cluster::new(1, Limits { max_block_fuel: 5_000_000, ..Limits::default() });
     let names = Vec::from_iter((0..20_000).map(|index| format!("dev/{index}")));
