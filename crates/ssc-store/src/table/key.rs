@@ -52,7 +52,7 @@ impl KeyWindow {
 }
 
 /// A key that needs no allocation up to 48 bytes.
-#[derive(Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct InlineKey(SmallVec<[u8; 48]>);
 
 impl InlineKey {

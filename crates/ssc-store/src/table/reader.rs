@@ -39,9 +39,9 @@ const MIN_DISK_READ_DURATION: Duration = Duration::from_micros(50);
 const PREFETCHED_HEADER_BYTES: usize = 192;
 
 /// The first half of a table's digest.
-type TableKey = (u64, u64);
+pub(super) type TableKey = (u64, u64);
 
-fn get_table_key(digest: &Digest) -> TableKey {
+pub(super) fn get_table_key(digest: &Digest) -> TableKey {
     let (words, _) = digest.0.as_chunks();
     (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
 }

@@ -158,17 +158,22 @@ impl StateTree {
             let run = &run[..run.partition_point(|table| compare_keys(&table.first_key, end).is_lt())];
             (run, lower_bound, if direction == Direction::Forward { lower_bound } else { end })
         });
-        let runs = SmallVec::<[_; 16]>::from_iter(runs.filter(|(run, ..)| !run.is_empty()));
+        let mut runs = SmallVec::<[_; 16]>::from_iter(runs.filter(|(run, ..)| !run.is_empty()));
+        let mut gaps = self.gap_cache.look_up_range(start, end);
+        // If several tables of a run overlap the range, the last key of the first is in it.
+        runs.retain(|(run, ..)| !matches!(run, [table] if gaps.exclude_table(table)));
         if expects_disk_waits() {
             runs.iter().for_each(|(run, _, key)| RunCursor::prefetch_seek(&self.reader, run, key, direction));
         }
         for (run, lower_bound, key) in runs {
-            sources.extend(
-                RunCursor::seek(&self.reader, run, key, direction)?
-                    .filter(|cursor| compare_keys(cursor.get_key(), end).is_lt())
-                    .map(|cursor| Source::Run { cursor, lower_bound }),
-            );
+            let Some(cursor) = RunCursor::seek(&self.reader, run, key, direction)? else { continue };
+            if compare_keys(cursor.get_key(), end).is_lt() {
+                sources.push(Source::Run { cursor, lower_bound });
+            } else if direction == Direction::Forward && key == start {
+                gaps.add_gap(&run[0], cursor.get_key());
+            }
         }
+        gaps.update_cache();
         Ok(MergingCursor::new(sources, direction))
     }
 

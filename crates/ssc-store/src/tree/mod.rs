@@ -71,10 +71,11 @@ use crate::checkpoint::{ChainState, Checkpoint, SYNC_MARKER_NAME};
 use crate::file_system::Directory;
 use crate::job_pacing::JobPacing;
 use crate::job_scope::JobScope;
-use crate::table::{Geometry, TableReader};
+use crate::table::{GapCache, Geometry, TableReader};
 use crate::{FileSystem, ServeJob, StoreError, SyncRequest};
 
 const RESERVED_CACHE_DIVISOR: u64 = 4;
+const GAP_CACHE_DIVISOR: u64 = 16;
 /// One job loads the filters and indexes of this many tables, so a merge step never queues long behind it.
 const TABLES_PER_METADATA_JOB: usize = 8;
 
@@ -168,6 +169,7 @@ pub struct StateTree {
     directory: Directory,
     limits: Limits,
     reader: TableReader,
+    gap_cache: GapCache,
     reserved_cache_bytes: u64,
     metadata_bytes: u64,
     read_thread_count: usize,
@@ -209,11 +211,13 @@ impl StateTree {
         };
         let has_checkpoint = checkpoint.id.height > 0;
         let reserved_cache_bytes = settings.cache_bytes / RESERVED_CACHE_DIVISOR;
-        let block_cache_bytes = settings.cache_bytes - reserved_cache_bytes;
+        let gap_cache_bytes = settings.cache_bytes / GAP_CACHE_DIVISOR;
+        let block_cache_bytes = settings.cache_bytes - reserved_cache_bytes - gap_cache_bytes;
         let mut reader = TableReader::new(directory.clone(), block_cache_bytes, settings.max_open_files);
         reader.pin_tables(checkpoint.manifest.iter_tables().rev(), settings.metadata_bytes);
         Ok(Self {
             reader,
+            gap_cache: GapCache::new(gap_cache_bytes),
             reserved_cache_bytes,
             metadata_bytes: settings.metadata_bytes,
             read_thread_count: settings.read_thread_count,

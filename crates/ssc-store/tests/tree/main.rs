@@ -2,6 +2,7 @@
 
 mod determinism;
 mod faults;
+mod gaps;
 mod growth;
 mod harness;
 mod network;
