@@ -112,7 +112,8 @@ fn measurement_of_an_almost_idle_replica_ends_with_the_slow_disk() {
     file_system.restore_snapshot(&cluster.groups[0].replica.file_system.take_snapshot());
     file_system.set_read_duration(Some(SLOW_READ_DURATION));
     let mut replica = Replica::open(&cluster.registry, GroupId(0), file_system.clone());
-    replica.execute_block(cluster.time, Some(&payload));
+    let header = replica.execute_block(cluster.time, Some(&payload)).header;
+    replica.executor.commit_block(&header);
     // Each second has one block with one cached query.
     let mut measure_after = |duration_s| {
         for _ in 0..duration_s {
@@ -121,7 +122,9 @@ fn measurement_of_an_almost_idle_replica_ends_with_the_slow_disk() {
             }
             cluster.time = cluster.time.add_ms(1000);
             cluster.submit_query(&names[0], "list_lines", ());
-            replica.execute_block(cluster.time, Some(&std::mem::take(&mut cluster.groups[0].payload)));
+            let payload = std::mem::take(&mut cluster.groups[0].payload);
+            let header = replica.execute_block(cluster.time, Some(&payload)).header;
+            replica.executor.commit_block(&header);
         }
         replica.executor.build_status().measured_costs.read_fuel
     };
