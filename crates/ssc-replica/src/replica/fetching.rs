@@ -28,6 +28,9 @@ impl Replica {
         };
         for mut fetch in self.window.collect_fetches(now.monotonic, policy, self.outbox.get_connected_peers()) {
             self.accept_withheld_batches(now, &mut fetch);
+            fetch
+                .digests
+                .retain(|digest| self.unverified_batches.iter_entries().all(|entry| entry.batch.digest != *digest));
             if !fetch.digests.is_empty()
                 && let Some(peer) = self.choose_batch_source(now, &fetch)
             {
@@ -76,15 +79,18 @@ impl Replica {
     }
 
     /// The leader certainly has the batches of its proposal. Certified blocks are spread over the peers that answer,
-    /// because each silent peer would stop the whole window for a timeout. Later attempts go to all peers in turn.
+    /// because each silent peer would stop the whole window for a timeout, and are not slow, because the group may wait
+    /// for those. Later attempts go to all peers in turn.
     fn choose_batch_source(&mut self, now: Now, fetch: &Fetch) -> Option<MemberIndex> {
         let (leader, rotation) = (self.consensus.get_status().leader, fetch.key.0 as usize + fetch.attempt as usize);
+        let mut fast_peers = self.outbox.get_connected_peers().to_vec();
+        fast_peers.retain(|&peer| peer == leader || !self.is_standby(peer));
         let first_peer = &mut self.window.blocks.get_mut(&fetch.key)?.first_peer;
         if let Some(peer) = first_peer.take() {
             self.catch_up.penalize_peer(now.monotonic, peer);
         } else if fetch.attempt == 0 && fetch.is_certified {
-            *first_peer =
-                self.catch_up.choose_responsive_peer(now.monotonic, self.outbox.get_connected_peers(), rotation);
+            let choose_peer = |peers| self.catch_up.choose_responsive_peer(now.monotonic, peers, rotation);
+            *first_peer = choose_peer(&fast_peers).or_else(|| choose_peer(self.outbox.get_connected_peers()));
         } else if fetch.attempt == 0 && leader != self.config.id.member {
             return Some(leader);
         }

@@ -74,15 +74,23 @@ impl Replica {
         (entry.is_stored && entry.block.parent_digest == parent.block_digest).then_some(key)
     }
 
+    /// Returns `false` if the replica admits no requests and has no clients, and so needs only the state that a certified block leaves.
+    fn needs_replies(&self) -> bool {
+        let clients = &self.clients;
+        let has_clients = !clients.request_queue.is_empty()
+            || clients.batch_job_count > 0
+            || clients.subscribers.get_lease_count() > 0;
+        clients.waiters.get_count() > 0
+            || (self.availability.is_serving && (has_clients || !self.is_execution_delayed()))
+    }
+
     /// Starts the job for the next block, if there is one and the executor is free.
     pub(super) fn start_execution(&mut self, now: Now) -> Result<(), ReplicaError> {
         if self.upgrade.has_ended_version() || self.is_awaiting_checkpoint_retry(now) {
             return Ok(());
         }
         if let Some(key) = self.poll_executable_block(now) {
-            // A replica that neither serves nor has waiters needs only the state that a certified block leaves.
-            let needs_replies = self.availability.is_serving || self.clients.waiters.get_count() > 0;
-            let certificate = if needs_replies { None } else { self.log.read_certificate(key)? };
+            let certificate = if self.needs_replies() { None } else { self.log.read_certificate(key)? };
             let reply_root = certificate.map(|certificate| certificate.header.reply_root);
             let pipeline = self.state.get_pipeline_mut().expect("an executable block implies an executor");
             let job = pipeline.start_execution(now, &self.window.blocks[&key], reply_root, self.thread_count);

@@ -23,6 +23,8 @@ impl Replica {
         let Some(meter) = &mut self.catch_up.replay_meter else {
             let members = 0..self.config.get_group().members.len() as MemberIndex;
             let peers = members.filter(|member| *member != self.config.id.member);
+            // A returning member gains on a slow one anyway, and the group may wait for the slow one.
+            let duration = if self.load_balancer.is_slow() { Duration::ZERO } else { duration };
             return self.idle_time.observe_execution(now.monotonic, duration, peers);
         };
         meter.observe_execution(duration);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ssc_consensus::Block;
+use ssc_consensus::{Block, MAX_UNCERTIFIED_BLOCKS};
 use ssc_types::{Bytes, Digest, MemberIndex, Now};
 
 use super::Replica;
@@ -12,6 +12,7 @@ use crate::dissemination::batch::{Batch, BatchList};
 use crate::dissemination::message::PeerMessage;
 use crate::dissemination::unverified_batches::{ReceivedBatch, VerificationJob};
 use crate::error::PeerError;
+use crate::sync::catch_up::WINDOW_BLOCK_COUNTS;
 
 impl Replica {
     /// Decodes a batch that a block lacks or that fits the quota of `sender`, and queues it for verification.
@@ -96,6 +97,19 @@ impl Replica {
         self.accept_valid_batches(now);
     }
 
+    /// Returns whether this follower lags, and so waits for the certificates that prove its batches. Its votes would not help: a group
+    /// that needs them also needs its shares, and so waits until the lag has ended.
+    fn is_verification_deferred(&mut self) -> bool {
+        // The window keeps only that many certified blocks. A later one must be logged before its certificate arrives.
+        let max_height =
+            self.get_applied_height().map(|height| height + WINDOW_BLOCK_COUNTS.0 - MAX_UNCERTIFIED_BLOCKS as u64);
+        self.is_execution_delayed()
+            && !self.is_leader()
+            && Some(self.consensus.get_certified_height()) < max_height
+            // A proved batch may wait for an earlier one of its sender.
+            && self.unverified_batches.iter_entries().all(|entry| self.window.find_demand(&entry.batch.digest) != Some(true))
+    }
+
     fn is_verification_due(&mut self, now: Now) -> bool {
         let (leader, peers) = (self.get_leader().member, self.outbox.get_connected_peers());
         let is_leader = leader == self.config.id.member;
@@ -116,7 +130,7 @@ impl Replica {
     }
 
     pub(super) fn start_verification(&mut self, now: Now) {
-        if self.is_verification_due(now) {
+        if !self.is_verification_deferred() && self.is_verification_due(now) {
             let (cluster, group) = (self.config.registry.cluster, self.config.id.group);
             let batches = self.unverified_batches.start_verification();
             self.outbox.run_job(Work::VerifyBatches(VerificationJob { batches, cluster, group }));

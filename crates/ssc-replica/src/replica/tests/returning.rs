@@ -73,3 +73,20 @@ fn a_sync_that_does_not_end_gives_way_to_the_replay() {
     assert!(group.run_until(45 * SECOND, |group| group.get_height(LAGGING_MEMBER) >= group.get_height(0)));
     assert!(group.replicas[LAGGING_MEMBER].counters.synced_bytes > 0);
 }
+
+#[test]
+fn a_member_that_lags_neither_verifies_nor_fetches_until_the_group_needs_it() {
+    let mut group = Group::start();
+    group.execution_durations = [BLOCK_DURATION, BLOCK_DURATION, BLOCK_DURATION, BLOCK_DURATION * 5 / 4];
+    while group.get_height(0) < group.get_height(LAGGING_MEMBER) + 8 {
+        group.run_load_step(LOAD);
+    }
+    group.is_dropped = |_, _, message| matches!(message, PeerMessage::GetBatches { .. });
+    let (verification_count, height) = (group.verification_counts[LAGGING_MEMBER], group.get_height(LAGGING_MEMBER));
+    group.run_load(SECOND);
+    assert_eq!((group.verification_counts[LAGGING_MEMBER], group.dropped_message_count), (verification_count, 0));
+    assert!(group.get_height(LAGGING_MEMBER) >= height + 15);
+
+    group.is_dropped = |sender, recipient, _| sender == 2 || recipient == 2;
+    assert!(group.run_load(2 * SECOND) >= 10);
+}
