@@ -215,6 +215,23 @@ async fn silent_or_slow_member_gets_only_copies_until_it_recovers() {
 }
 
 #[tokio::test]
+async fn first_silent_member_makes_the_client_ask_all_others() {
+    let min_attempt_timeout = Duration::from_millis(300);
+    let fixture = Fixture::new(7, ClientSettings { min_attempt_timeout, ..build_settings() });
+    for member in 0..7 {
+        fixture.client.get_status(ReplicaId { group: GroupId(0), member }).await.unwrap();
+    }
+    // Without the probes, the second member would end the operation.
+    fixture.group.lock_script().next_behaviours = vec![Behaviour::Stall];
+    fixture.assert_echo(1).await;
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while fixture.group.lock_script().attempts.iter().flatten().count() < 7 {
+        assert!(Instant::now() < deadline, "some members got no probe");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
 async fn signed_query_gets_a_new_nonce_per_attempt() {
     let fixture = Fixture::new(4, build_settings());
     let replayed = Behaviour::Certify(RequestOutcome::Unknown(UnknownReason::Replayed));

@@ -26,7 +26,7 @@ const STANDBY_DURATION: Duration = Duration::from_secs(2);
 /// A replica on standby gets a probe in the second half of that time, which renews the report without delaying an
 /// operation. That needs this many first attempts since its last report or probe, which bounds the share of copies.
 const STANDBY_PROBE_ATTEMPT_COUNT: u32 = 32;
-const MAX_STANDBY_PROBE_BYTES: usize = 4 << 10;
+pub(super) const MAX_STANDBY_PROBE_BYTES: usize = 4 << 10;
 /// How long a replica gets no large requests after one has timed out there. No probe ends that, because only a large one could.
 const LARGE_REQUEST_PENALTY: Duration = Duration::from_secs(60);
 /// The number of consecutive slow messages after which a replica is suspected. One may hold only awaited calls.

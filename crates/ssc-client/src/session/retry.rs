@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use ssc_transport::{Endpoint, Priority, compute_backoff};
 use ssc_types::{Action, ClientMessage, FLOW_INDEX_SHIFT, MIN_PACED_REQUEST_BYTES, WorkerCommand};
 
-use super::member::{Attempt, Member};
+use super::member::{Attempt, MAX_STANDBY_PROBE_BYTES, Member};
 use super::restart::MAX_RESTART_BACKOFF_COUNT;
 use super::{MemberSet, OperationId, Phase, Rotation, Session};
 
@@ -275,7 +275,10 @@ impl Session {
         let is_silent_since = |reply_time: Option<Instant>| reply_time.is_none_or(|time| time <= send_time);
         let is_silent = is_silent_since(self.members[member].last_reply_time);
         let is_link_slow = self.is_request_large(id) && is_silent_since(self.members[member].last_large_reply_time);
-        self.get_operation(id).timeout_count += 1;
+        let is_new_suspicion = is_silent && !self.members[member].is_suspected();
+        // The next member may be one of f silent ones too, so its timeout is no longer.
+        let is_counted = !is_silent || self.operations[&id].attempt_count + 1 >= self.get_witness_count();
+        self.get_operation(id).timeout_count += u32::from(is_counted);
         if is_silent {
             self.members[member].record_suspicion(now);
         }
@@ -284,12 +287,40 @@ impl Session {
         }
         if is_silent || is_link_slow {
             if self.try_immediate_attempt(now, endpoint, id) {
+                if is_new_suspicion {
+                    self.probe_unconfirmed_members(now, endpoint, id, send_time);
+                }
                 return;
             }
         } else if self.operations[&id].timeout_count == 1 {
             return self.set_attempt_timer(now, id);
         }
         self.enqueue_operation(now, id);
+    }
+
+    /// Sends operation `id` to the members without a reply since `send_time`, which come last until they reply. Members often fail
+    /// together, and the rotation would otherwise find each of them by another timeout.
+    fn probe_unconfirmed_members(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        id: OperationId,
+        send_time: Instant,
+    ) {
+        let payload_bytes = self.operations[&id].submission.request.get_payload_bytes();
+        // With f = 1, no other member is faulty.
+        if self.get_witness_count() <= 2 || payload_bytes > MAX_STANDBY_PROBE_BYTES {
+            return;
+        }
+        for index in 0..self.members.len() {
+            let member = &mut self.members[index];
+            if member.last_reply_time < Some(send_time) && !member.is_suspected() && member.can_send(now, endpoint) {
+                member.record_standby(now);
+                if self.operations[&id].tried_members & 1 << index == 0 {
+                    self.send_attempt(now, endpoint, id, index);
+                }
+            }
+        }
     }
 
     fn try_immediate_attempt(&mut self, now: Instant, endpoint: &mut Endpoint, id: OperationId) -> bool {
