@@ -2,6 +2,9 @@
 //!
 //! Each thread takes the operations that are due, whatever the state of earlier ones, and polls them itself until they
 //! end. An operation thus changes threads only inside the client, and its memory is freed where it was allocated.
+//!
+//! A sleeping thread wakes up late if the hypervisor withholds its core. *Backup* threads on further cores therefore take the
+//! operations that are overdue. They otherwise hold none, so no result wakes them.
 
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Wake, Waker};
@@ -22,6 +25,9 @@ const OPERATION_COST_BYTES: u32 = 2048;
 /// A thread looks at the schedule again after this many operations have ended. With more than a turn can start, the
 /// replies of a large block would delay the schedule. With fewer, a saturated generator would show no send lag.
 const MAX_TURN_COMPLETION_COUNT: u64 = (MAX_TURN_BYTES / OPERATION_COST_BYTES) as u64;
+const MAX_BACKUP_THREAD_COUNT: usize = 4;
+/// How often a backup thread looks at the schedule, and by how much an operation must then be overdue.
+const BACKUP_DELAY: Duration = Duration::from_millis(2);
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 struct Cursor {
@@ -75,7 +81,7 @@ pub fn follow_schedule(
 ) {
     let cursor = Mutex::new(Cursor { next_operation: schedule.next(), schedule, last_wake_time: Duration::ZERO });
     let lock_cursor = || cursor.lock().expect("no holder panics");
-    let run_thread = || {
+    let run_thread = |is_backup: bool| {
         let _cache = ssc_allocator::ThreadCache::enable();
         let waker = Waker::from(Arc::new(ThreadWaker(std::thread::current())));
         let (mut sender, mut context) = (Sender::new(generator), Context::from_waker(&waker));
@@ -84,6 +90,11 @@ pub fn follow_schedule(
             let is_turn_full = match &mut *lock_cursor() {
                 Cursor { next_operation: None, .. } => break,
                 _ if sender.get_outstanding_count() * thread_count >= MAX_OUTSTANDING_COUNT => false,
+                Cursor { next_operation: Some(planned), .. }
+                    if is_backup && start.elapsed() < Duration::from_micros(planned.intended_us) + BACKUP_DELAY =>
+                {
+                    false
+                }
                 cursor => cursor.take_due_operations(start.elapsed(), &mut due_operations),
             };
             sender.start_operations(due_operations.drain(..));
@@ -92,7 +103,7 @@ pub fn follow_schedule(
             if !is_turn_full && !has_more_completions {
                 let now = start.elapsed();
                 if now >= wake_time {
-                    wake_time = lock_cursor().reserve_wake_time(now);
+                    wake_time = if is_backup { now + BACKUP_DELAY } else { lock_cursor().reserve_wake_time(now) };
                 }
                 park_thread(&sender, now, wake_time);
             }
@@ -108,7 +119,13 @@ pub fn follow_schedule(
         }
     };
     std::thread::sleep(start.saturating_duration_since(Instant::now() + CANCELLATION_POLL_INTERVAL));
-    std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(run_thread)));
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let backup_count = core_count.saturating_sub(thread_count).min(MAX_BACKUP_THREAD_COUNT);
+    std::thread::scope(|scope| {
+        for index in 0..thread_count + backup_count {
+            scope.spawn(move || run_thread(index >= thread_count));
+        }
+    });
 }
 
 /// Sleeps until `wake_time` at the latest, or until `sender` has a result or a request to resend.
