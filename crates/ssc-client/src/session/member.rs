@@ -303,3 +303,44 @@ impl Member {
         std::mem::take(&mut self.attempts)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ssc_types::GroupId;
+
+    use super::*;
+
+    const ROUND_DURATION: Duration = Duration::from_millis(100);
+
+    /// Offers `offered_count` requests to a replica that completes `capacity` of them. Returns how many are sent.
+    fn run_round(member: &mut Member, now: Instant, offered_count: usize, capacity: usize) -> usize {
+        let first_tag = member.next_tag;
+        while member.attempts.len() < offered_count && !member.is_declining(now) {
+            let (id, nonce) = (RequestId::default(), Nonce([0; 16]));
+            let attempt = Attempt { operation: 0, id, nonce, send_time: now, is_large: false };
+            member.attempts.insert(member.next_tag, attempt);
+            member.next_tag += 1;
+        }
+        for tag in (first_tag..member.next_tag).skip(capacity) {
+            member.attempts.remove(&tag);
+            member.record_overload(now, ROUND_DURATION / 2);
+        }
+        member.raise_attempt_limit(member.attempts.len());
+        member.attempts = SequenceMap::default();
+        (member.next_tag - first_tag) as usize
+    }
+
+    #[test]
+    fn overloaded_replica_gets_its_capacity_and_at_most_twice_that() {
+        let mut now = Instant::now();
+        let mut member = Member::new(ReplicaId { group: GroupId(0), member: 0 }, now);
+        for (capacity, expected_count) in [(100, 200), (20, 40), (400, 800), (10_000, 5000)] {
+            let mut run_next_round = || {
+                now += ROUND_DURATION;
+                run_round(&mut member, now, 5000, capacity)
+            };
+            (0..5).for_each(|_| _ = run_next_round());
+            (0..20).for_each(|_| assert_eq!(run_next_round(), expected_count, "capacity = {capacity}"));
+        }
+    }
+}
