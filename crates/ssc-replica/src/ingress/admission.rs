@@ -20,6 +20,7 @@ use ssc_types::{DecayingPeak, Digest, MonotonicTime, MovingAverage};
 use crate::config::ReplicaSettings;
 use crate::dissemination::batch::MAX_BLOCK_COST_US;
 use crate::dissemination::batch_pool::MAX_UNCERTIFIED_REQUEST_BYTES;
+use crate::ingress::request_queue::RequestQueue;
 
 /// The scale at which the size of a batch is that of the settings.
 const FULL_SCALE: u64 = 1024;
@@ -49,9 +50,10 @@ const MAX_THROUGHPUT_FACTOR: f64 = 16.0;
 const OVERLOADED_QUEUE_WINDOW_COUNT: f64 = 0.75;
 /// How long the overload lasts after the queue has shed a request.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
-/// How much longer requests may wait while the disks limit the group. It then completes so few large requests that a
+/// How much longer requests may wait while the disks limit the group, if they are large or few. It then completes so few that a
 /// declined one could lose against the others until its expiry.
 const SLOW_DISK_QUEUE_DELAY: Duration = Duration::from_secs(5);
+const MAX_SLOW_DISK_REQUEST_COUNT: usize = 64;
 /// The cost of the blocks, per member, that is too small to explain a delay.
 const NEGLIGIBLE_MEMBER_COST_US: u64 = 1000;
 /// The number of services with queued requests or calls at which execution counts as overloaded. Fewer ones are declined singly.
@@ -176,9 +178,12 @@ impl Admission {
         self.batch_cost_us.saturating_mul(self.scale).div_ceil(FULL_SCALE).min(self.max_batch_cost_us)
     }
 
-    pub fn follow_disks(&mut self, max_batch_cost_us: u64, are_disks_slow: bool) {
+    /// Saturated cores also make the disks appear slow, and many small requests must not wait longer for that.
+    pub fn follow_disks(&mut self, max_batch_cost_us: u64, are_disks_slow: bool, queue: &RequestQueue) {
+        let has_few_requests = || queue.iter_sizes().nth(MAX_SLOW_DISK_REQUEST_COUNT).is_none();
+        let extends_wait = are_disks_slow && (queue.has_paced_request() || has_few_requests());
         self.max_batch_cost_us = max_batch_cost_us;
-        self.disk_delay = if are_disks_slow { SLOW_DISK_QUEUE_DELAY } else { Duration::ZERO };
+        self.disk_delay = if extends_wait { SLOW_DISK_QUEUE_DELAY } else { Duration::ZERO };
     }
 
     fn get_window_cost_us(&self) -> u64 {

@@ -222,6 +222,7 @@ mod tests {
 
     use super::*;
     use crate::dissemination::batch::{Batch, FULL_BATCH_BYTES};
+    use crate::ingress::admission::Admission;
 
     const MAX_FLOW_COST_US: u64 = 10_000;
 
@@ -317,6 +318,17 @@ mod tests {
         }
         assert_eq!(queue.remove_expired(Duration::from_millis(5), false).len(), 20);
         assert_eq!((queue.flows.len(), queue.iter_sizes().count(), queue.get_cost_us()), (1, 10, 50));
+    }
+
+    #[test]
+    fn slow_disks_extend_the_wait_only_for_few_or_large_requests() {
+        for (count, argument_bytes, is_extended) in [(10, 0, true), (1000, 0, false), (100, 10_000, true)] {
+            let (mut queue, mut admission) = (RequestQueue::default(), Admission::new(&Default::default(), 4));
+            assert_eq!(offer_queries(&mut queue, 0, 1, count, argument_bytes), count);
+            admission.follow_disks(u64::MAX, true, &queue);
+            let expiry_time = admission.get_expiry_time(Duration::from_secs(1)).unwrap();
+            assert_eq!(queue.remove_expired(expiry_time, true).is_empty(), is_extended, "{count} requests");
+        }
     }
 
     #[test]

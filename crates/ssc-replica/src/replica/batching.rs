@@ -145,6 +145,9 @@ impl Replica {
         self.clients.admission.remove_applied(now.monotonic, |digest| {
             self.pool.get(digest).is_none() && self.pool.find_certified_height(digest) <= applied_height
         });
+        let (max_cost_us, are_disks_slow) =
+            (self.write_throttle.get_max_batch_cost_us(), self.write_throttle.is_group_slow());
+        self.clients.admission.follow_disks(max_cost_us, are_disks_slow, &self.clients.request_queue);
         if let Some(expiry_time) = self.clients.admission.get_expiry_time(now.monotonic) {
             // Large requests also wait for slow links, and a decline would only make their client upload them again.
             let includes_paced = self.clients.admission.is_shedding(now.monotonic);
@@ -167,9 +170,6 @@ impl Replica {
             }
         }
         self.update_admission(now);
-        self.clients
-            .admission
-            .follow_disks(self.write_throttle.get_max_batch_cost_us(), self.write_throttle.is_group_slow());
         let batch_cost_us = self.clients.admission.get_batch_cost_us();
         let has_slices = self.exchange.has_slices() && self.pool.has_own_slice_capacity();
         let (queue, has_capacity) = (&self.clients.request_queue, self.clients.admission.has_batch_capacity());
