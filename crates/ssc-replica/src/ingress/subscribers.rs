@@ -61,6 +61,10 @@ impl Subscribers {
                 !clients.is_empty()
             });
         }
+        if !block.header.is_frozen() && block.header.reply_root != block.reply_tree.get_root() {
+            // The block was replayed without its events, before an ancestor granted the first lease.
+            return self.end_all_leases(outbox);
+        }
         let mut header = None;
         for leaf in std::mem::take(&mut block.events) {
             let Some(clients) = self.leases.get(&leaf.service) else { continue };

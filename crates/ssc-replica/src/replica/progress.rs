@@ -74,14 +74,10 @@ impl Replica {
         (entry.is_stored && entry.block.parent_digest == parent.block_digest).then_some(key)
     }
 
-    /// Returns `false` if the replica admits no requests and has no clients, and so needs only the state that a certified block leaves.
+    /// Returns `false` if the replica needs only the state that a certified block leaves. A waiter that is added later gets its reply
+    /// from the block that has its own batch.
     fn needs_replies(&self) -> bool {
-        let clients = &self.clients;
-        let has_clients = !clients.request_queue.is_empty()
-            || clients.batch_job_count > 0
-            || clients.subscribers.get_lease_count() > 0;
-        clients.waiters.get_count() > 0
-            || (self.availability.is_serving && (has_clients || !self.is_execution_delayed()))
+        self.clients.waiters.get_count() + self.clients.subscribers.get_lease_count() > 0
     }
 
     /// Starts the job for the next block, if there is one and the executor is free.

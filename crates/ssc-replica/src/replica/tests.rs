@@ -6,6 +6,7 @@ mod clock;
 mod divergence;
 mod forks;
 mod key_generation;
+mod lagging;
 mod module_loads;
 mod recovery;
 mod returning;
