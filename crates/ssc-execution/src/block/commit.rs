@@ -29,14 +29,13 @@ impl BlockContext<'_> {
         let (counters, growth_bytes) = (&mut self.state.counters, effects.get_growth_bytes());
         counters.storage_bytes = counters.storage_bytes.strict_add_signed(growth_bytes);
         service.storage_bytes = service.storage_bytes.strict_add_signed(growth_bytes);
-        service.timer_count = service.timer_count.strict_add_signed(effects.timers.get_count_change());
+        service.timer_count = service.timer_count.strict_add_signed(effects.get_timer_count_change());
         service.is_erasing |= effects.storage.starts_erasure;
         self.state.service_states.commit_writes(&effects.storage);
         if effects.has_only_storage_effects() {
             return Ok(service);
         }
-        let mut effects = std::mem::take(effects);
-        effects.timers.set_lineage(Lineage::split_depth(depth).0);
+        let effects = std::mem::take(effects);
 
         let mut one_way_key = key;
         if effects.one_way_slots.live_count > 0 {
@@ -46,8 +45,11 @@ impl BlockContext<'_> {
         }
         self.output.sent_signals = effects.timed_waits.map(|effects| effects.sent_signals).unwrap_or_default();
         self.commit_events(name, &mut service, effects.events);
-        self.add_cancelled_tasks(service.id, effects.timers.count_cancelled_tasks() as i64)?;
-        self.commit_timers(name, service.id, effects.timers);
+        if let Some(mut timers) = effects.timers {
+            timers.set_lineage(Lineage::split_depth(depth).0);
+            self.add_cancelled_tasks(service.id, timers.count_cancelled_tasks() as i64)?;
+            self.commit_timers(name, service.id, *timers);
+        }
         service.one_way_failure_count += effects.refusals.discarded_count;
         self.report_refusals(name, service.id, &effects.refusals);
         self.output.statistics.sent_call_count += effects.calls.len() as u64;

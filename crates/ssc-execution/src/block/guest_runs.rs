@@ -105,7 +105,12 @@ impl BlockContext<'_> {
     /// Gives the new timers and waits of `transaction` their numbers in the sequence of the group.
     fn assign_sequences(&mut self, transaction: &mut TransactionState, last_old_handle: Handle) {
         let offset = self.state.counters.allocate_sequences(transaction.effects.sequence_count);
-        transaction.effects.timers.iter_new_keys().for_each(|key| key.sequence += offset);
+        transaction
+            .effects
+            .timers
+            .iter_mut()
+            .flat_map(|timers| timers.iter_new_keys())
+            .for_each(|key| key.sequence += offset);
         for slot in transaction.slots.entries.iter_mut().rev().take_while(|slot| slot.handle > last_old_handle) {
             match &mut slot.state {
                 SlotState::Sleep(key) | SlotState::TimedWait { timer: key, .. } => key.sequence += offset,

@@ -285,8 +285,8 @@ impl BlockContext<'_> {
             check_transaction_during_upgrade(self, transaction)?;
         }
         if transaction.service.snapshot_id != 0 {
-            let TransactionState { service, effects, .. } = transaction;
-            let timer_keys = effects.timers.iter_deleted_keys(service.id);
+            let TransactionState { service, effects, key, .. } = transaction;
+            let timer_keys = effects.timers.iter().flat_map(|timers| timers.iter_deleted_keys(key.service_id));
             let event_keys = self.list_replaced_event_keys(service, &effects.events);
             let storage_keys = self.state.service_states.list_written_keys(&effects.storage);
             save_preimages(self, service, storage_keys.into_iter().chain(event_keys).chain(timer_keys))?;
@@ -301,13 +301,13 @@ impl BlockContext<'_> {
     }
 
     /// Prepares `slots` for a transaction, and returns the credits that were reserved for each callee.
-    fn release_reservations(&mut self, service_id: u64, slots: &mut Slots) -> BTreeMap<u64, Reservation> {
-        let mut reservations = BTreeMap::<_, Reservation>::new();
+    fn release_reservations(&mut self, service_id: u64, slots: &mut Slots) -> Option<BTreeMap<u64, Reservation>> {
+        let mut reservations = None::<BTreeMap<_, Reservation>>;
         for slot in &mut slots.entries {
             slot.is_awaited = false;
             if let SlotState::Reservation { callee, bytes } = slot.state {
                 self.state.credits.release_credit(callee, service_id, bytes);
-                let reservation = reservations.entry(callee.name_hash).or_default();
+                let reservation = reservations.get_or_insert_default().entry(callee.name_hash).or_default();
                 reservation.call_count += 1;
                 reservation.bytes += u64::from(bytes);
                 slot.state = SlotState::Ready;

@@ -72,12 +72,13 @@ pub struct Effects {
     pub calls: Vec<NewCall>,
     /// One-way calls get a record of their own, so that they neither enlarge nor outlast that of the invocation.
     pub one_way_slots: Slots,
-    pub timers: TimerEffects,
+    /// Most transactions have none, and even empty maps are slow to drop.
+    pub timers: Option<Box<TimerEffects>>,
     pub refusals: Refusals,
     pub events: EventEffects,
     pub timed_waits: Option<Box<TimedWaitEffects>>,
     /// The callees of its waits for credit, with the number of waits for each.
-    pub wait_counts: BTreeMap<Callee, usize>,
+    wait_counts: Option<BTreeMap<Callee, usize>>,
     wait_count: usize,
     sleep_count: u64,
     /// Its timers and waits have the sequence numbers from 1 to this one, until the group assigns theirs.
@@ -93,11 +94,20 @@ impl Effects {
     /// Returns whether a commit changes nothing but the log.
     pub fn is_empty(&self) -> bool {
         let has_events = !self.events.values.is_empty() || self.events.revokes_subscriptions;
-        !self.storage.has_writes() && !has_events && self.calls.is_empty() && self.timers.is_empty()
+        !self.storage.has_writes() && !has_events && self.calls.is_empty() && !self.has_timers()
+    }
+
+    fn has_timers(&self) -> bool {
+        self.timers.as_ref().is_some_and(|timers| !timers.is_empty())
+    }
+
+    /// Returns by how much a commit changes the number of timers.
+    pub fn get_timer_count_change(&self) -> i64 {
+        self.timers.as_ref().map_or(0, |timers| timers.get_count_change())
     }
 
     pub fn get_growth_bytes(&self) -> i64 {
-        self.storage.growth_bytes + self.timers.growth_bytes
+        self.storage.growth_bytes + self.timers.as_ref().map_or(0, |timers| timers.growth_bytes)
     }
 
     /// Returns the growth that a quota or a full disk can refuse. The record of a purge of events is never refused.
@@ -107,14 +117,14 @@ impl Effects {
 
     /// Returns the number of timers and sleeps of `service` with those of the transaction.
     pub fn count_timers(&self, service: &Service) -> u64 {
-        (service.timer_count + self.sleep_count).strict_add_signed(self.timers.get_count_change())
+        (service.timer_count + self.sleep_count).strict_add_signed(self.get_timer_count_change())
     }
 
     /// Returns whether a task needs no field but `storage`.
     pub fn has_only_storage_effects(&self) -> bool {
         let has_events = !self.events.values.is_empty() || self.events.revokes_subscriptions;
         let has_refusals = self.refused_call_count + self.refusals.count + self.refusals.discarded_count > 0;
-        let has_waits = self.sequence_count > 0 || !self.timers.is_empty() || self.timed_waits.is_some();
+        let has_waits = self.sequence_count > 0 || self.has_timers() || self.timed_waits.is_some();
         !(has_events || has_refusals || has_waits) && self.calls.is_empty() && self.log.is_empty()
     }
 
@@ -144,7 +154,7 @@ pub struct TransactionState<'a> {
     pub requested_method: Option<&'a MethodName>,
     pub slots: &'a mut Slots,
     /// By the hash of the callee, whose group may change during the wait.
-    pub reservations: BTreeMap<u64, Reservation>,
+    pub reservations: Option<BTreeMap<u64, Reservation>>,
     pub effects: Effects,
     /// A get or scan beyond this many reads ends the guest as out of fuel.
     pub max_read_count: u64,
@@ -181,6 +191,10 @@ impl<'a> TransactionState<'a> {
             max_search_count: u64::MAX,
             skipped_keys: None,
         }
+    }
+
+    fn find_reservation(&mut self, callee: Callee) -> Option<&mut Reservation> {
+        self.reservations.as_mut()?.get_mut(&callee.name_hash)
     }
 
     /// Applies the `limits` of a query, except for the fuel of its guest.
@@ -299,7 +313,8 @@ impl TransactionHost<'_, '_> {
         self.transaction.effects.storage = self.storage.finish_transaction();
         self.transaction.requested_method = None;
         let (Transaction { fuel_used, end }, effects) = (result?, &self.transaction.effects);
-        let timer_fuel = effects.schedule_fuel + effects.timers.read_bytes * DATA_BYTE_FUEL;
+        let timer_bytes = effects.timers.as_ref().map_or(0, |timers| timers.read_bytes);
+        let timer_fuel = effects.schedule_fuel + timer_bytes * DATA_BYTE_FUEL;
         Ok(GuestRun { end, cost: RunCost::new(fuel_used, &effects.storage, timer_fuel) })
     }
 
@@ -375,7 +390,8 @@ impl TransactionHost<'_, '_> {
         // A refused timer must not cancel its predecessor.
         let is_replacement = !timer.name.is_empty() && !is_too_late && self.cancel_timer(&timer.name)?;
         let timer_key = self.allocate_timer_key(delay_ms, is_too_late, is_replacement);
-        Ok(timer_key.map(|timer_key| self.transaction.effects.timers.add_timer(timer_key, timer)))
+        Ok(timer_key
+            .map(|timer_key| self.transaction.effects.timers.get_or_insert_default().add_timer(timer_key, timer)))
     }
 
     fn accept_call(&mut self, call: OutgoingCall<'_>) -> Result<Handle, Refusal> {
@@ -393,7 +409,7 @@ impl TransactionHost<'_, '_> {
         self.check_handle_limit(if is_one_way { &transaction.effects.one_way_slots } else { transaction.slots })?;
         let callee = Callee::resolve(self.block.routes, &service);
         let bytes = compute_task_bytes(argument.len());
-        if let Some(reservation) = self.transaction.reservations.get_mut(&callee.name_hash)
+        if let Some(reservation) = self.transaction.find_reservation(callee)
             && reservation.call_count > 0
             && reservation.bytes >= u64::from(bytes)
         {
@@ -438,12 +454,13 @@ impl TransactionHost<'_, '_> {
         let stalled_groups = ledgers.unavailable_groups.iter().filter(|group| **group != callee.group);
         let total_count =
             total_count - stalled_groups.map(|group| ledgers.waiters.count_group_waiters(*group)).sum::<usize>();
-        let callee_count = callee_count + effects.wait_counts.get(&callee).unwrap_or(&0);
+        let wait_counts = effects.wait_counts.get_or_insert_default();
+        let callee_count = callee_count + wait_counts.get(&callee).unwrap_or(&0);
         if (total_count + effects.wait_count + callee_count) as u64 >= limits.max_credit_waiter_count {
             return Err(Refusal::NoCredit);
         }
         effects.wait_count += 1;
-        *effects.wait_counts.entry(callee).or_default() += 1;
+        *wait_counts.entry(callee).or_default() += 1;
         let wait = CreditWait {
             callee,
             bytes: compute_task_bytes(argument_bytes),
@@ -582,8 +599,7 @@ impl Host for TransactionHost<'_, '_> {
     fn get_credit(&mut self, service: &ServiceName) -> Result<u32, HostError> {
         self.transaction.effects.depends_on_block.set(true);
         let callee = Callee::resolve(self.block.routes, service);
-        let reserved_count =
-            self.transaction.reservations.get(&callee.name_hash).map_or(0, |reservation| reservation.call_count);
+        let reserved_count = self.transaction.find_reservation(callee).map_or(0, |reservation| reservation.call_count);
         let Some(ledgers) = &mut self.ledgers else { return self.abandon_speculation(Ok(1)) };
         let available_count = ledgers.count_credits(callee, self.transaction.service.id);
         Ok(available_count.max(reserved_count).min(MAX_HANDLE.into()) as u32)
@@ -634,7 +650,7 @@ impl Host for TransactionHost<'_, '_> {
         let first_delay_ms = schedule.get_occurrence_time().get_ms_since(self.block.time);
         let declared_delay_ms = delay_ms.max(schedule.get_max_delay_ms());
         let timer = MethodTimer { schedule: Some(Box::new(schedule)), ..MethodTimer::new(name, method, argument) };
-        let (limits, timers) = (&self.block.registry.limits, &mut self.transaction.effects.timers);
+        let (limits, timers) = (&self.block.registry.limits, self.transaction.effects.timers.get_or_insert_default());
         if timers.read_bytes * DATA_BYTE_FUEL > limits.max_transaction_fuel {
             return Err(HostError::Trap(FailureReason::OutOfFuel, "the replaced timers are too large to read".into()));
         } else if declared_delay_ms > limits.max_timer_delay_ms {
@@ -651,7 +667,8 @@ impl Host for TransactionHost<'_, '_> {
         if self.ledgers.is_none() {
             return self.abandon_speculation(Ok(false));
         }
-        Ok(self.transaction.effects.timers.cancel_timer(&self.block.tree, self.transaction.service.id, name)?)
+        let timers = self.transaction.effects.timers.get_or_insert_default();
+        Ok(timers.cancel_timer(&self.block.tree, self.transaction.service.id, name)?)
     }
 
     fn wait_for_signal(&mut self, name: &[u8], is_pending: bool, timeout_ms: u64) -> Result<Handle, Refusal> {

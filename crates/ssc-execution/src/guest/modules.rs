@@ -50,7 +50,11 @@ impl ResidentModules {
     /// Makes module `id` the most recently used one, or returns `false` if it is not resident.
     pub fn mark_used(&mut self, id: u64) -> bool {
         let age = self.iter_newest_ids(MAX_RESIDENT_BYTES).position(|other| other == id);
-        age.map(|age| self.0.len() - 1 - age).map(|index| self.0[index..].rotate_left(1)).is_some()
+        if let Some(age @ 1..) = age {
+            let index = self.0.len() - 1 - age;
+            self.0[index..].rotate_left(1);
+        }
+        age.is_some()
     }
 
     pub fn is_resident(&self, id: u64) -> bool {

@@ -50,7 +50,8 @@ impl BlockContext<'_> {
             return Ok(Verdict::Discard(fail(message)));
         }
         if verdict.is_committed()
-            && let Err(message) = self.check_cancelled_tasks(transaction.service.id, &transaction.effects.timers)?
+            && let Some(timers) = &transaction.effects.timers
+            && let Err(message) = self.check_cancelled_tasks(transaction.service.id, timers)?
         {
             return Ok(Verdict::Discard(fail(message)));
         }
@@ -86,10 +87,11 @@ impl BlockContext<'_> {
         let event_bytes =
             self.compute_event_usage(service, &effects.events).compute_growth_bytes(&service.events.usage);
         let call_sizes = effects.calls.iter().map(|call| u64::from(compute_task_bytes(call.payload.argument.len())));
-        let timer_sizes = effects.timers.iter_new_timers().map(MethodTimer::measure_size);
+        let timer_bytes =
+            effects.timers.as_ref().map_or(0, |timers| timers.iter_new_timers().map(MethodTimer::measure_size).sum());
         DiskDemand {
             growth_bytes: effects.get_limited_growth_bytes() + event_bytes,
-            written_bytes: effects.storage.written_bytes + timer_sizes.sum::<u64>(),
+            written_bytes: effects.storage.written_bytes + timer_bytes,
             key_bytes: effects.storage.key_bytes,
             retained_bytes: suspended_bytes + call_sizes.sum::<u64>(),
         }

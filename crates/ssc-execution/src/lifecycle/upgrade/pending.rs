@@ -215,7 +215,13 @@ pub fn check_transaction_during_upgrade(
     transaction: &TransactionState,
 ) -> Result<(), StateError> {
     let TransactionState { name, service, effects, .. } = transaction;
-    check_effects(context, name, service, Some(&effects.storage), effects.timers.iter_new_timers())
+    check_effects(
+        context,
+        name,
+        service,
+        Some(&effects.storage),
+        effects.timers.iter().flat_map(|timers| timers.iter_new_timers()),
+    )
 }
 
 /// Passes a `timer` that gets a new key outside any transaction to the scan of its service's pending upgrade.
