@@ -108,6 +108,10 @@ impl Frontier {
         self.end_index
     }
 
+    pub fn prefetch_roots(&self) {
+        ssc_types::prefetch_value(&self.roots[..]);
+    }
+
     /// Returns whether it has one root per set bit of its end index, which the other methods require.
     pub fn is_well_formed(&self) -> bool {
         self.roots.len() == self.end_index.count_ones() as usize

@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use ssc_crypto::MerkleTree;
 use ssc_types::{
     Bytes, Direction, GroupId, Registry, StateError, StateRead, StateWrite, StreamFault, StreamGeneration, Timestamp,
+    prefetch_value,
 };
 
 use crate::accumulator::Frontier;
@@ -279,6 +280,28 @@ impl Streams {
         }
         *tree = MerkleTree::new(snapshots.iter().map(|pair| pair.head.compute_leaf()).collect());
         Ok(())
+    }
+
+    /// Starts to load all that a change of the streams with `peers` reads. Each pass follows the pointers that the previous
+    /// one has requested, so the cache misses of different peers overlap.
+    pub fn prefetch_pairs(&self, peers: impl Iterator<Item = GroupId> + Clone) {
+        let pairs =
+            peers.filter_map(|peer| self.pairs.get(peer.to_index()).zip(self.snapshot.pairs.get(peer.to_index())));
+        for (pair, snapshot) in pairs.clone() {
+            prefetch_value(pair);
+            prefetch_value(&**snapshot);
+        }
+        for (pair, _) in pairs.clone() {
+            prefetch_value(&*pair.outgoing);
+            prefetch_value(&*pair.incoming);
+            pair.segments.front().into_iter().chain(pair.segments.back()).for_each(prefetch_value);
+        }
+        for (pair, snapshot) in pairs {
+            pair.outgoing.frontier.prefetch_roots();
+            pair.incoming.frontier.prefetch_roots();
+            prefetch_value(&pair.incoming.history.acknowledged_heads[..]);
+            prefetch_value(&snapshot.recent_segments[..]);
+        }
     }
 
     fn mark_changed(&mut self, peer: GroupId) -> &mut Pair {

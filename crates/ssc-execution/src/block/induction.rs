@@ -37,6 +37,7 @@ impl BlockContext<'_> {
     }
 
     fn induct_slices(&mut self, slices: &[Slice], responses: &mut GroupedResponses) -> Result<(), StateError> {
+        self.state.streams.prefetch_pairs(slices.iter().map(Slice::get_source));
         let receivers = slices.iter().flat_map(|slice| slice.messages.iter()).flat_map(iter_receivers);
         // The lookups overlap only without the decoding between them.
         let receivers = Vec::from_iter(receivers.take(MAX_PREFETCHED_RESPONSE_COUNT));

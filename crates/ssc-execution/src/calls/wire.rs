@@ -283,6 +283,7 @@ impl Outbox {
 
     pub fn finish_block(&mut self, streams: &mut Streams) {
         self.used_groups.sort_unstable();
+        streams.prefetch_pairs(self.used_groups.iter().copied());
         for group in std::mem::take(&mut self.used_groups) {
             self.destinations[group.to_index()].is_used = false;
             self.close_messages(streams, group);

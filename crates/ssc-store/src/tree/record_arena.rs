@@ -1,6 +1,6 @@
 //! The writes to one partition of a memtable, as records in the order of their arrival.
 //!
-//! Appending writes memory sequentially, which the CPU prefetches. Reusing the memory of single records would miss the
+//! Appending writes memory sequentially, so it can be prefetched. Reusing the memory of single records would miss the
 //! CPU cache and the TLB on every write, so memory is reclaimed only in whole chunks, oldest first.
 
 use std::collections::VecDeque;
@@ -13,6 +13,8 @@ use crate::table::Entry;
 /// A longer value keeps the allocation in which it arrived, and its record holds an index.
 pub(super) const MAX_INLINE_VALUE_BYTES: usize = 2 << 10;
 const CHUNK_BYTES: usize = 64 << 10;
+/// An append prefetches the memory this far ahead of it.
+const APPEND_LOOKAHEAD_BYTES: usize = 1 << 10;
 /// `flags:u8 hash:u32 key_length:u32 value_length:u32 expiry:u64`, which the key and the value follow.
 const HEADER_BYTES: usize = 21;
 
@@ -170,6 +172,9 @@ impl RecordArena {
         let chunk = &mut self.chunks.last_mut().expect("a chunk has space").bytes;
         let offset = chunk.len() as u32;
         parts.iter().for_each(|part| chunk.extend_from_slice(part));
+        let spare_bytes = chunk.spare_capacity_mut();
+        let prefetch_end = spare_bytes.len().min(APPEND_LOOKAHEAD_BYTES);
+        prefetch_value(&spare_bytes[prefetch_end.saturating_sub(length)..prefetch_end]);
         self.unretired_bytes += length;
         RecordAddress { chunk_sequence, offset }
     }

@@ -12,7 +12,7 @@ use super::partition::compute_entry_size;
 use super::record_arena::{Write, WrittenValue};
 use super::write_digest::WriteHasher;
 
-const MAX_QUEUED_WRITE_COUNT: usize = 48;
+const MAX_QUEUED_WRITE_COUNT: usize = 192;
 
 #[derive(Default)]
 pub(super) struct WriteBuffer {
