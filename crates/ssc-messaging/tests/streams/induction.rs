@@ -54,7 +54,11 @@ proptest! {
                 let slice = source.build_slice(DESTINATION, start_index, max_bytes);
                 prop_assert!(slice.messages.get_encoding().len() <= max_bytes || slice.messages.count_messages() == Some(1));
                 prop_assert!(codec::encode(&slice).len() <= slice.get_size_bytes());
+                let (mut other_streams, hashed_slice) = (destination.streams.clone(), slice.clone());
+                hashed_slice.precompute_digests();
+                other_streams.induct_slice(&destination.registry, &hashed_slice, Timestamp(0)).unwrap();
                 actual.extend(destination.induct_slice(&slice, 0).unwrap());
+                prop_assert_eq!(format!("{other_streams:?}"), format!("{:?}", destination.streams));
                 prop_assert_eq!(destination.induct_slice(&slice, 0), Ok(Vec::new()));
             }
         }

@@ -217,8 +217,12 @@ impl BlockLog {
     }
 
     pub fn find_certified_key(&self, height: Height) -> Option<BlockKey> {
+        // Every round of the event loop asks for uncertified heights, which need no search of the index.
+        if height > self.certified_height {
+            return None;
+        }
         let (&key, _) = self.index.range((height, Digest::default())..).next()?;
-        (key.0 == height && height <= self.certified_height).then_some(key)
+        (key.0 == height).then_some(key)
     }
 
     /// Returns the digest of the certified block at `height`, if the log has that block or its child.
