@@ -208,6 +208,18 @@ pub(super) fn refresh_routes(context: &mut BlockContext, peer: GroupId, names: &
     start_hold(context, HoldKind::Refresh, peer, callees);
 }
 
+/// Replaces the refreshes of `names` by new ones, because an answer that is in transit may name an earlier host.
+pub(super) fn restart_refreshes(context: &mut BlockContext, names: &HashRanges) -> Result<(), StateError> {
+    let refreshes = context.state.moves.holds.iter().filter(|(_, hold)| hold.kind == HoldKind::Refresh);
+    let parts = refreshes.map(|(id, hold)| (*id, hold.peer, hold.callees.compute_intersection(names)));
+    for (hold_id, peer, callees) in Vec::from_iter(parts.filter(|(.., callees)| !callees.is_empty())) {
+        // The new hold takes over the calls and the fences.
+        start_hold(context, HoldKind::Refresh, peer, callees.clone());
+        release_hold(context, hold_id, Some(peer), &callees)?;
+    }
+    Ok(())
+}
+
 /// Returns the group for which a change of the path to one of `names` waits.
 pub(super) fn find_unfinished_hold(context: &BlockContext, names: &HashRanges) -> Option<GroupId> {
     let is_affected = |hold: &&Hold| !matches!(hold.kind, HoldKind::Callers(_)) && hold.callees.has_overlap(names);

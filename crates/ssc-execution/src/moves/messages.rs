@@ -206,7 +206,7 @@ pub fn induct_move_message(context: &mut BlockContext, peer: GroupId, message: &
             handle_retransmission(context, (peer, batch_id), offset, message, bytes.min(encoding.len() as u64))?
         }
         Ok(MoveMessage::Repair(batches)) => finish_repair(context, peer, batches)?,
-        Ok(MoveMessage::SettlementRequest(id, names)) => handle_settlement_request(context, peer, id, names),
+        Ok(MoveMessage::SettlementRequest(id, names)) => handle_settlement_request(context, peer, id, names)?,
         Ok(MoveMessage::SettlementConfirmation(id)) => handle_settlement_confirmation(context, peer, id),
         Ok(MoveMessage::RetiredPage(source, certificate)) => store_retired_page(context, source, &certificate)?,
         Ok(MoveMessage::Retired) | Err(_) => {}

@@ -13,7 +13,7 @@ use ssc_types::{GroupId, HashRanges, ServiceName, StateError, StateWrite};
 
 use super::call_fences::confirm_call_fence;
 use super::destination::IncomingBatch;
-use super::holds::refresh_routes;
+use super::holds::{refresh_routes, restart_refreshes};
 use super::messages::{DestinationMessage, MoveMessage, send_move_message};
 use super::space::GRANT_SHARE_DIVISOR;
 use super::trust::{may_host_names, may_speak_for};
@@ -184,11 +184,17 @@ pub fn count_arrived_bytes(context: &mut BlockContext, source: GroupId, bytes: u
     }
 }
 
-pub(super) fn handle_settlement_request(context: &mut BlockContext, host: GroupId, id: u64, names: HashRanges) {
+pub(super) fn handle_settlement_request(
+    context: &mut BlockContext,
+    host: GroupId,
+    id: u64,
+    names: HashRanges,
+) -> Result<(), StateError> {
     if !may_speak_for(context, host, names.get_ranges()) {
         send_move_message(context, host, &MoveMessage::SettlementConfirmation(id));
-        return;
+        return Ok(());
     }
+    restart_refreshes(context, &names)?;
     // The redirect of the source may arrive later, and changes no route that leads to an earlier host.
     for (peer, stale_names) in context.state.moves.routes.split_by_group(&names) {
         if peer != host && peer != context.group {
@@ -197,6 +203,7 @@ pub(super) fn handle_settlement_request(context: &mut BlockContext, host: GroupI
     }
     context.tree.put_record(&build_request_key((host, id)), &names, false);
     context.state.moves.settlements.requests.insert((host, id), names);
+    Ok(())
 }
 
 pub(super) fn handle_settlement_confirmation(context: &mut BlockContext, peer: GroupId, id: u64) {

@@ -60,6 +60,29 @@ fn name_keeps_moving_between_large_disks_while_a_group_with_calls_to_it_is_stopp
 }
 
 #[test]
+fn answer_of_an_earlier_host_changes_no_route_after_the_settlement_request_of_a_later_one() {
+    let (mut cluster, [callee, _, caller]) = start_cluster([0, 1, 2], &[]);
+    [1, 0].into_iter().for_each(|destination| cluster.move_service(&callee, destination));
+    cluster.drain_work();
+    let (run_count, hash) = (cluster.count_runs(&callee), callee.parse::<ServiceName>().unwrap().compute_hash());
+    // Group 2 refreshes its route, and the answer of group 1 stays in their stream.
+    cluster.stalled_stream = Some((GroupId(1), GroupId(2)));
+    cluster.move_service(&callee, 1);
+    let call_count = cluster.send_one_way_calls(&caller, &callee, 1, 0);
+    cluster.run_rounds(10);
+    let call_count = call_count + cluster.send_one_way_calls(&caller, &callee, 1, 0);
+    cluster.move_service(&callee, 0);
+    cluster.run_rounds(10);
+    cluster.stalled_stream = None;
+    for _ in 0..20 {
+        cluster.run_rounds(1);
+        assert_eq!(cluster.groups[2].replica.executor.get_routes().unwrap().route_hash(hash), GroupId(0));
+    }
+    assert_eq!(cluster.count_runs(&callee), run_count + call_count);
+    cluster.finish_test();
+}
+
+#[test]
 fn third_host_reserves_the_grants_of_an_unsettled_move() {
     let value_counts = [true, false].map(|is_settled| {
         let (mut cluster, [callee, _, store, _]) = start_cluster([0, 1, 2, 3], &[0, 1]);
