@@ -34,10 +34,10 @@ pub struct RowChange {
 pub struct RecurringTimer {
     pub interval_ms: u32,
     pub run_count: u32,
-    sleep_ms: u32,
-    max_retry_count: u32,
+    pub sleep_ms: u32,
+    pub max_retry_count: u32,
     /// Whether updates cancel it before they set it again, which changes its phase.
-    is_restarted: bool,
+    pub is_restarted: bool,
 }
 
 impl RecurringTimer {
@@ -176,9 +176,8 @@ impl Simulation {
                 matches!(&record.operation, Operation::LocalStep(step) if step.id == id)
                     && record.get_reply().is_some_and(|reply| reply[..] == [0; 4])
             });
-            // A move whose handoff is delayed also changes the phase.
             let moves = &self.scenario.moves;
-            let keeps_phase = !(timer.is_restarted || moves.moves_slots || moves.services.contains(&service));
+            let may_move = moves.moves_slots || moves.services.contains(&service);
             for audit_index in 0.. {
                 let index = self.clients.records.len();
                 let delay = AUDIT_INTERVAL * u32::from(audit_index > 0);
@@ -188,7 +187,7 @@ impl Simulation {
                 if entry.is_empty() && !has_started {
                     break;
                 }
-                if check_timer_runs(timer, keeps_phase, &entry)? {
+                if check_timer_runs(timer, may_move, &entry)? {
                     self.count_occurrence("recurring_timer");
                     break;
                 }

@@ -70,6 +70,12 @@ impl MoveStep {
         self.progress.map(|(_, time)| time)
     }
 
+    /// Returns whether it polls a move that may include `name`.
+    pub fn polls_move_of(&self, name: &ServiceName) -> bool {
+        matches!(self.action, Action::Inspect(Inspection::DescribeMove(_)))
+            && self.service.as_ref().is_none_or(|service| service == name)
+    }
+
     /// Returns whether its reply is a [`MoveStatus`].
     fn has_status(&self) -> bool {
         matches!(self.action, Action::StartMove(_) | Action::Inspect(Inspection::DescribeMove(_)))

@@ -252,8 +252,18 @@ impl Simulation {
         let is_later_poll =
             |record: &Record| matches!(record.operation, Operation::MoveStep(_)) && record.first_start_time > end_time;
         self.wait_until(Property::Isolation, "the operations that avoid the group without quorum", |simulation| {
+            // An upgrade needs the calls that follow a handoff, so it waits for a move that was unfinished at the outage.
+            let awaits_arrival = |record: &Record| {
+                let Operation::Deploy { service, .. } = record.operation else { return false };
+                let name = &simulation.scenario.services[service];
+                simulation.clients.iter_unanswered().any(|other| {
+                    other.group == group
+                        && matches!(&other.operation, Operation::MoveStep(step) if step.polls_move_of(name))
+                })
+            };
             simulation.clients.iter_unanswered().all(|record| {
                 record.group == group
+                    || awaits_arrival(record)
                     || is_later_poll(record)
                     || record.operation.involves_group(&simulation.scenario, group)
             })

@@ -262,10 +262,18 @@ impl Cluster {
     }
 }
 
+/// Returns the text logs below `directory`. It follows no link.
+fn list_log_files(directory: &std::path::Path) -> Vec<std::path::PathBuf> {
+    let list_entry = |entry: std::fs::DirEntry| match entry.path() {
+        path if entry.file_type().is_ok_and(|kind| kind.is_dir()) => list_log_files(&path),
+        path => Vec::from_iter(path.extension().is_some_and(|extension| extension == "log").then_some(path)),
+    };
+    std::fs::read_dir(directory).into_iter().flatten().flatten().flat_map(list_entry).collect()
+}
+
 impl Drop for Cluster {
     fn drop(&mut self) {
-        let replica_logs = std::fs::read_dir(self.get_path(".ssc/logs")).into_iter().flatten().flatten();
-        for path in replica_logs.map(|entry| entry.path()).chain([self.get_path("dev.log")]) {
+        for path in list_log_files(self.directory.path()) {
             let log = std::fs::read_to_string(&path).unwrap_or_default();
             let lines = Vec::from_iter(log.lines());
             if std::thread::panicking() {

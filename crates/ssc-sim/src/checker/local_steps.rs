@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use ssc_types::{EventIndex, RejectionReason};
+use ssc_types::{EventIndex, MAX_CLOCK_SKEW_MS, RejectionReason};
 
 use super::{Property, Violation, require};
 use crate::client::Record;
@@ -49,7 +49,9 @@ pub fn compute_purge_bounds(records: &[Record], service: ServiceIndex, read: &Re
 /// `entry` has the number of active runs, its maximum, and the low 32 bits of the block times at which `timer` was set and
 /// at which each run committed. While timer time is ahead, a run may precede its occurrence and has the time 0. Returns whether
 /// the last run has ended.
-pub fn check_timer_runs(timer: RecurringTimer, keeps_phase: bool, entry: &[u8]) -> Result<bool, Violation> {
+///
+/// A move changes the phase only if its handoff takes longer than [`MAX_CLOCK_SKEW_MS`], so only between runs that far apart.
+pub fn check_timer_runs(timer: RecurringTimer, may_move: bool, entry: &[u8]) -> Result<bool, Violation> {
     let words = decode_words(entry);
     let [active_count, max_active_count, start_ms, ref run_times_ms @ ..] = words[..] else {
         return Err(Violation { property: Property::Timers, message: format!("{timer:?} has stored {entry:?}") });
@@ -59,7 +61,17 @@ pub fn check_timer_runs(timer: RecurringTimer, keeps_phase: bool, entry: &[u8]) 
         run_times_ms.iter().filter(|time_ms| **time_ms != 0).map(|time_ms| time_ms.wrapping_sub(start_ms)),
     );
     // The first occurrence is one interval after the start.
-    let occurrences = [0].into_iter().chain(delays_ms.iter().map(|delay_ms| delay_ms / timer.interval_ms));
+    let times_ms = [&[0], &delays_ms[..]].concat();
+    let series =
+        times_ms.chunk_by(|earlier, later| !may_move || u64::from(later.wrapping_sub(*earlier)) <= MAX_CLOCK_SKEW_MS);
+    let runs_once_per_occurrence = series.enumerate().all(|(index, times_ms)| {
+        (0..if index == 0 { 1 } else { timer.interval_ms }).any(|phase_ms| {
+            times_ms
+                .iter()
+                .map(|time_ms| (time_ms + phase_ms) / timer.interval_ms)
+                .is_sorted_by(|earlier, later| earlier < later)
+        })
+    });
     // Whatever the phases are, occurrences are at least one interval apart, and each follows the previous run.
     let is_spaced = delays_ms.first().is_none_or(|delay_ms| *delay_ms >= timer.interval_ms)
         && (0..delays_ms.len()).all(|index| {
@@ -67,11 +79,31 @@ pub fn check_timer_runs(timer: RecurringTimer, keeps_phase: bool, entry: &[u8]) 
             (0..).zip(earlier_ms).all(|(count, time_ms)| delays_ms[index] > time_ms + count * timer.interval_ms)
         });
     require!(
-        is_spaced
-            && (!keeps_phase || occurrences.is_sorted_by(|earlier, later| earlier < later))
-            && run_times_ms.len() <= timer.run_count as usize,
+        is_spaced && (timer.is_restarted || runs_once_per_occurrence) && run_times_ms.len() <= timer.run_count as usize,
         Property::Timers,
         "{timer:?} has run after {delays_ms:?} ms"
     );
     Ok(active_count == 0 && run_times_ms.len() == timer.run_count as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn occurrence_may_repeat_in_another_phase_only_after_a_delayed_handoff() {
+        let timer =
+            RecurringTimer { interval_ms: 100, run_count: 4, sleep_ms: 1, max_retry_count: 0, is_restarted: false };
+        for (delays_ms, may_move, is_valid) in [
+            (&[100, 101][..], true, false),
+            (&[100, 250, 290], true, false),
+            (&[100, 6010, 6090, 6190], true, true),
+            (&[100, 6010, 6090, 6190], false, false),
+            (&[100, 6010, 6020, 6105], true, false),
+        ] {
+            let words = [0u32, 1, 0].iter().chain(delays_ms);
+            let entry = Vec::from_iter(words.flat_map(|word| word.to_le_bytes()));
+            assert_eq!(check_timer_runs(timer, may_move, &entry).is_ok(), is_valid, "{delays_ms:?}");
+        }
+    }
 }
