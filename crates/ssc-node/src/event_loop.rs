@@ -232,6 +232,8 @@ impl EventLoop {
             if let Some(sample) = self.contention.poll_sample(start_time) {
                 self.replica.set_cpu_contention(sample.contention);
                 self.replica.observe_steal(sample.steal_fraction, sample.duration);
+                let fractions = self.peers.iter_member_connections().map(|id| self.endpoint.poll_loss_fraction(id));
+                self.replica.observe_packet_loss(fractions.collect(), sample.duration);
                 self.lanes.observe_cpu_sample(sample);
             }
             self.replica.set_threads(self.lanes.get_thread_count(), self.lanes.has_execution_thread());

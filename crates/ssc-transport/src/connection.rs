@@ -128,6 +128,7 @@ pub(crate) struct Connection {
     pub(crate) silent_ticks: u32,
     /// The size of all that was read from the socket.
     pub(crate) received_bytes: u64,
+    pub(crate) loss_meter: crate::loss_meter::LossMeter,
     /// The share of this connection in the endpoint's total of buffered bytes.
     pub(crate) accounted_bytes: usize,
 }
@@ -172,6 +173,7 @@ impl Connection {
             idle_ticks: 0,
             silent_ticks: 0,
             received_bytes: 0,
+            loss_meter: Default::default(),
             accounted_bytes: 0,
         })
     }

@@ -266,6 +266,11 @@ impl Endpoint {
         self.connections.get(&id).map_or(0, |connection| connection.received_bytes)
     }
 
+    /// Returns the fraction of the packets that a connection has sent since the last call and that were lost.
+    pub fn poll_loss_fraction(&mut self, id: ConnectionId) -> f64 {
+        self.connections.get_mut(&id).map_or(0.0, |connection| connection.loss_meter.poll_fraction(&connection.socket))
+    }
+
     /// Returns the traffic of all authenticated connections so far.
     pub fn get_traffic(&self) -> TrafficCounters {
         self.context.traffic

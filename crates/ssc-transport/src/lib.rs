@@ -26,6 +26,7 @@ mod error;
 mod event;
 mod frame;
 mod hello;
+mod loss_meter;
 mod resolver;
 mod settings;
 mod tls;

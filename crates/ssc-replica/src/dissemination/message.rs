@@ -40,7 +40,7 @@ pub struct LoadReport {
     pub is_disk_slow: bool,
     /// The number of pairs of streams that it carries as the leader.
     pub carried_pair_count: u16,
-    /// The thousandths of the CPU time of its host that the hypervisor has recently withheld.
+    /// The thousandths of the CPU time of its host that the hypervisor has recently withheld, plus a multiple of those of its packets that were lost.
     pub steal_permille: u16,
     /// The part of the time since its previous measurement in which it was busy.
     pub busy_percent: u8,

@@ -7,6 +7,7 @@
 //!
 //! Under load those delays hide a host that loses half of its CPU time, so members also report their steal time. It depends neither on
 //! the load nor on the role, so a small difference suffices: the leader resigns, and at a larger one a member is slow.
+//! The same holds for packet loss, which therefore counts as steal time.
 //!
 //! A member is on *standby* while it leads, lags, drains, has stopped reporting or is slow. It still votes and signs.
 //! Each member judges only itself, by medians that f peers cannot move beyond the honest reports. So they cannot make a
@@ -38,6 +39,8 @@ const MIN_EXCESS_COUNT: u32 = 3;
 const STEAL_SMOOTHING_DURATION: Duration = Duration::from_millis(1500);
 /// The steal time of a member is compared with this multiple of that of its peers; see `journal/steal-time.md`.
 const STEAL_MULTIPLE: f64 = 1.25;
+/// A loss of 1% of the packets counts as this many percent of steal time; see `journal/bugs/lossy-leader.md`.
+const LOSS_MULTIPLE: f64 = 3.0;
 /// The excess in thousandths at which a leader resigns, and at which a member is slow. It stays slow down to half of that.
 const LEADER_STEAL_MARGIN: f64 = 40.0;
 const SLOW_STEAL_MARGIN: f64 = 200.0;
@@ -75,7 +78,8 @@ pub(crate) struct LoadBalancer {
     is_slow: bool,
     has_extra_load: bool,
     steal_permille: f64,
-    /// By how much that exceeded the steal time of the peers at the last measurement.
+    loss_permille: f64,
+    /// By how much their weighted sum exceeded that of the peers at the last measurement.
     steal_excess_permille: f64,
     has_high_steal: bool,
     /// The number of report intervals until the standby for a lag ends.
@@ -88,6 +92,11 @@ pub(crate) struct LoadBalancer {
     /// One bit per interval: whether that took half of it, while a quorum of peers had fast disks.
     disk_history: u8,
     pub resignation_count: u64,
+}
+
+fn update_mean_permille(mean: &mut f64, fraction: f64, duration: Duration) {
+    let weight = duration.div_duration_f64(duration + STEAL_SMOOTHING_DURATION);
+    *mean += weight * (1000.0 * fraction.clamp(0.0, 1.0) - *mean);
 }
 
 impl LoadBalancer {
@@ -162,8 +171,18 @@ impl LoadBalancer {
     }
 
     pub fn observe_steal(&mut self, fraction: f64, duration: Duration) {
-        let weight = duration.div_duration_f64(duration + STEAL_SMOOTHING_DURATION);
-        self.steal_permille += weight * (1000.0 * fraction.clamp(0.0, 1.0) - self.steal_permille);
+        update_mean_permille(&mut self.steal_permille, fraction, duration);
+    }
+
+    /// Records the loss that more than f links have, so that f peers cannot cause it.
+    pub fn observe_packet_loss(&mut self, mut fractions: Vec<f64>, duration: Duration) {
+        fractions.sort_unstable_by(|left, right| right.total_cmp(left));
+        let fraction = fractions.get((fractions.len() / 2).max(self.get_fault_tolerance())).copied();
+        update_mean_permille(&mut self.loss_permille, fraction.unwrap_or(0.0), duration);
+    }
+
+    fn compute_weighted_steal_permille(&self) -> f64 {
+        self.steal_permille + LOSS_MULTIPLE * self.loss_permille
     }
 
     pub fn get_steal_percent(&self) -> u8 {
@@ -309,7 +328,10 @@ impl LoadBalancer {
     /// Returns by how much the own steal time exceeds that of f + 1 peers that could lead, of which one is honest.
     fn compare_steal_permille(&self) -> Option<f64> {
         let values = self.collect_values(|_, report| report.can_lead().then_some(report.steal_permille.into()));
-        Some(self.steal_permille - STEAL_MULTIPLE * f64::from(*values.get(self.get_fault_tolerance())?))
+        Some(
+            self.compute_weighted_steal_permille()
+                - STEAL_MULTIPLE * f64::from(*values.get(self.get_fault_tolerance())?),
+        )
     }
 
     /// Returns whether this replica is so slow that it should carry no streams and clients.
@@ -348,6 +370,7 @@ impl LoadBalancer {
                 excess_us,
                 response_delay_us,
                 steal_permille = self.steal_permille as u16,
+                loss_permille = self.loss_permille as u16,
                 "resigning, because this replica responds much slower than its peers"
             );
             self.may_resign = false;
@@ -364,7 +387,7 @@ impl LoadBalancer {
             link_delays_us: self.link_delays_us.clone(),
             is_lagging: self.lag_count > 0,
             is_slow: self.is_slow(),
-            steal_permille: self.steal_permille as u16,
+            steal_permille: self.compute_weighted_steal_permille() as u16,
             busy_percent: self.busy_percent,
             pause_us: pause.as_micros() as u32,
         }
@@ -524,6 +547,22 @@ mod tests {
             balancer.observe_steal(f64::from(own_permille) / 1000.0, Duration::from_secs(100));
             assert!(balancer.measure_delays(REPORT_INTERVAL, 0, false));
             assert_eq!((balancer.poll_resignation(), balancer.is_slow()), (resigns, is_slow), "{peer_permilles:?}");
+        }
+    }
+
+    #[test]
+    fn leader_resigns_within_2_s_for_packet_loss_on_most_links_but_not_on_f() {
+        for (fractions, resigns) in [
+            (&[0.05; 6][..], true),
+            (&[0.05; 4], true),
+            (&[0.005; 6], false),
+            (&[1.0, 1.0, 0.0, 0.0], false),
+            (&[1.0, 1.0], false),
+        ] {
+            let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
+            (0..4).for_each(|_| balancer.observe_packet_loss(fractions.to_vec(), Duration::from_millis(500)));
+            run_rounds(&mut balancer, 1, 50, &[25_000; 6]);
+            assert_eq!(balancer.poll_resignation(), resigns, "{fractions:?}");
         }
     }
 

@@ -75,6 +75,11 @@ impl Replica {
         self.load_balancer.observe_steal(fraction, duration);
     }
 
+    /// Records, for each connected member of the group, the fraction of the packets to it that were lost during the last `duration`.
+    pub fn observe_packet_loss(&mut self, fractions: Vec<f64>, duration: Duration) {
+        self.load_balancer.observe_packet_loss(fractions, duration);
+    }
+
     /// Returns the leader. The next block waits for it, so the driver writes to it first.
     pub fn get_leader(&self) -> ReplicaId {
         ReplicaId { member: self.consensus.get_status().leader, ..self.config.id }

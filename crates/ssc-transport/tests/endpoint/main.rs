@@ -379,3 +379,20 @@ fn unresolvable_address_fails_the_dial() {
     let error = fixture.dial_until_failure(fixture.create_client(), SERVER);
     assert!(error.starts_with("cannot resolve \"localhost\""), "{error}");
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn sender_measures_the_packets_that_the_receiver_drops() {
+    let mut fixture = Fixture::new(EndpointSettings::default());
+    let mut peer = Side::new(&fixture.registry, Some((PEER, &fixture.keys[1].identity)), EndpointSettings::default());
+    let (connection, _) = fixture.connect(&mut peer);
+    let switch = fixture.server.endpoint.get_partition_switch();
+    switch.set_packet_loss(Some(PEER), 1.0).unwrap();
+    fixture.server.run_round();
+    peer.endpoint.send(connection, "lost".into(), Priority::High);
+    fixture.run_until(&mut peer, |peer, _| peer.endpoint.poll_loss_fraction(connection) > 0.0);
+    assert_eq!(fixture.server.list_messages(), [] as [&Bytes; 0]);
+    switch.set_packet_loss(Some(PEER), 0.0).unwrap();
+    fixture.run_until(&mut peer, |_, server| !server.list_messages().is_empty());
+    fixture.run_until(&mut peer, |peer, _| peer.endpoint.poll_loss_fraction(connection) == 0.0);
+}
