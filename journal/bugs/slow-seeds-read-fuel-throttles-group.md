@@ -10,6 +10,4 @@
   Seeds 0 to 143 pass, the slowest in 74 s. The simulator is unchanged.
 - **Open:** the meter still forgets only over 4,096 reads.
 - **Open:** seeds with slow reads still omit the row workload. With it and both changes, seeds 3000 to 3299 passed, but the slowest took 116 of its 120 s.
-- **Open:** a run of seeds from 5000000 on `aa744b3c`, which was stopped before its 500th, had two timeouts. In seed 5000376, after 22 slow-disk faults, one service still had a runnable
-  backlog after 120 s, which looks like this bug. In seed 5000244, upgrades of a service waited while a group was down, which looks like
-  [suspects-14](suspects-14-outage-blocks-unrelated-commands.md). Neither cause is confirmed.
+- The timeouts of the seeds [5000376](slow-cooldowns-read-fuel-is-multiplied.md) and [5000244](../test-strictness.md#a-new-excuse-of-the-simulator) had other causes.

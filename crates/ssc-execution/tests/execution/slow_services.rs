@@ -92,3 +92,18 @@ fn slow_service_with_short_tasks_does_not_wait_for_the_cooldowns_of_others() {
     compare_variants(&cluster);
     cluster.finish_test();
 }
+
+/// The expected failure of slow-cooldowns. The read fuel is already a time, and the slowdown of other tasks multiplies it.
+#[test]
+#[should_panic(expected = "waits for a cooldown")]
+fn short_task_of_a_slow_service_starts_no_cooldown_by_its_read_fuel() {
+    let (mut cluster, [name]) = Cluster::with_services(build_limits(), [0]);
+    let slow_services = [(name.parse().unwrap(), SLOWDOWN)].into_iter().collect();
+    // The reads of a task take about a fifth of a block.
+    let read_fuel = cluster.registry.limits.max_block_fuel / 100;
+    cluster.set_costs(0, Costs { slow_services, read_fuel, ..Costs::default() });
+    cluster.call_update::<()>(&name, "set_numbers", (Vec::from_iter(0..20), 1));
+    let id = cluster.submit_update(&name, "append", ("x",));
+    cluster.run_rounds(1);
+    assert!(cluster.outcomes.contains_key(&id), "the next task waits for a cooldown");
+}
