@@ -36,16 +36,12 @@ impl HashBatch {
 
 /// Returns [`Request::compute_id`] of each of `requests`.
 pub fn compute_request_ids(requests: &[Request], cluster: ClusterId, group: GroupId) -> Vec<RequestId> {
-    // The inputs of signed and unsigned requests differ in length, so only separate batches fill the lanes.
-    let get_batch_index = |request: &Request| usize::from(request.get_sender().is_some());
-    let mut batches = [(); 2].map(|()| HashBatch::with_capacity(requests.len()));
+    let mut batch = HashBatch::with_capacity(requests.len());
     for request in requests {
-        let push_parts = |parts: &[&[u8]]| batches[get_batch_index(request)].push_parts(Domain::Request, parts);
+        let push_parts = |parts: &[&[u8]]| batch.push_parts(Domain::Request, parts);
         request.compute_reference().visit_id_parts(cluster, group, request.get_sender(), push_parts);
     }
-    let mut digests = batches.map(|batch| batch.compute_digests().into_iter());
-    let take_id = |request| RequestId(digests[get_batch_index(request)].next().expect("one digest per request").0);
-    requests.iter().map(take_id).collect()
+    batch.compute_digests().into_iter().map(|digest| RequestId(digest.0)).collect()
 }
 
 #[cfg(test)]
