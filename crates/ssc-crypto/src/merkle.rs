@@ -129,7 +129,12 @@ pub fn compute_root_from_proof(
     leaves: &[(u32, Digest)],
     proof: &[Digest],
 ) -> Result<Digest, ProofError> {
-    walk_proof(leaf_count, leaves, proof, |_, _| {})
+    walk_proof(leaf_count, leaves, proof, |_, [left, right]| hash_merkle_node(left, right))
+}
+
+/// Returns the error of [`compute_root_from_proof`] for one leaf at `leaf_index`, without hashing anything.
+pub fn check_proof_length(leaf_count: u32, leaf_index: u32, proof: &[Digest]) -> Result<(), ProofError> {
+    walk_proof(leaf_count, &[(leaf_index, Digest::default())], proof, |_, _| Digest::default()).map(drop)
 }
 
 /// Turns one `proof` for all of `leaves` into one proof for each, which reveals nothing but digests about the others.
@@ -139,7 +144,10 @@ pub fn split_proof(
     proof: &[Digest],
 ) -> Result<Vec<Vec<Digest>>, ProofError> {
     let mut children = BTreeMap::new();
-    walk_proof(leaf_count, leaves, proof, |position, pair| _ = children.insert(position, pair.map(|node| *node)))?;
+    walk_proof(leaf_count, leaves, proof, |position, [left, right]| {
+        children.insert(position, [*left, *right]);
+        hash_merkle_node(left, right)
+    })?;
     let height = u64::from(leaf_count).next_power_of_two().ilog2();
     let build_proof = |leaf_index: u32| {
         let path = (0..height).map(|depth| (depth, leaf_index >> depth));
@@ -148,12 +156,12 @@ pub fn split_proof(
     Ok(leaves.iter().map(|leaf| build_proof(leaf.0)).collect())
 }
 
-/// Returns the root. `visit_pair` gets each pair of siblings, with their depth and the index of their parent.
+/// Returns the root. `merge_pair` gets each pair of siblings, with their depth and the index of their parent, and returns that parent.
 fn walk_proof(
     leaf_count: u32,
     leaves: &[(u32, Digest)],
     proof: &[Digest],
-    mut visit_pair: impl FnMut((u32, u32), [&Digest; 2]),
+    mut merge_pair: impl FnMut((u32, u32), [&Digest; 2]) -> Digest,
 ) -> Result<Digest, ProofError> {
     if !leaves.is_sorted_by(|left, right| left.0 < right.0) || leaves.last().is_none_or(|leaf| leaf.0 >= leaf_count) {
         return Err(ProofError::InvalidIndices(leaf_count));
@@ -166,10 +174,7 @@ fn walk_proof(
         let (mut read_index, mut parent_count) = (0, 0);
         while let Some(&(index, node)) = nodes.get(read_index) {
             read_index += 1;
-            let mut hash_pair = |left: &Digest, right: &Digest| {
-                visit_pair((depth, index / 2), [left, right]);
-                hash_merkle_node(left, right)
-            };
+            let mut hash_pair = |left: &Digest, right: &Digest| merge_pair((depth, index / 2), [left, right]);
             let parent = match nodes.get(read_index) {
                 _ if index % 2 == 1 => hash_pair(proof.next().ok_or(length_error)?, &node),
                 Some((next_index, right)) if *next_index == index + 1 => {
@@ -220,6 +225,16 @@ mod tests {
 
             proof.push(Digest::default());
             prop_assert!(compute_root_from_proof(leaf_count, &leaves, &proof).is_err());
+        }
+    }
+
+    #[test]
+    fn length_check_has_the_error_of_the_computation() {
+        for (leaf_count, leaf_index) in (0..20).flat_map(|count| (0..=count).map(move |index| (count, index))) {
+            for proof in (0..7).map(|length| vec![hash_leaf(1); length]) {
+                let expected = compute_root_from_proof(leaf_count, &[(leaf_index, hash_leaf(0))], &proof).map(drop);
+                assert_eq!(check_proof_length(leaf_count, leaf_index, &proof), expected);
+            }
         }
     }
 

@@ -6,7 +6,7 @@
 //! ```
 
 use serde::{Deserialize, Serialize};
-use ssc_crypto::{ProofError, compute_root_from_proof};
+use ssc_crypto::{ProofError, check_proof_length, compute_root_from_proof};
 use ssc_types::{
     ClusterId, Digest, Domain, Epoch, GroupId, PublicKey, Purpose, Registry, Scope, Signature, SignedStatement,
     StreamFault, StreamGeneration, compute_header_digest,
@@ -153,14 +153,24 @@ impl Slice {
         cluster: ClusterId,
         destination: GroupId,
     ) -> Result<SignedStatement, SliceError> {
-        self.check_destination(destination)?;
-        self.compute_stop_index()?;
+        self.check_framing(destination)?;
         let leaf = (destination.0.into(), self.head.compute_leaf());
         let stream_root = compute_root_from_proof(self.group_count.into(), &[leaf], &self.head_proof)?;
         let header_digest = compute_header_digest(&self.body_digest, &stream_root);
         let scope = Scope { cluster, group: self.source, epoch: self.epoch };
         let statement = scope.build_statement(Purpose::Header, &header_digest);
         Ok(SignedStatement { key: self.key, statement, signature: self.signature })
+    }
+
+    /// Returns the error of [`Self::get_signed_statement`], without hashing anything.
+    pub(crate) fn check_structure(&self, destination: GroupId) -> Result<(), SliceError> {
+        self.check_framing(destination)?;
+        Ok(check_proof_length(self.group_count.into(), destination.0.into(), &self.head_proof)?)
+    }
+
+    fn check_framing(&self, destination: GroupId) -> Result<(), SliceError> {
+        self.check_destination(destination)?;
+        self.compute_stop_index().map(drop)
     }
 
     /// Hashes the messages now, so that an induction from `start_index` does not. It changes no result.

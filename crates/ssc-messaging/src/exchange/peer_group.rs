@@ -65,12 +65,18 @@ impl OwnGroup {
         slice.epoch < self.registry.groups[source.to_index()].epoch
     }
 
-    /// Checks all of `slice` from `source` but its messages and its signature, which it returns.
-    fn check_slice(&self, source: GroupId, slice: &Slice) -> Result<SignedStatement, SliceError> {
+    /// Checks all of `slice` from `source` but its messages and its signature.
+    fn check_structure(&self, source: GroupId, slice: &Slice) -> Result<(), SliceError> {
         if slice.source != source {
             return Err(SliceError::InvalidSource(slice.source));
         }
         slice.check_addressing(&self.registry, self.id)?;
+        slice.check_structure(self.id)
+    }
+
+    /// Like [`Self::check_structure`], and returns the signature that remains to be verified.
+    fn check_slice(&self, source: GroupId, slice: &Slice) -> Result<SignedStatement, SliceError> {
+        self.check_structure(source, slice)?;
         slice.get_signed_statement(self.registry.cluster, self.id)
     }
 }
@@ -163,9 +169,10 @@ impl PeerGroup {
         member: MemberIndex,
         slice: Slice,
     ) -> Result<(), ExchangeError> {
-        let signed = own_group.check_slice(context.peer, &slice)?;
+        // The batch computes the signed statement, and only for the last of the slices that it merges.
+        own_group.check_structure(context.peer, &slice)?;
         if std::mem::take(&mut self.has_mismatched_messages) || own_group.is_conflicting(context.peer, &slice) {
-            self.submit_conflicting_head(context, &slice, &signed)?;
+            self.submit_conflicting_head(context, &slice, &own_group.check_slice(context.peer, &slice)?)?;
         }
         let result = self.puller.handle_slice(context, member, slice);
         self.has_mismatched_messages =

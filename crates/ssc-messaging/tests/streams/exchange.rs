@@ -156,6 +156,14 @@ fn stalled_destination_adds_no_puller_unless_the_stall_lasts() {
 }
 
 #[test]
+fn slice_with_a_malformed_proof_reaches_no_batch() {
+    let mut network = Network::new(&[7, 7], ExchangeSettings::default());
+    measure_delivery_ms(&mut network);
+    network.set_fault(get_ranked_member(0, 7, 0), Fault::ForgingProofs);
+    assert!(measure_delivery_ms(&mut network) < 800, "the puller has waited for a probe");
+}
+
+#[test]
 fn backup_keeps_pulling_when_the_first_puller_resends_an_inducted_slice() {
     let mut network = Network::new(&[7, 7], ExchangeSettings::default());
     let (healthy_ms, first_puller) = (measure_delivery_ms(&mut network), get_ranked_member(1, 7, 0));

@@ -28,6 +28,8 @@ pub enum Fault {
     ForgingMessages,
     /// Serves slices with an invalid signature, and batches nothing.
     ForgingSignatures,
+    /// Serves slices whose proof of the head is too long, and batches nothing.
+    ForgingProofs,
     /// Its peers see its batches, which are never ordered.
     LosingBatches,
     /// Announces the newest head all the time, and serves no slices.
@@ -314,9 +316,11 @@ impl Network {
             return;
         }
         for mut slice in exchange.take_slices(if fault == Some(Fault::Throttling) { 0 } else { 1 << 20 }) {
+            let cluster = self.groups[id.group.to_index()].registry.cluster;
+            slice.get_signed_statement(cluster, id.group).expect("take_slices returns only well-formed slices");
             if !self.groups[id.group.to_index()].has_valid_signature(&slice) {
                 self.exchanges.get_mut(&id).unwrap().handle_invalid_slice(now, &slice);
-            } else if !matches!(fault, Some(Fault::Silent | Fault::ForgingSignatures)) {
+            } else if !matches!(fault, Some(Fault::Silent | Fault::ForgingSignatures | Fault::ForgingProofs)) {
                 forge_slice(fault, &mut slice);
                 for (_, peer) in self.exchanges.iter_mut().filter(|(peer, _)| peer.group == id.group) {
                     peer.observe_slice(now, id.member, &slice);
@@ -351,6 +355,7 @@ fn forge_slice(fault: Option<Fault>, slice: &mut Slice) {
             slice.messages = MessageList::new(messages);
         }
         Some(Fault::ForgingSignatures) => slice.signature = [3; 64].into(),
+        Some(Fault::ForgingProofs) => slice.head_proof.push(Default::default()),
         _ => {}
     }
 }
