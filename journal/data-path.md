@@ -63,7 +63,8 @@ had other changes too. The second run of the earlier build had a busier host and
 | The leader does so | 2.4, 3.2 | 2.8, 2.6 |
 | A follower computes request IDs, with separate batches for signed and unsigned ones | 0.5, 0.9 | 0.7, 0.7 |
 
-- **Early hashing moves work, and saves none with such small slices.** It costs two allocations and a second pass over cold memory, about 0.3% of a follower. It stays, because the certificate waits for execution.
+- **Early hashing moves work, and saves none with such small slices.** It costs two allocations and a second pass over cold memory, about 0.3% of a follower. It stays, because the certificate waits for execution. For the
+  leader's last batch, it delays the vote by what it saves the execution.
 - **The copies** had 2.5% of the samples on a crowded host with large blocks, and [nothing on an idle one](flat-profile.md#copies-purges-and-the-clock). They are removed because the fleet is crowded.
 - **Separate batches of IDs** were reverted. The kernel for 16 inputs takes 44 ns per block of a short input instead of 63 ns, which is 0.1% of a replica at best.
 - **The proofs of slices** were 3.1 to 3.6% of that leader, which hashed each twice. It now checks only the length on arrival. That was not profiled again.
@@ -81,6 +82,10 @@ A call costs about 55 µs, plus 55 µs for each 8 signatures or fewer. Verifying
 - The library builds tables of 32 multiples per point. Smaller tables and half-size scalars would save an estimated 40%, which is **the largest gain left here**, but need own curve arithmetic.
 - Fewer calls would put more signatures between the last batch and the proposal.
 - Attesting the leader's first batch of slices would save an estimated 1% of a group's CPU time, and a late attestation would delay a vote.
+
+At 5x, a follower of a fleet stores a block 0.4 to 0.8 ms after its proposal, and spends 0.8 to 1.1 ms per block on verification. Only the leader's last batch, about 0.15 ms, must follow the proposal.
+Small batches wait until the *unverified* ones are as many as the senders, so probably until the proposal whenever a member has sent none or one is already verified. Verifying on arrival cost 0.15 ms more per block
+on a fleet and did not shorten that time, but was tried only with batches that leave with the share. Counting the senders instead was tried on one overloaded machine, and decided nothing.
 
 ## The log
 
