@@ -73,6 +73,14 @@ struct CachedQuery {
     result: QueryResult,
 }
 
+/// The storage of one service between two of its writes.
+struct StorageVersion {
+    /// It is never reused, also not by another service.
+    number: u64,
+    /// The hash of its first query. Most versions have no other, and so never access [`QueryCache::recent_queries`].
+    first_call_hash: u64,
+}
+
 #[derive(Clone)]
 struct QueryWeighter;
 
@@ -84,8 +92,8 @@ impl Weighter<MethodCall, CachedQuery> for QueryWeighter {
 
 pub struct QueryCache {
     queries: Cache<MethodCall, CachedQuery, QueryWeighter, RandomState>,
-    /// By service ID. A version is never reused, also not by another service.
-    storage_versions: HashMap<u64, u64>,
+    /// By service ID.
+    storage_versions: HashMap<u64, StorageVersion>,
     last_version: u64,
     /// A direct-mapped set of the queries that have run, as hashes of the call and the storage version.
     recent_queries: Box<[u16]>,
@@ -107,7 +115,7 @@ impl QueryCache {
 
     /// Returns the result that running `call` on `service` with `limits` would have.
     pub fn find_result(&self, call: &MethodCall, service: &Service, limits: QueryLimits) -> Option<QueryResult> {
-        let storage_version = *self.storage_versions.get(&service.id)?;
+        let storage_version = self.storage_versions.get(&service.id)?.number;
         let cached = self.queries.get(call)?;
         let is_current = cached.storage_version == storage_version
             && cached.module_id == service.module_id
@@ -123,11 +131,19 @@ impl QueryCache {
         if self.storage_versions.len() >= MAX_SERVICE_COUNT {
             self.storage_versions.clear();
         }
-        self.last_version += 1;
-        let storage_version = *self.storage_versions.entry(service.id).or_insert(self.last_version);
-        let hash = self.hasher.hash_one((call, storage_version));
+        let call_hash = self.hasher.hash_one(call);
+        let Some(&StorageVersion { number: storage_version, first_call_hash }) = self.storage_versions.get(&service.id)
+        else {
+            self.last_version += 1;
+            self.storage_versions
+                .insert(service.id, StorageVersion { number: self.last_version, first_call_hash: call_hash });
+            return;
+        };
+        let hash = self.hasher.hash_one((call_hash, storage_version));
         let tag = (hash >> 48) as u16;
-        if std::mem::replace(&mut self.recent_queries[hash as usize % RECENT_QUERY_COUNT], tag) != tag {
+        if call_hash != first_call_hash
+            && std::mem::replace(&mut self.recent_queries[hash as usize % RECENT_QUERY_COUNT], tag) != tag
+        {
             return;
         }
         // The argument may be a slice of a batch, which must not stay in memory.

@@ -157,12 +157,12 @@ impl Worker<'_> {
         storage: (&mut RowCache, &mut WriteLog),
         read: &Read,
         limits: QueryLimits,
-    ) -> Option<SpeculativeQuery> {
+    ) -> Option<Box<SpeculativeQuery>> {
         let call = read.request.action.get_query().filter(|_| !self.fuel.is_exhausted())?;
         let (caller, mut slots) = (build_caller(read.request), Slots::default());
         let is_public = caller == Caller::Anonymous;
         if is_public && let Some(result) = cache.find_result(call, service, limits) {
-            return Some(SpeculativeQuery { result, cached_limits: None });
+            return Some(Box::new(SpeculativeQuery { result, cached_limits: None }));
         }
         let method = find_query_method(self.modules.find_module(service.module_id)?.1, call)?;
         let mut transaction = TransactionState::new(&call.service, *service, &caller, &call.argument, &mut slots);
@@ -181,9 +181,9 @@ impl Worker<'_> {
             }
             _ => return None,
         };
-        Some(SpeculativeQuery {
+        Some(Box::new(SpeculativeQuery {
             result: QueryResult::new(outcome, hook_cost + result.cost),
             cached_limits: (is_public && !effects.depends_on_block.get()).then_some(limits),
-        })
+        }))
     }
 }

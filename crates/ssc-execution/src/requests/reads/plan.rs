@@ -26,7 +26,7 @@ pub struct Read<'a> {
     pub shared_index: Option<usize>,
     /// Whether such a query precedes this one.
     pub is_repetition: bool,
-    pub speculation: Option<SpeculativeQuery>,
+    pub speculation: Option<Box<SpeculativeQuery>>,
     /// Whether a worker of a disk-bound replica has run it in the current pass, with or without a usable result.
     pub has_overlapped: bool,
 }
