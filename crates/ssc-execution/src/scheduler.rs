@@ -52,12 +52,14 @@ pub use self::lending::LentTasks;
 use self::source_usage::SourceUsage;
 use self::start_share::StartShare;
 use crate::resources::cost::{HEAVY_BUDGET_DIVISOR, HEAVY_QUEUE_DIVISOR, LONG_TASK_DIVISOR, MIN_DEBT_DIVISORS};
-use crate::scheduler::lane::{Lane, PREFETCH_DISTANCE, SegmentId, SpareBuffers};
+use crate::scheduler::lane::{Lane, SegmentId};
 use crate::scheduler::task::{LaneId, Task, compute_task_bytes};
 use crate::state::keys::{Table, build_record_error, decode_record, read_record, scan_records};
 
 /// A queue lags behind the clock by at most its share of this many blocks, which one wave cannot exceed.
 const MAX_LAG_BLOCK_COUNT: u64 = 2;
+/// How many uses ahead a queue is loaded into the CPU cache.
+const PREFETCH_DISTANCE: usize = 4;
 
 /// The index of a queue in [`Scheduler::queues`]. It is local and never affects an order.
 pub type QueueIndex = usize;
@@ -193,7 +195,6 @@ pub struct Scheduler {
     wave_active_count: u64,
     /// The queues to examine at the end of the block: the changed, the blocked and the empty ones.
     listed: Vec<QueueIndex>,
-    spare_buffers: SpareBuffers,
     /// The deadlines of all queues.
     deadlines: BTreeSet<(Timestamp, SegmentId, QueueIndex)>,
     stalled_lanes: BTreeSet<LaneId>,
@@ -366,7 +367,7 @@ impl Scheduler {
             if record.lanes.len() == record.lanes.capacity() {
                 record.lanes.reserve(3);
             }
-            record.lanes.insert(lane_index, Lane::new(lane_id, &mut self.spare_buffers));
+            record.lanes.insert(lane_index, Lane::new(lane_id));
             lane_index
         });
         record.lanes[lane_index].push_task(task, queue.status == Status::InWave);
@@ -423,7 +424,9 @@ impl Scheduler {
     pub fn prefetch_tasks(&self, indices: &[QueueIndex]) {
         indices.iter().for_each(|&index| self.prefetch_queue(index));
         let lanes = indices.iter().flat_map(|&index| &self.queues[index].record.lanes);
-        lanes.flat_map(|lane| lane.iter_tail().take(2)).for_each(prefetch_value);
+        let tasks = lanes.flat_map(|lane| lane.iter_tail().take(2));
+        tasks.clone().for_each(prefetch_value);
+        tasks.for_each(Task::prefetch_content);
     }
 
     /// Iterates over the first task in memory of each lane of the queues `indices`.
@@ -496,7 +499,7 @@ impl Scheduler {
         let lane = &mut record.lanes[lane_index];
         queue.start_share.begin_task(lane.id == LaneId::Resumes, is_contended);
         let task = lane.pop_task(state)?;
-        lane.iter_tail().skip(1).take(1).for_each(prefetch_value);
+        lane.iter_tail().skip(1).take(1).for_each(Task::prefetch_content);
         if let LaneId::SealedGroupCalls(rank, _) = lane.id
             && !lane.is_empty()
         {
@@ -506,7 +509,6 @@ impl Scheduler {
             record.last_lane_id = lane.id;
         }
         if lane.is_empty() {
-            self.spare_buffers.recycle_buffer(lane);
             record.lanes.remove(lane_index);
         }
         if let Task::Request(request) = &task {

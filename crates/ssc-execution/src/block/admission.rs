@@ -3,12 +3,13 @@
 use foldhash::{HashSet, HashSetExt};
 use ssc_types::{
     Action, Bytes, Caller, PublicKey, RejectionReason, Request, RequestOutcome, StateError, UnknownReason, codec,
-    has_wrong_signer, validate_request,
+    has_wrong_signer, prefetch_value, validate_request,
 };
 
 use crate::Payload;
 use crate::block::abort::accept_abort;
 use crate::block::context::BlockContext;
+use crate::guest::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::lifecycle::{list_owned_namespaces, may_manage, pin_module, reject_unauthorized, upload_module};
 use crate::moves::{find_foreign_route, run_move_action};
 use crate::requests::delegation::{build_caller, reject_expired_delegation};
@@ -27,10 +28,16 @@ pub struct Admission<'a> {
 
 impl<'a> Admission<'a> {
     pub fn admit_requests(context: &mut BlockContext, payloads: &[&'a Payload]) -> Result<Self, StateError> {
-        let mut seen_ids = HashSet::with_capacity(payloads.iter().map(|payload| payload.requests.len()).sum());
-        let mut admission = Self::default();
-        for (id, request) in payloads.iter().flat_map(|payload| &payload.requests) {
-            if !has_wrong_signer(request) && seen_ids.insert(id) {
+        let request_count = payloads.iter().map(|payload| payload.requests.len()).sum();
+        let mut seen_ids = HashSet::with_capacity(request_count);
+        let mut admission = Self { reads: Vec::with_capacity(request_count), ..Self::default() };
+        for requests in payloads.iter().flat_map(|payload| payload.requests.chunks(PREFETCHED_SERVICE_COUNT)) {
+            prefetch_value(requests);
+            let names = requests.iter().filter_map(|(_, request)| request.action.get_service());
+            names.for_each(|name| _ = context.state.services.prefetch_service(name));
+            for (id, request) in
+                requests.iter().filter(|(id, request)| !has_wrong_signer(request) && seen_ids.insert(id))
+            {
                 let origin = RequestOrigin {
                     id: *id,
                     nonce: request.nonce,
@@ -188,7 +195,7 @@ fn accept_request(context: &mut BlockContext, origin: RequestOrigin, request: &R
     if let Caller::Device { device, .. } = &request.caller {
         context.state.requests.delegated_updates.insert_update(&origin, service, **device);
     }
-    context.state.scheduler.push_task(service, Task::Request(request));
+    context.state.scheduler.push_task(service, Task::Request(Box::new(request)));
     Ok(())
 }
 
@@ -248,6 +255,6 @@ fn accept_anonymous_update(
     context.state.requests.insert_request(&origin);
     let (operation, argument) = (Operation::Update(call.method.clone()), call.argument.clone());
     let request = QueuedRequest { origin, caller: Caller::Anonymous, accepted_time: context.time, operation, argument };
-    context.state.scheduler.push_task(&call.service, Task::Request(request));
+    context.state.scheduler.push_task(&call.service, Task::Request(Box::new(request)));
     Ok(())
 }

@@ -55,6 +55,9 @@ impl BlockContext<'_> {
         self.output.statistics.sent_call_count += effects.calls.len() as u64;
         self.output.load_sample.add_sent_calls(effects.calls.len() as u64);
         let is_fan_out = effects.calls.len() >= MIN_FAN_OUT_CALL_COUNT;
+        self.state
+            .outbox
+            .prefetch_calls(effects.calls.iter().map(|call| (call.callee.group, call.payload.argument.len())));
         for NewCall { service: callee_name, callee, handle, is_one_way, payload } in effects.calls {
             self.charge_fuel(CALL_FUEL);
             #[cfg(feature = "injection")]
@@ -69,7 +72,7 @@ impl BlockContext<'_> {
             if self.state.moves.has_holds() && target.is_none() {
                 dispatch_call(self, callee_name, call, Some(callee.group))?;
             } else if callee.group == self.group {
-                self.state.scheduler.push_task(&callee_name, Task::Call(call));
+                self.state.scheduler.push_task(&callee_name, Task::Call(Box::new(call)));
             } else {
                 self.state.outbox.push_call(
                     &mut self.state.streams,

@@ -4,7 +4,7 @@
 //! a lack of disk space or of memory may end a slice early, and never a budget of work.
 
 use ssc_messaging::{Slice, SliceError};
-use ssc_types::{Bytes, GroupId, RejectionReason, ServiceName, StateError};
+use ssc_types::{Bytes, GroupId, RejectionReason, ServiceName, StateError, prefetch_value};
 
 use crate::Payload;
 use crate::block::call_windows::induct_window_message;
@@ -20,6 +20,8 @@ use crate::state::outcomes::build_rejection;
 
 /// The invocations of more responses would not fit the CPU cache.
 const MAX_PREFETCHED_RESPONSE_COUNT: usize = 1024;
+/// The processor itself prefetches the remainder of a longer slice.
+const MAX_PREFETCHED_SLICE_BYTES: usize = 2 << 10;
 
 /// Inducted responses to large invocations, each with its invocation ID and its source. Their delivery by ID loads each invocation once.
 type GroupedResponses = Vec<(u64, GroupId, Incoming)>;
@@ -38,6 +40,10 @@ impl BlockContext<'_> {
 
     fn induct_slices(&mut self, slices: &[Slice], responses: &mut GroupedResponses) -> Result<(), StateError> {
         self.state.streams.prefetch_pairs(slices.iter().map(Slice::get_source));
+        self.state.outbox.prefetch_responses(slices.iter().map(Slice::get_source));
+        for encoding in slices.iter().map(|slice| slice.messages.get_encoding()) {
+            prefetch_value(&encoding[..encoding.len().min(MAX_PREFETCHED_SLICE_BYTES)]);
+        }
         let receivers = slices.iter().flat_map(|slice| slice.messages.iter()).flat_map(iter_receivers);
         // The lookups overlap only without the decoding between them.
         let receivers = Vec::from_iter(receivers.take(MAX_PREFETCHED_RESPONSE_COUNT));
@@ -156,7 +162,7 @@ impl BlockContext<'_> {
         if self.state.moves.may_divert_calls() {
             dispatch_call(self, callee, call, None)?;
         } else {
-            self.state.scheduler.push_task(&callee, Task::Call(call));
+            self.state.scheduler.push_task(&callee, Task::Call(Box::new(call)));
         }
         Ok(bytes.into())
     }

@@ -24,7 +24,8 @@ impl BlockContext<'_> {
             Task::Resume(key) => self.resume_invocation(name, key),
             Task::Call(call) => self.start_call(name, call),
             Task::Timer(service_id, key) => self.start_timer(name, service_id, key),
-            Task::Request(QueuedRequest { origin, caller, accepted_time, operation, argument }) => {
+            Task::Request(request) => {
+                let QueuedRequest { origin, caller, accepted_time, operation, argument } = *request;
                 self.output.request_accepted_time = accepted_time;
                 let instruction = match operation {
                     Operation::Update(method) => {
@@ -62,7 +63,7 @@ impl BlockContext<'_> {
                 if withdraw_during_arrival(self, name, origin, &request.caller, &instruction)? {
                     return Ok(());
                 }
-                run_instruction(self, name, &Task::Request(request), instruction)
+                run_instruction(self, name, &Task::Request(Box::new(request)), instruction)
             }
         }
     }
@@ -94,8 +95,8 @@ impl BlockContext<'_> {
         })
     }
 
-    fn start_call(&mut self, name: &ServiceName, call: QueuedCall) -> Result<(), ExecutionError> {
-        let QueuedCall { origin, caller, depth, payload } = call;
+    fn start_call(&mut self, name: &ServiceName, call: Box<QueuedCall>) -> Result<(), ExecutionError> {
+        let QueuedCall { origin, ref caller, depth, ref payload } = *call;
         #[cfg(feature = "injection")]
         if let Some(injections) = &self.state.injections
             && let Some(outcome) = injections.intercept_call(name, &payload.method, origin)
@@ -105,8 +106,7 @@ impl BlockContext<'_> {
         if let Some(deadline) = payload.start_deadline.filter(|deadline| self.time > *deadline) {
             return Ok(self.send_outcome(Origin::Call(origin), reject_late_call(deadline, self.time))?);
         }
-        if let Some(instruction) = Instruction::parse_call(&caller, &payload.method, &payload.argument) {
-            let call = QueuedCall { origin, caller, depth, payload };
+        if let Some(instruction) = Instruction::parse_call(caller, &payload.method, &payload.argument) {
             if delay_during_arrival(self, name, &call, &instruction)? {
                 return Ok(());
             }
@@ -118,7 +118,7 @@ impl BlockContext<'_> {
             let message = format!("the method {} is reserved, and no service can call it", payload.method);
             return Ok(self.send_outcome(origin, build_rejection(RejectionReason::NoSuchMethod, message))?);
         }
-        self.start_method(name, origin, Caller::Service(caller), depth, &payload.method, &payload.argument)
+        self.start_method(name, origin, Caller::Service(caller.clone()), depth, &payload.method, &payload.argument)
     }
 
     pub fn start_method(

@@ -48,6 +48,7 @@ fn group_by_module(context: &mut BlockContext, wave: &mut [QueueIndex]) -> Resul
         return Ok(());
     }
     let GroupState { scheduler, services, .. } = &mut *context.state;
+    wave.iter().for_each(|queue| _ = services.prefetch_service(scheduler.get_service(*queue)));
     for queues in wave
         .chunk_by_mut(|left, right| scheduler.get_turn_fuel(*left) == scheduler.get_turn_fuel(*right))
         .filter(|queues| queues.len() > 2)

@@ -10,7 +10,7 @@ use ssc_messaging::{MAX_MESSAGE_BYTES, Streams};
 use ssc_runtime::Handle;
 use ssc_types::{
     Bytes, CallOutcome, Digest, GroupId, MAX_PAYLOAD_BYTES, MAX_SERVICE_NAME_BYTES, MethodName, ServiceName, Timestamp,
-    codec,
+    codec, prefetch_value,
 };
 
 use crate::calls::message_kind::MessageKind;
@@ -20,6 +20,9 @@ use crate::state::outcomes::measure_outcome;
 
 /// The size at which a message is closed. Repeated payloads count, which bounds the expansion at the receiver.
 const MESSAGE_BYTES: usize = 16 << 10;
+
+/// About the size of the items of a call or a response, without their argument or reply.
+const PREFETCHED_ITEM_BYTES: usize = 64;
 
 /// A transaction with this many calls is a *fan-out*. Its calls and their responses may linger in their streams.
 pub const MIN_FAN_OUT_CALL_COUNT: usize = 4;
@@ -86,13 +89,11 @@ pub struct NameDelta<'a> {
 }
 
 impl<'a> NameDelta<'a> {
-    fn encode(name: &'a ServiceName, previous: &mut String) -> Self {
-        let name = name.as_str();
-        let shared_bytes = name.bytes().zip(previous.bytes()).take_while(|(left, right)| left == right).count();
-        let suffix = &name[shared_bytes..];
-        previous.truncate(shared_bytes);
-        previous.push_str(suffix);
-        Self { shared_bytes: shared_bytes as u8, suffix }
+    fn encode(name: &'a ServiceName, previous: &mut Option<ServiceName>) -> Self {
+        let pairs = name.as_str().bytes().zip(previous.as_ref().map_or("", ServiceName::as_str).bytes());
+        let shared_bytes = pairs.take_while(|(left, right)| left == right).count();
+        *previous = Some(name.clone());
+        Self { shared_bytes: shared_bytes as u8, suffix: &name.as_str()[shared_bytes..] }
     }
 
     fn decode(&self, previous: &mut String) -> Option<ServiceName> {
@@ -109,7 +110,7 @@ struct MessageBuffer {
     repeated_bytes: usize,
     invocation: Option<InvocationKey>,
     payload: Option<CallPayload>,
-    name: String,
+    name: Option<ServiceName>,
     /// The size of the items that may linger. The message may if all its items do.
     lingering_bytes: usize,
 }
@@ -117,6 +118,13 @@ struct MessageBuffer {
 impl MessageBuffer {
     fn push_item(&mut self, item: &Item) {
         codec::encode_into(item, &mut self.bytes);
+    }
+
+    /// Starts to load the memory that an item with `content_bytes` writes.
+    fn prefetch_end(&mut self, content_bytes: usize) {
+        let spare_bytes = self.bytes.spare_capacity_mut();
+        let byte_count = (PREFETCHED_ITEM_BYTES + content_bytes).min(8 * PREFETCHED_ITEM_BYTES);
+        prefetch_value(&spare_bytes[..spare_bytes.len().min(byte_count)]);
     }
 
     fn is_full(&self) -> bool {
@@ -129,8 +137,7 @@ impl MessageBuffer {
             streams.push_message_with_hint(destination, &self.bytes, is_response, may_linger);
             self.bytes.clear();
             self.bytes.shrink_to(2 * MESSAGE_BYTES);
-            self.name.clear();
-            (self.repeated_bytes, self.invocation, self.payload) = (0, None, None);
+            (self.repeated_bytes, self.invocation, self.payload, self.name) = (0, None, None, None);
         }
     }
 }
@@ -182,6 +189,22 @@ impl Outbox {
     /// Lets the responses of the current block to `invocation` of group `source` linger.
     pub fn mark_fan_out(&mut self, source: GroupId, invocation: InvocationKey) {
         self.inducted_fan_outs.insert((source, invocation));
+    }
+
+    /// Starts to load the open calls to each group of `calls`, which has the size of each argument, into the CPU cache.
+    pub fn prefetch_calls(&mut self, calls: impl Iterator<Item = (GroupId, usize)> + Clone) {
+        calls.clone().for_each(|(group, _)| prefetch_value(&self.destinations[group.to_index()].calls));
+        calls.for_each(|(group, bytes)| self.destinations[group.to_index()].calls.prefetch_end(bytes));
+    }
+
+    /// Likewise for the open responses to `groups`, which may be unknown.
+    pub fn prefetch_responses(&mut self, groups: impl Iterator<Item = GroupId> + Clone) {
+        groups.clone().filter_map(|group| self.destinations.get(group.to_index())).for_each(prefetch_value);
+        for group in groups {
+            if let Some(destination) = self.destinations.get_mut(group.to_index()) {
+                destination.responses.prefetch_end(PREFETCHED_ITEM_BYTES);
+            }
+        }
     }
 
     fn mark_used(&mut self, group: GroupId) {

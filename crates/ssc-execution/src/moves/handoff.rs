@@ -324,7 +324,7 @@ fn forward_queue(context: &mut BlockContext, name: ServiceName, tasks: Vec<Task>
     for task in tasks {
         match task {
             Task::Call(call) => {
-                let routed = RoutedCall { callee: name.clone(), call, expected_group: None };
+                let routed = RoutedCall { callee: name.clone(), call: *call, expected_group: None };
                 route_call(context, name.compute_hash(), routed, 0)?;
             }
             // Only a migrated request holds its key before it starts.

@@ -35,9 +35,8 @@ impl RoutedCall {
 /// Returns the route of the service of `action`, unless this group hosts that name.
 #[inline]
 pub fn find_foreign_route(context: &BlockContext, action: &Action) -> Option<Route> {
-    let routes = &context.state.moves.routes;
-    let service = action.get_service().filter(|service| routes.route_service(service) != context.group)?;
-    Some(routes.find_route(service.compute_hash()))
+    let (routes, hash) = (&context.state.moves.routes, context.state.services.compute_name_hash(action.get_service()?));
+    (routes.route_hash(hash) != context.group).then(|| routes.find_route(hash))
 }
 
 /// Holds, queues or sends a call. A call of this group has the `expected_group` of its slot.
@@ -89,7 +88,7 @@ pub(super) fn route_call(
         call.origin.is_one_way = origin.is_one_way;
     }
     if group == context.group {
-        context.state.scheduler.push_task(&callee, Task::Call(call));
+        context.state.scheduler.push_task(&callee, Task::Call(Box::new(call)));
     } else {
         context.state.outbox.push_call(&mut context.state.streams, group, &callee, call, None, false);
     }

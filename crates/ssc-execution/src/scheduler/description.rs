@@ -18,7 +18,7 @@ impl DescribeState for Scheduler {
             ],
             custom: [queues, indices, heap, arrivals, deadlines, stalled_count, active_count, listed],
             local: [
-                free_indices, hasher, wave_times, wave_min_time, wave_active_count, spare_buffers, stalled_lanes,
+                free_indices, hasher, wave_times, wave_min_time, wave_active_count, stalled_lanes,
                 has_stale_statuses
             ],
         );

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{Bytes, Direction, StateError, StateRead, StateWrite, Timestamp, codec, prefetch_value};
+use ssc_types::{Bytes, Direction, StateError, StateRead, StateWrite, Timestamp, codec};
 
 use crate::scheduler::task::{CallOrigin, LaneId, QueuedCall, Task};
 use crate::state::keys::{Table, build_record_error, read_key_number, read_required};
@@ -15,11 +15,6 @@ use crate::state::keys::{Table, build_record_error, read_key_number, read_requir
 const SEGMENT_BYTES: usize = 16 << 10;
 /// A lone task of at most this size stays in the record of its queue. A large fan-out leaves one at each callee.
 const MAX_INLINE_TASK_BYTES: usize = 512;
-/// The number and the capacity of the buffers that are kept for reuse.
-const MAX_SPARE_BUFFER_COUNT: usize = 1024;
-const MAX_SPARE_BUFFER_CAPACITY: usize = 8;
-/// How many uses ahead reused memory is loaded into the CPU cache.
-pub const PREFETCH_DISTANCE: usize = 4;
 /// The number of segments whose tasks may be decoded before they run.
 const MAX_DECODED_SEGMENT_COUNT: u64 = 4;
 
@@ -183,33 +178,17 @@ impl LaneCursor {
     }
 }
 
-/// The empty buffers of earlier lanes.
-#[derive(Debug, Default)]
-pub struct SpareBuffers(Vec<Vec<Task>>);
-
-impl SpareBuffers {
-    pub fn recycle_buffer(&mut self, lane: &mut Lane) {
-        let buffer = std::mem::take(&mut lane.tail);
-        if buffer.capacity() <= MAX_SPARE_BUFFER_CAPACITY && self.0.len() < MAX_SPARE_BUFFER_COUNT {
-            self.0.push(buffer.into());
-        }
-    }
-}
-
 impl Lane {
     #[inline]
-    pub fn new(id: LaneId, SpareBuffers(buffers): &mut SpareBuffers) -> Self {
-        if let Some(buffer) = buffers.iter_mut().nth_back(PREFETCH_DISTANCE) {
-            buffer.spare_capacity_mut().iter().take(1).for_each(prefetch_value);
-        }
-        Self { id, tail: buffers.pop().unwrap_or_else(|| Vec::with_capacity(1)).into(), ..Self::default() }
+    pub fn new(id: LaneId) -> Self {
+        Self { id, ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
         self.first_segment == self.end_segment && self.tail.is_empty()
     }
 
-    pub fn iter_tail(&self) -> impl Iterator<Item = &Task> {
+    pub fn iter_tail(&self) -> impl Iterator<Item = &Task> + Clone {
         self.tail.iter()
     }
 
@@ -344,7 +323,7 @@ impl Lane {
         let (mut expiry, mut buffer) = (SegmentExpiry::default(), Vec::new());
         for task in reader.tasks {
             match (task.get_start_deadline(), task) {
-                (Some(deadline), Task::Call(call)) if deadline < time => expiry.calls.push(call),
+                (Some(deadline), Task::Call(call)) if deadline < time => expiry.calls.push(*call),
                 (deadline, task) => {
                     expiry.next_deadline = expiry.next_deadline.into_iter().chain(deadline).min();
                     codec::encode_into(&task, &mut buffer);
@@ -432,7 +411,7 @@ mod tests {
         let origin = CallOrigin { group: GroupId(0), invocation, handle: 1, is_one_way: false, generation: 0 };
         let payload =
             CallPayload { method: "run".parse().unwrap(), argument: vec![0; argument_bytes].into(), start_deadline };
-        Task::Call(QueuedCall { origin, caller: "a/b".parse().unwrap(), depth: 1, payload })
+        Task::Call(Box::new(QueuedCall { origin, caller: "a/b".parse().unwrap(), depth: 1, payload }))
     }
 
     fn get_id(task: &Task) -> u64 {

@@ -50,10 +50,10 @@ impl Scheduler {
         record.call_bytes += u64::from(compute_task_bytes(call.payload.argument.len()));
         let lane_id = record.last_lane_id;
         let lane_index = record.lanes.binary_search_by_key(&lane_id, |lane| lane.id).unwrap_or_else(|lane_index| {
-            record.lanes.insert(lane_index, Lane::new(lane_id, &mut self.spare_buffers));
+            record.lanes.insert(lane_index, Lane::new(lane_id));
             lane_index
         });
-        record.lanes[lane_index].return_task(state, Task::Call(call))
+        record.lanes[lane_index].return_task(state, Task::Call(Box::new(call)))
     }
 
     /// Until [`Self::return_tasks`], queue `index` may only get further tasks.

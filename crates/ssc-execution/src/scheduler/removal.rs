@@ -112,10 +112,10 @@ impl Scheduler {
         let mut lanes = Vec::from_iter(lanes);
         lanes.sort_by_key(|lane| !lane.id.is_sealed());
         for lane in lanes {
-            let mut previous = std::mem::replace(lane, Lane::new(lane.id, &mut self.spare_buffers));
+            let mut previous = std::mem::replace(lane, Lane::new(lane.id));
             while !previous.is_empty() {
                 match previous.pop_task(state)? {
-                    Task::Call(call) if is_selected(&call) => calls.push(call),
+                    Task::Call(call) if is_selected(&call) => calls.push(*call),
                     task => lane.push_task(task, is_in_wave),
                 }
             }

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use ssc_runtime::Handle;
-use ssc_types::{Bytes, Caller, Digest, GroupId, IdempotencyKey, MethodName, Nonce, RequestId, ServiceName, Timestamp};
+use ssc_types::{
+    Bytes, Caller, Digest, GroupId, IdempotencyKey, MethodName, Nonce, RequestId, ServiceName, Timestamp,
+    prefetch_value,
+};
 
 use crate::resources::cost::TASK_OVERHEAD_BYTES;
 use crate::scheduler::waits::TimerKey;
@@ -136,14 +139,14 @@ pub struct QueuedRequest {
     pub argument: Bytes,
 }
 
-/// Work for one service that needs at most one transaction.
+/// Work for one service that needs at most one transaction. It is moved about ten times, so its large variants are boxed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Task {
     Resume(InvocationKey),
-    Request(QueuedRequest),
+    Request(Box<QueuedRequest>),
     /// The ID of the service, and the key of its timer, which may have been cancelled since.
     Timer(u64, TimerKey),
-    Call(QueuedCall),
+    Call(Box<QueuedCall>),
 }
 
 /// Identifies one FIFO among those of a service. The discriminants order the lanes, and the declaration order gives the stored tags.
@@ -178,6 +181,16 @@ impl LaneId {
 }
 
 impl Task {
+    /// Starts to load the request or the call into the CPU cache.
+    #[inline]
+    pub fn prefetch_content(&self) {
+        match self {
+            Self::Request(request) => prefetch_value::<QueuedRequest>(request),
+            Self::Call(call) => prefetch_value::<QueuedCall>(call),
+            Self::Resume(_) | Self::Timer(..) => {}
+        }
+    }
+
     pub fn get_argument(&self) -> &[u8] {
         match self {
             Self::Request(request) => &request.argument,

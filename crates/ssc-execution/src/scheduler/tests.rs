@@ -64,13 +64,13 @@ fn build_lane_task(lane_id: LaneId, number: u64) -> Task {
     match lane_id {
         LaneId::Resumes => Task::Resume(invocation),
         LaneId::Timers => Task::Timer(1, TimerKey { due_time: Timestamp(0), sequence: number }),
-        LaneId::Calls(group) => Task::Call(QueuedCall {
+        LaneId::Calls(group) => Task::Call(Box::new(QueuedCall {
             origin: CallOrigin { group, invocation, handle: 1, is_one_way: false, generation: 0 },
             caller: "a/caller".parse().unwrap(),
             depth: 1,
             payload: CallPayload { method: "run".parse().unwrap(), argument: Bytes::new(), start_deadline: None },
-        }),
-        LaneId::Requests => Task::Request(QueuedRequest {
+        })),
+        LaneId::Requests => Task::Request(Box::new(QueuedRequest {
             origin: RequestOrigin {
                 id: Default::default(),
                 nonce: Default::default(),
@@ -81,7 +81,7 @@ fn build_lane_task(lane_id: LaneId, number: u64) -> Task {
             accepted_time: Timestamp(number),
             operation: Operation::Delete,
             argument: Bytes::new(),
-        }),
+        })),
         _ => unreachable!("no new task is pushed to {lane_id:?}"),
     }
 }

@@ -78,6 +78,8 @@ impl From<EncodedService> for Service {
 #[derive(Debug)]
 struct CacheEntry {
     name: ServiceName,
+    /// [`ServiceName::compute_hash`] of `name`.
+    name_hash: u64,
     /// `None` if the service has been deleted.
     service: Option<Service>,
     is_changed: bool,
@@ -121,6 +123,12 @@ impl ServiceTable {
         self.find_index(name).is_some()
     }
 
+    /// Returns [`ServiceName::compute_hash`] of `name`, which takes no SHA-256 for a cached service.
+    #[inline]
+    pub fn compute_name_hash(&self, name: &ServiceName) -> u64 {
+        self.find_index(name).map_or_else(|| name.compute_hash(), |index| self.entries[index].name_hash)
+    }
+
     #[cold]
     fn read_service(&mut self, state: &impl StateRead, name: &ServiceName) -> Result<Option<Service>, StateError> {
         let service = read_record(state, &Table::Service.build_name_key(name))?;
@@ -141,7 +149,12 @@ impl ServiceTable {
 
     fn insert_entry(&mut self, name: &ServiceName, service: Option<Service>) -> usize {
         self.recent_index = self.entries.len();
-        self.entries.push(CacheEntry { name: name.clone(), service, is_changed: false });
+        self.entries.push(CacheEntry {
+            name: name.clone(),
+            name_hash: name.compute_hash(),
+            service,
+            is_changed: false,
+        });
         let compute_hash = |&index: &u32| self.hasher.hash_one(&self.entries[index as usize].name);
         self.indices.insert_unique(self.hasher.hash_one(name), self.recent_index as u32, compute_hash);
         self.recent_index
@@ -205,7 +218,7 @@ impl DescribeState for ServiceTable {
             custom: [entries],
             local: [indices, hasher, recent_index],
         );
-        for CacheEntry { name, service, is_changed } in entries {
+        for CacheEntry { name, name_hash: _, service, is_changed } in entries {
             let stored: Option<Service> = read_record(description.tree, &Table::Service.build_name_key(name))?;
             description.check_cached("ServiceTable.entries", (name, service, is_changed), (name, stored, false));
         }

@@ -1,7 +1,7 @@
 //! Runs the transaction of one task on a worker, and records it as a [`Speculation`].
 
 use ssc_runtime::{DevicePolicy, End, Entry};
-use ssc_types::{Caller, MethodName, ServiceName, prefetch_value};
+use ssc_types::{Caller, MethodName, ServiceName};
 
 use super::Worker;
 use crate::calls::invocation::Slots;
@@ -85,7 +85,7 @@ impl Worker<'_> {
     ) -> Option<(Speculation, RunCost)> {
         let task = match &input {
             Input::Lent { lane_index, task_index } => {
-                lent_tasks.get_task(*lane_index, task_index + 1).inspect(|task| prefetch_value(*task));
+                lent_tasks.get_task(*lane_index, task_index + 1).inspect(|task| task.prefetch_content());
                 lent_tasks.get_task(*lane_index, *task_index)
             }
             Input::Timer(_) | Input::Resume(_) => None,
@@ -98,7 +98,8 @@ impl Worker<'_> {
             }
             // An upgrade can run several times, after which the later speculations would not match their tasks.
             (_, Some(Task::Call(call))) if call.payload.method.as_str().starts_with("__") => return None,
-            (_, Some(Task::Call(QueuedCall { caller, depth, payload, .. }))) => {
+            (_, Some(Task::Call(call))) => {
+                let QueuedCall { caller, depth, payload, .. } = &**call;
                 (find_entry(payload.method.as_str())?, Caller::Service(caller.clone()), *depth, &payload.argument)
             }
             (Input::Timer(timer), _) => {
