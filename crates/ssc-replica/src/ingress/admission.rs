@@ -103,6 +103,8 @@ pub(crate) struct Admission {
     base_delay: Option<MovingAverage>,
     /// The longest recent time for which an own batch has made no progress.
     stall_duration: DecayingPeak,
+    /// A longer stall leaves no backlog, because the replica stops serving.
+    stall_timeout: Duration,
     /// When a block was last applied.
     progress_time: MonotonicTime,
     /// The fraction of the time for which the busiest peer that a block needs has recently been busy.
@@ -139,6 +141,7 @@ impl Admission {
             throughput_factor: 1.0,
             base_delay: None,
             stall_duration: DecayingPeak::default(),
+            stall_timeout: settings.stall_timeout,
             progress_time: MonotonicTime::ZERO,
             quorum_utilization: 0.0,
             shedding_end_time: MonotonicTime::ZERO,
@@ -245,7 +248,8 @@ impl Admission {
     pub fn observe_block(&mut self, now: MonotonicTime, cost_us: u64) {
         self.totals.applied_cost_us += cost_us;
         if let Some(oldest) = self.unapplied.first() {
-            self.stall_duration.add_sample(now, now.saturating_sub(oldest.send_time.max(self.progress_time)));
+            let duration = now.saturating_sub(oldest.send_time.max(self.progress_time));
+            self.stall_duration.add_sample(now, duration.min(self.stall_timeout));
         }
         self.progress_time = now;
     }

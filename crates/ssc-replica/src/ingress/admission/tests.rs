@@ -245,6 +245,18 @@ fn backlog_of_a_stall_is_not_declined() {
 }
 
 #[test]
+fn long_outage_does_not_lengthen_the_waits_of_a_later_overload() {
+    let mut model = Model::new(300, 2);
+    model.run_load(100, 30);
+    model.capacity_us = 0;
+    model.run_load(60_000, 6);
+    model.capacity_us = 300;
+    model.run_load(8000, 30);
+    let surge = model.run_load(2000, 1500);
+    assert!(surge.max_latency_ms < 600, "{surge:?}");
+}
+
+#[test]
 fn network_delay_does_not_starve_the_window_even_if_it_rises_during_an_overload() {
     for (initial_delay_ms, min_goodput_percent) in [(150, 95), (2, 70)] {
         let mut model = Model::new(600, initial_delay_ms);
