@@ -7,5 +7,6 @@ pub(crate) mod held_deployments;
 pub(crate) mod own_batch;
 pub(crate) mod reply_job;
 pub(crate) mod request_queue;
+pub(crate) mod slowdown;
 pub(crate) mod subscribers;
 pub(crate) mod waiters;

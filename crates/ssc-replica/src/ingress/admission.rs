@@ -6,7 +6,7 @@
 //! - The *window* bounds the own batches in progress. It starts small, and each full batch corrects it by the ratio of
 //!   the target to the time until its block is applied. Calls and responses take the same path and have no window, so requests
 //!   get only the time that those leave. The excess waits in the queue, where it has cost nothing and can still be declined.
-//! - A request may wait in the queue for twice its target, or twice the last stall. The replica is *overloaded* once one has
+//! - A request may wait in the queue for twice its target, or twice the time that a stall or a slow period has cost. The replica is *overloaded* once one has
 //!   waited longer. The queue then holds less than a window, and requests expire at the target.
 //!
 //! Both targets include the *base delay*, which admitting less would not remove: distance, disks and long blocks.
@@ -21,6 +21,7 @@ use crate::config::ReplicaSettings;
 use crate::dissemination::batch::MAX_BLOCK_COST_US;
 use crate::dissemination::batch_pool::MAX_UNCERTIFIED_REQUEST_BYTES;
 use crate::ingress::request_queue::RequestQueue;
+use crate::ingress::slowdown::SlowdownMeter;
 
 /// The scale at which the size of a batch is that of the settings.
 const FULL_SCALE: u64 = 1024;
@@ -39,7 +40,7 @@ const QUEUEING_DELAY_MULTIPLE: f64 = 0.5;
 const BASE_DELAY_MULTIPLE: f64 = 1.5;
 const IDLE_TIME_MULTIPLE: f64 = 2.5;
 const SATURATED_UTILIZATION: f64 = 0.9;
-/// Without an overload, requests may wait for this multiple of their target or of the last stall.
+/// Without an overload, requests may wait for this multiple of their target or of the lost time.
 const MAX_WAIT_MULTIPLE: u32 = 2;
 /// The estimated cost of own requests per second for which the settings suffice.
 const NOMINAL_THROUGHPUT: Duration = Duration::from_millis(125);
@@ -101,12 +102,9 @@ pub(crate) struct Admission {
     /// Its ratio to the nominal throughput at the last own batch, and at least 1.
     throughput_factor: f64,
     base_delay: Option<MovingAverage>,
-    /// The longest recent time for which an own batch has made no progress.
-    stall_duration: DecayingPeak,
+    slowdown: SlowdownMeter,
     /// A longer stall leaves no backlog, because the replica stops serving.
     stall_timeout: Duration,
-    /// When a block was last applied.
-    progress_time: MonotonicTime,
     /// The fraction of the time for which the busiest peer that a block needs has recently been busy.
     quorum_utilization: f64,
     shedding_end_time: MonotonicTime,
@@ -140,9 +138,8 @@ impl Admission {
             throughput: DecayingPeak::default(),
             throughput_factor: 1.0,
             base_delay: None,
-            stall_duration: DecayingPeak::default(),
+            slowdown: SlowdownMeter::default(),
             stall_timeout: settings.stall_timeout,
-            progress_time: MonotonicTime::ZERO,
             quorum_utilization: 0.0,
             shedding_end_time: MonotonicTime::ZERO,
             overload_end_time: MonotonicTime::ZERO,
@@ -209,9 +206,9 @@ impl Admission {
     /// Returns the time before which the requests that a batch could take now are too old.
     pub fn get_expiry_time(&self, now: MonotonicTime) -> Option<MonotonicTime> {
         let target = self.queueing_delay + self.disk_delay + self.base_delay.unwrap_or_default().get_mean();
-        let stall_wait = if self.is_overloaded(now) { Duration::ZERO } else { self.stall_duration.get_peak(now) };
+        let lost_time = if self.is_overloaded(now) { Duration::ZERO } else { self.slowdown.get_peak_lost_time(now) };
         let target_multiple = if self.is_shedding(now) { 1 } else { MAX_WAIT_MULTIPLE };
-        let max_wait = (target_multiple * target).max(MAX_WAIT_MULTIPLE * stall_wait);
+        let max_wait = (target_multiple * target).max(MAX_WAIT_MULTIPLE * lost_time);
         self.has_batch_capacity().then(|| now.saturating_sub(max_wait))
     }
 
@@ -244,14 +241,12 @@ impl Admission {
         }
     }
 
-    /// Records an applied block whose requests and messages cost `cost_us`.
-    pub fn observe_block(&mut self, now: MonotonicTime, cost_us: u64) {
+    /// Records an applied block whose requests and messages cost `cost_us`. No queued request is older than `queue_start_time`.
+    pub fn observe_block(&mut self, now: MonotonicTime, cost_us: u64, queue_start_time: Option<MonotonicTime>) {
         self.totals.applied_cost_us += cost_us;
-        if let Some(oldest) = self.unapplied.first() {
-            let duration = now.saturating_sub(oldest.send_time.max(self.progress_time));
-            self.stall_duration.add_sample(now, duration.min(self.stall_timeout));
-        }
-        self.progress_time = now;
+        let start_times = self.unapplied.first().map(|batch| batch.send_time).into_iter().chain(queue_start_time);
+        let max_wait = now.saturating_sub(start_times.min().unwrap_or(now));
+        self.slowdown.observe_block(now, cost_us, max_wait.min(self.stall_timeout));
     }
 
     pub fn set_quorum_utilization(&mut self, utilization: f64) {
@@ -302,7 +297,10 @@ impl Admission {
         // waits for a saturated quorum.
         let busy_time = (self.totals.busy_time - batch.totals.busy_time).max(delay.mul_f64(self.quorum_utilization));
         let idle_time = delay.mul_f64(SATURATED_UTILIZATION).saturating_sub(busy_time);
-        let target_delay = self.queueing_delay.mul_f64(QUEUEING_DELAY_MULTIPLE)
+        // The group needs large blocks to make up for a slow period.
+        let lost_time = if self.is_overloaded(now) { Duration::ZERO } else { self.slowdown.get_lost_time() };
+        let target_delay = lost_time.min(self.queueing_delay)
+            + self.queueing_delay.mul_f64(QUEUEING_DELAY_MULTIPLE)
             + self.update_base_delay(delay, batch).mul_f64(BASE_DELAY_MULTIPLE)
             + idle_time.mul_f64(IDLE_TIME_MULTIPLE);
         let ratio = target_delay.div_duration_f64(delay);

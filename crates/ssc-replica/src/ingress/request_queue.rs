@@ -88,6 +88,10 @@ impl RequestQueue {
         self.turns.iter().flat_map(|id| &self.flows[id].requests).map(|queued| queued.size)
     }
 
+    pub fn find_min_admission_time(&self) -> Option<MonotonicTime> {
+        self.flows.values().map(|flow| flow.requests[0].admission_time).min()
+    }
+
     /// Counts a request for `service`, and returns whether that service is dominant.
     pub fn observe_service(&mut self, service: &ServiceName) -> bool {
         match &mut self.majority {
@@ -146,8 +150,7 @@ impl RequestQueue {
             }
             !flow.requests.is_empty() || self.flows.remove(id).is_none()
         });
-        let times = self.flows.values().map(|flow| flow.requests[0].admission_time);
-        self.min_admission_time = times.min().unwrap_or(time);
+        self.min_admission_time = self.find_min_admission_time().unwrap_or(time);
         expired
     }
 

@@ -196,7 +196,8 @@ impl Replica {
             let batches = entry.into_iter().flat_map(WindowBlock::iter_batches);
             let request_cost_us: u64 = batches.map(|batch| batch.get_request_cost_us()).sum();
             let message_cost_us = block.statistics.inducted_message_count * estimate_cost_us(0, 0);
-            self.clients.admission.observe_block(now.monotonic, request_cost_us + message_cost_us);
+            let queue_start_time = self.clients.request_queue.find_min_admission_time();
+            self.clients.admission.observe_block(now.monotonic, request_cost_us + message_cost_us, queue_start_time);
             self.window.remove_through(block.header.height);
             self.consensus.set_applied_height(now, block.header.height);
             self.catch_up.observe_progress();

@@ -127,7 +127,9 @@ impl Model {
 
     fn certify_batches(&mut self, outcome: &mut Outcome) {
         while let Some(batch) = self.finished.pop_front_if(|batch| batch.progress <= self.time) {
-            self.members.iter_mut().for_each(|member| member.admission.observe_block(self.time, batch.cost_us));
+            for Member { admission, queue, .. } in &mut self.members {
+                admission.observe_block(self.time, batch.cost_us, queue.front().map(|entry| entry.0));
+            }
             let latency_ms = (self.time - batch.admission_time).as_millis();
             let Some(member) = batch.member.map(|index| &mut self.members[index]) else {
                 outcome.max_message_latency_ms = outcome.max_message_latency_ms.max(latency_ms);
@@ -241,6 +243,32 @@ fn backlog_of_a_stall_is_not_declined() {
         let recovery = model.run_load(3000, offered_us);
         assert_eq!((stall.declined_cost_us, recovery.declined_cost_us), (0, 0), "{stall_ms}: {recovery:?}");
         assert!(model.run_load(1000, offered_us).max_latency_ms < 100, "{stall_ms}");
+    }
+}
+
+#[test]
+fn backlog_of_a_slow_period_is_not_declined() {
+    for (capacity_us, duration_ms) in [(60, 1000), (90, 1500), (150, 2000)] {
+        let mut model = Model::new(300, 2);
+        model.run_load(10_000, 180);
+        model.capacity_us = capacity_us;
+        let slow = model.run_load(duration_ms, 180);
+        model.capacity_us = 300;
+        let recovery = model.run_load(3000, 180);
+        assert_eq!((slow.declined_cost_us, recovery.declined_cost_us), (0, 0), "{capacity_us}: {slow:?}");
+    }
+}
+
+#[test]
+fn lasting_slowdown_and_surge_from_a_high_load_are_overloads() {
+    for (capacity_us, offered_us, max_start_latency_ms) in [(300, 600, 600), (240, 600, 700), (135, 270, 2000)] {
+        let mut model = Model::new(300, 2);
+        model.run_load(10_000, 270);
+        model.capacity_us = capacity_us;
+        let start = model.run_load(10_000, offered_us);
+        assert!(start.max_latency_ms < max_start_latency_ms, "{capacity_us}: {start:?}");
+        let steady = model.run_load(3000, offered_us);
+        assert!(steady.max_latency_ms < 250 && steady.goodput_percent >= 95, "{capacity_us}: {steady:?}");
     }
 }
 
