@@ -52,13 +52,16 @@ def main() -> None:
     for name in ("offered", "goodput", "refused", "completed_p99_ms"):
         print(f"{name:17}", *(f"{second[name] or 0:7.0f}" for second in report["timeline"]))
     surge = report["phases"][len(report["phases"]) // 2]
-    print(*(f"{row['kind']} {row['completed_p99_ms'] or 0:.0f}/{row['max_ms'] or 0:.0f}" for row in surge["operations"]))
+    print(
+        *(f"{row['kind']} {row['completed_p99_ms'] or 0:.0f}/{row['max_ms'] or 0:.0f}" for row in surge["operations"])
+    )
     print(
         f"goodput {surge['updates_per_s'] + surge['reads_per_s']:.0f}/s, updates {surge['updates_per_s']:.0f}/s,",
         f"{surge['replica_cpu_us_per_operation']:.0f} us/op, {surge['blocks_per_group_per_s']:.0f} blocks/s,",
         f"{surge['view_change_count']} view changes, generator {surge['generator_cpu_s']:.1f} s,",
         f"lag {surge['send_lag_p99_ms']:.1f} ms, {report['violation_count']} violations,",
-        "packets", {name: round(count) for name, count in surge["packets_per_block"].items()},
+        "packets",
+        {name: round(count) for name, count in surge["packets_per_block"].items()},
     )
 
 
