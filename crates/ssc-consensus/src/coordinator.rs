@@ -7,6 +7,9 @@
 //!
 //! A signer that stalls would hold up the group for a whole timeout. So a block gets one earlier *backup* attempt without
 //! the missing signers, once their shares trail the median one. It penalizes nobody.
+//!
+//! A member that catches up signs nothing, and so would soon have the oldest penalty. Lagging members therefore come last in the first
+//! attempt, and join no backup attempt. Later attempts ignore the lag, because only a commit renews that knowledge.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -37,6 +40,7 @@ struct SignerState {
     debts: Vec<(u64, MonotonicTime)>,
     penalty_end: MonotonicTime,
     is_excluded: bool,
+    is_lagging: bool,
 }
 
 struct Attempt {
@@ -89,6 +93,10 @@ impl Coordinator {
     pub fn handle_view_change(&mut self) {
         self.signers.fill(SignerState::default());
         self.targets.clear();
+    }
+
+    pub fn set_lagging_signers(&mut self, is_lagging: impl Fn(MemberIndex) -> bool) {
+        (0..).zip(&mut self.signers).for_each(|(member, signer)| signer.is_lagging = is_lagging(member));
     }
 
     pub fn add_target(&mut self, block: BlockId, voters: Vec<MemberIndex>) {
@@ -295,7 +303,7 @@ impl Coordinator {
         self.min_share_timeout.max(self.mean_share_time.get_mean() * SHARE_TIME_MULTIPLE)
     }
 
-    /// Prefers signers without a penalty, then the leader, which has to execute the block anyway, then early voters.
+    /// Prefers signers without a lag or a penalty, then the leader, which has to execute the block anyway, then early voters.
     fn choose_signers(&self, now: MonotonicTime, target: &Target) -> Option<Vec<MemberIndex>> {
         let is_due = target.retry_time <= now;
         let is_backup = !is_due && target.backup_time.is_some_and(|time| time <= now);
@@ -310,6 +318,7 @@ impl Coordinator {
                 && !signer.commitments.is_empty()
                 && !is_overdue
                 && (is_due || is_backup || signer.penalty_end <= now)
+                && !(is_backup && signer.is_lagging)
                 && !(is_backup && target.attempts.iter().any(|attempt| attempt.awaits_share(member)))
         });
         let mut members: Vec<MemberIndex> = candidates.map(|(member, _)| member).collect();
@@ -318,7 +327,13 @@ impl Coordinator {
         }
         members.sort_by_key(|&member| {
             let vote_index = target.voters.iter().position(|voter| *voter == member).unwrap_or(usize::MAX);
-            (self.signers[usize::from(member)].penalty_end.max(now), member != self.own_member, vote_index)
+            let signer = &self.signers[usize::from(member)];
+            (
+                signer.is_lagging && target.attempt_count == 0,
+                signer.penalty_end.max(now),
+                member != self.own_member,
+                vote_index,
+            )
         });
         members.truncate(self.quorum_size);
         members.sort_unstable();

@@ -30,6 +30,11 @@ impl Consensus {
         !self.signer.pending_requests.is_empty()
     }
 
+    /// States which members have yet to execute certified blocks. As the leader, this replica asks the others for shares first.
+    pub fn set_lagging_members(&mut self, is_lagging: impl Fn(MemberIndex) -> bool) {
+        self.coordinator.set_lagging_signers(is_lagging);
+    }
+
     /// Checks that the group signed `certificate` in the current epoch.
     pub fn verify_certificate(&self, certificate: &Certificate) -> Result<(), MessageError> {
         self.verifier.verify_certificate(certificate)

@@ -59,6 +59,17 @@ fn a_block_takes_the_minimum_number_of_messages_at_every_group_size() {
 }
 
 #[test]
+fn members_that_lag_cause_no_further_signing_attempt() {
+    let mut cluster = start_honest_cluster(7);
+    [1, 2].into_iter().for_each(|index| cluster.nodes[index].extra_execution_time = SECOND);
+    let consensus = &mut cluster.nodes[0].process.as_mut().unwrap().consensus;
+    consensus.set_lagging_members(|member| [1, 2].contains(&member));
+    cluster.message_count = 0;
+    commit_blocks(&mut cluster, 20, SECOND);
+    assert!(cluster.message_count <= 20 * (4 * 6 + 4), "{} messages", cluster.message_count);
+}
+
+#[test]
 fn an_idle_group_sends_only_heartbeats() {
     let mut cluster = start_honest_cluster(7);
     cluster.message_count = 0;

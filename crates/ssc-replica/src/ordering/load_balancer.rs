@@ -406,6 +406,23 @@ impl LoadBalancer {
         self.is_silent(peer) || self.peers[usize::from(peer)].report.as_ref().is_some_and(|report| report.is_lagging)
     }
 
+    /// Like [`Self::is_lagging`], but also during the first reports after a silence.
+    pub fn may_lag(&self, peer: MemberIndex) -> bool {
+        self.peers.get(usize::from(peer)).is_some_and(|entry| entry.pending_report_count > 0 || self.is_lagging(peer))
+    }
+
+    /// Returns those of `connected_peers` that are slow and do not lag, if each quorum has one of them.
+    pub fn list_needed_slow_peers(&self, connected_peers: &[MemberIndex]) -> Vec<MemberIndex> {
+        let current_peers = connected_peers.iter().copied().filter(|&peer| !self.may_lag(peer));
+        let (slow_peers, fast_peers): (Vec<_>, Vec<_>) =
+            current_peers.partition(|&peer| self.has_reported_slowness(peer));
+        if fast_peers.len() < 2 * self.get_fault_tolerance() { slow_peers } else { Vec::new() }
+    }
+
+    fn has_reported_slowness(&self, peer: MemberIndex) -> bool {
+        self.peers.get(usize::from(peer)).and_then(|peer| peer.report.as_ref()).is_some_and(|report| report.is_slow)
+    }
+
     /// Returns whether `member` is on standby while `leader` leads.
     pub fn is_standby(&self, member: MemberIndex, leader: MemberIndex) -> bool {
         if member == leader {
@@ -413,10 +430,7 @@ impl LoadBalancer {
         } else if member == self.own_member {
             self.lag_count > 0 || self.is_slow()
         } else {
-            let peer = &self.peers[usize::from(member)];
-            self.is_lagging(member)
-                || peer.pending_report_count > 0
-                || peer.report.as_ref().is_some_and(|report| report.is_slow)
+            self.may_lag(member) || self.has_reported_slowness(member)
         }
     }
 }

@@ -167,6 +167,9 @@ impl Replica {
         if (self.is_execution_delayed() || self.availability.is_draining()) && self.load_balancer.observe_lag() {
             self.outbox.broadcast(&self.build_load_report());
         }
+        if self.is_leader() {
+            self.consensus.set_lagging_members(|member| member != status.leader && self.load_balancer.may_lag(member));
+        }
         self.exchange.set_standby_members(self.load_balancer.iter_standby_members(status.leader));
         let is_standby =
             |member| !self.config.get_group().has_index(member) || self.load_balancer.is_standby(member, status.leader);

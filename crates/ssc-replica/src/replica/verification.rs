@@ -138,12 +138,18 @@ impl Replica {
     }
 
     /// Attests the valid batches of which this replica is a verifier to the members that can use that.
+    ///
+    /// A fast follower attests all of them to the slow members for which each block waits. Those read their sockets late, so the
+    /// attestations are usually there before they would verify.
     pub(super) fn handle_verdicts(&mut self, now: Now, verdicts: Vec<(Digest, bool)>) {
         let (leader, mut attested) = (self.get_leader().member, Vec::new());
+        let (mut verified, mut signature_count) = (Vec::new(), 0);
         for (digest, is_valid) in verdicts {
-            let ReceivedBatch { sender, verifiers, .. } =
+            let ReceivedBatch { sender, verifiers, batch, .. } =
                 self.unverified_batches.finish_verification(&digest, is_valid);
             if is_valid {
+                verified.push(digest);
+                signature_count += batch.signature_count;
                 if verifiers.get_attesters().contains(&self.config.id.member) {
                     attested.push((digest, sender, matches!(verifiers, Verifiers::Successors(_))));
                 }
@@ -153,11 +159,19 @@ impl Replica {
             }
         }
         self.accept_valid_batches(now);
-        for peer in self.outbox.get_connected_peers().to_vec() {
+        let peers = self.outbox.get_connected_peers().to_vec();
+        let is_worthwhile = signature_count >= self.config.settings.min_attested_signature_count
+            && !self.is_standby(self.config.id.member);
+        let slow_peers = if is_worthwhile { self.load_balancer.list_needed_slow_peers(&peers) } else { Vec::new() };
+        for peer in peers {
             let useful = attested
                 .iter()
                 .filter(|(_, sender, is_for_leader)| peer != *sender && (peer != leader || *is_for_leader));
-            let digests = Vec::from_iter(useful.map(|(digest, ..)| *digest));
+            let digests = if slow_peers.contains(&peer) {
+                verified.clone()
+            } else {
+                useful.map(|(digest, ..)| *digest).collect()
+            };
             if !digests.is_empty() {
                 self.outbox.send_member(peer, &PeerMessage::Attestation(digests));
             }

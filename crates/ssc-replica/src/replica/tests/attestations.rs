@@ -133,3 +133,26 @@ fn a_batch_that_the_leader_lacks_does_not_delay_the_next_one_of_its_sender() {
     let latency = group.commit_signed_batch(3);
     assert!(latency <= healthy_latency + 2 * STEP_DURATION, "{latency:?} after {healthy_latency:?}");
 }
+
+#[test]
+fn a_slow_member_verifies_no_batch_of_the_leader_while_each_quorum_needs_it() {
+    for (is_needed, expected_count) in [(false, 1), (true, 0)] {
+        let mut group = Group::start();
+        if is_needed {
+            group.is_dropped = |sender, recipient, _| sender == 2 || recipient == 2;
+        }
+        group.replicas[3].observe_steal(0.5, 100 * SECOND);
+        while group.time < 3 * SECOND {
+            group.commit_blocks(1, 0);
+        }
+        group.run_until(SECOND / 100, |_| false);
+        let (now, height) = (group.get_now(), group.get_height(3));
+        group.verification_counts = [0; 4];
+        for tag in 0..20 {
+            let request = group.build_signed_query();
+            group.replicas[0].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag, request });
+        }
+        assert!(group.run_until(SECOND, |group| group.get_height(3) > height));
+        assert_eq!([1, 3].map(|index| group.verification_counts[index]), [1, expected_count], "{is_needed}");
+    }
+}
