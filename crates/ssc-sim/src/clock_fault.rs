@@ -57,6 +57,15 @@ impl Simulation {
             self.check_repetition(operation, Repetition::SameRequest)?;
         }
         self.check_repetition(keyed_operation, Repetition::SameKey)?;
+        // A group without operations corrects its block time only with its next heartbeat.
+        self.wait_until(Property::BlockTime, "the correction of the block time", |simulation| {
+            let max_time = simulation.queue.get_wall_time().add_ms(MIN_STEP_MS / 2);
+            (0..simulation.processes.len()).all(|index| {
+                simulation.processes[index].adversary.is_some()
+                    || simulation.is_retired(index)
+                    || simulation.get_status(index).is_none_or(|status| status.block_time <= max_time)
+            })
+        })?;
         self.wait_for_convergence()?;
         (self.replica_checker.allows_time_lead, self.replica_checker.allows_time_decrease) = (false, false);
         Ok(())
