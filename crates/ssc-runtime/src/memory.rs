@@ -237,12 +237,14 @@ impl GuestMemory {
     pub fn reset_to_image(&mut self) -> Result<(), RuntimeError> {
         let (bytes, _, image, ranges) = self.get_parts();
         for range in ranges.drain(..) {
-            let initial = image.get_prefix(range.clone());
-            let (prefix, rest) = bytes[range].split_at_mut(initial.len());
-            if !initial.is_empty() {
-                prefix.copy_from_slice(initial);
+            // Most ranges are in the stack or the heap. Copying their zeros from the image would miss the CPU cache.
+            let data_range = range.start.max(image.data_range.start)..range.end.min(image.data_range.end);
+            if data_range != range {
+                bytes[range].fill(0);
             }
-            rest.fill(0);
+            if !data_range.is_empty() {
+                bytes[data_range.clone()].copy_from_slice(&image.content[data_range]);
+            }
         }
         let (grown_end, retained_end) = (self.size_bytes, self.image.size_bytes + RETAINED_GROWN_BYTES);
         self.set_size(self.image.size_bytes)?;
