@@ -90,5 +90,5 @@ replicas now run only Winch. Cranelift remains as the reference of the different
 | 2 groups at 50x: updates/s | 16,675, 20,856, 31,468 | 19,587, 27,784, 26,901 |
 | Seconds that the cores waited for their host | 254, 116, 0 | 235, 47, 2 |
 
-Only the third pair had a quiet host. There, one compiler costs 6% of the CPU time at 10x and 15% of the goodput at saturation. That also bounds what guarded tiers could gain, with a compiler in a
-child process and a repetition on baseline code. Those are not built yet.
+Only the third pair had a quiet host. There, one compiler costs 6% of the CPU time at 10x and 15% of the goodput at saturation. [Later runs](guarded-optimizer.md) on an idle machine
+gave 3 to 4%, of which a guarded optimizer recovers half.
