@@ -45,8 +45,23 @@ Its 600 modules stay on Winch, and presumably miss the CPU caches. Less memory w
 
 Mapping the files would let the kernel keep only the code that runs. It stays rejected, because the replicas of a host share them, and a change in place would reach all of them unverified.
 
+## A cheaper reload
+
+A reload validated all functions again, only to compute the cost of the load, and registered their unwind tables. The file now ends with that cost, and has neither
+those tables nor symbols. With 300 modules loaded, a reload of Beryl's profile module takes 1.2, 1.3 and 1.2 ms instead of 4.2, 4.7 and 4.6, for a charge of 0.85 million
+(`cargo bench -p ssc-runtime --bench beryl`). The two changes were not timed apart. `module_from_the_cache_equals_the_compiled_one` holds the cost and the entry points.
+
+`experiments/many-modules` ran once per build, with 4 replicas of 1 GiB at a load average of 46. The second build includes the [fix of the cache's accounting](bugs/porter-3-small-modules-leave-the-cache.md), which
+makes 200 modules fit. The rates with 20 modules show the noise.
+
+| Calls/s, and the neighbour's median | 20 modules | 200 modules | 600 modules |
+|---|---|---|---|
+| `bd435259` | 12,145; 12 ms | 547; 279 ms | 63 to 77; 1.3 to 2.1 s |
+| Both changes | 5,780; 28 ms | 24,341; 6 ms | 361 to 432; 302 to 367 ms |
+
+A cycle beyond the memory stays slow: each miss reads, hashes and copies 2 MB of code, of which a call runs a few percent.
+
 ## Next levers
 
-- Store the parsed module too, so that a reload does not validate it. Its charge is low for that time.
 - Compile only the functions that run.
 - The estimate of garbage reads whole modules at each checkpoint, which took 14% of the CPU time with 600.

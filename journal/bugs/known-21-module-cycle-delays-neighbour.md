@@ -14,4 +14,6 @@
 
 **Limit.** A cycle whose machine code exceeds that bound still compiles in blocks. By calculation, the threshold moves from about 32 to about 80 modules of 620 kB.
 
+**Since then,** such a cycle reads its code [from disk](../code-cache.md#a-cheaper-reload). With 1 GiB and 600 large modules, a neighbour still waits about 0.3 s.
+
 **Failed attempt.** Spacing the loads of a service was emulated with an interval of 1 s. The median was still 583 ms, because one compilation cannot be divided.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use ssc_runtime::{Compiler, End, Entry, Module, Runtime};
+use ssc_runtime::{CodeCache, Compiler, End, Entry, Module, Runtime};
 use ssc_types::{Bytes, Caller, PublicKey};
 
 use crate::support::BenchHost;
@@ -27,8 +27,7 @@ struct Service {
 
 impl Service {
     fn deploy(runtime: &Runtime, compiler: Compiler, role: &str, argument: &impl Serialize) -> Self {
-        let path = format!("{}/../../examples/beryl/modules/{role}.wasm", env!("CARGO_MANIFEST_DIR"));
-        let wasm = std::fs::read(&path).expect(&path);
+        let wasm = read_module(role);
         let start = Instant::now();
         let mut module = runtime.load_module_with(&wasm, compiler).unwrap();
         println!("{compiler:?}: loaded {role} ({} KB) in {:.0?}", wasm.len() / 1000, start.elapsed());
@@ -79,6 +78,21 @@ impl Service {
     }
 }
 
+fn read_module(role: &str) -> Vec<u8> {
+    let path = format!("{}/../../examples/beryl/modules/{role}.wasm", env!("CARGO_MANIFEST_DIR"));
+    std::fs::read(&path).expect(&path)
+}
+
+/// Measures the load of a module from the code cache, while 300 others are loaded.
+fn measure_reload(role: &str) {
+    let (directory, wasm, mut runtime) = (tempfile::tempdir().unwrap(), read_module(role), Runtime::new().unwrap());
+    runtime.set_code_cache(Some(CodeCache::open(&directory.path().join("code")).unwrap().into()));
+    let mut modules = Vec::from_iter((0..300).map(|_| runtime.load_module(&wasm).unwrap()));
+    let start = Instant::now();
+    modules.iter_mut().for_each(|module| *module = runtime.load_module(&wasm).unwrap());
+    println!("reloaded {role} in {:.2?}, for {} fuel", start.elapsed() / 300, modules[0].get_load_cost().reload_fuel);
+}
+
 fn encode_cbor(value: &impl Serialize) -> Vec<u8> {
     ssc_sdk::cbor::encode(value)
 }
@@ -116,4 +130,5 @@ fn main() {
         feed.measure_case("deliver_post", &((9, 1u64 << 40, user, (), 200, &text),));
         room.measure_case("send_message (512 KiB)", &(1u64 << 40, create_text(512 << 10)));
     }
+    measure_reload("profile");
 }

@@ -25,6 +25,19 @@ pub(crate) fn estimate_instance_bytes(initial_bytes: usize) -> usize {
 }
 
 impl LoadCost {
+    /// Appends the cost to the stored `code` of its module.
+    pub(crate) fn append_to_code(self, code: &mut Vec<u8>) {
+        code.extend([self.fuel, self.reload_fuel, self.memory_bytes].map(u64::to_le_bytes).as_flattened());
+    }
+
+    /// Reverses [`Self::append_to_code`].
+    pub(crate) fn split_from_code(stored: &[u8]) -> Option<(&[u8], Self)> {
+        let (code, trailer) = stored.split_last_chunk::<24>()?;
+        let [fuel, reload_fuel, memory_bytes] =
+            std::array::from_fn(|index| u64::from_le_bytes(trailer.as_chunks().0[index]));
+        Some((code, Self { fuel, reload_fuel, memory_bytes }))
+    }
+
     pub(crate) fn new(module: &ParsedModule, wasm_bytes: usize) -> Self {
         let element_count: usize = module.elements.iter().map(|(_, items)| items.len()).sum();
         let image_bytes = module.data.iter().map(|(address, data)| address + data.len()).max().unwrap_or(0);

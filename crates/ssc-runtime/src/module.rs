@@ -33,7 +33,12 @@ pub struct Module {
 }
 
 impl Module {
-    pub(crate) fn new(parsed: &ParsedModule, wasm: &[u8], code: Option<InstancePre<StoreState>>) -> Self {
+    pub(crate) fn new(
+        parsed: &ParsedModule,
+        wasm: &[u8],
+        code: Option<InstancePre<StoreState>>,
+        load_cost: LoadCost,
+    ) -> Self {
         let find_entry = |expected| parsed.entry_points.iter().position(|(entry_point, _)| *entry_point == expected);
         let methods = (0..).zip(&parsed.entry_points).filter_map(|(index, (entry_point, _))| match entry_point {
             EntryPoint::Method(kind, name) => Some((name.as_str().into(), Method { kind: *kind, index })),
@@ -51,7 +56,7 @@ impl Module {
             resume_index: find_entry(EntryPoint::Resume),
             device_policy: crate::read_device_policy(wasm),
             interface: parsed.interface.map(Arc::from),
-            load_cost: LoadCost::new(parsed, wasm.len()),
+            load_cost,
         }
     }
 

@@ -9,7 +9,7 @@ use crate::guest::StoreState;
 use crate::instance::GUEST_STACK_BYTES;
 use crate::rewrite::{REWRITTEN_FEATURES, rewrite_module};
 use crate::validate::ParsedModule;
-use crate::{CodeCache, Entry, Host, Module, RuntimeError, Transaction, imports};
+use crate::{CodeCache, Entry, Host, LoadCost, Module, RuntimeError, Transaction, imports};
 
 /// A compiler from Wasm to machine code. The choice changes no result and no fuel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +41,8 @@ impl Runtime {
         config.wasm_features(REWRITTEN_FEATURES, true);
         config.max_wasm_stack(GUEST_STACK_BYTES).async_stack_size(GUEST_STACK_BYTES);
         config.wasm_backtrace_max_frames(None).generate_address_map(false);
+        // A panic of an import does not unwind through guest code, and registering its frames takes time for each module.
+        config.native_unwind_info(false).debug_symbols(false);
         // Accesses above the guest's memory size must reach the inaccessible pages and trap there.
         config.signals_based_traps(true).memory_may_move(false).memory_init_cow(false);
         Ok(Self { linker: Arc::new(imports::create_linker(&Engine::new(&config)?)?), code_cache: None })
@@ -53,8 +55,30 @@ impl Runtime {
 
     /// Validates, rewrites and compiles `wasm`. If the compiler refuses a valid module, each of its transactions fails.
     pub fn load_module(&self, wasm: &[u8]) -> Result<Module, RuntimeError> {
+        let cache_entry = self.code_cache.as_ref().and_then(|cache| Some((cache, cache.compute_key(wasm)?)));
+        let link_stored = |stored: Vec<u8>| {
+            let (serialized, load_cost) = LoadCost::split_from_code(&stored)?;
+            // SAFETY: The cache returns only what this function has written.
+            Some((unsafe { self.link_code(serialized) }.ok()?, load_cost))
+        };
+        if let Some((code, load_cost)) = cache_entry.and_then(|(cache, key)| cache.read_code(key)).and_then(link_stored)
+        {
+            return Ok(Module::new(&ParsedModule::parse_without_code(wasm)?, wasm, Some(code), load_cost));
+        }
         let parsed = ParsedModule::parse(wasm)?;
-        Ok(Module::new(&parsed, wasm, self.load_code(&parsed, wasm)?))
+        let (rewritten, load_cost) = (rewrite_module(&parsed)?, LoadCost::new(&parsed, wasm.len()));
+        // The compiler maps no memory, so its error or panic is no local failure.
+        let compile = AssertUnwindSafe(|| self.linker.engine().precompile_module(&rewritten));
+        let Ok(Ok(mut serialized)) = panic::catch_unwind(compile) else {
+            return Ok(Module::new(&parsed, wasm, None, load_cost));
+        };
+        // SAFETY: The engine has just produced it.
+        let code = unsafe { self.link_code(&serialized) }?;
+        if let Some((cache, key)) = cache_entry {
+            load_cost.append_to_code(&mut serialized);
+            cache.write_code(key, &serialized);
+        }
+        Ok(Module::new(&parsed, wasm, Some(code), load_cost))
     }
 
     /// Like [`Self::load_module`], for tests and benchmarks. Cranelift may take minutes on an untrusted module.
@@ -76,22 +100,6 @@ impl Runtime {
         host: &mut dyn Host,
     ) -> Result<Transaction, RuntimeError> {
         module.run_entry(entry, fuel_limit, host)
-    }
-
-    /// Returns `None` if the compiler fails or panics. It maps no memory, so that is no local failure.
-    fn load_code(&self, parsed: &ParsedModule, wasm: &[u8]) -> Result<Option<InstancePre<StoreState>>, RuntimeError> {
-        let cache_entry = self.code_cache.as_ref().and_then(|cache| Some((cache, cache.compute_key(wasm)?)));
-        // SAFETY: The cache returns only what this function has written.
-        let link_stored = |serialized: Vec<u8>| unsafe { self.link_code(&serialized) }.ok();
-        if let Some(code) = cache_entry.and_then(|(cache, key)| cache.read_code(key)).and_then(link_stored) {
-            return Ok(Some(code));
-        }
-        let rewritten = rewrite_module(parsed)?;
-        let compile = AssertUnwindSafe(|| self.linker.engine().precompile_module(&rewritten));
-        let Ok(Ok(serialized)) = panic::catch_unwind(compile) else { return Ok(None) };
-        cache_entry.iter().for_each(|(cache, key)| cache.write_code(*key, &serialized));
-        // SAFETY: The engine has just produced it.
-        Ok(Some(unsafe { self.link_code(&serialized) }?))
     }
 
     /// Fails for code that needs other features of the processor.

@@ -97,6 +97,15 @@ pub struct ParsedModule<'a> {
 impl<'a> ParsedModule<'a> {
     /// Validates and parses `wasm`.
     pub fn parse(wasm: &'a [u8]) -> Result<Self, ModuleError> {
+        Self::parse_payloads(wasm, true)
+    }
+
+    /// Like [`Self::parse`] for a module that has passed it. The result has no [`Self::functions`] and no compile cost.
+    pub fn parse_without_code(wasm: &'a [u8]) -> Result<Self, ModuleError> {
+        Self::parse_payloads(wasm, false)
+    }
+
+    fn parse_payloads(wasm: &'a [u8], includes_code: bool) -> Result<Self, ModuleError> {
         Limit::MODULE_BYTES.check_value(wasm.len())?;
         let mut module = Self::default();
         let mut validator = Validator::new_with_features(WasmFeatures::LIME1);
@@ -105,7 +114,7 @@ impl<'a> ParsedModule<'a> {
         for payload in parser.parse_all(wasm) {
             let payload = payload?;
             match validator.payload(&payload)? {
-                ValidPayload::Func(function, body) => {
+                ValidPayload::Func(function, body) if includes_code => {
                     module.read_function(function.into_validator(Default::default()), body)?;
                 }
                 _ => module.read_section(payload)?,

@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ssc_runtime::{CodeCache, Runtime};
+use ssc_runtime::{CodeCache, Entry, Runtime};
 
 use crate::support::*;
 
@@ -38,6 +38,26 @@ fn restart_compiles_nothing_unless_the_file_is_damaged() {
     std::fs::write(&files[0].0, content).unwrap();
     run_guest(path);
     assert_ne!(list_files(path), files);
+}
+
+#[test]
+fn module_from_the_cache_equals_the_compiled_one() {
+    let (directory, mut runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+    runtime.set_code_cache(Some(Arc::new(CodeCache::open(&directory.path().join("code")).unwrap())));
+    let wasm = include_bytes!("../../../../examples/beryl/modules/room.wasm");
+    let [compiled, stored] = [(); 2].map(|()| {
+        let mut module = runtime.load_module(wasm).unwrap();
+        let methods =
+            Vec::from_iter(ssc_runtime::iter_method_names(wasm).map(|name| module.find_method(name.as_str()).unwrap()));
+        let transactions = Vec::from_iter(methods.iter().map(|method| {
+            runtime.run(&mut module, Entry::Method(*method), FUEL_LIMIT, &mut TestHost::default()).unwrap()
+        }));
+        let hooks = (module.has_init(), module.has_post_upgrade(), module.get_device_policy());
+        let sizes = (module.get_load_cost(), module.estimate_instance_bytes(), module.measure_code_bytes());
+        (methods, transactions, hooks, sizes, module.get_interface().map(String::from))
+    });
+    assert_eq!(compiled, stored);
+    assert!(!compiled.0.is_empty() && list_files(&directory.path().join("code")).len() == 1);
 }
 
 #[test]
