@@ -31,6 +31,8 @@ pub const CONTROL_BYTES: usize = CALLEE_OFFSET + 4;
 /// The dirty map is scanned in chunks of this size, which divides the number of lines in a page.
 const SCAN_CHUNK_BYTES: usize = 64;
 const PAGE_LINE_COUNT: usize = PAGE_BYTES / LINE_BYTES;
+/// The pages of the counters, the page tables of both memories, and the store.
+const INSTANCE_OVERHEAD_BYTES: usize = 48 << 10;
 /// How much grown memory stays resident after a reset.
 pub const RETAINED_GROWN_BYTES: usize = 2 << 20;
 
@@ -128,7 +130,8 @@ impl GuestMemory {
 
     /// Returns the most memory that can be resident now, between transactions.
     pub fn measure_bytes(&self) -> usize {
-        self.image.size_bytes + self.retained_bytes + DIRTY_MAP_BYTES
+        let guest_bytes = self.image.size_bytes + self.retained_bytes;
+        guest_bytes + guest_bytes / LINE_BYTES + INSTANCE_OVERHEAD_BYTES
     }
 
     pub fn get_image(&self) -> &MemoryImage {

@@ -30,8 +30,8 @@ const MAX_CACHE_BYTES: u64 = 4 << 30;
 
 /// A module loses its forks once other modules have been used this many times since its last use.
 const MAX_FORK_IDLE_USE_COUNT: u64 = 1 << 20;
-/// The least size with which an evicted module counts. It bounds the number of their memory mappings.
-const MIN_EVICTED_BYTES: u64 = 1 << 20;
+/// The code of a module counts as at least one part in this many of the cache. That bounds the number of memory mappings.
+const MAX_MODULE_COUNT: u64 = 4096;
 
 /// What a replica spends on compiled modules. It affects no result.
 #[derive(Clone, Debug, Default)]
@@ -140,7 +140,6 @@ struct ModuleSizes {
     estimated_bytes: u64,
     code_bytes: u64,
     instance_bytes: u64,
-    max_instance_bytes: u64,
 }
 
 impl ModuleSizes {
@@ -149,7 +148,6 @@ impl ModuleSizes {
             estimated_bytes: module.get_load_cost().memory_bytes,
             code_bytes: module.measure_code_bytes(),
             instance_bytes: module.measure_instance_bytes(),
-            max_instance_bytes: module.estimate_instance_bytes(),
         }
     }
 }
@@ -314,7 +312,7 @@ impl ModuleCache {
     /// Afterwards `modules` starts with the most recently used one.
     fn evict_modules(&mut self) {
         self.modules.sort_by_key(|cached| std::cmp::Reverse(cached.last_use));
-        let count_code = |sizes: &ModuleSizes| sizes.code_bytes.max(MIN_EVICTED_BYTES);
+        let count_code = |sizes: &ModuleSizes| sizes.code_bytes.max(self.memory_bytes / MAX_MODULE_COUNT);
         let (mut estimated_bytes, mut code_bytes, mut total_bytes, mut resident_count) = (0, 0, 0, 0);
         for CachedModule { sizes, last_use, module, .. } in &mut self.modules {
             // A block that loads many modules must count the instances of the earlier ones.
@@ -323,12 +321,8 @@ impl ModuleCache {
             }
             estimated_bytes += sizes.estimated_bytes;
             code_bytes += sizes.code_bytes;
-            let is_resident = estimated_bytes <= MAX_RESIDENT_BYTES;
-            resident_count += usize::from(is_resident);
-            total_bytes += match is_resident {
-                true => sizes.code_bytes + sizes.max_instance_bytes,
-                false => count_code(sizes) + sizes.instance_bytes,
-            };
+            resident_count += usize::from(estimated_bytes <= MAX_RESIDENT_BYTES);
+            total_bytes += count_code(sizes) + sizes.instance_bytes;
         }
         for (.., sizes) in &self.evicted_modules {
             estimated_bytes += sizes.estimated_bytes;
@@ -359,21 +353,17 @@ mod tests {
 
     use super::*;
 
-    /// Loads `module_count` modules of 16 MiB in turn, each with an image of `image_bytes`. Returns how many of them then
+    /// Loads `module_count` copies of `wasm` with distinct digests in turn, and runs none. Returns how many of them then
     /// load without their code in the state.
-    fn count_cached_modules(module_count: u64, image_bytes: u64) -> usize {
-        count_cached_variants(module_count, |id| {
-            let text = format!(r#"(module (memory (export "memory") 256) (data (i32.const {image_bytes}) "{id}"))"#);
-            wat::parse_str(text).unwrap()
-        })
-    }
-
-    fn count_cached_variants(module_count: u64, build_module: impl Fn(u64) -> Vec<u8>) -> usize {
+    fn count_cached_modules(module_count: u64, wasm: &[u8]) -> usize {
         let (mut cache, mut state) = (ModuleCache::new().unwrap(), MemoryState::default());
+        let directory = tempfile::tempdir().unwrap();
+        let code_cache = Some(CodeCache::open(&directory.path().join("code")).unwrap().into());
+        cache.apply_settings(&ModuleSettings { memory_bytes: 0, code_cache });
         for id in 0..module_count {
             let digest = Digest(std::array::from_fn(|index| id.to_le_bytes()[index % 8]));
             state.put(&Table::ModuleDigest.build_key(&[id]), codec::encode(&digest));
-            state.put(&Table::ModuleCode.build_key(&[id]), build_module(id).into());
+            state.put(&Table::ModuleCode.build_key(&[id]), Bytes::copy_from_slice(wasm));
             cache.load_module(&state, id).unwrap();
             state.delete(&Table::ModuleCode.build_key(&[id]));
         }
@@ -382,18 +372,18 @@ mod tests {
 
     #[test]
     fn evicted_modules_keep_their_code_within_the_memory_of_the_cache() {
-        // 28 modules are resident, and leave 4 MiB.
-        assert_eq!(count_cached_modules(31, 0), 31);
-        assert_eq!(count_cached_modules(60, 0), 32);
-        assert_eq!(count_cached_modules(20, 16_000_000), 15);
+        let build_module = |image_bytes: u64| {
+            let text = format!(r#"(module (memory (export "memory") 256) (data (i32.const {image_bytes}) "a"))"#);
+            wat::parse_str(text).unwrap()
+        };
+        assert_eq!(count_cached_modules(MAX_MODULE_COUNT + 4, &build_module(0)) as u64, MAX_MODULE_COUNT);
+        assert_eq!(count_cached_modules(40, &build_module(16_000_000)), 33);
     }
 
-    /// The expected failure of porter-3. The modules have 25 MB of Wasm and 170 MB of code, and the cache has 512 MiB.
     #[test]
-    #[should_panic(expected = "small modules have left the cache")]
-    fn smallest_cache_keeps_340_small_modules() {
+    fn smallest_cache_keeps_700_small_modules() {
         let wasm = include_bytes!("../../../../examples/modules/counter.wasm");
-        assert_eq!(count_cached_variants(340, |_| wasm.to_vec()), 340, "small modules have left the cache");
+        assert_eq!(count_cached_modules(700, wasm), 700, "small modules have left the cache");
     }
 
     #[test]

@@ -42,6 +42,15 @@ fn block_loads_only_as_many_modules_as_its_fuel_covers() {
     cluster.finish_test();
 }
 
+#[test]
+fn instances_of_the_resident_modules_count_against_the_memory_of_the_cache() {
+    let mut cluster = Cluster::new(1, build_limits());
+    deploy_large_modules(&mut cluster).iter().for_each(|name| cluster.call_update::<()>(name, "run", ()));
+    // Each has an estimate of 35 MB. With their instances, 15 take 494 MB, and leave space for the images of two others.
+    let loaded_bytes = cluster.groups[0].replica.executor.build_status().measured_costs.loaded_module_bytes;
+    assert_eq!(loaded_bytes / 35_000_000, 17, "loaded_bytes = {loaded_bytes}");
+}
+
 fn deploy_small_modules(cluster: &mut Cluster) -> Vec<String> {
     // About 28 of them are resident, and 30 compilations exhaust the fuel of a block.
     Vec::from_iter((0..100).map(|index| {
