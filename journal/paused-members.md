@@ -23,7 +23,7 @@ The target is no refusal, at most 1.5 s, and from 3 s on twice the p99 without t
 | Change | Why | Effect by itself |
 |---|---|---|
 | Pings for a leader go to all peers. A member that answers none, or misses four reports, is *silent* for consensus, streams, pacing, verifiers and signers at once | Each had its own timeout, and some started only with the next commit | On real processes with a paused leader and successor, commits resume after 239 and 291 ms instead of 443 and 681 |
-| A stall of the own group postpones probes and takeovers by up to 2 s | The stall explains them, and they added to its backlog | In a simulated run, 11 takeovers instead of about 90. The runs differ in their warm-up |
+| A stall of the own group postpones probes and takeovers by up to 2 s | The stall explains them, and they added to its backlog | In a simulated run, 11 takeovers instead of 82. The runs differ in their warm-up |
 | A follower that lags waits for certificates instead of verifying, and fetches no batch that it holds unverified | Its votes cannot help before it has caught up | Verification is a seventh of a follower's CPU time on the fleet. The simulated stall did not shorten measurably |
 | A client's first timeout at a silent member sends the request to all others, and the second timeout is not doubled | A client stays with a member for 500 ms, so it met the second paused one late. A request could wait for three timeouts | Not measured by itself |
 | A member stays on standby for three reports after a silence. A slow member neither idles for a returning one nor serves its batches | The first report precedes the certificates that show the lag | The last two lower the simulated p99 after the resumption from 600 to 485 ms |
