@@ -83,7 +83,12 @@ fn a_member_that_lags_neither_verifies_nor_fetches_until_the_group_needs_it() {
     }
     group.is_dropped = |_, _, message| matches!(message, PeerMessage::GetBatches { .. });
     let (verification_count, height) = (group.verification_counts[LAGGING_MEMBER], group.get_height(LAGGING_MEMBER));
-    group.run_load(SECOND);
+    for tag in 0..10 {
+        // Only a verification or a certificate proves a batch of the leader.
+        let (now, request) = (group.get_now(), group.build_query(0));
+        group.replicas[0].handle_client_message(now, ClientId(1), ClientMessage::Submit { tag, request });
+        group.run_load(SECOND / 10);
+    }
     assert_eq!((group.verification_counts[LAGGING_MEMBER], group.dropped_message_count), (verification_count, 0));
     assert!(group.get_height(LAGGING_MEMBER) >= height + 15);
 
