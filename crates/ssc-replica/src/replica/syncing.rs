@@ -56,6 +56,7 @@ impl State {
         now: Now,
     ) -> Result<(Self, Header, Option<String>), ReplicaError> {
         let tree = StateTree::open(file_system.clone(), config.settings.tree.clone(), &config.registry.limits)?;
+        tree.prefetch_newest_tables();
         let open_error = tree.get_open_error().map(StoreError::to_string);
         if let Some(error) = &open_error {
             tracing::warn!(%error, "the checkpoint is damaged; the replica fetches the state from its peers");

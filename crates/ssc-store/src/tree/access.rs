@@ -16,6 +16,7 @@ use super::record_arena::{Write, WrittenValue};
 use super::write_buffer::{WriteBuffer, borrow_applied_buffer};
 use super::write_set::WRITE_SET_KIND;
 use crate::StoreError;
+use crate::blob::format_blob_name;
 use crate::table::{Entry, NO_EXPIRY, RunCursor, compare_keys, compute_lower_bound, expects_disk_waits};
 
 /// A scan consults the cache of empty ranges once per this many consecutive entries without a value.
@@ -24,6 +25,10 @@ const GAP_LOOKUP_INTERVAL: u64 = 16;
 const MIN_CACHED_GAP_ENTRY_COUNT: u64 = 64;
 /// In a gap, this many bytes of the entries that were read count as one more entry.
 const GAP_BYTES_PER_ENTRY: usize = 256;
+
+/// The newest tables of this size hold most of the rows that a replay reads. Linux may truncate a longer prefetch than the second value.
+const MAX_PREFETCHED_TABLE_BYTES: u64 = 64 << 20;
+const PREFETCH_CHUNK_BYTES: u64 = 128 << 10;
 
 /// The entries without a value that a scan has passed since the last one with a value.
 #[derive(Default)]
@@ -116,6 +121,20 @@ impl StateTree {
     pub fn prefetch_value(&self, key: &[u8]) {
         let tables = self.checkpointer.newest.manifest.levels.iter().flat_map(|level| level.iter_candidates(key));
         self.reader.prefetch_value(tables, key);
+    }
+
+    /// Starts to read the newest tables into the page cache, in which a replay after a power loss would otherwise miss each block.
+    pub fn prefetch_newest_tables(&self) {
+        let mut remaining_bytes = MAX_PREFETCHED_TABLE_BYTES;
+        for table in self.checkpointer.newest.manifest.iter_tables().rev() {
+            let Some(bytes) = remaining_bytes.checked_sub(table.get_length()) else { return };
+            remaining_bytes = bytes;
+            // The read that follows reports any error.
+            if let Ok(Some(file)) = self.directory.open_file(&format_blob_name(table.digest)) {
+                let offsets = (0..table.get_length()).step_by(PREFETCH_CHUNK_BYTES as usize);
+                offsets.for_each(|offset| file.prefetch_range(offset..offset + PREFETCH_CHUNK_BYTES));
+            }
+        }
     }
 
     fn find_in_tables(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
