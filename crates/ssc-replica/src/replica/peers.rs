@@ -37,7 +37,10 @@ impl Replica {
     pub(super) fn add_member_connection(&mut self, now: Now, peer: ReplicaId) {
         self.exchange.handle_peer_connected(now, peer);
         self.outbox.set_connected(peer.member, true);
-        self.idle_time.observe_connection(now.monotonic, peer.member);
+        // After a restart of all members, none has missed a block, and the group needs its time for the backlog.
+        if self.availability.is_serving {
+            self.idle_time.observe_connection(now.monotonic, peer.member);
+        }
         self.send_start_checkpoint(peer.member);
         if let Some(vote) = self.log.peer_votes.find_vote(self.get_epoch(), peer.member) {
             self.consensus.record_peer_vote(peer.member, vote);

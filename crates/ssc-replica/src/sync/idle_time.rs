@@ -4,7 +4,7 @@
 //!
 //! **Invariants.** A replica idles for at most a third of its time, and only while a member gains on it. For each member, it idles
 //! for at most [`CREDIT_FACTOR`] times the execution time that this member has missed, plus [`RESTART_CREDIT`] per
-//! connection. So a member that is merely slower gets none.
+//! connection that it makes while the replica serves. So a member that is merely slower gets none.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -68,12 +68,17 @@ impl Group {
         names.map(|name| disk.open_file(&name).unwrap().get_length().unwrap()).sum()
     }
 
-    /// Opens the lagging member again on its data directory.
-    pub(super) fn restart_lagging_member(&mut self) {
-        let (now, replica) = (self.get_now(), &self.replicas[LAGGING_MEMBER]);
+    /// Opens a replica again on its data directory, without connections.
+    pub(super) fn reopen_replica(&mut self, index: usize) {
+        let (now, replica) = (self.get_now(), &mut self.replicas[index]);
         let (config, disk) = (replica.config.clone(), replica.file_system.clone());
-        let random_source = RandomSource::from_seed(self.replicas[LAGGING_MEMBER].random.random());
-        self.replicas[LAGGING_MEMBER] = Replica::open(config, disk, random_source, now).unwrap();
+        *replica = Replica::open(config, disk, RandomSource::from_seed(replica.random.random()), now).unwrap();
+    }
+
+    /// Reopens and reconnects the lagging member.
+    pub(super) fn restart_lagging_member(&mut self) {
+        let now = self.get_now();
+        self.reopen_replica(LAGGING_MEMBER);
         for peer in 0..LAGGING_MEMBER {
             self.replicas[peer].handle_peer_disconnected(now, build_id(LAGGING_MEMBER));
             self.replicas[peer].handle_peer_connected(now, build_id(LAGGING_MEMBER));

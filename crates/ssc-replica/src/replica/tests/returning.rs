@@ -44,6 +44,25 @@ fn a_member_catches_up_with_a_saturated_group_by_the_faster_of_replay_and_sync()
 }
 
 #[test]
+fn after_a_restart_of_all_members_a_slower_replay_gets_no_idle_time() {
+    let block_counts = [BLOCK_DURATION, 2 * BLOCK_DURATION].map(|duration| {
+        let mut group = Group::start();
+        group.execution_durations = [BLOCK_DURATION; 4];
+        group.run_load(4 * SECOND);
+        group.running_executions.clear();
+        group.execution_durations[LAGGING_MEMBER] = duration;
+        (0..4).for_each(|index| group.reopen_replica(index));
+        for (index, peer) in (0..16).map(|pair| (pair / 4, pair % 4)).filter(|(index, peer)| index != peer) {
+            let now = group.get_now();
+            group.replicas[index].handle_peer_connected(now, build_id(peer));
+        }
+        assert!(group.run_until(5 * SECOND, |group| group.replicas[0].availability.is_serving));
+        group.run_load(3 * SECOND)
+    });
+    assert!(block_counts[1] + 3 >= block_counts[0], "{block_counts:?}");
+}
+
+#[test]
 fn a_member_that_is_only_slower_gets_no_idle_time() {
     let block_counts = [BLOCK_DURATION, BLOCK_DURATION * 5 / 4].map(|duration| {
         let mut group = Group::start();
