@@ -68,6 +68,8 @@ quarter access the guest's memory with five each, and about 7% each are charges,
 Together they save 6.4% of the guests' instructions under Callgrind and 6% of the code, and 2.7, 2.8 and 2.0% of `execute_block` in
 `scripts/compare_executors.py --groups 4 --cases peak:200`. They were not timed one by one. The fuel of a transaction that returns is unchanged. An
 out-of-bounds access after the fuel has run out now fails as out of fuel. `injected_sequences_stay_short` holds the sizes.
+With another seed, 4,000 modules of each generator agreed with wasmi. The largest modules of equality branches compile within 0.6 s, and the slowest
+shape of `--bench fuel_rate` takes 7.6 ns per unit, as before.
 
 | Tried | Result |
 |---|---|

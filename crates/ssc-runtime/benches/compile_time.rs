@@ -46,6 +46,15 @@ const SHAPES: &[(&str, Shape)] = &[
     ("nested loops", |n| {
         build_functions("", &("loop ".repeat(1000) + &"(br_if 0 (local.get 0)) end ".repeat(1000)), "", n, 30)
     }),
+    ("equality branches", |n| build_functions("block", "(br_if 0 (i32.eqz (local.get 0)))", "end", n, 50_000)),
+    ("equality loops, operands", |n| {
+        let code = "(loop (i32.clz (local.get 0)) (br_if 0 (i32.eqz (local.get 0))) drop)";
+        build_functions(&"local.get 0 ".repeat(250), code, "return", n, 15_000)
+    }),
+    ("nested equality branches", |n| {
+        let code = "block ".repeat(1000) + &"(br_if 0 (i32.eqz (local.get 0))) end ".repeat(1000);
+        build_functions("", &code, "", n, 30)
+    }),
     ("branch tables", |n| {
         build_functions("", &format!("(block (br_table {} (local.get 0)))", "0 ".repeat(100)), "", n, 2000)
     }),

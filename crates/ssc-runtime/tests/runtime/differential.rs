@@ -174,6 +174,9 @@ fn branches_on_an_equality_agree_with_wasmi() {
         "block (result i32) block i32.const 1 $condition br_if 0 br 1 end i32.const 2 end",
         "block (result i32) block br 0 block end end i32.const 1 $condition br_if 0 drop i32.const 2 end",
         "i32.const 1 $condition br_if 0 drop i32.const 2",
+        // Winch spills these operands, so the branch must adjust the stack pointer.
+        "local.get 0 i32.clz block local.get 0 i64.extend_i32_u local.get 0 $condition br_if 0 return end",
+        "local.get 0 block local.get 0 f64.convert_i32_u block local.get 0 i32.ctz $condition br_if 1 return end drop end",
         "loop (local.set 0 (i32.and (i32.add (local.get 0) (i32.const 1)) (i32.const 7))) $condition br_if 0 end local.get 0",
         "$condition if (result i32) i32.const 1 else i32.const 2 end",
         "i32.const 1 i32.const 2 $condition select",
