@@ -158,3 +158,29 @@ impl QueryCache {
         self.storage_versions.remove(&service_id);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_query_is_cached_at_its_second_run_without_a_write_in_between() {
+        let (mut cache, service, limits) = (QueryCache::new(1 << 20), Service::default(), QueryLimits::default());
+        let result = QueryResult::new(CallOutcome::Replied(Bytes::new()), RunCost::default());
+        let run_query = |cache: &mut QueryCache, method: &str| {
+            let call =
+                MethodCall { service: "a/b".parse().unwrap(), method: method.parse().unwrap(), argument: Bytes::new() };
+            cache.insert_result(&call, &service, limits, &result);
+            cache.find_result(&call, &service, limits).is_some()
+        };
+        for _ in 0..2 {
+            assert_eq!([(); 2].map(|()| run_query(&mut cache, "first")), [false, true]);
+            assert!(cache.recent_queries.iter().all(|tag| *tag == 0), "the first query of a version needs no tag");
+            cache.invalidate_service(service.id);
+        }
+        run_query(&mut cache, "first");
+        // A tag can match by chance, so the first run of a later query may be cached too.
+        run_query(&mut cache, "second");
+        assert!(run_query(&mut cache, "second"));
+    }
+}
