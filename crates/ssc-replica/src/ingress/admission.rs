@@ -6,12 +6,12 @@
 //! - The *window* bounds the own batches in progress. It starts small, and each full batch corrects it by the ratio of
 //!   the target to the time until its block is applied. Calls and responses take the same path and have no window, so requests
 //!   get only the time that those leave. The excess waits in the queue, where it has cost nothing and can still be declined.
-//! - A request may wait in the queue for twice its target, or twice the time that a stall or a slow period has cost. The replica is *overloaded* once one has
-//!   waited longer. The queue then holds less than a window, and requests expire at the target.
+//! - A request may wait in the queue for twice its target, or twice the time that a stall or a slow period has cost.
+//!   The replica is *overloaded* once one has waited longer. The queue then holds less than a window, and requests expire at the target.
 //!
 //! Both targets include the *base delay*, which admitting less would not remove: distance, disks and long blocks.
 //! The settings limit both sizes, in proportion to the measured throughput where that exceeds the nominal one.
-//! `journal/admission.md` has the measurements behind the constants.
+//! `journal/admission.md` and `journal/overload.md` have the measurements behind the constants.
 
 use std::time::Duration;
 
