@@ -92,6 +92,8 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 |---|---|
 | [main-job-levers](main-job-levers.md) | Where version 3 stands, and the gain of each possible change |
 | [fleet-version-4](fleet-version-4.md) | The questions that needed separate machines |
+| [fleet-version-5](fleet-version-5.md) | Where the time goes at full size, before and after the work on speed |
+| [coordination](coordination.md) | Shorter cycles, fewer packets, and the scheduling of threads |
 | [tail-calls](tail-calls.md) | A copy of the response saves the first caller a block |
 | [balancer](balancer.md) | The policy of continuous balancing |
 | [slow-hosts](slow-hosts.md) | Less load for groups on slow hosts, which gained nothing on a fleet |
