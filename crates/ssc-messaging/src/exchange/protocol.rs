@@ -122,8 +122,8 @@ impl Default for ExchangeSettings {
             induction_timeout: Duration::from_millis(1000),
             connect_timeout: Duration::from_millis(250),
             max_full_mesh_group_count: 128,
-            linger_interval_per_group: Duration::from_millis(2),
-            max_linger_interval: Duration::from_millis(100),
+            linger_interval_per_group: Duration::from_micros(2500),
+            max_linger_interval: Duration::from_millis(150),
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::{CertifiedStreams, StreamIndex};
 /// The minimum interval between two subscriptions of one replica, each of which can ask for a window of old messages.
 const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(50);
 /// Messages linger for at most this many induction latencies, so the wait grows only with the load that it saves.
-const MAX_LINGER_LATENCY_COUNT: u32 = 2;
+const MAX_LINGER_LATENCY_COUNT: u32 = 8;
 /// The resolution of the age of unacknowledged messages.
 const AGE_RESOLUTION: Duration = Duration::from_millis(50);
 /// The maximum number of distinct ages of unacknowledged messages.

@@ -10,8 +10,8 @@ use crate::network::Network;
 
 /// The time from a message to its induction if nothing delays it.
 const DELIVERY_MS: u64 = 50;
-/// Two induction latencies.
-const LINGER_MS: u64 = 60;
+/// The default of `max_linger_interval`, which is below eight induction latencies here.
+const LINGER_MS: u64 = 150;
 
 /// Returns two groups that have just exchanged a slice, and that linger like groups with many peers.
 fn create_busy_network() -> Network {
@@ -48,7 +48,7 @@ fn lingering_messages_of_many_blocks_share_a_slice() {
     }
     network.run_for(LINGER_MS + DELIVERY_MS);
     assert_eq!((network.count_inducted(0, 1), network.count_inducted(1, 0)), (101, 110));
-    assert!(network.batched_slice_count - slice_count <= 40, "{} slices", network.batched_slice_count - slice_count);
+    assert!(network.batched_slice_count - slice_count <= 20, "{} slices", network.batched_slice_count - slice_count);
     network.run_for(1000);
     assert!(network.is_drained() && network.exchanges.values().all(|exchange| exchange.get_next_deadline().is_none()));
 }
