@@ -455,8 +455,8 @@ fn shorten_retransmission_timeout(socket: &TcpStream) {
     use std::os::fd::AsRawFd;
 
     const TCP_RTO_MIN_US: libc::c_int = 45;
-    /// It also limits the delay of acknowledgements. Below the interval of blocks, they would need packets of their own.
-    const MIN_TIMEOUT_US: libc::c_int = 28_000;
+    /// A shorter one would also cut the 40 ms for which an acknowledgement waits for data; see `journal/coordination.md`.
+    const MIN_TIMEOUT_US: libc::c_int = 48_000;
 
     for (option, value) in [(TCP_RTO_MIN_US, MIN_TIMEOUT_US), (libc::TCP_THIN_LINEAR_TIMEOUTS, 1)] {
         let length = size_of_val(&value) as libc::socklen_t;
