@@ -84,24 +84,16 @@ unsafe fn access_free_blocks<T>(layout: Layout, access: impl FnOnce(&mut Vec<*mu
     access(&mut unsafe { FREE_BLOCKS.get().as_mut() }?[find_class(layout)?])
 }
 
-/// Takes the most recent of `blocks`, and starts to load about `size_bytes` of the next one, whose writes would miss the CPU
-/// cache and the TLB.
+/// Takes the most recent of `blocks`, and starts to load the next one, whose first write would miss the CPU cache and the TLB.
 #[inline]
-fn pop_block(blocks: &mut Vec<*mut u8>, size_bytes: usize) -> Option<*mut u8> {
+fn pop_block(blocks: &mut Vec<*mut u8>) -> Option<*mut u8> {
     let block = blocks.pop();
     #[cfg(target_arch = "x86_64")]
     if let Some(next_block) = blocks.last() {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        const CACHE_LINE_BYTES: usize = 64;
-        const MAX_PREFETCHED_BYTES: usize = 1 << 10;
-        let last_offset = size_bytes.min(MAX_PREFETCHED_BYTES) - 1;
-        for offset in (0..last_offset).step_by(CACHE_LINE_BYTES).chain([last_offset]) {
-            // SAFETY: every x86-64 processor has the instruction, and it accesses no memory that a program can observe.
-            unsafe { _mm_prefetch::<_MM_HINT_T0>(next_block.wrapping_add(offset).cast()) }
-        }
+        // SAFETY: every x86-64 processor has the instruction, and it accesses no memory that a program can observe.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(next_block.cast()) }
     }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = size_bytes;
     block
 }
 
@@ -114,10 +106,7 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: a pop does not allocate, and the rounded size is not zero.
-        unsafe {
-            access_free_blocks(layout, |blocks| pop_block(blocks, layout.size()))
-                .unwrap_or_else(|| MiMalloc.alloc(round_layout(layout)))
-        }
+        unsafe { access_free_blocks(layout, pop_block).unwrap_or_else(|| MiMalloc.alloc(round_layout(layout))) }
     }
 
     #[inline]
