@@ -147,6 +147,16 @@ def print_run(generators: list[Record], replicas: list[Record], detailed_setting
             )
 
 
+def split_runs(records: list[Record]) -> list[set[int]]:
+    """Returns the periods of each run. A period without operations separates two runs."""
+    runs: list[set[int]] = []
+    for period in sorted({record.period for record in records if record.name.startswith("generator")}):
+        if not runs or period - 1 not in runs[-1]:
+            runs.append(set())
+        runs[-1].add(period)
+    return runs
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
@@ -154,13 +164,7 @@ def main() -> None:
     arguments = parser.parse_args()
     records = read_records(arguments.directory)
     generators = [record for record in records if record.name.startswith("generator")]
-    # A period without operations separates two runs.
-    runs: list[set[int]] = []
-    for period in sorted({record.period for record in generators}):
-        if not runs or period - 1 not in runs[-1]:
-            runs.append(set())
-        runs[-1].add(period)
-    for periods in runs:
+    for periods in split_runs(records):
         print(f"=== Run of {len(periods)} periods from {min(periods)}")
         replicas = [record for record in records if record.period in periods and record.name.startswith("replica")]
         own = [record for record in generators if record.period in periods]
