@@ -72,6 +72,11 @@ ssize_t writev(int descriptor, const struct iovec *parts, int part_count) {
     if (getsockopt(descriptor, SOL_SOCKET, SO_DOMAIN, &domain, &(socklen_t){sizeof domain}) || domain == AF_UNIX) {
         return syscall(SYS_writev, descriptor, parts, part_count);
     }
+    // The packets of all connections share one queue, which a paused receiver must not block.
+    if (poll(&(struct pollfd){.fd = descriptor, .events = POLLOUT}, 1, 0) == 0) {
+        errno = EAGAIN;
+        return -1;
+    }
     size_t size = 0;
     for (int index = 0; index < part_count; index++) size += parts[index].iov_len;
     struct packet *packet = calloc(1, sizeof *packet + size);
