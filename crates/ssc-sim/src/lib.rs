@@ -36,6 +36,7 @@ mod scenario;
 mod scrub;
 mod shrink;
 mod simulation;
+mod slow_reads;
 mod timed_waits;
 mod upgrade;
 mod workload;

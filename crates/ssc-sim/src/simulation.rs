@@ -121,6 +121,7 @@ impl Simulation {
         self.check_excusal()?;
         self.run_paused_move_phase()?;
         self.run_clock_phase()?;
+        self.check_read_fuel()?;
         check_history(&self.collect_history()?)
     }
 
