@@ -22,7 +22,7 @@ The past time counts too, so a replay that hardly gains ends in a sync. The gues
 restart of all members nobody has the checkpoint.
 
 **The idle time.** A member that catches up says so with its height. While its lag keeps reaching new minima, each peer waits for half of the execution time after each block, out of a credit.
-That is twice the execution time during the member's silence. The first version had no more, and the test showed that a restart replays blocks from before the absence. So each connection adds 5 s.
+That is twice the execution time during the member's silence. The first version had no more, and the test showed that a restart replays blocks from before the absence. So each connection adds 5 s, except [after a restart of all members](restart-time.md).
 
 ## Cost
 

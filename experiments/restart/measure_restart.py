@@ -46,7 +46,10 @@ def main() -> None:
                 delays_s = sorted(round(starts[index].get(event, float("inf")), 2) for starts in members)
                 print(f"restart {index}: {event} after {delays_s} s")
     seconds = report["timeline"]
-    print("second:refused/p99", *(f"{item['second']}:{item['refused']}/{item['completed_p99_ms']:.0f}" for item in seconds))
+    print(
+        "second:refused/p99",
+        *(f"{item['second']}:{item['refused']}/{item['completed_p99_ms']:.0f}" for item in seconds),
+    )
     print("violations", report["violation_count"], "refused", sum(item["refused"] for item in seconds))
 
 
