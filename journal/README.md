@@ -93,6 +93,14 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [main-job-levers](main-job-levers.md) | Where version 3 stands, and the gain of each possible change |
 | [fleet-version-4](fleet-version-4.md) | The questions that needed separate machines |
 | [fleet-version-5](fleet-version-5.md) | Where the time goes at full size, before and after the work on speed |
+| [guarded-optimizer](guarded-optimizer.md) | Guarded Cranelift saves 1 to 2% of the CPU time, so replicas keep one compiler; shorter injected code |
+| [data-path](data-path.md) | Copies, hashes, signatures and log writes: small gains, and the bounds on further ones |
+| [execution-per-block](execution-per-block.md) | Why a block has no large fixed cost, what the bug fixes cost execution, and which prefetches gain |
+| [overload](overload.md) | Admission by the slowest member of the quorum, lost time, and a client that replies clock |
+| [paused-members](paused-members.md) | What stalls groups that lose f members at once, and what their slowest member does |
+| [resignations](resignations.md) | What a leader's resignation costs, and why leaders may share a host |
+| [restart-time](restart-time.md) | Where the time after a power loss of all hosts goes, and three changes |
+| [cold-scans](cold-scans.md) | Real disks, why two disk models disagree, and the cache of gaps in tables |
 | [coordination](coordination.md) | Shorter cycles, fewer packets, and the scheduling of threads |
 | [tail-calls](tail-calls.md) | A copy of the response saves the first caller a block |
 | [balancer](balancer.md) | The policy of continuous balancing |
@@ -148,6 +156,7 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [stored-state-check](stored-state-check.md) | The state in memory must equal the one that a restart loads |
 | [promise-check-version-4](promise-check-version-4.md) | The promises of the main job and of cluster operations, on real processes |
 | [final-checks-version-4](final-checks-version-4.md) | Seeds, planted faults, migrations, and the second reading of changed tests |
+| [test-strictness](test-strictness.md) | A second reading of four fault tests that had become less strict, and of a changed excuse of the simulator |
 | [manual-reader-test](manual-reader-test.md) | Where a reader of the manual alone got stuck, and the install from a git URL |
 | [suspected-bugs](suspected-bugs.md) | Which suspected bugs of version 2 were reproduced, and which were not tried |
 | [leads](leads.md) | Suspected bugs that are untested or refuted |

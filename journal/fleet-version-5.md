@@ -72,3 +72,7 @@ The steal time decides more than the build. At equal steal time, the fixes proba
 Two rotations through fixed settings had too few periods to tell 5% from the drift. A third fleet draws each switch at random for every period, so that all periods measure all switches.
 A fourth does the same for further switches, on top of the longer lingering. [Coordination](coordination.md#random-settings) has the results.
 A fifth asks how many blocks should overlap near saturation, and at it.
+
+## How does the finished work compare with version 4?
+
+One machine has neither 60 groups at 5x, nor hosts of different speeds, nor a power loss of 420 replicas. Release builds of both versions take turns in each hard case, and a traced build repeats the table.

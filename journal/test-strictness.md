@@ -16,3 +16,4 @@ In seed 5000244 of `bd435259`, a group lost its quorum between the handoff of a 
 [is intended](bugs/suspects-14-outage-blocks-unrelated-commands.md), because an upgrade must check those calls. The check of isolation excused no upgrade, so it timed out.
 
 It now excuses an upgrade only while the group without quorum leaves the poll of a move unanswered that may include that service. With that change, the seed passes on the same commit.
+The lead model, which did not write it, has read that change and agrees.
