@@ -56,7 +56,10 @@ first five seconds, so **the start is within the target.** Then it rose to 400 t
 - **Wrong guess: that member waits for wake-ups,** so it should execute and write on its event loop. The trace shows a saturated host instead.
 - **Votes to all members** save that member a round trip. The simulated p99 fell by a tenth, about as much as the median, with free packets. On a fleet, a packet costs 55 to 100 µs at each end.
 - **A lagging member could sign a header for which the leader shows f + 1 valid shares.** That would end the stall at once. But a certificate would then no longer show that f + 1 honest members have executed the block and hold its checkpoint.
-- Real processes with `slow_cpu` and paused members showed nothing on the shared machine: equal runs made 8 to 106 blocks/s.
+- Real processes with `slow_cpu` and paused members give no usable latencies on a shared machine, where equal runs made 6 to 106 blocks/s. In three alternating pairs with `slow_network.c`, the longest gap
+  between commits was 733, 583 and 862 ms before, and 487, 614 and 420 ms with all changes and other work. Nothing was refused.
+- **Four pairs on an idle machine stalled for 3 to 4 s with and without the changes, because of the harness.** `slow_network.c` has one queue per process, which the full socket of a paused peer blocked. It now
+  returns `EAGAIN` instead. Those pairs were not repeated.
 
 ## What stands in the way
 
