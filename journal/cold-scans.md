@@ -34,7 +34,14 @@ A cache now keeps, for the common prefix of the bounds, the gap that each table 
 | Blocks read from files | 6,400 to 8,100 | 3,700 to 4,200 |
 | Waits | 3,500 to 4,200 | 2,900 |
 
-**A gain in latency is not shown.** Three alternating pairs of the script, at load averages of 26 to 54, had p99s of 129, 760 and 316 ms for `bd435259`, and 110, 417 and 347 ms for a later build with this cache.
+On a quiet machine, the script ran twice on each of three clusters per build, alternately. The later build has all changes of this round, so the cache's own share is unknown. Nothing was refused.
+
+| | p99 in ms | Thousand disk reads per cluster |
+|---|---|---|
+| `bd435259` | 177, 341; 165, 191; 253, 215 | 754, 746, 740 |
+| `90857d7f` | 183, 200; 188, 215; 182, 197 | 680, 670, 677 |
+
+**On a busy machine, it still misses the objective.** Three alternating pairs of the script, at load averages of 26 to 54, had p99s of 129, 760 and 316 ms for `bd435259`, and 110, 417 and 347 ms for a later build with this cache.
 Each ran directly after the preload, when few runs overlap, and the disk served 30,000 reads/s for both. The later build read more bytes in two pairs, 550 instead of 380 MB; the cause was not found.
 One earlier run of the new build refused 14% of its requests, while the disk was fast and the machine busy.
 
