@@ -130,6 +130,13 @@ impl Consensus {
         }
     }
 
+    /// Reports that the replica has withheld its vote because of the time of the block. As for a time that violates C6, the
+    /// view timer then expires within `min_view_timeout`, whatever its backoff is.
+    pub fn handle_time_refusal(&mut self, now: Now) {
+        self.set_time(now);
+        self.view_timer.shorten_run(now.monotonic);
+    }
+
     /// Only the root knows the digest of the genesis. Once the root has moved, that digest no longer matters.
     pub(super) fn resolve_lock(&self, lock: &Lock) -> BlockId {
         let root = self.tree.get_root();

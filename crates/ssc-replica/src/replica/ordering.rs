@@ -58,6 +58,7 @@ impl Replica {
     fn perform_action(&mut self, now: Now, action: Action) -> Result<(), ReplicaError> {
         match action {
             Action::Send { message: Message::Vote { vote, .. }, .. } if self.misreports_clock_step(now, vote.block) => {
+                self.consensus.handle_time_refusal(now)
             }
             Action::Send { to, message, after_persist: false } => self.send_consensus_message(now, to, message),
             Action::Send { to, message, after_persist: true } => {

@@ -75,3 +75,21 @@ fn clock_check_of_a_new_member_follows_a_backward_step_that_block_time_ignores()
     assert!(group.replicas[3].check_own_clock(now));
     assert!(!group.replicas[3].check_own_clock(Now { wall: stale_time, ..now }));
 }
+
+#[test]
+fn refusal_of_a_clock_step_ends_the_view_despite_a_long_view_timeout() {
+    // The leader of the view with the longest timeout has seen the step in one case, and not in the other.
+    for restarted_members in [0..2, 2..4] {
+        let mut group = Group::start();
+        group.commit_blocks(1, 0);
+        group.is_dropped = |_, _, message| matches!(message, PeerMessage::Consensus(Message::Vote { .. }));
+        let get_view = |group: &Group| group.replicas[3].consensus.get_status().view;
+        assert!(group.run_until(60 * SECOND, |group| get_view(group) == 5));
+        group.clock_step_ms = DAY_MS;
+        group.forget_clock_step(restarted_members.clone());
+        assert!(group.run_until(60 * SECOND, |group| get_view(group) == 6));
+        group.is_dropped = |_, _, _| false;
+        let height = group.get_height(3);
+        assert!(group.run_until(15 * SECOND, |group| group.get_height(3) > height), "{restarted_members:?}");
+    }
+}
