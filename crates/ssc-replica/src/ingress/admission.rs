@@ -113,6 +113,7 @@ pub(crate) struct Admission {
     /// The cost of requests that explains no delay. It is above that of the smallest windows of all members.
     negligible_cost_us: u64,
     has_execution_backlog: bool,
+    is_leader: bool,
     unapplied: Vec<UnappliedBatch>,
 }
 
@@ -146,6 +147,7 @@ impl Admission {
             totals: Totals::default(),
             negligible_cost_us: member_count as u64 * NEGLIGIBLE_MEMBER_COST_US,
             has_execution_backlog: false,
+            is_leader: false,
             unapplied: Vec::new(),
         }
     }
@@ -249,6 +251,12 @@ impl Admission {
         self.slowdown.observe_block(now, cost_us, max_wait.min(self.stall_timeout));
     }
 
+    /// Sets whether the replica leads other members. Its window then does not grow: its batches have the shortest delay and would
+    /// displace all others, and every member verifies them.
+    pub fn set_leader(&mut self, is_leader: bool) {
+        self.is_leader = is_leader;
+    }
+
     pub fn set_quorum_utilization(&mut self, utilization: f64) {
         self.quorum_utilization = utilization;
     }
@@ -317,7 +325,7 @@ impl Admission {
         } else {
             self.scale
         };
-        let max_scale = apply_factor(FULL_SCALE, self.throughput_factor);
+        let max_scale = if self.is_leader { INITIAL_SCALE } else { apply_factor(FULL_SCALE, self.throughput_factor) };
         self.scale = scale.clamp(MIN_SCALE, max_scale.min(FULL_SCALE * MAX_BATCH_COST_US / self.batch_cost_us));
     }
 }

@@ -141,6 +141,7 @@ impl Replica {
 
     /// Frees the window of the applied batches, and declines the requests that have waited too long.
     fn update_admission(&mut self, now: Now) {
+        self.clients.admission.set_leader(self.is_leader() && self.config.get_group().members.len() > 1);
         let applied_height = self.get_applied_height();
         self.clients.admission.remove_applied(now.monotonic, |digest| {
             self.pool.get(digest).is_none() && self.pool.find_certified_height(digest) <= applied_height

@@ -273,6 +273,15 @@ fn lasting_slowdown_and_surge_from_a_high_load_are_overloads() {
 }
 
 #[test]
+fn followers_carry_an_overload_without_the_leader() {
+    let mut model = Model::new(1200, 2);
+    model.members[0].admission.set_leader(true);
+    model.run_load(2000, 6000);
+    let steady = model.run_load(2000, 6000);
+    assert!(steady.goodput_percent >= 95 && steady.min_share_percent < 70, "{steady:?}");
+}
+
+#[test]
 fn long_outage_does_not_lengthen_the_waits_of_a_later_overload() {
     let mut model = Model::new(300, 2);
     model.run_load(100, 30);
