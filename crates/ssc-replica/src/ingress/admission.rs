@@ -20,7 +20,6 @@ use ssc_types::{DecayingPeak, Digest, MonotonicTime, MovingAverage};
 use crate::config::ReplicaSettings;
 use crate::dissemination::batch::MAX_BLOCK_COST_US;
 use crate::dissemination::batch_pool::MAX_UNCERTIFIED_REQUEST_BYTES;
-use crate::ingress::request_queue::RequestQueue;
 use crate::ingress::slowdown::SlowdownMeter;
 
 /// The scale at which the size of a batch is that of the settings.
@@ -51,10 +50,13 @@ const MAX_THROUGHPUT_FACTOR: f64 = 16.0;
 const OVERLOADED_QUEUE_WINDOW_COUNT: f64 = 0.75;
 /// How long the overload lasts after the queue has shed a request.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
-/// How much longer requests may wait while the disks limit the group, if they are large or few. It then completes so few that a
+/// How much longer requests may wait while the disks limit the group. It then completes so few large requests that a
 /// declined one could lose against the others until its expiry.
 const SLOW_DISK_QUEUE_DELAY: Duration = Duration::from_secs(5);
-const MAX_SLOW_DISK_REQUEST_COUNT: usize = 64;
+/// Members that wait for their disks are mostly idle. Above this mean utilization, a lack of CPU time makes the disks appear slow.
+const MAX_SLOW_DISK_UTILIZATION: f64 = 0.5;
+/// The number of blocks over which that mean is taken.
+const UTILIZATION_BLOCK_COUNT: f64 = 16.0;
 /// The cost of the blocks, per member, that is too small to explain a delay.
 const NEGLIGIBLE_MEMBER_COST_US: u64 = 1000;
 /// The number of services with queued requests or calls at which execution counts as overloaded. Fewer ones are declined singly.
@@ -105,8 +107,9 @@ pub(crate) struct Admission {
     slowdown: SlowdownMeter,
     /// A longer stall leaves no backlog, because the replica stops serving.
     stall_timeout: Duration,
-    /// The fraction of the time for which the busiest peer that a block needs has recently been busy.
+    /// The fraction of the time for which the busiest member that a block needs has recently been busy.
     quorum_utilization: f64,
+    mean_utilization: f64,
     shedding_end_time: MonotonicTime,
     overload_end_time: MonotonicTime,
     totals: Totals,
@@ -142,6 +145,7 @@ impl Admission {
             slowdown: SlowdownMeter::default(),
             stall_timeout: settings.stall_timeout,
             quorum_utilization: 0.0,
+            mean_utilization: 0.0,
             shedding_end_time: MonotonicTime::ZERO,
             overload_end_time: MonotonicTime::ZERO,
             totals: Totals::default(),
@@ -180,10 +184,8 @@ impl Admission {
         self.batch_cost_us.saturating_mul(self.scale).div_ceil(FULL_SCALE).min(self.max_batch_cost_us)
     }
 
-    /// Saturated cores also make the disks appear slow, and many small requests must not wait longer for that.
-    pub fn follow_disks(&mut self, max_batch_cost_us: u64, are_disks_slow: bool, queue: &RequestQueue) {
-        let has_few_requests = || queue.iter_sizes().nth(MAX_SLOW_DISK_REQUEST_COUNT).is_none();
-        let extends_wait = are_disks_slow && (queue.has_paced_request() || has_few_requests());
+    pub fn follow_disks(&mut self, max_batch_cost_us: u64, are_disks_slow: bool) {
+        let extends_wait = are_disks_slow && self.mean_utilization < MAX_SLOW_DISK_UTILIZATION;
         self.max_batch_cost_us = max_batch_cost_us;
         self.disk_delay = if extends_wait { SLOW_DISK_QUEUE_DELAY } else { Duration::ZERO };
     }
@@ -198,7 +200,8 @@ impl Admission {
 
     /// Returns the cost of the requests of one flow that may wait for a batch.
     pub fn get_queue_cost_us(&self, now: MonotonicTime) -> u64 {
-        if self.is_overloaded(now) {
+        // On slow disks, a window lasts for a second and holds less than a light flow sends in that time.
+        if self.is_overloaded(now) && self.disk_delay.is_zero() {
             self.get_full_queue_cost_us().min(apply_factor(self.get_window_cost_us(), OVERLOADED_QUEUE_WINDOW_COUNT))
         } else {
             self.get_full_queue_cost_us()
@@ -246,6 +249,7 @@ impl Admission {
     /// Records an applied block whose requests and messages cost `cost_us`. No queued request is older than `queue_start_time`.
     pub fn observe_block(&mut self, now: MonotonicTime, cost_us: u64, queue_start_time: Option<MonotonicTime>) {
         self.totals.applied_cost_us += cost_us;
+        self.mean_utilization += (self.quorum_utilization - self.mean_utilization) / UTILIZATION_BLOCK_COUNT;
         let start_times = self.unapplied.first().map(|batch| batch.send_time).into_iter().chain(queue_start_time);
         let max_wait = now.saturating_sub(start_times.min().unwrap_or(now));
         self.slowdown.observe_block(now, cost_us, max_wait.min(self.stall_timeout));

@@ -131,13 +131,24 @@ impl RequestQueue {
     }
 
     /// Removes the requests that were admitted before `time`. Unless `includes_paced`, a paced request shields the rest of its flow.
-    pub fn remove_expired(&mut self, time: MonotonicTime, includes_paced: bool) -> Vec<(FlowId, Waiter)> {
+    ///
+    /// A flow that fits its share of a batch of `batch_cost_us` loses none. It has waited only for the batches of others.
+    pub fn remove_expired(
+        &mut self,
+        time: MonotonicTime,
+        includes_paced: bool,
+        batch_cost_us: u64,
+    ) -> Vec<(FlowId, Waiter)> {
         let mut expired = Vec::new();
         if time <= self.min_admission_time {
             return expired;
         }
+        let share_us = batch_cost_us / self.turns.len().max(1) as u64;
         self.turns.retain(|id| {
             let flow = self.flows.get_mut(id).expect("each turn has a flow");
+            if flow.cost_us <= share_us {
+                return true;
+            }
             let is_expired =
                 |queued: &mut QueuedRequest| queued.admission_time < time && (includes_paced || !queued.is_paced());
             while let Some(queued) = flow.requests.pop_front_if(is_expired) {
@@ -225,7 +236,6 @@ mod tests {
 
     use super::*;
     use crate::dissemination::batch::{Batch, FULL_BATCH_BYTES};
-    use crate::ingress::admission::Admission;
 
     const MAX_FLOW_COST_US: u64 = 10_000;
 
@@ -294,8 +304,8 @@ mod tests {
             assert!(queue.iter_sizes().count() <= 10);
         }
         assert!(queue.has_capacity(light, u64::MAX));
-        assert!(queue.remove_expired(Duration::MAX, false).is_empty());
-        queue.remove_expired(Duration::MAX, true);
+        assert!(queue.remove_expired(Duration::MAX, false, 0).is_empty());
+        queue.remove_expired(Duration::MAX, true, 0);
         assert_eq!(queue.size, 0);
     }
 
@@ -319,19 +329,18 @@ mod tests {
         for (time_ms, client) in [(1, 1), (1, 2), (5, 2)] {
             offer_queries(&mut queue, time_ms, client, 10, 0);
         }
-        assert_eq!(queue.remove_expired(Duration::from_millis(5), false).len(), 20);
+        assert_eq!(queue.remove_expired(Duration::from_millis(5), false, 0).len(), 20);
         assert_eq!((queue.flows.len(), queue.iter_sizes().count(), queue.get_cost_us()), (1, 10, 50));
     }
 
     #[test]
-    fn slow_disks_extend_the_wait_only_for_few_or_large_requests() {
-        for (count, argument_bytes, is_extended) in [(10, 0, true), (1000, 0, false), (100, 10_000, true)] {
-            let (mut queue, mut admission) = (RequestQueue::default(), Admission::new(&Default::default(), 4));
-            assert_eq!(offer_queries(&mut queue, 0, 1, count, argument_bytes), count);
-            admission.follow_disks(u64::MAX, true, &queue);
-            let expiry_time = admission.get_expiry_time(Duration::from_secs(1)).unwrap();
-            assert_eq!(queue.remove_expired(expiry_time, true).is_empty(), is_extended, "{count} requests");
-        }
+    fn light_flow_does_not_expire_behind_the_batches_of_a_heavy_one() {
+        let mut queue = RequestQueue::default();
+        offer_queries(&mut queue, 0, 1, 1000, 0);
+        offer_queries(&mut queue, 0, 2, 20, 0);
+        let expired = queue.remove_expired(Duration::from_secs(1), true, 500);
+        assert!(expired.len() == 1000 && expired.iter().all(|(flow, _)| flow.client == ClientId(1)));
+        assert_eq!(queue.take_requests(500, usize::MAX).len(), 20);
     }
 
     #[test]

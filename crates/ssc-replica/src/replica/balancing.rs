@@ -136,6 +136,7 @@ impl Replica {
                 self.consensus.set_member_silent(peer, true);
             }
         }
+        self.clients.admission.set_quorum_utilization(self.load_balancer.compute_quorum_utilization(leader));
         if self.is_leader() && self.config.get_group().members.len() > 1 {
             let is_slow =
                 if has_extra_load { self.load_balancer.poll_repeated_slowness() } else { self.load_balancer.is_slow() };

@@ -148,11 +148,13 @@ impl Replica {
         });
         let (max_cost_us, are_disks_slow) =
             (self.write_throttle.get_max_batch_cost_us(), self.write_throttle.is_group_slow());
-        self.clients.admission.follow_disks(max_cost_us, are_disks_slow, &self.clients.request_queue);
+        self.clients.admission.follow_disks(max_cost_us, are_disks_slow);
         if let Some(expiry_time) = self.clients.admission.get_expiry_time(now.monotonic) {
             // Large requests also wait for slow links, and a decline would only make their client upload them again.
             let includes_paced = self.clients.admission.is_shedding(now.monotonic);
-            for (flow, waiter) in self.clients.request_queue.remove_expired(expiry_time, includes_paced) {
+            let batch_cost_us = self.clients.admission.get_batch_cost_us();
+            for (flow, waiter) in self.clients.request_queue.remove_expired(expiry_time, includes_paced, batch_cost_us)
+            {
                 self.clients.admission.observe_expiry(now.monotonic);
                 self.decline_request(waiter, get_shedding_reason(flow));
             }

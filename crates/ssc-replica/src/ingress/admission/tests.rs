@@ -242,7 +242,10 @@ fn backlog_of_a_stall_is_not_declined() {
         model.capacity_us = 300;
         let recovery = model.run_load(3000, offered_us);
         assert_eq!((stall.declined_cost_us, recovery.declined_cost_us), (0, 0), "{stall_ms}: {recovery:?}");
-        assert!(model.run_load(1000, offered_us).max_latency_ms < 100, "{stall_ms}");
+        assert!(
+            model.run_load(1000, offered_us).max_latency_ms < if offered_us == 180 { 50 } else { 100 },
+            "{stall_ms}"
+        );
     }
 }
 
@@ -279,6 +282,23 @@ fn followers_carry_an_overload_without_the_leader() {
     model.run_load(2000, 6000);
     let steady = model.run_load(2000, 6000);
     assert!(steady.goodput_percent >= 95 && steady.min_share_percent < 70, "{steady:?}");
+}
+
+#[test]
+fn slow_disks_keep_a_deep_queue_only_while_the_cores_are_not_saturated() {
+    for (utilization, is_extended) in [(0.2, true), (0.8, false)] {
+        let (mut admission, now) = (Admission::new(&ReplicaSettings::default(), 4), Duration::from_secs(10));
+        // The last report is an outlier.
+        for utilization in std::iter::repeat_n(utilization, 50).chain([1.0 - utilization]) {
+            admission.set_quorum_utilization(utilization);
+            admission.observe_block(now, 0, None);
+        }
+        admission.follow_disks(u64::MAX, true);
+        let max_wait = now - admission.get_expiry_time(now).unwrap();
+        assert_eq!(max_wait > SLOW_DISK_QUEUE_DELAY, is_extended, "{utilization}: {max_wait:?}");
+        admission.observe_expiry(now);
+        assert_eq!(admission.get_queue_cost_us(now) == admission.get_full_queue_cost_us(), is_extended);
+    }
 }
 
 #[test]
