@@ -8,6 +8,8 @@
 **Fix.** Each member reads from TCP which fraction of its packets it has retransmitted, less those that the peer reports as duplicates. The fraction that more than half of its links
 within the group reach counts three times as [steal time](../steal-time.md). Like that, it does not depend on the load, and f peers cannot cause it. A leader thus resigns at about 1.5% loss, and a follower goes on standby at 7%.
 
+That comparison had [a bug](gimlet-2-equal-loss-rotates-leaders.md), whose fix replaced it.
+
 These are two runs each of Beryl's mix on 2 groups of 7, with loss in both directions at one leader. Cells are the seconds from the fault to the resignation, and the `recovery_s`. A dash means no recovery within 10 s.
 
 | Loss | Before | After |

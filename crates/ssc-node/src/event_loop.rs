@@ -232,10 +232,11 @@ impl EventLoop {
             if let Some(sample) = self.contention.poll_sample(start_time) {
                 self.replica.set_cpu_contention(sample.contention);
                 self.replica.observe_steal(sample.steal_fraction, sample.duration);
-                let fractions = self.peers.iter_member_connections().map(|id| self.endpoint.poll_loss_fraction(id));
-                self.replica.observe_packet_loss(fractions.collect(), sample.duration);
                 self.lanes.observe_cpu_sample(sample);
             }
+            self.replica.sample_packet_loss(now, |peer| {
+                self.peers.get_connection(peer).map_or((0, 0), |id| self.endpoint.poll_packet_counts(id))
+            });
             self.replica.set_threads(self.lanes.get_thread_count(), self.lanes.has_execution_thread());
             self.replica.handle_suspension(self.clock.poll_suspension());
             self.replica.advance(now).map_err(|error| NodeError::from_replica(error, NodeError::Replica))?;

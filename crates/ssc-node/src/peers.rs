@@ -89,12 +89,6 @@ impl Peers {
         self.peers.get(&id)?.selected.map(|(connection, _)| connection)
     }
 
-    /// Iterates over the connections to the members of the own group.
-    pub(crate) fn iter_member_connections(&self) -> impl Iterator<Item = ConnectionId> {
-        (0..ssc_types::MAX_GROUP_SIZE as u8)
-            .filter_map(|member| self.get_connection(ReplicaId { member, ..self.own_id }))
-    }
-
     pub(crate) fn get_next_deadline(&self) -> Option<Instant> {
         self.redials.first().map(|(time, _)| *time).into_iter().chain(self.dial_queue.get_next_deadline()).min()
     }

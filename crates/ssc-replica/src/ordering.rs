@@ -5,4 +5,5 @@ pub(crate) mod leader_streams;
 mod link_delay;
 pub(crate) mod load_balancer;
 pub(crate) mod pacer;
+mod packet_loss;
 pub(crate) mod step_detector;

@@ -266,9 +266,10 @@ impl Endpoint {
         self.connections.get(&id).map_or(0, |connection| connection.received_bytes)
     }
 
-    /// Returns the fraction of the packets that a connection has sent since the last call and that were lost.
-    pub fn poll_loss_fraction(&mut self, id: ConnectionId) -> f64 {
-        self.connections.get_mut(&id).map_or(0.0, |connection| connection.loss_meter.poll_fraction(&connection.socket))
+    /// Returns how many packets a connection has sent since the last call, and how many it has lost. The latter is negative if
+    /// earlier retransmissions have turned out to be spurious.
+    pub fn poll_packet_counts(&mut self, id: ConnectionId) -> (u32, i32) {
+        self.connections.get_mut(&id).map_or((0, 0), |connection| connection.loss_meter.poll_counts(&connection.socket))
     }
 
     /// Returns the traffic of all authenticated connections so far.

@@ -2,9 +2,6 @@
 
 use mio::net::TcpStream;
 
-/// Each measurement counts this many further packets, so that one loss on an idle connection is no high rate.
-const PRIOR_PACKET_COUNT: f64 = 10.0;
-
 /// The counters at the last measurement. They wrap around.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LossMeter {
@@ -13,13 +10,12 @@ pub(crate) struct LossMeter {
 }
 
 impl LossMeter {
-    /// Returns the fraction of the packets that `socket` has sent since the last call and that did not arrive.
-    pub(crate) fn poll_fraction(&mut self, socket: &TcpStream) -> f64 {
-        let Some(current) = read_counters(socket) else { return 0.0 };
+    /// Returns by how much the counts of sent and of lost packets of `socket` have changed since the last call.
+    pub(crate) fn poll_counts(&mut self, socket: &TcpStream) -> (u32, i32) {
+        let Some(current) = read_counters(socket) else { return (0, 0) };
         let previous = std::mem::replace(self, current);
-        // A retransmission may turn out to be spurious only after the next measurement.
-        let lost_count = current.lost_count.wrapping_sub(previous.lost_count).cast_signed().max(0);
-        f64::from(lost_count) / (f64::from(current.sent_count.wrapping_sub(previous.sent_count)) + PRIOR_PACKET_COUNT)
+        let lost_count = current.lost_count.wrapping_sub(previous.lost_count).cast_signed();
+        (current.sent_count.wrapping_sub(previous.sent_count), lost_count)
     }
 }
 

@@ -40,10 +40,12 @@ pub struct LoadReport {
     pub is_disk_slow: bool,
     /// The number of pairs of streams that it carries as the leader.
     pub carried_pair_count: u16,
-    /// The thousandths of the CPU time of its host that the hypervisor has recently withheld, plus a multiple of those of its packets that were lost.
+    /// The thousandths of the CPU time of its host that the hypervisor has recently withheld.
     pub steal_permille: u16,
     /// The part of the time since its previous measurement in which it was busy.
     pub busy_percent: u8,
+    /// By receiver, the decayed counts of the packets that it has sent and lost, in tenths.
+    pub packet_counts: Vec<(u32, u32)>,
 }
 
 impl LoadReport {

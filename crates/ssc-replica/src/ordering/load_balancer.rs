@@ -7,7 +7,7 @@
 //!
 //! Under load those delays hide a host that loses half of its CPU time, so members also report their steal time. It depends neither on
 //! the load nor on the role, so a small difference suffices: the leader resigns, and at a larger one a member is slow.
-//! The same holds for packet loss, which therefore counts as steal time.
+//! [Packet loss](super::packet_loss) counts as steal time as far as it significantly exceeds that of the peers.
 //!
 //! A member is on *standby* while it leads, lags, drains, has stopped reporting or is slow. It still votes and signs.
 //! Each member judges only itself, by medians that f peers cannot move beyond the honest reports. So they cannot make a
@@ -18,6 +18,7 @@ use std::time::Duration;
 use ssc_types::{MemberIndex, MonotonicTime, View, compute_quorum_size};
 
 use super::link_delay::{LinkDelay, MeanWait};
+use super::packet_loss::PacketLoss;
 use crate::dissemination::message::LoadReport;
 
 /// The least time between two measurements. They are taken at commits, so an idle group sends no reports.
@@ -39,8 +40,8 @@ const MIN_EXCESS_COUNT: u32 = 3;
 const STEAL_SMOOTHING_DURATION: Duration = Duration::from_millis(1500);
 /// The steal time of a member is compared with this multiple of that of its peers; see `journal/steal-time.md`.
 const STEAL_MULTIPLE: f64 = 1.25;
-/// A loss of 1% of the packets counts as this many percent of steal time; see `journal/bugs/lossy-leader.md`.
-const LOSS_MULTIPLE: f64 = 3.0;
+/// An excess loss of 1% of the packets counts as this many percent of steal time; see `journal/bugs/lossy-leader.md`.
+const LOSS_MULTIPLE: f64 = 4.0;
 /// The excess in thousandths at which a leader resigns, and at which a member is slow. It stays slow down to half of that.
 const LEADER_STEAL_MARGIN: f64 = 40.0;
 const SLOW_STEAL_MARGIN: f64 = 200.0;
@@ -56,6 +57,12 @@ struct PeerLoad {
     /// The number of reports until the standby after a silence ends.
     pending_report_count: u32,
     link: LinkDelay,
+}
+
+impl PeerLoad {
+    fn get_current_report(&self) -> Option<&LoadReport> {
+        self.report.as_ref().filter(|_| self.missed_report_count < MAX_MISSED_REPORT_COUNT)
+    }
 }
 
 #[derive(Default)]
@@ -78,8 +85,10 @@ pub(crate) struct LoadBalancer {
     is_slow: bool,
     has_extra_load: bool,
     steal_permille: f64,
-    loss_permille: f64,
-    /// By how much their weighted sum exceeded that of the peers at the last measurement.
+    packet_loss: PacketLoss,
+    /// By how much the packet loss exceeded that of the peers at the last measurement.
+    loss_excess_permille: f64,
+    /// The same for the sum of steal time and weighted packet loss.
     steal_excess_permille: f64,
     has_high_steal: bool,
     /// The number of report intervals until the standby for a lag ends.
@@ -92,11 +101,6 @@ pub(crate) struct LoadBalancer {
     /// One bit per interval: whether that took half of it, while a quorum of peers had fast disks.
     disk_history: u8,
     pub resignation_count: u64,
-}
-
-fn update_mean_permille(mean: &mut f64, fraction: f64, duration: Duration) {
-    let weight = duration.div_duration_f64(duration + STEAL_SMOOTHING_DURATION);
-    *mean += weight * (1000.0 * fraction.clamp(0.0, 1.0) - *mean);
 }
 
 impl LoadBalancer {
@@ -171,18 +175,12 @@ impl LoadBalancer {
     }
 
     pub fn observe_steal(&mut self, fraction: f64, duration: Duration) {
-        update_mean_permille(&mut self.steal_permille, fraction, duration);
+        let weight = duration.div_duration_f64(duration + STEAL_SMOOTHING_DURATION);
+        self.steal_permille += weight * (1000.0 * fraction.clamp(0.0, 1.0) - self.steal_permille);
     }
 
-    /// Records the loss that more than f links have, so that f peers cannot cause it.
-    pub fn observe_packet_loss(&mut self, mut fractions: Vec<f64>, duration: Duration) {
-        fractions.sort_unstable_by(|left, right| right.total_cmp(left));
-        let fraction = fractions.get((fractions.len() / 2).max(self.get_fault_tolerance())).copied();
-        update_mean_permille(&mut self.loss_permille, fraction.unwrap_or(0.0), duration);
-    }
-
-    fn compute_weighted_steal_permille(&self) -> f64 {
-        self.steal_permille + LOSS_MULTIPLE * self.loss_permille
+    pub fn sample_packet_loss(&mut self, now: MonotonicTime, poll_counts: impl FnMut(MemberIndex) -> (u32, i32)) {
+        self.packet_loss.sample_links(now, self.peers.len(), poll_counts);
     }
 
     pub fn get_steal_percent(&self) -> u8 {
@@ -242,6 +240,10 @@ impl LoadBalancer {
         let has_fallen = excess_us < std::mem::replace(&mut self.excess_us, excess_us);
         self.excess_history = self.excess_history << 1 | u64::from(f64::from(excess_us) > threshold_us && !has_fallen);
         self.is_slow = f64::from(excess_us) > threshold_us / if self.is_slow { RECOVERY_DIVISOR } else { 1.0 };
+        let reports = self.peers.iter().filter_map(PeerLoad::get_current_report).filter(|report| report.can_lead());
+        let counts = reports.map(|report| &report.packet_counts[..]);
+        let fault_tolerance = self.get_fault_tolerance();
+        self.loss_excess_permille = self.packet_loss.measure_excess_permille(self.own_member, fault_tolerance, counts);
         self.steal_excess_permille = self.compare_steal_permille().unwrap_or(0.0);
         self.has_high_steal =
             self.steal_excess_permille > SLOW_STEAL_MARGIN / if self.has_high_steal { 2.0 } else { 1.0 };
@@ -274,9 +276,7 @@ impl LoadBalancer {
     }
 
     fn iter_current_reports(&self) -> impl Iterator<Item = (usize, &LoadReport)> {
-        let peers =
-            self.peers.iter().enumerate().filter(|(_, peer)| peer.missed_report_count < MAX_MISSED_REPORT_COUNT);
-        peers.filter_map(|(member, peer)| Some((member, peer.report.as_ref()?)))
+        self.peers.iter().enumerate().filter_map(|(member, peer)| Some((member, peer.get_current_report()?)))
     }
 
     /// Returns the values of the peers with a current report, in increasing order.
@@ -325,13 +325,11 @@ impl LoadBalancer {
         Some((excess_us, response_delay_us.max(self.compute_upper_median(compute_delay_to).unwrap_or(0))))
     }
 
-    /// Returns by how much the own steal time exceeds that of f + 1 peers that could lead, of which one is honest.
+    /// Returns by how much the own steal time and packet loss exceed those of f + 1 peers that could lead, of which one is honest.
     fn compare_steal_permille(&self) -> Option<f64> {
         let values = self.collect_values(|_, report| report.can_lead().then_some(report.steal_permille.into()));
-        Some(
-            self.compute_weighted_steal_permille()
-                - STEAL_MULTIPLE * f64::from(*values.get(self.get_fault_tolerance())?),
-        )
+        let own_permille = self.steal_permille + LOSS_MULTIPLE * self.loss_excess_permille;
+        Some(own_permille - STEAL_MULTIPLE * f64::from(*values.get(self.get_fault_tolerance())?))
     }
 
     /// Returns whether this replica is so slow that it should carry no streams and clients.
@@ -370,7 +368,7 @@ impl LoadBalancer {
                 excess_us,
                 response_delay_us,
                 steal_permille = self.steal_permille as u16,
-                loss_permille = self.loss_permille as u16,
+                loss_excess_permille = self.loss_excess_permille as u16,
                 "resigning, because this replica responds much slower than its peers"
             );
             self.may_resign = false;
@@ -387,7 +385,8 @@ impl LoadBalancer {
             link_delays_us: self.link_delays_us.clone(),
             is_lagging: self.lag_count > 0,
             is_slow: self.is_slow(),
-            steal_permille: self.compute_weighted_steal_permille() as u16,
+            steal_permille: self.steal_permille as u16,
+            packet_counts: self.packet_loss.list_counts(),
             busy_percent: self.busy_percent,
             pause_us: pause.as_micros() as u32,
         }
@@ -564,19 +563,75 @@ mod tests {
         }
     }
 
+    /// The member count, and the packets per interval on a link of the leader and on one between followers.
+    const TRAFFIC_CASES: [(u8, u32, u32); 6] = [(4, 3, 1), (4, 30, 1), (4, 30, 10), (7, 3, 1), (7, 30, 1), (7, 30, 10)];
+
+    /// Runs a group under leader 0, in which the loss of each link starts after 5 s and lasts for 20 s. The last `liar_count` members
+    /// report no loss. Returns the time from that start to the resignation.
+    fn measure_resignation_delay(
+        seed: u64,
+        (member_count, leader_packet_count, follower_packet_count): (u8, u32, u32),
+        liar_count: u8,
+        get_loss_fraction: impl Fn(u8, u8) -> f64,
+    ) -> Option<Duration> {
+        let (mut random, start_time) = (StdRng::seed_from_u64(seed), Duration::from_secs(5));
+        let create_balancer = |member| LoadBalancer::new(member, member_count.into(), Duration::ZERO);
+        let mut balancers = Vec::from_iter((0..member_count).map(create_balancer));
+        (1..250).map(|index| index * REPORT_INTERVAL).find_map(|now| {
+            for sender in 0..member_count {
+                let balancer = &mut balancers[usize::from(sender)];
+                balancer.sample_packet_loss(now, |receiver| {
+                    let count = if sender.min(receiver) == 0 { leader_packet_count } else { follower_packet_count };
+                    let sent_count = count * u32::from(sender != receiver);
+                    let fraction = if now > start_time { get_loss_fraction(sender, receiver) } else { 0.0 };
+                    (sent_count, (0..sent_count).filter(|_| random.random_bool(fraction)).count() as i32)
+                });
+                if sender == 0 {
+                    assert!(balancer.measure_delays(now, 0, false));
+                    continue;
+                }
+                let mut report = balancer.build_report(Duration::ZERO, false, 0);
+                if sender >= member_count - liar_count {
+                    report.packet_counts.fill((u32::MAX, 0));
+                }
+                balancers[0].handle_report(sender, report);
+            }
+            balancers[0].poll_resignation().then(|| now - start_time)
+        })
+    }
+
+    #[test]
+    fn equal_packet_loss_on_all_links_causes_no_resignation_at_any_packet_rates() {
+        for (case, seed) in TRAFFIC_CASES.into_iter().flat_map(|case| (0..10).map(move |seed| (case, seed))) {
+            for (fraction, liar_count) in [(0.01, 1), (0.03, (case.0 - 1) / 3), (0.05, 1), (0.1, 0), (0.2, 0)] {
+                let delay = measure_resignation_delay(seed, case, liar_count, |_, _| fraction);
+                assert_eq!(delay, None, "seed {seed}, {case:?}, fraction {fraction}");
+            }
+        }
+    }
+
     #[test]
     fn leader_resigns_within_2_s_for_packet_loss_on_most_links_but_not_on_f() {
-        for (fractions, resigns) in [
-            (&[0.05; 6][..], true),
-            (&[0.05; 4], true),
-            (&[0.005; 6], false),
-            (&[1.0, 1.0, 0.0, 0.0], false),
-            (&[1.0, 1.0], false),
-        ] {
-            let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
-            (0..4).for_each(|_| balancer.observe_packet_loss(fractions.to_vec(), Duration::from_millis(500)));
-            run_rounds(&mut balancer, 1, 50, &[25_000; 6]);
-            assert_eq!(balancer.poll_resignation(), resigns, "{fractions:?}");
+        // The fewer packets the followers exchange, the higher is the loss that differs significantly from theirs.
+        for (case, fraction) in [((7, 10, 2), 0.05), ((7, 10, 1), 0.1), ((4, 30, 10), 0.05), ((4, 10, 2), 0.1)] {
+            for seed in 0..10 {
+                let delay =
+                    measure_resignation_delay(
+                        seed,
+                        case,
+                        0,
+                        |sender, receiver| {
+                            if sender.min(receiver) == 0 { fraction } else { 0.0 }
+                        },
+                    );
+                assert!(delay.is_some_and(|delay| delay.as_secs() < 2), "seed {seed}, {case:?}: {delay:?}");
+                for (link_count, fraction) in [((case.0 - 1) / 3, 1.0), (case.0, 0.005)] {
+                    let delay = measure_resignation_delay(seed, case, 0, |sender, receiver| {
+                        if sender == 0 && receiver <= link_count { fraction } else { 0.0 }
+                    });
+                    assert_eq!(delay, None, "seed {seed}, {case:?}, {link_count} links lose {fraction}");
+                }
+            }
         }
     }
 

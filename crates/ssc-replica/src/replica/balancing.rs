@@ -75,9 +75,10 @@ impl Replica {
         self.load_balancer.observe_steal(fraction, duration);
     }
 
-    /// Records, for each connected member of the group, the fraction of the packets to it that were lost during the last `duration`.
-    pub fn observe_packet_loss(&mut self, fractions: Vec<f64>, duration: Duration) {
-        self.load_balancer.observe_packet_loss(fractions, duration);
+    /// Samples the packet loss if that is due. `poll_counts` returns how many packets to a member were sent and lost since its last call.
+    pub fn sample_packet_loss(&mut self, now: Now, mut poll_counts: impl FnMut(ReplicaId) -> (u32, i32)) {
+        let own_id = self.config.id;
+        self.load_balancer.sample_packet_loss(now.monotonic, |member| poll_counts(ReplicaId { member, ..own_id }));
     }
 
     /// Returns the leader. The next block waits for it, so the driver writes to it first.

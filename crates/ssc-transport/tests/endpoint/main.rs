@@ -390,9 +390,9 @@ fn sender_measures_the_packets_that_the_receiver_drops() {
     switch.set_packet_loss(Some(PEER), 1.0).unwrap();
     fixture.server.run_round();
     peer.endpoint.send(connection, "lost".into(), Priority::High);
-    fixture.run_until(&mut peer, |peer, _| peer.endpoint.poll_loss_fraction(connection) > 0.0);
+    fixture.run_until(&mut peer, |peer, _| peer.endpoint.poll_packet_counts(connection).1 > 0);
     assert_eq!(fixture.server.list_messages(), [] as [&Bytes; 0]);
     switch.set_packet_loss(Some(PEER), 0.0).unwrap();
     fixture.run_until(&mut peer, |_, server| !server.list_messages().is_empty());
-    fixture.run_until(&mut peer, |peer, _| peer.endpoint.poll_loss_fraction(connection) == 0.0);
+    fixture.run_until(&mut peer, |peer, _| peer.endpoint.poll_packet_counts(connection).1 == 0);
 }
