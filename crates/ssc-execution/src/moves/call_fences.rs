@@ -23,6 +23,9 @@ use crate::scheduler::task::CallOrigin;
 use crate::state::keys::{Table, read_key_number};
 use crate::state::outcomes::build_rejection;
 
+/// The first protocol version whose one confirmation suffices.
+const FIRST_EXACT_VERSION: u32 = 5;
+
 /// It stays if the service is deleted.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CallFence {
@@ -30,6 +33,14 @@ pub struct CallFence {
     methods: BTreeSet<String>,
     /// Those that have not confirmed.
     awaited_groups: BTreeSet<GroupId>,
+    /// Those that must confirm twice. Protocol version 4 can end a refresh with the answer of an earlier host, and then confirm.
+    repeated_groups: BTreeSet<GroupId>,
+}
+
+impl CallFence {
+    fn build_request(&self, id: u64) -> MoveMessage {
+        MoveMessage::SettlementRequest(id, build_name_range(&self.name).into())
+    }
 }
 
 /// The unconfirmed fences. Every change is written to the state tree at once.
@@ -118,19 +129,26 @@ pub fn start_call_fence(
         change_fence(context, id, |fence| fence.methods = &fence.methods - &methods);
     }
     let (id, awaited_groups) = request_settlement(context, &build_name_range(name).into());
-    store_fence(context, id, CallFence { name: name.clone(), methods, awaited_groups });
+    let is_outdated = |peer: &GroupId| context.registry.get_group_version(*peer) < FIRST_EXACT_VERSION;
+    let repeated_groups = awaited_groups.iter().copied().filter(is_outdated).collect();
+    store_fence(context, id, CallFence { name: name.clone(), methods, awaited_groups, repeated_groups });
     Ok(())
 }
 
 pub(super) fn confirm_call_fence(context: &mut BlockContext, peer: GroupId, id: u64) {
-    change_fence(context, id, |fence| _ = fence.awaited_groups.remove(&peer));
+    let (is_retired, mut request) = (context.registry.is_retired(peer), None);
+    change_fence(context, id, |fence| match fence.repeated_groups.remove(&peer) && !is_retired {
+        true => request = Some(fence.build_request(id)),
+        false => _ = fence.awaited_groups.remove(&peer),
+    });
+    request.iter().for_each(|request| _ = send_move_message(context, peer, request));
 }
 
 /// Repeats the unconfirmed requests to `peer` in the repaired stream.
 pub(super) fn repair_call_fences(context: &mut BlockContext, peer: GroupId) {
     let fences =
         context.state.moves.call_fences.fences.iter().filter(|(_, fence)| fence.awaited_groups.contains(&peer));
-    let requests = fences.map(|(id, fence)| MoveMessage::SettlementRequest(*id, build_name_range(&fence.name).into()));
+    let requests = fences.map(|(id, fence)| fence.build_request(*id));
     for request in Vec::from_iter(requests) {
         send_move_message(context, peer, &request);
     }

@@ -420,6 +420,7 @@ fn stage_entries(context: &mut BlockContext, batch: &IncomingBatch, entries: &[C
 fn close_batch(context: &mut BlockContext, batch: IncomingBatch) -> Result<(), StateError> {
     context.tree.delete(&batch.build_key());
     context.tree.delete(&batch.build_conditions_key());
+    super::settlement::refresh_requested_routes(context, &batch.offer.names);
     for (key, staged) in read_records(context.tree, Table::StagedService, &[batch.source.0.into(), batch.id])? {
         context.tree.delete(&key);
         start_reclaiming(context, &staged);

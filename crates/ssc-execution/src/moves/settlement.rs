@@ -184,6 +184,21 @@ pub fn count_arrived_bytes(context: &mut BlockContext, source: GroupId, bytes: u
     }
 }
 
+fn refresh_other_routes(context: &mut BlockContext, host: GroupId, names: &HashRanges) {
+    for (peer, stale_names) in context.state.moves.routes.split_by_group(names) {
+        if peer != host && peer != context.group {
+            refresh_routes(context, peer, &stale_names);
+        }
+    }
+}
+
+/// Starts the refreshes of the pending requests that an incoming batch of `names` has prevented until its end.
+pub(super) fn refresh_requested_routes(context: &mut BlockContext, names: &HashRanges) {
+    for ((host, _), requested_names) in context.state.moves.settlements.requests.clone() {
+        refresh_other_routes(context, host, &requested_names.compute_intersection(names));
+    }
+}
+
 pub(super) fn handle_settlement_request(
     context: &mut BlockContext,
     host: GroupId,
@@ -196,11 +211,7 @@ pub(super) fn handle_settlement_request(
     }
     restart_refreshes(context, &names)?;
     // The redirect of the source may arrive later, and changes no route that leads to an earlier host.
-    for (peer, stale_names) in context.state.moves.routes.split_by_group(&names) {
-        if peer != host && peer != context.group {
-            refresh_routes(context, peer, &stale_names);
-        }
-    }
+    refresh_other_routes(context, host, &names);
     context.tree.put_record(&build_request_key((host, id)), &names, false);
     context.state.moves.settlements.requests.insert((host, id), names);
     Ok(())
@@ -220,7 +231,13 @@ pub(super) fn handle_settlement_confirmation(context: &mut BlockContext, peer: G
 /// Confirms the requests and reports the arrivals whose holds have ended. Each confirmation follows the released calls.
 pub(super) fn confirm_settlements(context: &mut BlockContext) {
     let (moves, own_group) = (&context.state.moves, context.group);
-    let requests = moves.settlements.requests.iter().filter(|(_, names)| !moves.holds_calls_to(names));
+    // No route to the source of an incoming batch is refreshed, although that move may have been cancelled.
+    let has_other_source = |host: GroupId, names: &HashRanges| {
+        moves.incoming.values().any(|batch| batch.source != host && batch.offer.names.has_overlap(names))
+    };
+    let requests = moves.settlements.requests.iter();
+    let requests =
+        requests.filter(|((host, _), names)| !moves.holds_calls_to(names) && !has_other_source(*host, names));
     let request_keys = Vec::from_iter(requests.map(|(key, _)| *key));
     let has_arrived =
         |batch: &UnsettledBatch| batch.awaited_groups.contains(&own_group) && !moves.has_arrival(&batch.names);

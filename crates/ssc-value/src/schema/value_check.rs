@@ -101,6 +101,8 @@ pub fn find_withdrawn_member(
 pub struct OpaqueParts<'a> {
     /// The item of each `Encoded<T>`, after the index of its type in [`Schema::encoded_nodes`].
     pub encoded_items: Vec<(usize, &'a [u8])>,
+    /// The first of those items to which its written type, a declared one, applies a default.
+    pub defaulted_item: Option<&'a [u8]>,
     /// The node of a struct, or `None` for the parameters, and the index of a field that takes its default.
     pub defaulted_fields: BTreeSet<(Option<NodeIndex>, usize)>,
     /// The first item of each `array` struct, by node.
@@ -190,10 +192,11 @@ fn find_element_type(container: Option<Type>, index: usize) -> Option<Type> {
 fn has_unpaired_contents(old: Type, new: &Node) -> bool {
     let is_composite = |child: &NodeIndex| {
         use Node::{Enum, List, Map, Option, Set, Struct, Tuple};
-        matches!(
-            old.schema.resolve_node(*child),
-            Option(_) | List(_) | Set(_) | Map(..) | Tuple(_) | Struct(_) | Enum(_)
-        )
+        old.schema.get_type(*child).may_be_encoded()
+            || matches!(
+                old.schema.resolve_node(*child),
+                Option(_) | List(_) | Set(_) | Map(..) | Tuple(_) | Struct(_) | Enum(_)
+            )
     };
     let is_array_struct = matches!(new, Node::Struct(definition) if definition.layout == StructLayout::Array);
     match (old.get_node(), new) {
@@ -400,6 +403,16 @@ impl<'a, 'b> Checker<'a, 'b> {
                 && let Ok(index) = value_type.schema.encoded_nodes.binary_search(&value_type.index)
             {
                 parts.encoded_items.push((index, item));
+                if let Some(old) =
+                    replaced.filter(|old| parts.defaulted_item.is_none() && *old.get_node() != Node::Dynamic)
+                {
+                    let has_default = |(node, index): &(Option<NodeIndex>, usize)| {
+                        let record = node.and_then(|node| Record::from_type(old.schema.get_type(node)));
+                        record.is_some_and(|record| record.fields[*index].default.is_some())
+                    };
+                    let fields = list_opaque_parts(old, None, item, self.budget).defaulted_fields;
+                    parts.defaulted_item = fields.iter().any(has_default).then_some(item);
+                }
             }
             return self.append_canonical(item);
         }

@@ -1,7 +1,7 @@
 //! Lets the new module of an upgrade decode and encode each stored `Encoded<T>`.
 //!
-//! An item passes if the result equals it, or equals the result of the deployed module: a client can store any item, and an
-//! [earlier upgrade](super::review) may have confirmed a change.
+//! An item passes if the result equals that of the deployed module: a client can store any item, and an
+//! [earlier upgrade](super::review) may have confirmed a change. Without such a result, it must equal the item.
 
 use ssc_runtime::End;
 use ssc_types::{Bytes, Digest, Domain, ServiceName};
@@ -108,19 +108,22 @@ impl Reencoder<'_, '_> {
                 )));
             }
         }
-        let mut changes = Vec::from_iter(items.iter().zip(results));
-        changes.retain(|(item, result)| !result.as_ref().is_ok_and(|bytes| self.is_equivalent(bytes, &item.bytes)));
-        let old_items = changes.iter().filter_map(|(item, _)| Some((item.type_indices.1?, &item.bytes)));
+        let old_items = items.iter().filter_map(|item| Some((item.type_indices.1?, &item.bytes)));
         let mut old_results = self.reencode_items(old_module_id, old_items)?.unwrap_or_default().into_iter();
-        for (item, result) in changes {
-            let is_unchanged = match (item.type_indices.1.and_then(|_| old_results.next()), &result) {
-                (Some(Ok(old)), Ok(new)) => self.is_equivalent(&old, new),
-                (old, new) => matches!((old, new), (Some(Err(_)), Err(_))),
+        for (item, result) in items.iter().zip(results) {
+            let old_result = item.type_indices.1.and_then(|_| old_results.next());
+            let is_unchanged = match (&old_result, &result) {
+                (Some(Ok(old)), Ok(new)) => self.is_equivalent(old, new),
+                (_, Ok(new)) => self.is_equivalent(new, &item.bytes),
+                (old, Err(_)) => matches!(old, Some(Err(_))),
             };
             if !is_unchanged && !self.is_deleted(service_id, item)? {
-                let change = match result {
-                    Ok(bytes) => format!("would read as {}", format_item(&bytes)),
-                    Err(cause) => format!("would not decode: {}", truncate_error(&cause)),
+                let change = match (result, old_result) {
+                    (Ok(new), Some(Ok(old))) => {
+                        format!("would read as {} instead of {}", format_item(&new), format_item(&old))
+                    }
+                    (Ok(bytes), _) => format!("would read as {}", format_item(&bytes)),
+                    (Err(cause), _) => format!("would not decode: {}", truncate_error(&cause)),
                 };
                 return Ok(Some((item, change)));
             }

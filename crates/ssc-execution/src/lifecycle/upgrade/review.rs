@@ -136,6 +136,11 @@ impl Review {
             }
         };
         self.review_port((new, &[]), &format_field_name(prefix), &parts, locate, budget);
+        if let Some(item) = parts.defaulted_item {
+            let describe =
+                || format!("the item {} lacks a field whose declared default no longer applies", format_item(item));
+            self.add_sample(format_encoded_path(prefix), describe);
+        }
         if !parts.encoded_items.is_empty() && self.needs_sample(&format_encoded_path(prefix)) {
             let old_type = modules.deployed.find_value_type(prefix);
             let old_items =

@@ -296,6 +296,41 @@ fn call_to_an_earlier_host_is_rejected_if_it_was_sent_before_its_parameters_were
     }
 }
 
+#[test]
+fn call_of_the_destination_of_a_cancelled_move_is_rejected_if_its_parameters_were_reordered() {
+    use crate::moves::{build_order, build_scope, get_operator};
+    let (mut cluster, [caller]) = Cluster::with_module(build_scan_limits(), [2], build_guest("", 0));
+    let (service, first_module) = (cluster.find_name(1, "dev/guest"), cluster.upload_module(build_guest(ORDERED, 0)));
+    let command = Command::Create { module: first_module, argument: Bytes::new(), controllers: Vec::new() };
+    cluster.call_command::<()>(&service, command);
+    [0, 1, 2, 1].into_iter().for_each(|group| cluster.move_service(&service, group));
+    let (scope, controllers) = (build_scope(&service), [caller.clone(), caller]);
+    let mut fixture = Fixture { cluster, service, controllers, first_module, last_version: 0 };
+    let upgrade = allow_break(fixture.upload_version(SWAPPED));
+    fixture.cluster.drain_work();
+    fixture.cluster.stalled_stream = Some((GroupId(2), GroupId(1)));
+    fixture.cluster.start_move(GroupId(1), build_order(scope.clone(), 2));
+    fixture.cluster.run_rounds(10);
+    let id = fixture.send_calls(0, [build_trace(json!([10, 3]))]);
+    fixture.cluster.wait_for_reply::<()>(id);
+    fixture.cluster.groups[2].is_down = true;
+    // An order for the current host cancels the move.
+    fixture.cluster.submit_action(GroupId(1), Some(get_operator()), Action::StartMove(build_order(scope, 1)));
+    fixture.cluster.run_rounds(3);
+    fixture.cluster.move_service(&fixture.service, 0);
+    decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
+    fixture.cluster.run_rounds(5);
+    (fixture.cluster.groups[1].is_down, fixture.cluster.groups[2].is_down) = (true, false);
+    fixture.cluster.stalled_stream = Some((GroupId(1), GroupId(2)));
+    fixture.cluster.run_rounds(10);
+    (fixture.cluster.stalled_stream, fixture.cluster.groups[1].is_down) = (None, false);
+    fixture.cluster.drain_work();
+    fixture.send_calls(0, [build_trace(json!([4, 10]))]);
+    fixture.cluster.drain_work();
+    assert_eq!(fixture.read_trace(), [(4, 1)]);
+    fixture.finish_test();
+}
+
 /// Returns the trace of a service whose parameters are swapped while the group `destination` holds the calls of a moved caller.
 fn swap_beside_held_calls(destination: u16, moves_callee: bool) -> Vec<(u32, u32)> {
     use crate::moves::{build_order, build_scope};

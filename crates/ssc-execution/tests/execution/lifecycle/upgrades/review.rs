@@ -78,7 +78,23 @@ fn upgrade_refuses_an_encoded_item_that_it_changes_until_that_is_confirmed() {
     let [same, other] = [5, 6].map(|max_item| fixture.upload_reencoder(declarations, max_item));
     decode_reply::<()>(&fixture.run_command(Command::Upgrade(same.clone())));
     assert_conflict(fixture.run_command(Command::Upgrade(other)), "would read as 6");
+    let identity = fixture.upload_reencoder(declarations, 9);
+    assert_conflict(fixture.run_command(Command::Upgrade(identity)), "would read as 9 instead of 5");
     fixture.finish_test();
+}
+
+#[test]
+fn encoded_item_does_not_lose_a_declared_default_or_hide_in_another_container() {
+    let mut fixture = Fixture::new("items: {tax: u8 = 19}");
+    fixture.run_script([Put(0, json!({}))]);
+    let upgrade = Upgrade::new(fixture.cluster.upload_module(build_slow_writer("items: encoded", 1)), Bytes::new());
+    assert_conflict(fixture.run_command(Command::Upgrade(upgrade.clone())), "whose declared default no longer applies");
+    fixture.run_script([Put(0, json!({"tax": 19}))]);
+    decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
+
+    let mut fixture = Fixture::new("items: (u8, encoded)");
+    fixture.run_script([Put(0, json!([1, {}]))]);
+    assert_incompatible(fixture.run_upgrade("items: array {id: u8, order: {tax: u8 = 0}}"), "`value` is written as");
 }
 
 #[test]
