@@ -20,7 +20,7 @@ Fuel per element of an update that reads, decodes, encodes and stores 1,000 elem
 | Entries of a `BTreeMap<String, f64>` | 7,909 | 17,198 | 14,190 |
 
 Where the type's own decoding dominates, no faster check helps, and skipping it would bring back the wrong value. So the first rebuild also lets the new module rewrite each
-item of over 32 KiB, and is refused with a sample if that takes over four fifths of the fuel of a transaction. Later upgrades skip that, because a value that is written once may be larger.
+item of over 32 KiB, and is refused with a sample if that takes over 96% of the fuel of a transaction. A first version left out two passes over the item and reserved a fifth for them, which accepted lists of enums that were 12% too long (hasp-5). Later upgrades skip that, because a value that is written once may be larger.
 
 **Test.** `first_rebuild_refuses_an_encoded_item_that_no_update_can_rewrite`, and `large_encoded_value_is_rewritten_within_the_transaction_fuel`.
 

@@ -12,11 +12,10 @@ use ssc_types::{
     StateEntry, StateError, StateRead, StateWrite, StoragePage, Timestamp, codec,
 };
 
-use super::access::read_metadata;
 use super::deployment_checks::read_module_code;
 use super::module_store::read_module_digest;
 use super::reclaim::{STAGE_BUDGET_BYTES, read_page};
-use super::withdrawn_modules::find_withdrawn_timer;
+use super::withdrawn_modules::{find_withdrawn_timer, read_exported_formats};
 use super::{CommandResult, SUCCESS, build_command_error, build_reply, require_service};
 use crate::block::context::BlockContext;
 use crate::block::disk_space::DiskLevel;
@@ -104,7 +103,7 @@ fn take_snapshot(
         id: service.snapshot_id,
         time: context.time,
         module: read_module_digest(context, service.module_id)?,
-        formats: read_metadata(context.tree, service.id)?.formats,
+        formats: read_exported_formats(context, &service)?,
         has_suspended_invocations,
     })
 }

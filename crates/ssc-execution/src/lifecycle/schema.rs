@@ -76,9 +76,9 @@ pub struct InterfaceHistory {
     pub events: TypeHistory,
     /// The block time of an upgrade at which requests were queued, and the methods that it has reinterpreted.
     pub last_reinterpretation: Option<(Timestamp, BTreeSet<String>)>,
-    /// An import has none.
+    /// An export has none.
     pub withdrawn_modules: Vec<WithdrawnModule>,
-    /// The methods of the withdrawn modules that an import has omitted. No upgrade has checked their timers for the imported module.
+    /// The methods of the withdrawn modules that an export has omitted although a timer needed one.
     pub unchecked_methods: BTreeSet<String>,
 }
 

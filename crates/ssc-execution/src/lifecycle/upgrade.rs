@@ -87,9 +87,8 @@ impl PreparedUpgrade {
         reinterpreted_methods: BTreeSet<String>,
     ) -> CommandResult<Self> {
         record_queued_requests(context, name, (previous, &mut formats.interface), &reinterpreted_methods);
-        let omitted_modules = std::mem::replace(&mut formats.interface.withdrawn_modules, withdrawn_modules);
-        let omitted_methods = omitted_modules.into_iter().flat_map(|module| module.methods);
-        formats.interface.unchecked_methods.extend(omitted_methods.chain(previous.unchecked_methods.clone()));
+        formats.interface.withdrawn_modules = withdrawn_modules;
+        formats.interface.unchecked_methods.extend(previous.unchecked_methods.clone());
         let checks_arguments = formats.interface.restricts_arguments();
         Ok(Self { formats: formats.encode().map_err(refuse_schema)?, reinterpreted_methods, checks_arguments })
     }

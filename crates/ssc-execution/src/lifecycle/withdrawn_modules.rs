@@ -13,6 +13,7 @@ use std::sync::Arc;
 use ssc_types::{CallOutcome, FieldFormat, MethodName, RejectionReason, StateError};
 use ssc_value::schema::{Mismatch, Schema, StepBudget, ValueSource, check_argument};
 
+use super::access::read_metadata;
 use super::schema::{ModuleSchema, StorageFormats};
 use super::type_cache::{load_cached_schema, load_interface_history};
 use super::upgrade::find_reply_change;
@@ -20,7 +21,7 @@ use crate::block::context::BlockContext;
 use crate::resources::cost::{SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
 use crate::scheduler::task::Origin;
 use crate::scheduler::timers::MethodTimer;
-use crate::state::keys::{Table, scan_records};
+use crate::state::keys::{Table, build_record_error, scan_records};
 use crate::state::outcomes::build_rejection;
 use crate::state::services::Service;
 
@@ -32,6 +33,24 @@ pub(super) fn renumber_withdrawn_modules(
     let mut formats = StorageFormats::decode(formats)?;
     formats.interface.withdrawn_modules.iter_mut().for_each(|module| module.module_id = module_ids[&module.module_id]);
     formats.encode()
+}
+
+/// Returns the formats of `service` without its withdrawn modules, whose IDs are valid only in this group.
+pub(super) fn read_exported_formats(
+    context: &mut BlockContext,
+    service: &Service,
+) -> Result<Vec<FieldFormat>, StateError> {
+    let stored = read_metadata(context.tree, service.id)?.formats;
+    if load_interface_history(context, service.id)?.withdrawn_modules.is_empty() {
+        return Ok(stored);
+    }
+    let build_error = |cause| build_record_error(&Table::Metadata.build_key(&[service.id]), cause);
+    let mut formats = StorageFormats::decode(&stored).map_err(build_error)?;
+    let modules = std::mem::take(&mut formats.interface.withdrawn_modules);
+    if find_withdrawn_timer(context, service)?.is_some() {
+        formats.interface.unchecked_methods.extend(modules.into_iter().flat_map(|module| module.methods));
+    }
+    formats.encode().map_err(build_error)
 }
 
 pub(super) fn load_withdrawn_schemas(

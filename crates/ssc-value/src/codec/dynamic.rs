@@ -156,8 +156,11 @@ impl<T: Serialize + DeserializeOwned> Encode for Encoded<T> {
 
     fn describe_type(schema: &mut SchemaWriter) {
         schema.write_encoded_type(|item, is_write| {
-            let value = cbor::decode::<T>(item)?;
-            if is_write { cbor::encode_reversibly(&value) } else { cbor::try_encode(&value) }
+            if !is_write {
+                return cbor::try_encode(&cbor::decode::<T>(item)?);
+            }
+            let rewritten = Dynamic::from_bytes(item).and_then(|item| Self::new(&Self::from(item).decode_value()?));
+            rewritten.map(|item| item.0.bytes).map_err(de::Error::custom)
         });
     }
 }

@@ -23,8 +23,8 @@ const MAX_PRINTED_ERROR_BYTES: usize = 200;
 /// Hashing one item of a value takes about this many steps.
 const HASH_STEP_COUNT: u64 = 16;
 
-/// Reading and storing an item takes about this fraction of the fuel of its rewrite.
-const STORAGE_FUEL_DIVISOR: u64 = 5;
+/// The storage functions take up to about this fraction of the fuel of a rewrite, beyond what passing the item to a query does.
+const STORAGE_FUEL_DIVISOR: u64 = 25;
 
 /// The encoding that a module gives an item, or why it has none.
 type Reencoding = Result<Bytes, String>;

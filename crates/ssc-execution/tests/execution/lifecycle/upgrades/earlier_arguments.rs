@@ -96,14 +96,33 @@ fn imported_timer_that_needs_an_undone_module_fails_unless_a_module_reads_it() {
 
 #[test]
 fn timer_that_an_undo_accepts_runs_although_its_type_has_hidden_another_default() {
-    let mut fixture = Fixture::new("trace(id: u8, money: {amount: u8}, price: ?same): unit");
-    let extended = "trace(id: u8, money: {amount: u8, tax: u8 = 0}, price: ?{amount: u8, tax: u8 = 19}): unit";
-    decode_reply::<()>(&fixture.run_upgrade(extended));
-    fixture.run_script([SetTimer(build_trace(json!([1, {"amount": 100, "tax": 0}])), HOUR_MS)]);
-    decode_reply::<()>(&fixture.run_undo());
-    fixture.skip_hour();
-    fixture.cluster.drain_work();
-    assert_eq!(fixture.read_trace(), [(1, 0)]);
+    for is_imported in [false, true] {
+        let mut fixture = Fixture::new("trace(id: u8, money: {amount: u8}, price: ?same): unit");
+        let extended = "trace(id: u8, money: {amount: u8, tax: u8 = 0}, price: ?{amount: u8, tax: u8 = 19}): unit";
+        decode_reply::<()>(&fixture.run_upgrade(extended));
+        fixture.run_script([SetTimer(build_trace(json!([1, {"amount": 100, "tax": 0}])), HOUR_MS)]);
+        let sleeper_id = fixture.submit_script([Sleep(if is_imported { 1000 } else { 0 })]);
+        fixture.cluster.run_rounds(3);
+        decode_reply::<()>(&fixture.run_undo());
+        fixture.cluster.wait_for_reply::<()>(sleeper_id);
+        if is_imported {
+            let export = export::export_pages(&mut fixture.cluster, &fixture.service);
+            // The history of the parameters names the method once, and a withdrawn module would again.
+            assert!(
+                export.0.formats.iter().all(|format| count_occurrences(&format.schema, b"trace") <= 1),
+                "a module ID is exported"
+            );
+            decode_reply::<()>(&fixture.run_command(Command::ForceDelete));
+            decode_reply::<()>(&fixture.run_import(&export));
+        }
+        fixture.skip_hour();
+        fixture.cluster.drain_work();
+        assert_eq!(fixture.read_trace(), [(1, 0)]);
+    }
+}
+
+fn count_occurrences(bytes: &[u8], text: &[u8]) -> usize {
+    bytes.windows(text.len()).filter(|window| *window == text).count()
 }
 
 /// Pairs of replies of which the second one cannot read the first.
