@@ -99,7 +99,18 @@ The rows on overload are medians of the generators, and nine of those twelve run
 Each of these runs began 10 s after its cluster had been restarted. Before the power loss, version 5 then refused 1 to 6% of the load at a p99 of 0.4 to 0.7 s, and version 4 up to 3% at 0.4 to 2.3 s.
 So **near its capacity, version 5 refuses what version 4 queued.**
 
-**Paused members.** Two attempts gave no figures: in one, the pauses began before the runs, and the reports of the other were lost. [One run of an earlier commit](paused-members.md) met the target for the onset, and then refused 8,365 operations.
+**Paused members.** Members 0 and 1 of every group were stopped for 11 s at 5x, on another fleet with 2 to 5% steal time. Two earlier attempts and a third pair gave no figures, because the pauses began before the runs or
+the reports were lost. In the second pair, the pause began with the run. Only the first run of version 5 is valid, and the histories were not merged. Cells are the p99 of all classes per second, as the median of the generators.
+
+| | Version 4 | Version 5 | Target |
+|---|---|---|---|
+| Without the fault | 200 to 270 | 250 to 290 | |
+| The worst second; that of the worst generator | 993, 676; 1,262, 1,147 | 1,006, 940; 1,090, 1,065 | 1.5 s: met |
+| From 3 s on, until they resume | 336 to 471, 287 to 452 | 322 to 438, 304 to 387 | Twice the first row: met |
+| The 3 s after that | Up to 860, 645 | Up to 420, 401 | |
+| Refused | None | None | None: met |
+
+Version 4 met the target on these hosts too, so the runs do not show that the stalls of 5 s are gone. On hosts whose steal time rose above 50%, [an earlier commit](paused-members.md) refused 8,365 operations.
 
 **Real disks.** One group of 4 on one-core hosts ran `cold_disk.toml` at 5x for 21 s, after a restart and a warm-up of 10 s, with 4.8 GB of state and under 1 GB of page cache. All runs are valid, and nothing was refused.
 `transfer` had 73 / 171, 87 / 358 and 101 / 444 in version 5, and after each of those 70 / 163, 90 / 247 and 145 / 419 in version 4. **Each version met the objective in one run of three,** and the figures follow the time
