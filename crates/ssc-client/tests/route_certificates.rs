@@ -104,9 +104,8 @@ async fn silent_unrelated_group_does_not_discard_a_certified_route_under_a_short
     panic!("no client has followed the certified route");
 }
 
-/// The expected failure of the remainder of detour-2. The delays of the hops alone exceed the time of the route check.
+/// The delays of these hops exceed a quarter of the timeout.
 #[tokio::test]
-#[should_panic(expected = "the update has not reached the host")]
 async fn update_follows_a_certified_route_through_six_silent_groups_under_a_short_timeout() {
     const HOST: u16 = 6;
     let mut fixture = Fixture::start_groups(2 * usize::from(HOST));

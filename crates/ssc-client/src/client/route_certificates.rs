@@ -11,6 +11,7 @@ use ssc_crypto::SigningKey;
 use ssc_types::{Bytes, GroupId, Inspection, RoutePage, RoutePageIndex};
 
 use super::Client;
+use super::routing::limit_hop_delay;
 use crate::verify_route_certificate;
 
 /// How long the result of a search is reused, so that the requests for a failed group do not multiply in all others.
@@ -37,6 +38,16 @@ pub(super) struct RoutePageCache(Mutex<BTreeMap<(GroupId, RoutePageIndex), Arc<C
 impl Client {
     /// Returns the newest page of `source` for `hash` that another group stores. It waits a quarter of the timeout at most.
     pub async fn fetch_route_page(&self, source: GroupId, hash: u64) -> Option<Arc<CertifiedRoutePage>> {
+        self.fetch_route_page_for_hop(source, hash, self.compute_deadline()).await
+    }
+
+    /// Like [`Self::fetch_route_page`], for an operation that ends at `deadline`.
+    pub(super) async fn fetch_route_page_for_hop(
+        &self,
+        source: GroupId,
+        hash: u64,
+        deadline: Instant,
+    ) -> Option<Arc<CertifiedRoutePage>> {
         if !self.knows_group(source) {
             return None;
         }
@@ -44,13 +55,21 @@ impl Client {
         let entry = self.0.route_pages.0.lock().unwrap_or_else(PoisonError::into_inner).entry(key).or_default().clone();
         let mut last_search = entry.lock().await;
         if last_search.as_ref().is_none_or(|(end_time, _)| end_time.elapsed() >= CACHE_DURATION) {
-            let page = self.search_route_page(source, hash).await.map(Arc::new);
+            let page = self
+                .search_route_page(source, hash, limit_hop_delay(NEWER_VERSION_TIMEOUT, deadline))
+                .await
+                .map(Arc::new);
             *last_search = Some((Instant::now(), page));
         }
         last_search.as_ref()?.1.clone()
     }
 
-    async fn search_route_page(&self, source: GroupId, hash: u64) -> Option<CertifiedRoutePage> {
+    async fn search_route_page(
+        &self,
+        source: GroupId,
+        hash: u64,
+        newer_version_timeout: Duration,
+    ) -> Option<CertifiedRoutePage> {
         let mut deadline = self.compute_step_deadline(self.compute_deadline());
         let (mut answers, mut asked_count, mut newest) = (FuturesUnordered::new(), 0, None::<CertifiedRoutePage>);
         let mut has_asked_source = false;
@@ -62,7 +81,7 @@ impl Client {
             asked_count = registry.groups.len();
             match self.run_until_deadline(deadline, answers.next()).await.flatten() {
                 Some(Some(answer)) => {
-                    deadline = deadline.min(Instant::now() + self.limit_hop_delay(NEWER_VERSION_TIMEOUT));
+                    deadline = deadline.min(Instant::now() + newer_version_timeout);
                     newest = newest.into_iter().chain([answer]).max_by_key(|answer| answer.page.version);
                 }
                 Some(None) => {}

@@ -25,8 +25,8 @@ const INITIAL_DELAY: Duration = Duration::from_millis(5);
 const MAX_DELAY: Duration = Duration::from_millis(500);
 /// A step that another one may have to follow gets the timeout divided by this.
 const STEP_TIMEOUT_DIVISOR: u32 = 4;
-/// Each of the two optional delays of a hop gets at most the timeout divided by this, so a step has time for three hops.
-const HOP_DELAY_DIVISOR: u32 = 8 * STEP_TIMEOUT_DIVISOR;
+/// Each of the two optional delays of a hop gets at most the remaining time divided by this, so no number of hops exhausts it.
+const HOP_DELAY_DIVISOR: u32 = 32;
 /// How long a group has to answer before the client also asks the other groups for its routes.
 const ROUTE_PAGE_DELAY: Duration = Duration::from_millis(250);
 
@@ -54,6 +54,11 @@ impl Drop for ClearOnDrop<'_> {
 pub struct Hops {
     count: u32,
     start_time: Option<Instant>,
+}
+
+/// Returns `delay`, shortened so that later hops and the request have time before `deadline`.
+pub(super) fn limit_hop_delay(delay: Duration, deadline: Instant) -> Duration {
+    delay.min(deadline.saturating_duration_since(Instant::now()) / HOP_DELAY_DIVISOR)
 }
 
 impl Client {
@@ -133,19 +138,18 @@ impl Client {
         let mut host = if is_new_group { group } else { slot_group };
         let mut may_restart = host != slot_group;
         let (mut visited_groups, mut is_hosted) = (BTreeSet::new(), false);
-        let follow_routes = async {
-            while visited_groups.insert(host) {
-                match self.find_next_step(service, host, host == group, deadline).await {
-                    RouteStep::Moved(next_group) | RouteStep::Published(next_group, _) => host = next_group,
-                    RouteStep::Hosted => return is_hosted = true,
-                    RouteStep::Unknown if host == group && std::mem::take(&mut may_restart) => {
-                        (host, visited_groups) = (slot_group, BTreeSet::new());
-                    }
-                    RouteStep::Unknown => return,
+        while !is_hosted && visited_groups.insert(host) {
+            // Only a hop without a result times out, so the length of a route does not matter.
+            let step = self.find_next_step(service, host, host == group, deadline);
+            match self.run_until_deadline(self.compute_step_deadline(deadline), step).await {
+                Some(RouteStep::Moved(next_group) | RouteStep::Published(next_group, _)) => host = next_group,
+                Some(RouteStep::Hosted) => is_hosted = true,
+                Some(RouteStep::Unknown) if host == group && std::mem::take(&mut may_restart) => {
+                    (host, visited_groups) = (slot_group, BTreeSet::new());
                 }
+                Some(RouteStep::Unknown) | None => break,
             }
-        };
-        self.run_until_deadline(self.compute_step_deadline(deadline), follow_routes).await;
+        }
         if host == group || !(is_hosted || visited_groups.contains(&group)) {
             return group;
         }
@@ -180,7 +184,7 @@ impl Client {
     ) -> RouteStep {
         let follow_page = async {
             let hash = service.compute_hash();
-            let certified = self.fetch_route_page(group, hash).await;
+            let certified = self.fetch_route_page_for_hop(group, hash, deadline).await;
             // The search may have brought the retirement, after which the discarded key shares must not sign a route.
             if let registry = self.get_current_registry()
                 && registry.is_retired(group)
@@ -198,7 +202,7 @@ impl Client {
         .shared();
         let follow_page_after_delay = async {
             if !self.has_failed(group) {
-                self.wait_for_duration(self.limit_hop_delay(ROUTE_PAGE_DELAY)).await;
+                self.wait_for_duration(limit_hop_delay(ROUTE_PAGE_DELAY, deadline)).await;
             }
             match follow_page.clone().await {
                 Some(step) => step,
@@ -243,11 +247,6 @@ impl Client {
                 return host;
             }
         }
-    }
-
-    /// Returns `delay`, shortened so that the deadline of [`Self::check_route`] does not discard a verified page.
-    pub(super) fn limit_hop_delay(&self, delay: Duration) -> Duration {
-        delay.min(self.0.settings.timeout / HOP_DELAY_DIVISOR)
     }
 
     /// Returns the deadline of a step that must leave time for another one before `deadline`.
