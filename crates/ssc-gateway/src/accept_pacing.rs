@@ -1,7 +1,8 @@
 //! Accepts connections only as fast as the threads get through their queued work.
 //!
 //! A saturated gateway that accepts every connection works on each request after its client has left, and a refusal costs
-//! too large a part of a request to prevent that. So the open connections come first, and the excess waits in the kernel.
+//! too large a part of a request to prevent that. So the open connections come first, and the excess waits in the
+//! [backlog](crate::backlog).
 
 use std::time::Duration;
 

@@ -8,6 +8,7 @@
 
 mod accept_pacing;
 mod admission;
+mod backlog;
 mod body;
 mod cluster_keys;
 mod coalescing;

@@ -25,7 +25,7 @@ use rustls::{ServerConfig, crypto};
 use ssc_client::{Client, ClientSettings};
 use ssc_types::Registry;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
@@ -33,6 +33,7 @@ use tokio_util::io::InspectReader;
 
 use crate::accept_pacing::AcceptPacer;
 use crate::admission::ConnectionPermit;
+use crate::backlog::{Backlog, open_listener};
 use crate::departure::DepartureDetector;
 use crate::keep_alive::{Phase, PhaseTracker, ResponseGuard};
 use crate::routes::{Context, PeerAddress, build_router, identify_client_address};
@@ -56,9 +57,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A request outlasts the end of its input only while its address has at most `max_client_connection_count` divided by
 /// this. So aborted requests leave the other connections to the open ones.
 const HALF_CLOSED_DIVISOR: u32 = 4;
-
-/// Subscribers reconnect together after a restart. The kernel may lower this.
-const LISTEN_BACKLOG: u32 = 4096;
 
 /// A gateway that is listening.
 pub struct Gateway {
@@ -107,15 +105,21 @@ impl Gateway {
         let keep_alive = HeaderValue::try_from(format!("timeout={}", settings.idle_timeout.as_secs()));
         let keep_alive = keep_alive.expect("the value is ASCII");
         let [capacity_warning, accept_warning, client_warning]: [WarningThrottle; 3] = Default::default();
-        let mut pacer = AcceptPacer::default();
+        let (mut pacer, mut backlog) =
+            (AcceptPacer::default(), Backlog::new(self.listener, self.tls_acceptor.is_some()));
         loop {
-            pacer.wait_for_turn().await;
-            if capacity.available_permits() == 0 {
+            backlog.refuse_until(pacer.wait_for_turn()).await;
+            let is_full = capacity.available_permits() == 0;
+            if is_full {
                 let count = settings.max_connection_count;
                 capacity_warning.log_warning(format_args!("all {count} connections are in use; see --max-connections"));
             }
             let permit = capacity.clone().acquire_owned().await.expect("the semaphore is never closed");
-            let (stream, peer) = match self.listener.accept().await {
+            if is_full {
+                // The gateway closes idle connections for those that wait.
+                backlog.restart_wait();
+            }
+            let (stream, peer) = match backlog.accept_connection().await {
                 Ok((stream, peer)) => (stream, peer.ip().to_canonical()),
                 Err(error) => {
                     accept_warning.log_warning(format_args!("cannot accept a connection: {error}"));
@@ -348,13 +352,6 @@ fn configure_socket(stream: &TcpStream) {
     let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
 }
 
-fn open_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
-
 fn load_tls_acceptor(files: &TlsFiles) -> Result<TlsAcceptor, GatewayError> {
     let build_error = |path: &Path, cause: &dyn ToString| GatewayError::Tls(path.into(), cause.to_string());
     let read_pem = |path| ssc_client::read_without_byte_order_marks(path).map_err(|error| build_error(path, &error));
@@ -375,6 +372,7 @@ fn load_tls_acceptor(files: &TlsFiles) -> Result<TlsAcceptor, GatewayError> {
 #[cfg(test)]
 mod tests {
     use tokio::io::AsyncReadExt;
+    use tokio::net::TcpSocket;
 
     use super::*;
 
@@ -396,9 +394,8 @@ mod tests {
         assert_eq!(timeout(Duration::from_secs(30), transfer).await.unwrap().unwrap(), 1);
     }
 
-    /// The expected failure of recorded-26. Each step of the other tasks takes 10 ms of the paused clock.
+    /// Each step of the other tasks takes 10 ms of the paused clock.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a new client gets neither an answer nor a refusal")]
     async fn saturated_gateway_answers_or_refuses_a_new_client() {
         let registry = ssc_crypto::deal_cluster(&[1], |_| "127.0.0.1:1".into(), [1; 32]).0;
         let settings = GatewaySettings { address: ([127, 0, 0, 1], 0).into(), ..Default::default() };
