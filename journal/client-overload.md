@@ -32,7 +32,7 @@ The client already collects a group's requests for up to 8 ms, so coalescing nee
 **Problem.** A gateway without spare CPU time accepted every connection, and then worked on each request after its client had left.
 
 **Decision.** An empty task must get through the queues of the threads before the next connections are accepted. So the open connections come first, and the excess waits in the kernel.
-Status 503 was not built: if a refusal costs a third of a request, twice the saturating rate leaves half of the goodput. The price is that a new client of a saturated gateway gets a timeout and no refusal.
+Status 503 was not built: if a refusal costs a third of a request, twice the saturating rate leaves half of the goodput. The price was that a new client of a saturated gateway got a timeout and no refusal, until [recorded-26](bugs/recorded-26-saturated-gateway-refuses-nothing.md).
 
 `listeners overload` sends public queries in an open loop, and a reply counts if it arrives within 2 s. Answers per second in three alternating runs:
 
