@@ -50,7 +50,8 @@ impl Backlog {
         // `timeout_at` ignores its deadline if the turn is ready.
         while Instant::now() >= self.refusal_time || timeout_at(self.refusal_time, &mut turn).await.is_err() {
             let sockets = std::iter::from_fn(|| SockRef::from(&self.listener).accept().ok());
-            let count = sockets.take(LISTEN_BACKLOG as usize).map(|(socket, _)| self.send_refusal(socket)).count();
+            let count =
+                sockets.take(LISTEN_BACKLOG as usize).filter_map(|(socket, _)| self.send_refusal(socket).ok()).count();
             if count > 0 {
                 self.warning.log_warning(format_args!("refused {count} connections for lack of CPU time"));
             }
