@@ -6,7 +6,7 @@ A model that had written none of the first four changes compared each test befor
 |---|---|---|
 | `check_timer_runs` of the simulator | One run per occurrence, for every service that may move. Runs at 100 and 101 ms passed | Restored. A move changes the phase only if its handoff takes over 5 s, so the rule now holds up to the first such gap between runs, and in one other phase behind each gap. `occurrence_may_repeat_in_another_phase_only_after_a_delayed_handoff` has the cases |
 | The search for repeated blocks in the end-to-end tests | A replica that logged outside `.ssc/logs` could repeat a block unnoticed, where it had halted before | Restored for every `*.log` file of the test's directory. The tests of `ssc bench` and of the demo have no such search |
-| `block_stops_inducting_responses_to_large_invocations` | The bound on the loads for the responses of one block | Not restored. The test required the cut that [stalled streams](bugs/anvil-1-fan-outs-stall-stream.md), so the product has lost that bound too. Its expected failure asserts the fuel, which is the bound itself, and the known issues list it |
+| `block_stops_inducting_responses_to_large_invocations` | The bound on the loads for the responses of one block | Restored without the cut that [stalled streams](bugs/anvil-1-fan-outs-stall-stream.md). `block_bounds_the_loads_for_responses_to_large_invocations` counts the decoded slots instead of their charge, and allows none |
 | `destination_installs_no_large_handoff_while_its_memtable_is_full` | A deferral at 1.5 MB | As strict for the new bound, which the old one [contradicted](bugs/anvil-2-deferred-handoff-blocks-stream.md): one test fails without it, and one with the old value. Neither has large disks, where the same formula gives 256 MiB |
 | `released_version_upgrades_under_load_and_loses_nothing` | No request and no call may fail | Its checks of the results are unchanged: a repeated request is the same signed one, and the indices of each log prove that every call ran once and every refused one never. The [second test](version-5-upgrade.md) allows no failure, with the same kills. Lost is only that no request fails during the handover of a *saturated* group, which version 4 does not offer without one either |
 

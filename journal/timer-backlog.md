@@ -32,8 +32,12 @@ One group of 4 on a shared machine had a million timers that were due at once. E
 
 A burst of sleeps, and the cost of their index, were not measured.
 
+## Turns of services
+
+The window alone left two gaps, recorded-25. So a block also [gives 128 services a turn](bugs/recorded-25-timers-wait-for-the-window.md).
+
 ## Limits
 
-- A timer inside the burst waits for the cursor, which is 8 times as fast as the backlog: up to 61 blocks for a million.
-- A service with over 512 due timers in one set waits like the burst, and so do all while 16,384 services have queued work.
+- Beside thousands of services with timers, a timer inside the burst waits for its turn or for the window, whichever comes first: up to 61 blocks for a million.
+- No timer overtakes the backlog while 16,384 services have queued work.
 - A sleep that version 3 has started has no index record. In a backlog, a later timer of its service can overtake it.

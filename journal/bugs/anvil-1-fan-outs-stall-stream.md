@@ -20,4 +20,4 @@ first delivers those before it. The loads stay charged, and the [table](census-3
 
 **Test.** `block_inducts_all_messages_of_alternating_responses_and_loads_each_invocation_once` fails without the fix. It replaces the test that required the cut.
 
-**Cost.** A backlog of responses to hundreds of large invocations takes one long block, as in version 4. That is the expected failure in `slot_loads`.
+**Cost.** A backlog of responses to hundreds of large invocations took one long block, as in version 4, until the [second fix](pressure-2-uncharged-invocation-loads.md) removed those loads.

@@ -19,9 +19,22 @@
 
 The table knows the slot counts of the suspended invocations with over 64 slots. Timers, draws and leases each load those for at most an eighth of `max_block_fuel`, and none while the block may not write. The other timers of a postponed service wait, and those of other services pass them. A loaded invocation of such a service also ends its other due sleeps, as long as it stays suspended, so no task changes its order. The expiry of waits for credit stops at the same amount. So did the induction of responses, which [stalled streams](anvil-1-fan-outs-stall-stream.md).
 
-**Not bounded.** The responses of one block, one report of a worker and the grants of credit are charged, but cannot stop in the middle. So a block with responses to hundreds of large invocations still takes as long as before. An expected failure in `slot_loads` shows it.
+**Second fix.** The responses of one block, a report of a worker, grants of credit and signals cannot stop in the middle, so they still loaded every large invocation that they touched.
+Now the eviction of a large invocation leaves a *partial* entry with its open calls, waits for credit and timed waits, and so do a restart and a rollback. A completion changes that entry and writes a delta.
+It is only a cache, so the charges are unchanged. One rule has changed: a block rewrites the bases of large invocations with 64 deltas only up to 131,072 slots, because they can all be due together.
 
-Inducting a part of a message would let a group hold effects beyond its inducted index, on which the cut of a backup relies. Storing the remainder avoids that, but must precede the later messages of moves, and was not tried. Pages would end it too.
+| Option for these events | Why not |
+|---|---|
+| Induct a part of a message | A group would hold effects beyond its inducted index, on which the cut of a backup relies |
+| Store the remainder | Moves, exports and repairs would have to know it, and a report cannot be continued |
+| Pages | A response would rewrite a page instead of adding to a delta, and the responses of a fan-out are scattered over all pages |
+| Charge nothing for a partial entry | The charge must not depend on the cache, and beyond its bound the loads would be free |
+
+**Not bounded.** The partial entries take at most 64 MiB by their estimate, which is about 350,000 slots and exceeds the default credits. Further timed waits of large invocations cause loads as before.
+The charge can still make a block refuse the requests of workers, which retry.
+
+**Tests of the second fix.** `block_bounds_the_loads_for_responses_to_large_invocations` was the expected failure. It counts the decoded slots instead of the fuel, and allows none.
+`signal_loads_no_large_invocation` and `reports_of_a_worker_load_few_large_invocations_per_block` cover the other events.
 
 **Test.** `due_sleeps_of_large_invocations_take_turns_and_delay_no_other_service` fails without the fix: a block that loads all invocations uses 2,295 fuel.
 

@@ -9,6 +9,7 @@ pub(crate) mod preload;
 pub(crate) mod query_cache;
 pub(crate) mod refusals;
 pub(crate) mod run_cost;
+pub(crate) mod schema_query;
 pub(crate) mod service_state;
 pub(crate) mod speculation;
 pub(crate) mod storage;

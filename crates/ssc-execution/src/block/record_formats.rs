@@ -66,6 +66,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         Clock.times if |key| key.len() == 1 => Single, clock::GroupClock;
         Clock.jumps if |key| key.get(8) == Some(&1) => Single, Vec<postponement::TimerJump>;
         Clock.cursor if |key| key.get(8) == Some(&2) => Single, waits::TimerKey;
+        Clock.service_cursor if |key| key.get(8) == Some(&3) => Single, u64;
         DiskPressure => Single, disk_space::pressure::DiskPressure;
         Disk => Single, disk_space::DiskState;
         OutcomeUsage.group if |key| key.len() == 1 => Single, requests::usage::OutcomeUsage;

@@ -76,7 +76,7 @@ impl BlockContext<'_> {
         handle: Handle,
         mut outcome: CallOutcome,
     ) -> Result<Option<Callee>, StateError> {
-        let Some(invocation) = self.state.invocations.find_invocation(self.tree, key)? else {
+        let Some(invocation) = self.state.invocations.find_partial_invocation(self.tree, key)? else {
             return relay_response(self, source, key, handle, outcome).map(|()| None);
         };
         let Some(slot) = invocation.slots.find_slot(handle) else { return Ok(None) };
@@ -108,16 +108,23 @@ impl BlockContext<'_> {
         }
         self.state.credits.release_credit(callee, key.service_id, bytes);
         end_exemption(self, source, key.invocation_id, bytes);
-        self.complete_found_slot(key, handle, outcome.into());
+        self.complete_found_slot(key, handle, outcome.into())?;
         Ok(Some(callee))
     }
 
     /// Completes a slot of an invocation that was just found, and queues the resume that this may cause.
-    pub fn complete_found_slot(&mut self, key: InvocationKey, handle: Handle, slot_state: SlotState) {
-        let (runnable_service, slot_count) = self.state.invocations.complete_slot(self.tree, key, handle, slot_state);
+    pub fn complete_found_slot(
+        &mut self,
+        key: InvocationKey,
+        handle: Handle,
+        slot_state: SlotState,
+    ) -> Result<(), StateError> {
+        let (runnable_service, slot_count) =
+            self.state.invocations.complete_slot(self.tree, key, handle, slot_state)?;
         self.charge_slot_load(slot_count);
         if let Some(service) = runnable_service {
             self.state.scheduler.push_task(&service, Task::Resume(key));
         }
+        Ok(())
     }
 }

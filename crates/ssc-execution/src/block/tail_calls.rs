@@ -113,7 +113,7 @@ impl BlockContext<'_> {
         {
             return Ok(());
         }
-        let invocation = self.state.invocations.find_invocation(self.tree, key)?;
+        let invocation = self.state.invocations.find_partial_invocation(self.tree, key)?;
         if let Some(slot) = invocation.and_then(|invocation| invocation.slots.find_slot(handle))
             && let Some((callee, bytes)) = slot.state.get_open_call()
             && !slot.is_dropped
@@ -122,7 +122,7 @@ impl BlockContext<'_> {
         {
             let state = SlotState::ShortcutCall { callee, bytes, shortcut: Box::new(shortcut) };
             self.output.statistics.shortcut_reply_count += u64::from(state.is_ready());
-            self.complete_found_slot(key, handle, state);
+            self.complete_found_slot(key, handle, state)?;
         }
         Ok(())
     }

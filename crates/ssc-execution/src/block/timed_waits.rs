@@ -67,7 +67,7 @@ impl BlockContext<'_> {
     }
 
     fn find_timed_wait(&mut self, key: InvocationKey, handle: Handle) -> Result<Option<OpenWait>, StateError> {
-        let invocation = self.state.invocations.find_invocation(self.tree, key)?;
+        let invocation = self.state.invocations.find_partial_invocation(self.tree, key)?;
         Ok(match invocation.and_then(|invocation| invocation.slots.find_slot(handle)).map(|slot| &slot.state) {
             Some(SlotState::TimedWait { timer, subject }) => {
                 Some(OpenWait { key, handle, timer: *timer, subject: subject.clone() })

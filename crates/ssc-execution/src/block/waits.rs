@@ -18,7 +18,7 @@ use crate::scheduler::timer_backlog::take_overtaking_timers;
 use crate::scheduler::waits::{Timer, TimerKey};
 use crate::state::keys::{Table, build_record_error, decode_record, scan_records};
 
-/// The number of timers that a block fires in their order. Half as many may overtake the rest.
+/// The number of timers that a block fires in their order. In each search of a backlog, a quarter as many may overtake the rest.
 const MAX_FIRED_TIMER_COUNT: usize = 2048;
 /// The number of postponed timers after which a block stops its search for the due timers of one range.
 const MAX_SKIPPED_TIMER_COUNT: usize = 2048;
@@ -73,8 +73,8 @@ impl BlockContext<'_> {
             return Ok(());
         }
         let GroupState { clock, counters, timer_jumps, scheduler, invocations, .. } = &*self.state;
-        let overtaking_count = compute_fired_timer_limit(scheduler.get_active_count()) / 2;
-        if let Some(first) = counters.first_timer.filter(|_| overtaking_count > 1) {
+        let overtaking_count = compute_fired_timer_limit(scheduler.get_active_count()) / 4;
+        if let Some(first) = counters.first_timer.filter(|_| overtaking_count > 0) {
             let may_fire = |key, timer: &Timer| {
                 timer_jumps.compute_due_time(clock, key) <= clock.timer_time && filter.admit_timer(invocations, timer)
             };
@@ -236,12 +236,12 @@ impl BlockContext<'_> {
         handle: Handle,
         slot_state: SlotState,
     ) -> Result<ServiceName, StateError> {
-        let Some(invocation) = self.state.invocations.find_invocation(self.tree, key)? else {
+        let Some(invocation) = self.state.invocations.find_partial_invocation(self.tree, key)? else {
             let base_key = Table::Invocation.build_key(&[key.service_id, key.invocation_id]);
             return Err(build_record_error(&base_key, "a wait refers to a missing invocation"));
         };
         let service = invocation.service.clone();
-        self.complete_found_slot(key, handle, slot_state);
+        self.complete_found_slot(key, handle, slot_state)?;
         Ok(service)
     }
 }

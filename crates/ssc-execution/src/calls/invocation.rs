@@ -102,6 +102,11 @@ impl SlotState {
         }
     }
 
+    /// Returns whether a response, a grant of credit, a report of a worker or a signal can change this slot.
+    pub fn awaits_event(&self) -> bool {
+        self.get_open_call().is_some() || matches!(self, Self::CreditWait(_) | Self::TimedWait { .. })
+    }
+
     /// Returns the key of the timer that ends this slot.
     pub fn get_timer_mut(&mut self) -> Option<&mut TimerKey> {
         if let Self::Sleep(timer) | Self::TimedWait { timer, .. } = self { Some(timer) } else { None }

@@ -6,6 +6,9 @@
 //!
 //! The cache is bounded within a block too. Changed entries are written once they have [`MAX_UNWRITTEN_SLOT_COUNT`] slots, which depends
 //! on the block alone. Any load may evict the other entries.
+//!
+//! **Invariant:** an event that no budget can postpone decodes no large suspended invocation, because its eviction leaves a *partial*
+//! entry with the slots that such events complete. Results and charges are those of a whole entry.
 
 use std::collections::BTreeMap;
 
@@ -23,9 +26,13 @@ use crate::state::keys::{Key, Table, decode_record, read_key_number, read_record
 
 const MAX_INLINE_CONTINUATION_BYTES: usize = 4 << 10;
 const MAX_INLINE_OUTCOME_BYTES: usize = 128;
-/// The number of deltas at which the base is rewritten instead.
+/// The number of deltas from which the base is rewritten instead.
 const MAX_DELTA_COUNT: u64 = 64;
+/// A block rewrites large invocations for their deltas until they have this many slots. The others get a further delta.
+const MAX_REWRITTEN_SLOT_COUNT: u64 = 1 << 17;
 const MAX_CACHE_BYTES: usize = 16 << 20;
+/// The partial entries have this much beside it, which holds all open calls that the default credits permit.
+const MAX_PARTIAL_BYTES: usize = 64 << 20;
 /// Four times the default of `group_credit_count`, so that fan-outs whose responses alternate do not evict each other.
 const MAX_UNWRITTEN_SLOT_COUNT: u64 = 1 << 20;
 /// An invocation with more slots is *large*.
@@ -59,8 +66,10 @@ pub struct InvocationEntry {
     is_stored: bool,
     is_base_changed: bool,
     changed_handles: SmallVec<[Handle; 4]>,
-    /// Its part of [`InvocationTable::cache_bytes`].
+    /// Its part of [`InvocationTable::cache_bytes`], or of [`InvocationTable::partial_bytes`].
     cache_bytes: usize,
+    /// The number of slots that a partial entry lacks. It lacks the continuation too.
+    omitted_slot_count: Option<usize>,
 }
 
 impl InvocationEntry {
@@ -73,6 +82,7 @@ impl InvocationEntry {
             is_base_changed: false,
             changed_handles,
             cache_bytes: 0,
+            omitted_slot_count: None,
         })
     }
 
@@ -98,6 +108,48 @@ impl InvocationEntry {
         self.is_base_changed || !self.changed_handles.is_empty()
     }
 
+    fn is_partial(&self) -> bool {
+        self.omitted_slot_count.is_some()
+    }
+
+    fn count_slots(&self) -> usize {
+        self.invocation.slots.entries.len() + self.omitted_slot_count.unwrap_or(0)
+    }
+
+    /// Makes an unchanged entry partial. Returns `false` if nothing of it is worth keeping.
+    fn make_partial(&mut self) -> bool {
+        let slot_count = self.count_slots();
+        let Invocation { suspension: Some(suspension), slots, .. } = &mut self.invocation else { return false };
+        if slot_count <= MAX_SMALL_SLOT_COUNT {
+            return false;
+        }
+        suspension.continuation = None;
+        slots.entries.retain(|slot| slot.state.awaits_event());
+        slots.entries.shrink_to_fit();
+        self.omitted_slot_count = Some(slot_count - slots.entries.len());
+        !slots.entries.is_empty()
+    }
+
+    /// Makes an unchanged entry partial and adds its size to `partial_bytes`. Returns `false` if it must leave the cache instead.
+    fn admit_partial(&mut self, partial_bytes: &mut usize) -> bool {
+        if !self.make_partial() {
+            return false;
+        }
+        self.cache_bytes = self.estimate_bytes();
+        let has_capacity = *partial_bytes + self.cache_bytes <= MAX_PARTIAL_BYTES;
+        *partial_bytes += if has_capacity { self.cache_bytes } else { 0 };
+        has_capacity
+    }
+
+    /// Repeats the unwritten changes of the entry `partial` of the same invocation.
+    fn copy_changes(&mut self, mut partial: Self) {
+        for &handle in &partial.changed_handles {
+            let slot = partial.invocation.slots.find_slot(handle).expect("a changed slot is not omitted");
+            self.invocation.complete_slot(handle, slot.state.clone());
+        }
+        self.changed_handles = partial.changed_handles;
+    }
+
     /// Returns an upper bound for the memory of the entry once its blobs are stored.
     fn estimate_bytes(&self) -> usize {
         let continuation = self.invocation.suspension.as_ref().and_then(|suspension| suspension.continuation.as_ref());
@@ -121,8 +173,7 @@ impl InvocationEntry {
             self.invocation.slots.entries.retain(|slot| slot.state != SlotState::Released);
             self.invocation.slots.entries.shrink_to_fit();
         }
-        let writes_base =
-            self.is_base_changed || needs_compaction || self.deltas.end - self.deltas.start >= MAX_DELTA_COUNT;
+        let writes_base = self.is_base_changed || needs_compaction;
         for handle in std::mem::take(&mut self.changed_handles) {
             let Some(slot) = self.invocation.slots.find_slot(handle) else { continue };
             if let SlotState::Outcome(outcome) = &slot.state
@@ -144,6 +195,7 @@ impl InvocationEntry {
     }
 
     fn write_base(&mut self, state: &mut impl StateWrite, key: InvocationKey) {
+        assert!(!self.is_partial(), "the entry of {key:?} lacks slots");
         if let Some(suspension) = &mut self.invocation.suspension
             && let Some(continuation) =
                 suspension.continuation.take_if(|bytes| bytes.len() > MAX_INLINE_CONTINUATION_BYTES)
@@ -167,6 +219,10 @@ pub struct InvocationTable {
     cache_bytes: usize,
     /// The part of `cache_bytes` that the last eviction of this block could not remove.
     pinned_bytes: usize,
+    partial_bytes: usize,
+    /// The slots of the large invocations that this block rewrites for their deltas.
+    rewritten_slot_count: u64,
+    decoded_slot_count: u64,
     changed_keys: Vec<InvocationKey>,
     /// The slots of the invocations that have changed since the last write.
     unwritten_slot_count: u64,
@@ -180,12 +236,24 @@ impl InvocationTable {
         let mut table = Self::default();
         scan_records(state, &Table::Invocation.build_key(&[]), &Table::Invocation.get_end_key(), |key, base| {
             let key = InvocationKey { service_id: read_key_number(key, 0), invocation_id: read_key_number(key, 1) };
-            let invocation = InvocationEntry::read(state, key, base)?.invocation;
-            table.index_invocation(key, &invocation);
-            visit(key, &invocation);
+            let entry = InvocationEntry::read(state, key, base)?;
+            table.index_invocation(key, &entry.invocation);
+            visit(key, &entry.invocation);
+            table.insert_partial_entry(key, entry);
             Ok(true)
         })?;
         Ok(table)
+    }
+
+    fn insert_partial_entry(&mut self, key: InvocationKey, mut entry: Box<InvocationEntry>) {
+        if entry.admit_partial(&mut self.partial_bytes) {
+            self.cache.insert(key, entry);
+        }
+    }
+
+    /// Returns the number of slots that misses of the cache have decoded. No result may depend on it.
+    pub fn get_decoded_slot_count(&self) -> u64 {
+        self.decoded_slot_count
     }
 
     /// Adds `invocation` to what the table knows without a load.
@@ -288,27 +356,60 @@ impl InvocationTable {
         state: &impl StateRead,
         key: InvocationKey,
     ) -> Result<Option<&mut Invocation>, StateError> {
+        Ok(self.find_entry(state, key, false)?.map(|entry| &mut entry.invocation))
+    }
+
+    /// Like [`Self::find_invocation`], but the result may have only the slots that [await an event](SlotState::awaits_event).
+    pub fn find_partial_invocation(
+        &mut self,
+        state: &impl StateRead,
+        key: InvocationKey,
+    ) -> Result<Option<&mut Invocation>, StateError> {
+        Ok(self.find_entry(state, key, true)?.map(|entry| &mut entry.invocation))
+    }
+
+    #[inline]
+    fn find_entry(
+        &mut self,
+        state: &impl StateRead,
+        key: InvocationKey,
+        accepts_partial: bool,
+    ) -> Result<Option<&mut InvocationEntry>, StateError> {
         use std::collections::hash_map::Entry;
-        if self.cache_bytes > self.pinned_bytes + MAX_CACHE_BYTES && !self.cache.contains_key(&key) {
+        let is_usable = |entry: &InvocationEntry| accepts_partial || !entry.is_partial();
+        if self.cache_bytes > self.pinned_bytes + MAX_CACHE_BYTES
+            && !self.cache.get(&key).is_some_and(|entry| is_usable(entry))
+        {
             self.evict_unchanged_entries();
         }
-        let entry = match self.cache.entry(key) {
-            Entry::Occupied(occupied) => occupied.into_mut(),
-            Entry::Vacant(vacant) => {
-                let Some(base) = state.get(&build_base_key(key))? else { return Ok(None) };
-                let mut entry = InvocationEntry::read(state, key, &base)?;
-                entry.cache_bytes = entry.estimate_bytes();
-                self.cache_bytes += entry.cache_bytes;
-                vacant.insert(entry)
-            }
+        let cached = match self.cache.entry(key) {
+            Entry::Occupied(occupied) if is_usable(occupied.get()) => return Ok(Some(occupied.into_mut())),
+            cached => cached,
         };
-        Ok(Some(&mut entry.invocation))
+        let Some(base) = state.get(&build_base_key(key))? else { return Ok(None) };
+        let mut entry = InvocationEntry::read(state, key, &base)?;
+        entry.cache_bytes = entry.estimate_bytes();
+        self.cache_bytes += entry.cache_bytes;
+        self.decoded_slot_count += entry.count_slots() as u64;
+        Ok(Some(match cached {
+            Entry::Vacant(vacant) => vacant.insert(entry),
+            Entry::Occupied(mut occupied) => {
+                let partial = occupied.insert(entry);
+                self.partial_bytes -= partial.cache_bytes;
+                occupied.get_mut().copy_changes(*partial);
+                occupied.into_mut()
+            }
+        }))
     }
 
     #[cold]
     fn evict_unchanged_entries(&mut self) {
-        let evicted = self.cache.extract_if(|_, entry| !entry.is_changed());
-        self.cache_bytes -= evicted.map(|(_, entry)| entry.cache_bytes).sum::<usize>();
+        self.cache.retain(|_, entry| {
+            entry.is_changed() || entry.is_partial() || {
+                self.cache_bytes -= entry.cache_bytes;
+                entry.admit_partial(&mut self.partial_bytes)
+            }
+        });
         self.pinned_bytes = self.cache_bytes;
     }
 
@@ -321,7 +422,7 @@ impl InvocationTable {
         }
     }
 
-    /// Completes a slot of the invocation that [`Self::find_invocation`] has just returned. Returns the
+    /// Completes a slot of the invocation that [`Self::find_partial_invocation`] has just returned. Returns the
     /// service if the invocation has become runnable, and the number of its slots if it had no unwritten change.
     pub fn complete_slot(
         &mut self,
@@ -329,26 +430,36 @@ impl InvocationTable {
         key: InvocationKey,
         handle: Handle,
         slot_state: SlotState,
-    ) -> (Option<ServiceName>, u64) {
-        let entry = self.cache.get_mut(&key).expect("the invocation was just found");
-        let slot_count = if entry.is_changed() { 0 } else { entry.invocation.slots.entries.len() as u64 };
+    ) -> Result<(Option<ServiceName>, u64), StateError> {
+        let mut entry = &mut **self.cache.get_mut(&key).expect("the invocation was just found");
+        let slot_count = if entry.is_changed() { 0 } else { entry.count_slots() as u64 };
+        let is_large = slot_count > MAX_SMALL_SLOT_COUNT as u64;
+        let rewrites_base = !entry.is_changed()
+            && entry.deltas.end - entry.deltas.start >= MAX_DELTA_COUNT
+            && (!is_large || self.rewritten_slot_count < MAX_REWRITTEN_SLOT_COUNT);
+        self.rewritten_slot_count += if rewrites_base && is_large { slot_count } else { 0 };
+        if entry.is_partial() && (rewrites_base || entry.invocation.slots.find_slot(handle).is_none()) {
+            self.find_entry(state, key, false)?;
+            entry = self.cache.get_mut(&key).expect("the invocation is cached");
+        }
         let previous_bytes = entry.invocation.get_suspended_bytes();
         let is_runnable = entry.invocation.complete_slot(handle, slot_state);
         self.suspended.resize_invocation(key.service_id, previous_bytes, entry.invocation.get_suspended_bytes());
         if entry.invocation.is_finished() {
             let entry = self.cache.remove(&key).expect("the invocation is cached");
             self.put_entry(state, key, entry);
-            return (None, slot_count);
+            return Ok((None, slot_count));
         }
         if !entry.is_changed() {
             self.changed_keys.push(key);
         }
+        entry.is_base_changed |= rewrites_base;
         if entry.changed_handles.last() != Some(&handle) {
             entry.changed_handles.push(handle);
         }
         let service = is_runnable.then(|| entry.invocation.service.clone());
         self.add_unwritten_slots(state, slot_count);
-        (service, slot_count)
+        Ok((service, slot_count))
     }
 
     /// Removes a suspended invocation for the duration of a transaction. [`Self::put_entry`] must follow.
@@ -415,14 +526,19 @@ impl InvocationTable {
         Ok(entry.inspect(|entry| self.cache_bytes -= entry.cache_bytes).map(|entry| entry.invocation))
     }
 
-    /// Reverses [`Self::unload_invocation`], with the record that `state` has now.
+    /// Reverses [`Self::unload_invocation`], and visits the record that `state` has now.
     pub fn reload_invocation(
         &mut self,
         state: &impl StateRead,
         key: InvocationKey,
-    ) -> Result<Option<Invocation>, StateError> {
-        let invocation = state.get(&build_base_key(key))?.map(|base| read_invocation(state, key, &base)).transpose()?;
-        Ok(invocation.inspect(|invocation| self.index_invocation(key, invocation)))
+        visit: impl FnOnce(InvocationKey, &Invocation),
+    ) -> Result<(), StateError> {
+        let Some(base) = state.get(&build_base_key(key))? else { return Ok(()) };
+        let entry = InvocationEntry::read(state, key, &base)?;
+        self.index_invocation(key, &entry.invocation);
+        visit(key, &entry.invocation);
+        self.insert_partial_entry(key, entry);
+        Ok(())
     }
 
     pub fn commit_block(&mut self, height: Height) {
@@ -434,6 +550,13 @@ impl InvocationTable {
         for &key in &self.changed_keys {
             let Some(entry) = self.cache.get_mut(&key).filter(|entry| entry.is_changed()) else { continue };
             entry.write(state, key);
+            if entry.is_partial() {
+                self.partial_bytes -= entry.cache_bytes;
+                if !entry.admit_partial(&mut self.partial_bytes) {
+                    self.cache.remove(&key);
+                }
+                continue;
+            }
             self.cache_bytes -= entry.cache_bytes;
             entry.cache_bytes = entry.estimate_bytes();
             self.cache_bytes += entry.cache_bytes;
@@ -446,6 +569,7 @@ impl InvocationTable {
 
     pub fn finish_block(&mut self, state: &mut StateTree) {
         self.write_entries(state);
+        self.rewritten_slot_count = 0;
         self.uncommitted_keys.push((state.get_height(), self.changed_keys.split_off(0)));
     }
 }
@@ -455,22 +579,30 @@ impl DescribeState for InvocationTable {
         describe_fields!(
             description,
             InvocationTable = self,
-            loaded: [changed_keys, large_slot_counts, unwritten_slot_count],
+            loaded: [changed_keys, large_slot_counts, unwritten_slot_count, rewritten_slot_count],
             nested: [suspended],
             custom: [cache],
-            local: [cache_bytes, pinned_bytes, uncommitted_keys],
+            local: [cache_bytes, pinned_bytes, partial_bytes, decoded_slot_count, uncommitted_keys],
         );
         let format_entry = |entry: &InvocationEntry| {
-            let InvocationEntry { invocation, deltas, is_stored, is_base_changed, changed_handles, cache_bytes: _ } =
-                entry;
-            format!("{:?}", (invocation, deltas, is_stored, is_base_changed, changed_handles))
+            let InvocationEntry {
+                invocation,
+                deltas,
+                is_stored,
+                is_base_changed,
+                changed_handles,
+                cache_bytes: _,
+                omitted_slot_count,
+            } = entry;
+            format!("{:?}", (invocation, deltas, is_stored, is_base_changed, changed_handles, omitted_slot_count))
         };
         // The order of the reads changes the caches of the state tree, and so the course of a simulation.
         let mut entries = Vec::from_iter(cache);
         entries.sort_unstable_by_key(|(key, _)| (key.service_id, key.invocation_id));
         for (&key, entry) in entries {
             let base = description.tree.get(&build_base_key(key))?;
-            let stored = base.map(|base| InvocationEntry::read(description.tree, key, &base)).transpose()?;
+            let mut stored = base.map(|base| InvocationEntry::read(description.tree, key, &base)).transpose()?;
+            stored.iter_mut().filter(|_| entry.is_partial()).for_each(|stored| _ = stored.make_partial());
             description.check_cached(
                 "InvocationTable.cache",
                 Some(format_entry(entry)),
@@ -507,7 +639,7 @@ mod tests {
         }
         for (handle, key) in [1, 2].into_iter().flat_map(|handle| keys.iter().map(move |key| (handle, *key))) {
             table.find_invocation(&tree, key).unwrap().unwrap();
-            table.complete_slot(&mut tree, key, handle, SlotState::Ready);
+            table.complete_slot(&mut tree, key, handle, SlotState::Ready).unwrap();
             assert_bounded(&table);
         }
         table.finish_block(&mut tree);

@@ -63,8 +63,6 @@ pub struct Effects {
     pub storage: StorageEffects,
     /// Whether the guest has logged, or has read what can change without a storage write. Its query is then not cached.
     pub depends_on_block: Cell<bool>,
-    /// Whether the guest has read its caller, its name or its storage.
-    pub depends_on_service: Cell<bool>,
     /// Whether an answer has depended on the counters in the record of the service.
     pub has_read_record: Cell<bool>,
     /// The log is kept even if the transaction is discarded.
@@ -512,7 +510,6 @@ impl Host for TransactionHost<'_, '_> {
     }
 
     fn get_caller(&self) -> &Caller {
-        self.transaction.effects.depends_on_service.set(true);
         self.transaction.caller
     }
 
@@ -521,7 +518,6 @@ impl Host for TransactionHost<'_, '_> {
     }
 
     fn get_service_name(&self) -> &ServiceName {
-        self.transaction.effects.depends_on_service.set(true);
         self.transaction.name
     }
 
@@ -536,7 +532,6 @@ impl Host for TransactionHost<'_, '_> {
     }
 
     fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, HostError> {
-        self.transaction.effects.depends_on_service.set(true);
         if let Err(error) = self.check_read_limit(1) {
             self.transaction.skipped_keys.as_mut().ok_or(error)?.push(Key::from_slice(key));
             return Ok(None);
@@ -561,7 +556,6 @@ impl Host for TransactionHost<'_, '_> {
         visit: &mut ScanVisitor,
     ) -> Result<(), HostError> {
         let range = KeyRange { start, end, direction };
-        self.transaction.effects.depends_on_service.set(true);
         self.check_read_limit(1)?;
         let result = self.storage.scan_values(range, self.transaction.max_read_count, visit);
         convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)?;
@@ -573,7 +567,6 @@ impl Host for TransactionHost<'_, '_> {
         if self.ledgers.is_none() {
             return self.abandon_speculation(Ok((0, 0)));
         }
-        self.transaction.effects.depends_on_service.set(true);
         self.storage.delete_range(start, end).map(|page| (page.keys.len(), page.bytes))
     }
 

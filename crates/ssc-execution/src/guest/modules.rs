@@ -16,6 +16,7 @@ use ssc_types::{Bytes, Digest, StateRead};
 use crate::ExecutionError;
 use crate::guest::forks::{Forks, SharedForks};
 use crate::guest::preload::{PreloadJob, Preloads};
+use crate::guest::schema_query::{SchemaQueryResult, query_schema};
 use crate::state::keys::{Table, decode_record, read_required};
 
 /// The total [`ssc_runtime::LoadCost::memory_bytes`] of the resident modules. It is part of the protocol.
@@ -128,7 +129,7 @@ pub struct CompileJob(PreloadJob);
 pub struct CompileResult(());
 
 impl CompileJob {
-    /// Compiles the module.
+    /// Compiles the module, and runs its schema query.
     pub fn run(self) -> CompileResult {
         self.0.run();
         CompileResult(())
@@ -161,6 +162,8 @@ struct CachedModule {
     sizes: ModuleSizes,
     module: Box<Module>,
     forks: Option<Box<Forks>>,
+    /// What its preload has found, until its first deployment.
+    schema: Option<SchemaQueryResult>,
 }
 
 /// The runtime and its loaded modules.
@@ -176,6 +179,7 @@ pub struct ModuleCache {
     code_size_percent: u64,
     loaded_bytes: u64,
     preloads: Preloads,
+    blocking_schema_fuel: u64,
 }
 
 impl ModuleCache {
@@ -191,6 +195,7 @@ impl ModuleCache {
             code_size_percent: 100,
             loaded_bytes: 0,
             preloads: Preloads::default(),
+            blocking_schema_fuel: 0,
         })
     }
 
@@ -231,6 +236,30 @@ impl ModuleCache {
         self.use_count += 1;
         cached.last_use = self.use_count;
         Ok((&self.runtime, &mut cached.module))
+    }
+
+    /// Returns the result of the schema query of module `id`, and runs that unless its preload has. With `is_checked`, it compares both.
+    pub(crate) fn take_schema(
+        &mut self,
+        state: &impl StateRead,
+        id: u64,
+        is_checked: bool,
+    ) -> Result<SchemaQueryResult, ExecutionError> {
+        self.load_module(state, id)?;
+        let cached = self.modules.iter_mut().find(|cached| cached.id == Some(id)).expect("the module was just loaded");
+        let Some(preloaded) = cached.schema.take() else {
+            let result = query_schema(&self.runtime, &mut cached.module)?;
+            self.blocking_schema_fuel += result.fuel;
+            return Ok(result);
+        };
+        if is_checked {
+            assert_eq!(preloaded, query_schema(&self.runtime, &mut cached.module)?, "module {id}");
+        }
+        Ok(preloaded)
+    }
+
+    pub(crate) fn get_blocking_schema_fuel(&self) -> u64 {
+        self.blocking_schema_fuel
     }
 
     /// Takes the forks of the recently used modules, until [`Self::return_forks`] in the same block.
@@ -289,13 +318,20 @@ impl ModuleCache {
             self.modules[index].id = Some(id);
             return Ok(index);
         }
-        let module = match self.find_evicted_index(digest).and_then(|index| self.evicted_modules.remove(index)) {
-            Some((_, module, _)) => module,
-            None => Box::new(match self.preloads.take_module(digest) {
-                Some(result) => result?,
-                None => self.runtime.load_module(&read_required(state, &Table::ModuleCode.build_key(&[id]))?)?,
-            }),
-        };
+        let (module, schema) =
+            match self.find_evicted_index(digest).and_then(|index| self.evicted_modules.remove(index)) {
+                Some((_, module, _)) => (module, None),
+                None => {
+                    let (module, schema) = match self.preloads.take_module(digest) {
+                        Some(result) => result?,
+                        None => (
+                            self.runtime.load_module(&read_required(state, &Table::ModuleCode.build_key(&[id]))?)?,
+                            None,
+                        ),
+                    };
+                    (Box::new(module), schema)
+                }
+            };
         self.modules.push(CachedModule {
             id: Some(id),
             digest,
@@ -303,6 +339,7 @@ impl ModuleCache {
             sizes: ModuleSizes::measure(&module),
             module,
             forks: None,
+            schema,
         });
         self.evict_modules();
         Ok(0)

@@ -1,4 +1,4 @@
-//! Loads newly uploaded modules in the background, so that the block that deploys one does not have to.
+//! Loads newly uploaded modules and runs their schema queries in the background, so that the block that deploys one does not have to.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -6,20 +6,25 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use ssc_runtime::{Module, Runtime, RuntimeError};
 use ssc_types::{Bytes, Digest};
 
+use crate::guest::schema_query::{SchemaQueryResult, query_schema};
+
 /// Only the newest uploads are kept until they are deployed.
 const MAX_PRELOAD_COUNT: usize = 4;
+
+/// A module, and the result of its schema query if the job has run that.
+type LoadResult = Result<(Module, Option<SchemaQueryResult>), RuntimeError>;
 
 /// A load that the job or the deployment performs, whichever comes first. The other one waits for it.
 struct SharedLoad {
     runtime: Runtime,
     wasm: Bytes,
-    result: Mutex<Option<Result<Module, RuntimeError>>>,
+    result: Mutex<Option<LoadResult>>,
 }
 
 impl SharedLoad {
-    fn complete_load(&self) -> MutexGuard<'_, Option<Result<Module, RuntimeError>>> {
+    fn complete_load(&self) -> MutexGuard<'_, Option<LoadResult>> {
         let mut result = self.result.lock().expect("no load has panicked");
-        result.get_or_insert_with(|| self.runtime.load_module(&self.wasm));
+        result.get_or_insert_with(|| Ok((self.runtime.load_module(&self.wasm)?, None)));
         result
     }
 }
@@ -29,8 +34,11 @@ pub struct PreloadJob(Weak<SharedLoad>);
 
 impl PreloadJob {
     pub fn run(self) {
-        if let Some(load) = self.0.upgrade() {
-            drop(load.complete_load());
+        if let Some(load) = self.0.upgrade()
+            && let Some(Ok((module, schema))) = &mut *load.complete_load()
+        {
+            // The deployment repeats the query after an error, and reports that.
+            *schema = query_schema(&load.runtime, module).ok();
         }
     }
 }
@@ -73,7 +81,7 @@ impl Preloads {
     }
 
     /// Removes the module `digest`, and waits for its load or performs it.
-    pub fn take_module(&mut self, digest: Digest) -> Option<Result<Module, RuntimeError>> {
+    pub fn take_module(&mut self, digest: Digest) -> Option<LoadResult> {
         let index = self.preloads.iter().position(|preload| preload.digest == digest)?;
         self.preloads.remove(index)?.load.complete_load().take()
     }

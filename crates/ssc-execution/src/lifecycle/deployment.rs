@@ -61,7 +61,7 @@ pub(super) fn create_service(
     let controllers = Vec::from_iter(controllers.into_iter().map(|caller| Controller { caller, grantor }));
     check_controllers(&controllers)?;
     let module_id = require_usable_module(context, module, &deployment.caller, name.get_namespace())?;
-    let formats = StorageFormats::from(load_schema(context, name, module_id)?.key_layouts).encode();
+    let formats = StorageFormats::from(load_schema(context, module_id)?.key_layouts).encode();
     let formats = formats.map_err(|cause| build_command_error(RejectionReason::InvalidModule, cause))?;
     check_deployment_argument(context, &deployment, module_id, Entry::Init, argument)?;
     let metadata = Metadata { controllers, deployed_time: context.time, formats, ..Metadata::default() };

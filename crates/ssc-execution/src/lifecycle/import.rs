@@ -94,7 +94,7 @@ pub(super) fn start_import(
     StorageFormats::decode(&plan.formats)
         .map_err(|cause| build_command_error(RejectionReason::InvalidRequest, cause))?;
     let module_id = require_usable_module(context, &plan.module, caller, name.get_namespace())?;
-    load_schema(context, name, module_id)?;
+    load_schema(context, module_id)?;
     let record_bytes = measure_records(&plan.formats);
     context.check_capacity(record_bytes, false).map_err(fail_storage_full)?;
     if let Some(import) = earlier_import {
@@ -132,7 +132,7 @@ pub(super) fn import_page(
     }
     let entries: Vec<StateEntry> = codec::decode(page).map_err(reject_page)?;
     context.charge_fuel(entries.len() as u64 * STATE_ENTRY_FUEL);
-    let (schema, formats) = (load_schema(context, name, import.service.module_id)?, &import.plan.formats);
+    let (schema, formats) = (load_schema(context, import.service.module_id)?, &import.plan.formats);
     context.charge_fuel(measure_records(formats) as u64 * SCHEMA_STEP_FUEL);
     let unfit_value =
         find_unfit_value(context, (&schema, &StorageFormats::decode(formats).map_err(reject_page)?), &entries);

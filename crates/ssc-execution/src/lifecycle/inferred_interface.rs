@@ -18,8 +18,9 @@ use self::described_types::{DescribedTypes, TypeIds};
 use self::traced_types::TracedParameters;
 use super::CommandResult;
 use super::deployment_checks::read_module_code;
-use super::schema::{SCHEMA_QUERY_FUEL, run_schema_query};
+use super::schema::run_schema_query;
 use crate::block::context::BlockContext;
+use crate::guest::schema_query::SCHEMA_QUERY_FUEL;
 use crate::resources::cost::SCHEMA_STEP_FUEL;
 use crate::state::keys::Table;
 

@@ -22,10 +22,6 @@ use crate::resources::cost::SCHEMA_STEP_FUEL;
 use crate::state::keys::{Table, build_record_error, decode_record, read_record};
 use crate::state::services::Service;
 
-/// The fuel limit of the query that returns a schema.
-pub(super) const SCHEMA_QUERY_FUEL: u64 = 500_000_000;
-/// Its second attempt gets what the first has left, and at least this.
-const MIN_SECOND_QUERY_FUEL: u64 = 50_000_000;
 /// The maximum size of the formats of a module, and of those of a service.
 const MAX_FORMAT_BYTES: usize = 128 << 10;
 const MAX_NAME_BYTES: usize = 256;
@@ -285,14 +281,14 @@ fn check_size(formats: &[FieldFormat]) -> Result<(), String> {
     }
 }
 
-/// Runs a `query` about the types of a module, unless the module lacks it. Returns its end, whether that is a constant, and its fuel.
+/// Runs a `query` about the types of a module, unless the module lacks it. Returns its end and its fuel.
 /// No authorization hook runs.
 pub(super) fn run_schema_query(
     context: &mut BlockContext,
     (name, module_id): (&ServiceName, u64),
     (query, argument): (&str, &[u8]),
     fuel_limit: u64,
-) -> Result<Option<(End, bool, u64)>, ExecutionError> {
+) -> Result<Option<(End, u64)>, ExecutionError> {
     context.charge_module_load(module_id)?;
     let method = context.modules.load_module(context.tree, module_id)?.1.find_method(query);
     let Some(method) = method.filter(|method| method.kind == MethodKind::Query) else { return Ok(None) };
@@ -302,29 +298,7 @@ pub(super) fn run_schema_query(
     let mut transaction = TransactionState::new(name, service, &caller, argument, &mut slots);
     let result = context.run_guest(module_id, Entry::Method(method), fuel_limit, &mut transaction)?;
     context.charge_run((name, service.id), result.cost, 0);
-    let is_constant = !transaction.effects.depends_on_block.get() && !transaction.effects.depends_on_service.get();
-    Ok(Some((result.end, is_constant, result.cost.fuel)))
-}
-
-/// Returns the reply of the schema query, `None` if the module lacks that, or the cause of its failure.
-fn query_schema(
-    context: &mut BlockContext,
-    name: &ServiceName,
-    module_id: u64,
-) -> Result<Result<Option<Bytes>, String>, ExecutionError> {
-    let (mut first_cause, mut fuel_limit) = (None, SCHEMA_QUERY_FUEL);
-    // With the parameter `true`, the SDK of version 3 omits the samples on which a type may panic.
-    for argument in [&[0x80][..], &[0x81, 0xf5]] {
-        let result = run_schema_query(context, (name, module_id), (SCHEMA_METHOD, argument), fuel_limit)?;
-        let Some((end, is_constant, fuel)) = result else { return Ok(Ok(None)) };
-        fuel_limit = fuel_limit.saturating_sub(fuel).max(MIN_SECOND_QUERY_FUEL);
-        first_cause.get_or_insert(match end {
-            End::Replied { value, .. } if is_constant || !Schema::is_declared(&value) => return Ok(Ok(Some(value))),
-            End::Failed { message, .. } => message,
-            _ => "a default must be a constant, but one logs or reads the time, the caller or the service".into(),
-        });
-    }
-    Ok(Err(first_cause.expect("the query has run")))
+    Ok(Some((result.end, result.cost.fuel)))
 }
 
 fn reject_schema(cause: String) -> CommandError {
@@ -376,13 +350,13 @@ pub(super) fn load_replaced_schema(
     module_id: u64,
     new: &ModuleSchema,
 ) -> CommandResult<ModuleSchema> {
-    let schema = load_schema(context, name, module_id)?;
+    let schema = load_schema(context, module_id)?;
     if schema.get_interface().is_some() || new.declared.is_none() {
         return Ok(schema);
     }
     store_inferred_interface(context, name, module_id)?;
     context.state.types.remove_module(module_id);
-    load_schema(context, name, module_id)
+    load_schema(context, module_id)
 }
 
 /// Returns the [`ModuleSchema::service_type`] of a module that has been deployed.
@@ -393,18 +367,17 @@ pub(super) fn read_service_type(state: &impl StateRead, module_id: u64) -> Resul
 }
 
 /// Returns the schema of a module. Its first deployment in the group runs the query, and stores its result or its failure.
-pub(super) fn load_schema(
-    context: &mut BlockContext,
-    name: &ServiceName,
-    module_id: u64,
-) -> CommandResult<ModuleSchema> {
+pub(super) fn load_schema(context: &mut BlockContext, module_id: u64) -> CommandResult<ModuleSchema> {
     let key = Table::ModuleSchema.build_key(&[module_id]);
     if context.tree.get(&key)?.is_none() {
         let failure_key = Table::SchemaFailure.build_key(&[module_id]);
         if let Some(cause) = read_record(context.tree, &failure_key)? {
             return Err(reject_schema(cause));
         }
-        let record = query_schema(context, name, module_id)?.and_then(build_schema_record);
+        context.charge_module_load(module_id)?;
+        let result = context.modules.take_schema(context.tree, module_id, context.output.is_reuse_checked)?;
+        context.charge_fuel(result.fuel);
+        let record = result.reply.and_then(build_schema_record);
         let record = record.inspect_err(|cause| context.tree.put_record(&failure_key, cause, true));
         context.tree.put_new(&key, record.map_err(reject_schema)?);
     }

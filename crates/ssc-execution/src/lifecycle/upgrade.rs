@@ -104,7 +104,7 @@ pub(super) fn prepare_import(
     let mut formats = StorageFormats::decode(formats).map_err(refuse_schema)?;
     let (mut previous, mut reinterpreted_methods) = Default::default();
     if let Some(replaced) = replaced
-        && let new_module @ ModuleSchema { declared: Some(new), .. } = &load_schema(context, name, module_id)?
+        && let new_module @ ModuleSchema { declared: Some(new), .. } = &load_schema(context, module_id)?
         && let Some(old) = load_replaced_schema(context, name, replaced.module_id, new_module)?.get_interface()
     {
         previous =
@@ -198,7 +198,7 @@ fn run_step(
     is_first_step: bool,
 ) -> CommandResult<Option<PreparedUpgrade>> {
     let UpgradeCommand { deployment: &Deployment { name, is_forced, is_undo, .. }, upgrade, service, .. } = command;
-    let new = &load_schema(context, name, command.module_id)?;
+    let new = &load_schema(context, command.module_id)?;
     let (module_ids, live_modules) = load_live_modules(context, name, &service, new)?;
     let deployed = &live_modules[0].schema;
     let mut formats = StorageFormats::decode(formats).map_err(refuse_schema)?;

@@ -145,7 +145,7 @@ pub(super) fn select_own_module(
             (Vec::from_iter(context.state.invocations.iter_suspended_modules(service.id)), true)
         }
         Origin::Call(call) if !call.is_one_way => {
-            let invocation = context.state.invocations.find_invocation(context.tree, call.invocation)?;
+            let invocation = context.state.invocations.find_partial_invocation(context.tree, call.invocation)?;
             (Vec::from_iter(invocation.and_then(|caller| Some(caller.suspension.as_ref()?.frame.module_id))), false)
         }
         _ => (Vec::new(), false),

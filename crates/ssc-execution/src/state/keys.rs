@@ -44,7 +44,8 @@ pub enum Table {
     KeyGeneration = 0x70,
     /// Nothing → the limits that were lowered. Invocation ID → the sequence of its timer, if that has earlier limits.
     EarlierLimits = 0x77,
-    /// Nothing → the times of the group. 1 → the jumps of its timer time. 2 → the cursor in a backlog of timers.
+    /// Nothing → the times of the group. 1 → the jumps of its timer time. 2 → the cursor in a backlog of timers. 3 → the next service
+    /// ID that gets a turn in it.
     Clock = 0x71,
     /// Nothing → the costs that the members have reported.
     ReportedCosts = 0x84,

@@ -1,5 +1,6 @@
 //! The host work of a guest is charged and bounded in every context.
 
+use ssc_store::MemoryFileSystem;
 use ssc_types::*;
 
 use crate::harness::*;
@@ -101,19 +102,29 @@ fn search_of_a_cron_expression_is_charged_by_its_days() {
     assert!(rare[0] > daily[0] + 200_000 && rare[1] > daily[1] + 200_000, "{daily:?} and {rare:?}");
 }
 
-/// The expected failure of the remainder of pressure-4.
 #[test]
-#[should_panic(expected = "a block has used")]
-fn failed_schema_query_stays_within_the_fuel_of_a_block_and_a_transaction() {
+fn no_block_runs_the_schema_query_of_a_compiled_upload() {
+    let imports =
+        r#"(import "ssc" "log" (func $log (param i32 i32))) (import "ssc" "get_time_ms" (func $time (result i64)))"#;
     let mut cluster = Cluster::new(1, Limits::default());
-    let source = r#"(module (memory (export "memory") 1) (func (export "ssc_query___schema") (loop (br 0))))"#;
-    let module = cluster.upload_module(wat::parse_str(source).unwrap().leak());
-    let max_fuel = cluster.registry.limits.max_block_fuel + cluster.registry.limits.max_transaction_fuel;
-    let id = cluster.submit_deploy("dev/first", module, ());
-    while !cluster.outcomes.contains_key(&id) {
-        let start_fuel = cluster.sum_statistic(|statistics| statistics.fuel_used);
-        cluster.run_rounds(1);
-        let fuel = cluster.sum_statistic(|statistics| statistics.fuel_used) - start_fuel;
-        assert!(fuel <= max_fuel, "a block has used {fuel} fuel; expected at most {max_fuel}");
+    for (body, runs_job) in [
+        ("(loop (br 0))", true),
+        ("(drop (call $time)) (call $log (i32.const 0) (i32.const 1)) (loop (br 0))", true),
+        ("(nop) (loop (br 0))", false),
+    ] {
+        let source =
+            format!(r#"(module {imports} (memory (export "memory") 1) (func (export "ssc_query___schema") {body}))"#);
+        let module = cluster.upload_module(wat::parse_str(source).unwrap().leak());
+        let executor = &mut cluster.groups[0].replica.executor;
+        if runs_job {
+            let job = executor.poll_compile_job().unwrap();
+            executor.handle_compile_result(job.run());
+        }
+        let id = cluster.submit_deploy("dev/first", module, ());
+        assert_eq!(expect_rejection(&cluster.wait_for_outcome(id)), RejectionReason::InvalidModule);
+        let fuel = cluster.groups[0].replica.executor.get_blocking_schema_fuel();
+        assert_eq!(fuel > 0, !runs_job, "blocks have run {fuel} fuel for {body}");
     }
+    // This replica runs no job.
+    cluster.groups[0].verify_replica(&mut Replica::open(&cluster.registry, GroupId(0), MemoryFileSystem::new()));
 }

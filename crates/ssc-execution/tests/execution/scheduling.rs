@@ -216,9 +216,7 @@ fn timers_and_sleeps_overtake_a_backlog_of_other_services_and_keep_their_own_ord
     cluster.finish_test();
 }
 
-/// The expected failure of recorded-25. The case of 2 timers is its control.
 #[test]
-#[should_panic(expected = "600 timers wait for")]
 fn service_with_over_512_due_timers_overtakes_a_backlog() {
     for timer_count in [2, 600] {
         let limits = Limits { max_service_timer_count: 80_000, ..build_limits() };
@@ -234,8 +232,34 @@ fn service_with_over_512_due_timers_overtakes_a_backlog() {
         cluster.time = due_time;
         // Each query takes one block, and the first line is that of init.
         let block_count = (1..100)
-            .find(|_| cluster.call_query::<u64>(&neighbour, "get_line_count", ()) > 1)
+            .find(|_| cluster.call_query::<u64>(&neighbour, "get_line_count", ()) > timer_count)
             .expect("no timer has run");
         assert!(block_count <= 10, "{timer_count} timers wait for {block_count} blocks");
     }
+}
+
+#[test]
+fn timers_inside_a_backlog_of_many_services_wait_for_one_turn_of_each() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let names = Vec::from_iter((0..201).map(|index| format!("dev/timers/{index}")));
+    cluster.deploy_services(&names, TEST_SERVICE, ());
+    let (neighbour, flooders) = names.split_last().unwrap();
+    let (due_time, mut sleep_id) = (cluster.time.add_ms(10_000), None);
+    // The neighbour's timers follow 70,000 others, which a window of the backlog passes in 5 blocks.
+    for round_index in 0..200 {
+        let delay_ms = due_time.get_ms_since(cluster.time) - BLOCK_INTERVAL_MS;
+        flooders.iter().for_each(|name| _ = cluster.submit_update(name, "set_timers", (delay_ms, false)));
+        if round_index == 150 {
+            cluster.submit_update(neighbour, "set_timers", (delay_ms + 1, false));
+            sleep_id = Some(cluster.submit_update(neighbour, "append_after_sleep", ("sleep", delay_ms + 1)));
+        }
+        cluster.run_rounds(1);
+    }
+    cluster.time = due_time;
+    cluster.run_rounds(2);
+    assert!(cluster.outcomes.contains_key(&sleep_id.unwrap()), "the sleep waits for over 2 blocks");
+    assert!(cluster.groups[0].count_queue_entries("timers") > 70_000);
+    assert!(cluster.list_lines(neighbour).contains(&"timer".into()));
+    cluster.drain_work();
+    flooders.iter().for_each(|name| assert_eq!(cluster.call_query::<u64>(name, "get_line_count", ()), 401));
 }

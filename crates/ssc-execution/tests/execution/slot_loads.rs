@@ -54,16 +54,78 @@ fn due_sleeps_of_large_invocations_take_turns_and_delay_no_other_service() {
     cluster.finish_test();
 }
 
-/// A known issue: a block delivers all responses that it inducts.
+/// Returns the result of `run`, and the number of slots that group 0 has decoded meanwhile.
+fn count_decoded_slots<T>(cluster: &mut Cluster, run: impl FnOnce(&mut Cluster) -> T) -> (T, u64) {
+    let start_count = cluster.groups[0].replica.executor.get_decoded_slot_count();
+    (run(cluster), cluster.groups[0].replica.executor.get_decoded_slot_count() - start_count)
+}
+
+fn build_long_sleep() -> Instruction {
+    Instruction::new("sleep", [Number(3_000_000)])
+}
+
+/// Ends the invocations `ids` of [`build_long_sleep`].
+fn finish_invocations(mut cluster: Cluster, ids: Vec<RequestId>) {
+    cluster.time = cluster.time.add_ms(3_000_000);
+    ids.into_iter().for_each(|id| assert_replied(&cluster.wait_for_outcome(id)));
+    cluster.drain_work();
+}
+
 #[test]
-#[should_panic(expected = "40 responses")]
 fn block_bounds_the_loads_for_responses_to_large_invocations() {
     let (mut cluster, service, [callee]) = create_callees();
     cluster.groups[1].is_down = true;
-    start_invocations(&mut cluster, &service, &[build_call_instruction(&callee, 1)], 1);
-    let response_count = induct_first_responses(&mut cluster);
-    let fuel = cluster.groups[0].statistics.fuel_used;
-    assert!(fuel < LOAD_FUEL / 2, "{response_count} responses have used {fuel} fuel");
+    let ids =
+        start_invocations(&mut cluster, &service, &[build_call_instruction(&callee, 1000), build_long_sleep()], 2);
+    assert_eq!(count_decoded_slots(&mut cluster, induct_first_responses), (INVOCATION_COUNT, 0));
+    finish_invocations(cluster, ids);
+}
+
+#[test]
+fn signal_loads_no_large_invocation() {
+    let mut cluster = Cluster::new(1, Limits::default());
+    let [service] = cluster.deploy_program_services();
+    let wait = Instruction::new("wait_for_signal", ["start".into(), Number(3_000_000)]);
+    let ids = start_invocations(&mut cluster, &service, &[wait, build_long_sleep()], 2);
+    let signal = [Instruction::new("send_signal", ["start".into()])];
+    assert_eq!(count_decoded_slots(&mut cluster, |cluster| cluster.run_program(&service, &signal)).1, 0);
+    assert_eq!(cluster.groups[0].count_queue_entries("signal_waiters"), 0);
+    finish_invocations(cluster, ids);
+}
+
+/// Each report adds a delta to all invocations, so their bases become due for a rewrite in the same block.
+#[test]
+fn reports_of_a_worker_load_few_large_invocations_per_block() {
+    let mut cluster = Cluster::new(1, Limits::default());
+    let [service] = cluster.deploy_program_services();
+    let call = Instruction::new("call_external", ["archive".into(), Filler(1), Number(3_000_000)]);
+    let ids = start_invocations(&mut cluster, &service, &[call], 1);
+    let submit_command = |cluster: &mut Cluster, command| {
+        let request =
+            WorkerRequest { service: service.parse().unwrap(), endpoint: "archive".parse().unwrap(), command };
+        cluster.submit_action(GroupId(0), Some(OWNER), Action::Worker(Box::new(request)))
+    };
+    let mut calls = Vec::<LeasedCall>::new();
+    while calls.len() < ids.len() {
+        let id = submit_command(&mut cluster, WorkerCommand::Lease { max_count: 100, duration_ms: 1_000_000 });
+        calls.extend(cluster.wait_for_reply::<Vec<_>>(id));
+    }
+    let report_results = |cluster: &mut Cluster, result: AttemptResult| {
+        let build_attempt =
+            |call: &LeasedCall| Attempt { id: call.id, lease_number: call.lease_number, result: result.clone() };
+        let id = submit_command(cluster, WorkerCommand::Report(calls.iter().map(build_attempt).collect()));
+        cluster.wait_for_reply::<()>(id)
+    };
+    let retry = AttemptResult::Retry { delay_ms: 1_000_000, cause: "status 503".into() };
+    let slot_counts = Vec::from_iter(
+        (0..70).map(|_| count_decoded_slots(&mut cluster, |cluster| report_results(cluster, retry.clone())).1),
+    );
+    let total_count = INVOCATION_COUNT * READY_COUNT;
+    assert!(slot_counts.iter().all(|count| *count < total_count / 3), "{slot_counts:?}");
+    assert_eq!(slot_counts.iter().sum::<u64>().div_ceil(total_count / 4), 5, "each base is rewritten once");
+    report_results(&mut cluster, AttemptResult::Response("done".into()));
+    ids.into_iter().for_each(|id| assert_replied(&cluster.wait_for_outcome(id)));
+    cluster.finish_test();
 }
 
 /// Returns a cluster, its service in group 0, and `N` services in group 1.

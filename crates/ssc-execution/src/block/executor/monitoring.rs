@@ -47,6 +47,16 @@ impl Executor {
         ]
     }
 
+    /// Returns the number of slots that misses of the cache of invocations have decoded since the state was loaded.
+    pub fn get_decoded_slot_count(&self) -> u64 {
+        self.state.as_ref().map_or(0, |state| state.invocations.get_decoded_slot_count())
+    }
+
+    /// Returns the fuel of the schema queries that blocks have run, because no [`crate::CompileJob`] had.
+    pub fn get_blocking_schema_fuel(&self) -> u64 {
+        self.modules.get_blocking_schema_fuel()
+    }
+
     /// Returns the streams from and to each group with which a message was ever exchanged.
     pub fn list_streams(&self, now: Timestamp) -> Vec<StreamStatus> {
         let Some(GroupState { counters, streams, moves, .. }) = &self.state else { return Vec::new() };

@@ -63,13 +63,13 @@ impl OpenCalls {
         Ok(keys)
     }
 
-    /// Adds those of the unloaded invocations `keys` that `tree` has.
+    /// Adds those of the unloaded invocations `keys` that `tree` has. After an error, `self` must be dropped.
     pub fn reload_invocations(&mut self, tree: &StateTree, keys: Vec<InvocationKey>) -> Result<(), StateError> {
+        let mut invocations = std::mem::take(&mut self.invocations);
         for key in keys {
-            if let Some(record) = self.invocations.reload_invocation(tree, key)? {
-                self.add_slots(key, &record);
-            }
+            invocations.reload_invocation(tree, key, |key, record| self.add_slots(key, record))?;
         }
+        self.invocations = invocations;
         Ok(())
     }
 }

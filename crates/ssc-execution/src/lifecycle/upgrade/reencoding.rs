@@ -49,7 +49,7 @@ impl Reencoder<'_, '_> {
         }
         let query = (SCHEMA_METHOD, &cbor::encode(&(&items, false))[..]);
         let result = run_schema_query(self.context, (self.name, module_id), query, self.remaining_fuel)?;
-        let (end, _, fuel) = result.expect("a declared module has the schema query");
+        let (end, fuel) = result.expect("a declared module has the schema query");
         self.remaining_fuel = self.remaining_fuel.saturating_sub(fuel);
         let results = match end {
             End::Replied { value, .. } => cbor::decode::<Vec<Reencoding>>(&value).ok(),
