@@ -38,7 +38,7 @@ repeated until the gateway's timeout. The three changes were measured only toget
 | 16 | 5, 6, 5 | 16, 0, 0 | 0.6 s |
 | 128 | 5, 28, 95 | 121, 0, 7 | 6.3 s |
 
-More than 80 large responses that start in one block still get 503, before any byte. During the 128 downloads, the median of another
+More than 80 large responses that start in one block still got 503, before any byte, until [recorded-31](bugs/recorded-31-first-chunks-exceed-a-block.md). During the 128 downloads, the median of another
 service's GET rose from 11 to 27 ms, and none failed.
 
 ## Measurements

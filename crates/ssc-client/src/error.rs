@@ -112,4 +112,9 @@ impl ClientError {
     pub fn is_client_limit(&self) -> bool {
         matches!(self, Self::Unreachable { cause, .. } if *cause == ssc_transport::TransportError::ClientLimit.to_string())
     }
+
+    /// Returns whether the group has ordered the request, in a block that had no budget left for it.
+    pub fn is_block_full(&self) -> bool {
+        matches!(self, Self::Unavailable { cause, .. } if *cause == ssc_types::UnknownReason::Overloaded.to_string())
+    }
 }

@@ -71,6 +71,8 @@ pub(crate) enum HttpError {
     InvalidResponse(String),
     #[error("{0}")]
     Unavailable(String),
+    #[error("group {0} is overloaded")]
+    BlockFull(GroupId),
     #[error("{0}")]
     OutcomeUnknown(String),
     #[error("group {group} is retired, and {}", match .next_group {
@@ -90,6 +92,7 @@ impl From<ClientError> for HttpError {
         match error {
             ClientError::Invalid(_) => Self::InvalidRequest(error.to_string()),
             ClientError::HttpQuotaExceeded { .. } => Self::QuotaExceeded(error.to_string()),
+            ClientError::Unavailable { group, .. } if error.is_block_full() => Self::BlockFull(group),
             // The cause may name the address of a replica.
             ClientError::Unavailable { group, .. } => {
                 tracing::debug!(%error, "responding with 503");
@@ -130,7 +133,7 @@ impl HttpError {
             Self::ServiceFailed(_) => (StatusCode::INTERNAL_SERVER_ERROR, "service_failed", None),
             Self::TransferCoding(_) => (StatusCode::NOT_IMPLEMENTED, "not_implemented", None),
             Self::InvalidResponse(_) => (StatusCode::BAD_GATEWAY, "invalid_response", None),
-            Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable", Some(1)),
+            Self::Unavailable(_) | Self::BlockFull(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable", Some(1)),
             Self::OutcomeUnknown(_) => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", Some(1)),
             Self::GroupRetired { is_verifying: true, .. } => {
                 (StatusCode::SERVICE_UNAVAILABLE, "group_retired", Some(1))

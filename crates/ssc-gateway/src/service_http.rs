@@ -10,6 +10,7 @@ mod target;
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
@@ -20,10 +21,12 @@ use axum::response::{IntoResponse, Response};
 use ssc_sdk::codec::{self, Destination, ValueSource};
 use ssc_sdk::http::{HttpResult, QUERY_METHOD, UPDATE_METHOD};
 use ssc_sdk::{HttpRequest, HttpResponse};
+use ssc_transport::compute_backoff;
 use ssc_types::{CallOutcome, FailureReason, MAX_PAYLOAD_BYTES, MethodCall, RejectionReason, ServiceName};
+use tokio::time::{Instant, sleep};
 
 pub(crate) use self::chunk_capacity::ChunkCapacity;
-use self::chunks::FIRST_CHUNK_BYTES;
+use self::chunks::{FIRST_CHUNK_BYTES, INITIAL_RETRY_DELAY};
 use self::conditions::Conditions;
 use self::header_filter::{add_gateway_headers, filter_request_headers, filter_response_headers};
 pub use self::target::ServiceDomain;
@@ -36,6 +39,9 @@ use crate::routes::{Context, build_invalid_error, identify_client_address};
 
 /// It leaves room for the largest head in the argument.
 const MAX_BODY_BYTES: usize = MAX_PAYLOAD_BYTES - (64 << 10);
+/// A first query that full blocks refuse is repeated this often, which takes about 2 s, and then gets status 503.
+const MAX_FIRST_RETRY_COUNT: u32 = 16;
+const MAX_FIRST_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Answers a request for a service, which the routes of the gateway and their CORS settings never see.
 pub(crate) async fn route_service_request(
@@ -73,6 +79,24 @@ struct Endpoint {
 }
 
 impl Endpoint {
+    /// Sends the first request of a response. A block refuses the queries beyond its reply bytes, so a burst of large
+    /// responses repeats those for a short time. They then ask for no chunk, because the later ones take turns.
+    async fn send_first_request(&self, request: &mut HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (end_time, mut failure_count) = (Instant::now() + self.context.settings.timeout, 0);
+        loop {
+            match self.send_request(request).await {
+                Err(HttpError::BlockFull(_))
+                    if request.is_query() && failure_count < MAX_FIRST_RETRY_COUNT && Instant::now() < end_time =>
+                {
+                    request.set_chunk_range(0..0)
+                }
+                result => return result,
+            }
+            sleep(compute_backoff(INITIAL_RETRY_DELAY, MAX_FIRST_RETRY_DELAY, failure_count)).await;
+            failure_count += 1;
+        }
+    }
+
     async fn send_request(&self, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
         let argument = codec::encode(&[request], Destination::Argument).map_err(build_invalid_error)?.into();
         let method = if request.is_query() { QUERY_METHOD } else { UPDATE_METHOD };
@@ -151,7 +175,7 @@ async fn serve_request(
         request.set_chunk_range(range.start..range.end.min(range.start.saturating_add(FIRST_CHUNK_BYTES)));
     }
     let endpoint = Endpoint { context, address, service: target.service };
-    let first = endpoint.send_request(&request).await?;
+    let first = endpoint.send_first_request(&mut request).await?;
     drop(permit);
 
     let status = StatusCode::from_u16(first.status).ok().filter(|status| (200..600).contains(&status.as_u16()));

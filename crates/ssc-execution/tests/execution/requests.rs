@@ -145,22 +145,6 @@ fn large_outcomes_are_bounded_per_block() {
     cluster.finish_test();
 }
 
-/// The expected failure of recorded-31. The first chunk of a large HTTP response has 64 KiB, and a gateway answers
-/// `Overloaded` for it with status 503.
-#[test]
-#[should_panic(expected = "of 100 queries are refused as overloaded")]
-fn first_chunks_of_a_hundred_downloads_in_one_block_are_answered() {
-    let (mut cluster, [service]) = Cluster::with_services(Limits::default(), [0]);
-    cluster.call_update::<u64>(&service, "append", ("x".repeat(64 << 10),));
-    for query_count in [50, 100] {
-        let ids = Vec::from_iter((0..query_count).map(|_| cluster.submit_query(&service, "list_lines", ())));
-        let is_overloaded =
-            |id: &_| cluster.wait_for_outcome(*id) == RequestOutcome::Unknown(UnknownReason::Overloaded);
-        let refused_count = ids.into_iter().filter(is_overloaded).count();
-        assert_eq!(refused_count, 0, "{refused_count} of {query_count} queries are refused as overloaded");
-    }
-}
-
 #[test]
 fn replay_skips_public_queries_unless_the_block_has_a_signed_read() {
     let (mut cluster, [service]) = Cluster::with_services(build_limits(), [0]);

@@ -22,9 +22,9 @@ use crate::admission::BodyPermit;
 use crate::body::{attach_permit, charge_response, reserve_response};
 use crate::error::HttpError;
 
-/// The first query of a response asks for at most this many bytes, because it is neither queued nor repeated.
+/// The first query of a response asks for at most this many bytes, because it is not queued.
 pub(super) const FIRST_CHUNK_BYTES: u64 = 64 << 10;
-const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(10);
+pub(super) const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -87,7 +87,9 @@ impl ChunkReader {
             drop(group_permit);
             remaining_duration = remaining_duration.saturating_sub(start_time.elapsed() + delay);
             match result {
-                Err(HttpError::Unavailable(_)) if !remaining_duration.is_zero() => drop(memory_permit),
+                Err(HttpError::Unavailable(_) | HttpError::BlockFull(_)) if !remaining_duration.is_zero() => {
+                    drop(memory_permit)
+                }
                 result => return Ok((result?, memory_permit)),
             }
             sleep(delay).await;

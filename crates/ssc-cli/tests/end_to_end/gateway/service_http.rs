@@ -1,6 +1,7 @@
 //! Ordinary HTTP requests to `#[http]` methods.
 
 use std::io::{Read, Write};
+use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use rustix::process::{Signal, kill_process};
@@ -188,6 +189,28 @@ fn concurrent_downloads_through_several_gateways_finish_although_a_block_holds_f
             });
         }
     });
+}
+
+#[test]
+fn downloads_whose_first_chunks_exceed_a_block_get_no_status_503() {
+    const DOWNLOAD_COUNT: usize = 8;
+    // A block holds one first chunk.
+    let cluster = Cluster::start_with_limits(&[4], Limits { max_block_reply_bytes: 60_000, ..Limits::default() });
+    let (service, gateway) = (cluster.deploy("http", 0, HTTP_MODULE), Gateway::open_dev(&cluster));
+    let (route, barrier) = (format!("GET {}/large", build_prefix(&service.name)), Barrier::new(DOWNLOAD_COUNT));
+    wait_until("the gateway is connected", || gateway.send_request(&format!("{route}?1"), "", "").status == 200);
+    let download_body = |total_bytes: u64| {
+        barrier.wait();
+        let response = gateway.send_request(&format!("{route}?{total_bytes}"), "", "");
+        assert!(response.status == 200 && response.body == build_large_body(0, total_bytes), "{response:?}");
+    };
+    for _ in 0..3 {
+        std::thread::scope(|scope| {
+            for total_bytes in (100_000..).take(DOWNLOAD_COUNT) {
+                scope.spawn(move || download_body(total_bytes));
+            }
+        });
+    }
 }
 
 #[test]
