@@ -47,7 +47,7 @@ struct Arguments {
     service_count: u64,
     #[arg(long, default_value_t = 10)]
     duration_s: u64,
-    /// Each KIND:READ_COUNT:CONCURRENCY, where KIND is query, update, await or timer
+    /// Each KIND:READ_COUNT:CONCURRENCY, where KIND is query, chain, update, await or timer
     #[arg(value_parser = parse_case, default_values = ["query:100:256", "query:20:256", "await:1:1000", "timer:1:1000"])]
     cases: Vec<Case>,
 }
@@ -55,6 +55,8 @@ struct Arguments {
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum Kind {
     Query,
+    /// A query whose reads depend on each other.
+    Chain,
     Update,
     Await,
     Timer,
@@ -112,8 +114,9 @@ impl Population {
         while Instant::now() < end_time {
             let (service, seed) = (&self.services[rand::random_range(..self.services.len())], rand::random::<u32>());
             let outcome = match kind {
-                Kind::Query => {
-                    let call = build_call(service, "read_rows", &(seed, read_count, row_count))?;
+                Kind::Query | Kind::Chain => {
+                    let method = if kind == Kind::Query { "read_rows" } else { "follow_rows" };
+                    let call = build_call(service, method, &(seed, read_count, row_count))?;
                     self.query_client.query(None, call).await
                 }
                 Kind::Update => {

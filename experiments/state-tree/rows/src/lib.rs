@@ -43,6 +43,16 @@ impl Rows {
         draw_keys(seed, count, row_count).filter(|key| self.rows.get(key).is_some()).count() as u64
     }
 
+    /// Like `read_rows`, but each key depends on the previous value.
+    #[query]
+    fn follow_rows(&self, seed: u64, count: u64, row_count: u64) -> u64 {
+        let read_next = |index: &u64| {
+            let value = self.rows.get(&draw_keys(*index, 1, row_count).next()?)?;
+            Some(index + value.len() as u64)
+        };
+        std::iter::successors(read_next(&seed), read_next).take(count as usize).count() as u64
+    }
+
     #[update]
     fn read_rows_in_update(&self, seed: u64, count: u64, row_count: u64) -> u64 {
         self.read_rows(seed, count, row_count)
