@@ -58,7 +58,7 @@ pub use calls::draws::{Coin, MAX_PENDING_COIN_COUNT};
 pub use calls::injection::{Injection, Injections};
 pub use guest::modules::{CompileJob, CompileResult, ModuleCache, ModuleSettings};
 pub use resources::disk_report::{DiskReport, MemberCapacity, UNLIMITED_CAPACITY_BYTES};
-pub use resources::reported_costs::Costs;
+pub use resources::reported_costs::{Costs, Slowdown};
 pub use resources::service_meter::CpuClock;
 pub use ssc_runtime::CodeCache;
 pub use ssc_types::validate_request;

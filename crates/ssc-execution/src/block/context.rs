@@ -41,6 +41,8 @@ pub struct BlockOutput {
     pub warm_meter: crate::resources::warm_meter::WarmMeter,
     /// The read fuel of the running task, if its service is warm.
     pub warm_read_fuel: u64,
+    /// The storage reads of the running task.
+    pub task_read_count: u64,
     /// The storage that the timer of the running task has freed by its start, or 0.
     pub started_timer_bytes: u64,
     /// The sequence of the timer that has started last.
@@ -80,6 +82,7 @@ impl BlockContext<'_> {
     pub fn charge_run(&mut self, service: (&ServiceName, u64), cost: RunCost, wait_count: usize) {
         let fuel = self.compute_read_fuel(cost.read_count);
         self.charge_fuel(cost.fuel + fuel);
+        self.output.task_read_count += cost.read_count;
         if fuel > 0 {
             self.output.warm_read_fuel += if self.state.costs.get_group_costs().is_warm(service.1) { fuel } else { 0 };
             self.output.warm_meter.observe_reads(service, cost.read_count, wait_count);

@@ -283,7 +283,7 @@ impl Executor {
             // A simulation must not depend on the real time.
             _ if self.speculator.pool.shuffle_seed.is_some() => Duration::from_secs(1),
             // All turns have run on this thread. A wait for a core must not start the timing of each one.
-            Some(timer) if !self.speculator.has_workers() => Duration::from_nanos(timer.measure_ns()),
+            Some(timer) if !self.speculator.has_workers() => Duration::from_nanos(timer.measure_time().compute_total_ns()),
             _ => start_time.elapsed(),
         };
         self.service_meter.finish_block(
@@ -291,6 +291,7 @@ impl Executor {
             duration,
             statistics.fuel_used + statistics.query_fuel_used,
             turn_times,
+            &previous_registry.limits,
         );
         self.load_table.add_sample(self.clock.timer_time, load_sample);
         let (replies, mut leaves) = if reply_root.is_none() { replies.into_parts() } else { Default::default() };

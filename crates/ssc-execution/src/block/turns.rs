@@ -8,8 +8,8 @@ use crate::block::context::BlockContext;
 use crate::block::group_state::{GroupState, is_lane_blocked};
 use crate::guest::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::lifecycle::run_task_during_upgrade;
-use crate::resources::cost::{COOLDOWN_TASK_DIVISOR, TASK_FUEL};
-use crate::resources::service_meter::TurnTimer;
+use crate::resources::cost::TASK_FUEL;
+use crate::resources::service_meter::{TurnTimer, TurnWork};
 use crate::scheduler::QueueIndex;
 use crate::scheduler::task::Task;
 use crate::state::lineage::Lineage;
@@ -83,9 +83,10 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
     let (slowdown, timer_time) =
         (context.state.costs.get_group_costs().get_slowdown(&service), context.state.clock.timer_time);
     let timer = context.output.turn_times.find_clock(slowdown).map(TurnTimer::start);
+    let mut work = TurnWork::default();
     while turn_fuel < max_turn_fuel
         && has_budget(context, budget)
-        && (slowdown == 1 || context.state.costs.find_cooldown_end(&service, timer_time).is_none())
+        && (!slowdown.is_slow() || context.state.costs.find_cooldown_end(&service, timer_time).is_none())
     {
         let GroupState { scheduler, streams, disk, .. } = &mut *context.state;
         let is_blocked = |lane_id| is_lane_blocked(streams, disk, context.limits, context.group, lane_id);
@@ -97,7 +98,7 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
         }
         prefetch_invocations(context, index, &task);
         let (start_fuel, write_mark) = (context.output.statistics.fuel_used, context.mark_writes());
-        context.output.warm_read_fuel = 0;
+        (context.output.warm_read_fuel, context.output.task_read_count) = (0, 0);
         context.charge_fuel(TASK_FUEL);
         if let Task::Request(request) = &task {
             context.output.task_lineage = Lineage::for_request(context.registry, request.accepted_time);
@@ -112,16 +113,24 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
         context.count_writes(write_mark);
         let fuel = context.output.statistics.fuel_used - start_fuel;
         context.output.load_sample.observe_entry(context.time, &service, fuel);
-        // The share of a service is one of time.
-        let fuel = (fuel - context.output.warm_read_fuel) * slowdown;
-        if slowdown > 1 && fuel > context.limits.max_block_fuel / COOLDOWN_TASK_DIVISOR {
-            context.state.costs.start_cooldown(context.tree, &service, timer_time, fuel);
+        let task = TurnWork {
+            fuel: fuel - context.compute_read_fuel(context.output.task_read_count),
+            read_count: context.output.task_read_count + 1,
+            charged_fuel: fuel - context.output.warm_read_fuel,
+        };
+        work += task;
+        let mut fuel = task.charged_fuel;
+        if slowdown.is_slow() {
+            let duration_ns = slowdown.estimate_duration_ns(task.fuel, task.read_count);
+            context.state.costs.record_task(context.tree, &service, timer_time, duration_ns, context.limits.max_block_fuel);
+            // The share of a service is one of time.
+            fuel = fuel.max(duration_ns);
         }
         context.state.scheduler.charge_fuel(index, fuel, context.limits.max_block_fuel);
         turn_fuel += fuel;
     }
     if let Some(timer) = timer {
-        context.output.turn_times.add_time(&service, timer.measure_ns(), turn_fuel / slowdown);
+        context.output.turn_times.add_time(&service, timer.measure_time(), work);
     }
     context.state.scheduler.end_turn(index, turn_fuel);
     Ok(context.state.service_states.flush_writes(context.tree)?)

@@ -33,7 +33,7 @@ pub const SCHEMA_STEP_FUEL: u64 = 10;
 
 /// A task is long if it uses more than `max_block_fuel` divided by this. A block runs one per service.
 pub const LONG_TASK_DIVISOR: u64 = 8;
-/// A task of a slow service starts a cooldown if its fuel times the slowdown exceeds `max_block_fuel` divided by this.
+/// A task of a slow service starts a cooldown if its estimated nanoseconds exceed `max_block_fuel` divided by this.
 pub const COOLDOWN_TASK_DIVISOR: u64 = 2;
 /// A service is heavy in a block once its tasks have used more than `max_block_fuel` divided by this.
 pub const HEAVY_QUEUE_DIVISOR: u64 = 256;

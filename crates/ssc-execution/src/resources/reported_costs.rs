@@ -4,9 +4,12 @@
 //! (f + 1)-th largest report of each cost, so f members can neither raise it above the largest honest one nor lower it below the
 //! smallest. No cost is charged to a transaction, so none changes its outcome.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use ssc_types::{Group, PublicKey, ServiceName, StateError, StateRead, StateWrite, Timestamp};
 
+use crate::resources::cost::COOLDOWN_TASK_DIVISOR;
 use crate::state::description::{DescribeState, StateDescription, describe_fields};
 use crate::state::keys::{Key, Table, read_record};
 
@@ -22,12 +25,64 @@ const LOADED_BYTES_CHANGE_DIVISOR: u64 = 16;
 /// The further services of a report do not count.
 pub const MAX_SLOW_SERVICE_COUNT: usize = 16;
 pub const MAX_WARM_SERVICE_COUNT: usize = 256;
-/// A higher slowdown counts as this.
+/// A higher slowdown counts as this, and a longer wait per read as this multiple of [`MAX_READ_FUEL`].
 pub const MAX_SLOWDOWN: u64 = 32;
 /// After the start of a long task, all slow services with such tasks wait for this multiple of its duration, up to
 /// [`MAX_COOLDOWN_MS`]. The next block has been proposed before the task ran, so a multiple of 2 would leave the others at most one more.
 const COOLDOWN_MULTIPLE: u64 = 3;
 const MAX_COOLDOWN_MS: u64 = 3_000;
+/// A short task exempts its service from cooldowns if the last long one has started this long ago.
+const LONG_TASK_RETENTION_MS: u64 = 5_000;
+
+/// How long the tasks of a slow service take. CPU time and waits are separate, so neither multiplies the cost of the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "u64", into = "u64")]
+pub struct Slowdown {
+    /// The CPU time per unit of fuel, without the read fuel.
+    pub ns_per_fuel: u32,
+    /// The mean wait for the disk per storage read. Loading a task counts as one more read.
+    pub read_wait_ns: u32,
+}
+
+impl Default for Slowdown {
+    fn default() -> Self {
+        Self { ns_per_fuel: 1, read_wait_ns: 0 }
+    }
+}
+
+/// Protocol version 4 has encoded only `ns_per_fuel`, and its log must remain readable.
+impl From<u64> for Slowdown {
+    fn from(bits: u64) -> Self {
+        Self { ns_per_fuel: bits as u32, read_wait_ns: (bits >> u32::BITS) as u32 }
+    }
+}
+
+impl From<Slowdown> for u64 {
+    fn from(slowdown: Slowdown) -> Self {
+        Self::from(slowdown.read_wait_ns) << u32::BITS | Self::from(slowdown.ns_per_fuel)
+    }
+}
+
+impl Slowdown {
+    /// Returns the slowdown with these values, each within its bounds.
+    pub fn new(ns_per_fuel: u64, read_wait_ns: u64) -> Self {
+        Self {
+            ns_per_fuel: ns_per_fuel.clamp(1, MAX_SLOWDOWN) as u32,
+            read_wait_ns: read_wait_ns.min(MAX_SLOWDOWN * MAX_READ_FUEL) as u32,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn is_slow(self) -> bool {
+        self != Self::default()
+    }
+
+    /// Returns the CPU time of `fuel` plus the waits of `read_count` reads.
+    #[inline]
+    pub(crate) fn estimate_duration_ns(self, fuel: u64, read_count: u64) -> u64 {
+        fuel * u64::from(self.ns_per_fuel) + read_count * u64::from(self.read_wait_ns)
+    }
+}
 
 /// What one member has measured, or what its group uses.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,8 +91,8 @@ pub struct Costs {
     pub read_fuel: u64,
     /// The sorted IDs of the *warm* services, whose read fuel counts only against the block and not against their shares.
     pub warm_service_ids: Vec<u64>,
-    /// The *slow* services in the order of their names, each with its *slowdown*: the nanoseconds per unit of its fuel.
-    pub slow_services: Vec<(ServiceName, u64)>,
+    /// The *slow* services in the order of their names, each with its *slowdown*.
+    pub slow_services: Vec<(ServiceName, Slowdown)>,
     /// The size of the machine code of the loaded modules, relative to the estimate of their memory.
     pub code_size_percent: u64,
     /// That estimate for all modules whose code is in memory. More of them cost less, so the group uses the (f + 1)-th smallest.
@@ -57,10 +112,10 @@ impl Default for Costs {
 }
 
 impl Costs {
-    /// Returns 1 for a service that is not slow.
+    /// Returns the default for a service that is not slow.
     #[inline]
-    pub fn get_slowdown(&self, service: &ServiceName) -> u64 {
-        self.slow_services.iter().find(|(name, _)| name == service).map_or(1, |(_, slowdown)| *slowdown)
+    pub fn get_slowdown(&self, service: &ServiceName) -> Slowdown {
+        self.slow_services.iter().find(|(name, _)| name == service).map_or_else(Slowdown::default, |entry| entry.1)
     }
 
     #[inline]
@@ -78,7 +133,7 @@ impl Costs {
             loaded_module_bytes: self.loaded_module_bytes,
             code_size_percent: self.code_size_percent.clamp(MIN_CODE_SIZE_PERCENT, 100),
             slow_services: services
-                .map(|(name, slowdown)| (name.clone(), (*slowdown).clamp(1, MAX_SLOWDOWN)))
+                .map(|(name, slowdown)| (name.clone(), Slowdown::new(slowdown.ns_per_fuel.into(), slowdown.read_wait_ns.into())))
                 .collect(),
         }
     }
@@ -104,8 +159,9 @@ pub(crate) struct Record {
     reports: Vec<(PublicKey, Costs)>,
     /// In timer time.
     cooldown_end_time: Timestamp,
-    /// The services that have run a long task since they became slow. Any other one would get only one turn per cooldown.
-    long_task_services: Vec<ServiceName>,
+    /// The slow services that have run a task since they became slow, each with the timer time of its last long one.
+    /// `None` exempts a service from cooldowns, which would leave it one turn per cooldown.
+    long_task_times: BTreeMap<ServiceName, Option<Timestamp>>,
 }
 
 /// The reports of the members of a group.
@@ -120,6 +176,11 @@ fn build_record_key() -> Key {
 }
 
 impl ReportedCosts {
+    /// Removes the record, whose layout was another one in protocol version 4. Each member then repeats its report.
+    pub(crate) fn remove_record(state: &mut impl StateWrite) {
+        state.delete(&build_record_key());
+    }
+
     pub fn load(state: &impl StateRead, group: &Group) -> Result<Self, StateError> {
         let mut costs =
             Self { record: read_record(state, &build_record_key())?.unwrap_or_default(), ..Self::default() };
@@ -144,7 +205,7 @@ impl ReportedCosts {
             reports.retain(|(other, _)| *other != key && group.members.iter().any(|member| member.key == *other));
             reports.extend(costs.map(|costs| (key, costs)));
             self.update_group_costs(group);
-            self.record.long_task_services.retain(|service| self.group_costs.get_slowdown(service) > 1);
+            self.record.long_task_times.retain(|service, _| self.group_costs.get_slowdown(service).is_slow());
             state.put_record(&build_record_key(), &self.record, false);
         }
     }
@@ -166,8 +227,12 @@ impl ReportedCosts {
         let mut names = Vec::from_iter(reports.iter().flat_map(|report| &report.slow_services).map(|(name, _)| name));
         names.sort_unstable();
         names.dedup();
-        let services = names.into_iter().map(|name| (name.clone(), select_cost(&|report| report.get_slowdown(name))));
-        let slow_services = services.filter(|(_, slowdown)| *slowdown > 1).collect();
+        let services = names.into_iter().map(|name| {
+            let ns_per_fuel = select_cost(&|report| report.get_slowdown(name).ns_per_fuel.into());
+            let read_wait_ns = select_cost(&|report| report.get_slowdown(name).read_wait_ns.into());
+            (name.clone(), Slowdown::new(ns_per_fuel, read_wait_ns))
+        });
+        let slow_services = services.filter(|(_, slowdown)| slowdown.is_slow()).collect();
         let mut warm_service_ids = Vec::from_iter(reports.iter().flat_map(|report| &report.warm_service_ids).copied());
         warm_service_ids.sort_unstable();
         warm_service_ids.dedup();
@@ -181,29 +246,38 @@ impl ReportedCosts {
         };
     }
 
-    /// Returns the end of the *cooldown* in which `service` runs no task, if it is slow, has run a long task, and that
-    /// end is after `timer_time`.
+    /// Returns the end of the *cooldown* in which `service` runs no task, if it is slow, is not known to have only short
+    /// tasks, and that end is after `timer_time`.
     #[inline]
     pub fn find_cooldown_end(&self, service: &ServiceName, timer_time: Timestamp) -> Option<Timestamp> {
-        let Record { cooldown_end_time, long_task_services, .. } = &self.record;
+        let Record { cooldown_end_time, long_task_times, .. } = &self.record;
         Some(*cooldown_end_time).filter(|time| {
-            *time > timer_time && long_task_services.contains(service) && self.group_costs.get_slowdown(service) > 1
+            *time > timer_time
+                && long_task_times.get(service) != Some(&None)
+                && self.group_costs.get_slowdown(service).is_slow()
         })
     }
 
-    /// Records that the slow `service` has started a task of `duration_ns` at `timer_time`.
-    pub fn start_cooldown(
+    /// Records that the slow `service` has started a task of `duration_ns` at `timer_time`. A long one starts a cooldown.
+    pub fn record_task(
         &mut self,
         state: &mut impl StateWrite,
         service: &ServiceName,
         timer_time: Timestamp,
         duration_ns: u64,
+        max_block_fuel: u64,
     ) {
-        if !self.record.long_task_services.contains(service) {
-            self.record.long_task_services.push(service.clone());
+        let Record { cooldown_end_time, long_task_times, .. } = &mut self.record;
+        let is_long = duration_ns > max_block_fuel / COOLDOWN_TASK_DIVISOR;
+        let is_current =
+            |time: &Option<Timestamp>| time.is_none_or(|time| timer_time.get_ms_since(time) < LONG_TASK_RETENTION_MS);
+        if is_long {
+            let cooldown_ms = (COOLDOWN_MULTIPLE * duration_ns / 1_000_000).min(MAX_COOLDOWN_MS);
+            *cooldown_end_time = timer_time.add_ms(cooldown_ms).max(*cooldown_end_time);
+        } else if long_task_times.get(service).is_some_and(is_current) {
+            return;
         }
-        let cooldown_ms = (COOLDOWN_MULTIPLE * duration_ns / 1_000_000).min(MAX_COOLDOWN_MS);
-        self.record.cooldown_end_time = self.record.cooldown_end_time.max(timer_time.add_ms(cooldown_ms));
+        long_task_times.insert(service.clone(), is_long.then_some(timer_time));
         state.put_record(&build_record_key(), &self.record, false);
     }
 }
@@ -240,7 +314,7 @@ mod tests {
                 let report = Costs {
                     read_fuel: value,
                     warm_service_ids: Vec::from_iter((value.min(20)..20).rev()),
-                    slow_services: vec![(name.clone(), value); 100],
+                    slow_services: vec![(name.clone(), Slowdown::from(value.saturating_mul(1 << 32 | 1))); 100],
                     code_size_percent: value.saturating_mul(10),
                     loaded_module_bytes: 100u64.saturating_sub(value),
                 };
@@ -249,6 +323,7 @@ mod tests {
                 assert!(!costs.find_report(&member.key).unwrap().is_outdated(&report));
             }
             costs.update_group_costs(group);
+            let slowdown = Slowdown::new(slowdown, if read_fuel < MAX_READ_FUEL { read_fuel } else { u64::MAX });
             assert_eq!((costs.group_costs.read_fuel, costs.group_costs.get_slowdown(&name)), (read_fuel, slowdown));
             assert_eq!(costs.group_costs.warm_service_ids, Vec::from_iter(read_fuel..20));
             assert_eq!(costs.group_costs.code_size_percent, (10 * read_fuel).clamp(MIN_CODE_SIZE_PERCENT, 100));

@@ -11,7 +11,7 @@ use ssc_execution::visit_record_formats;
 use ssc_types::{FormatVisitor, Framing};
 
 /// The records whose layout `convert_state` changes. Stream messages cannot be converted, because certificates cover their bytes.
-const CONVERTED_RECORDS: &[&str] = &[];
+const CONVERTED_RECORDS: &[&str] = &["ReportedCosts"];
 
 struct LayoutTracer {
     tracer: Tracer,

@@ -1,6 +1,6 @@
 //! Services that the members have reported as slow get less fuel, and wait after a long task.
 
-use ssc_execution::Costs;
+use ssc_execution::{Costs, Slowdown};
 use ssc_types::*;
 
 use crate::harness::*;
@@ -9,7 +9,7 @@ use crate::threads::compare_variants;
 const SLOWDOWN: u64 = 8;
 
 fn report_slow_services(cluster: &mut Cluster, names: &[&String]) {
-    let slow_services = names.iter().map(|name| (name.parse().unwrap(), SLOWDOWN)).collect();
+    let slow_services = names.iter().map(|name| (name.parse().unwrap(), Slowdown::new(SLOWDOWN, 0))).collect();
     cluster.set_costs(0, Costs { slow_services, ..Costs::default() });
 }
 
@@ -18,11 +18,6 @@ fn long_task_of_a_slow_service_starts_a_cooldown_in_which_only_others_run() {
     let limits = Limits { max_block_fuel: 20_000_000, max_transaction_fuel: 10_000_000, ..build_limits() };
     let (mut cluster, [first, second, neighbour]) = Cluster::with_services(limits, [0; 3]);
     report_slow_services(&mut cluster, &[&first, &second]);
-    // No cooldown holds a service before its first long task.
-    for name in [&first, &second] {
-        cluster.run_update(name, "loop_forever", ());
-    }
-    cluster.run_rounds(10);
     let ids = Vec::from_iter(
         [&first, &second].repeat(2).into_iter().map(|name| cluster.submit_update(name, "loop_forever", ())),
     );
@@ -93,17 +88,41 @@ fn slow_service_with_short_tasks_does_not_wait_for_the_cooldowns_of_others() {
     cluster.finish_test();
 }
 
-/// The expected failure of slow-cooldowns. The read fuel is already a time, and the slowdown of other tasks multiplies it.
 #[test]
-#[should_panic(expected = "waits for a cooldown")]
-fn short_task_of_a_slow_service_starts_no_cooldown_by_its_read_fuel() {
-    let (mut cluster, [name]) = Cluster::with_services(build_limits(), [0]);
-    let slow_services = [(name.parse().unwrap(), SLOWDOWN)].into_iter().collect();
-    // The reads of a task take about a fifth of a block.
-    let read_fuel = cluster.registry.limits.max_block_fuel / 100;
-    cluster.set_costs(0, Costs { slow_services, read_fuel, ..Costs::default() });
-    cluster.call_update::<()>(&name, "set_numbers", (Vec::from_iter(0..20), 1));
-    let id = cluster.submit_update(&name, "append", ("x",));
-    cluster.run_rounds(1);
-    assert!(cluster.outcomes.contains_key(&id), "the next task waits for a cooldown");
+fn reads_of_a_slow_service_start_a_cooldown_only_by_their_measured_waits() {
+    for (read_wait_ns, has_cooldown) in [(0, false), (1_000_000, false), (10_000_000, true)] {
+        let (mut cluster, [name]) = Cluster::with_services(build_limits(), [0]);
+        let slow_services = vec![(name.parse().unwrap(), Slowdown::new(SLOWDOWN, read_wait_ns))];
+        // The reads of a task take about a fifth of a block.
+        let read_fuel = cluster.registry.limits.max_block_fuel / 100;
+        cluster.set_costs(0, Costs { slow_services, read_fuel, ..Costs::default() });
+        cluster.call_update::<()>(&name, "set_numbers", (Vec::from_iter(0..20), 1));
+        let id = cluster.submit_update(&name, "append", ("x",));
+        cluster.run_rounds(1);
+        assert_eq!(!cluster.outcomes.contains_key(&id), has_cooldown, "read_wait_ns is {read_wait_ns}");
+        cluster.drain_work();
+        compare_variants(&cluster);
+        cluster.finish_test();
+    }
+}
+
+#[test]
+fn slow_service_stops_waiting_for_cooldowns_after_its_long_tasks_have_ended() {
+    let limits = Limits { max_block_fuel: 20_000_000, max_transaction_fuel: 10_000_000, ..build_limits() };
+    let (mut cluster, [long, short]) = Cluster::with_services(limits, [0; 2]);
+    report_slow_services(&mut cluster, &[&long, &short]);
+    cluster.run_update(&short, "loop_forever", ());
+    let end_time = cluster.time.add_ms(10_000);
+    let last_long_id = (0..50).map(|_| cluster.submit_update(&long, "loop_forever", ())).last().unwrap();
+    while cluster.time < end_time {
+        cluster.call_update::<()>(&short, "set_numbers", ([0], 1));
+    }
+    for round in 0..20 {
+        let id = cluster.submit_update(&short, "append", ("x",));
+        cluster.run_rounds(1);
+        assert!(cluster.outcomes.contains_key(&id), "the short task of round {round} waits for a cooldown");
+    }
+    assert!(!cluster.outcomes.contains_key(&last_long_id));
+    cluster.drain_work();
+    cluster.finish_test();
 }

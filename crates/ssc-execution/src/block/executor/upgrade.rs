@@ -9,6 +9,7 @@ use ssc_types::{GroupId, Handover, Header, StateError, StateWrite, codec};
 
 use super::Executor;
 use crate::block::group_state::GroupState;
+use crate::resources::reported_costs::ReportedCosts;
 use crate::state::keys::decode_record;
 use crate::state::protocol_version::{FrozenState, start_version};
 use crate::{BlockInput, ExecutionError, ModuleCache, ModuleSettings};
@@ -17,6 +18,7 @@ use crate::{BlockInput, ExecutionError, ModuleCache, ModuleSettings};
 /// the group pauses meanwhile, so a release converts a large table in later blocks instead.
 fn convert_state(tree: &mut StateTree, version: u32) -> Result<(), StateError> {
     start_version(tree, version)?;
+    ReportedCosts::remove_record(tree);
     #[cfg(feature = "test-release")]
     crate::block::test_release::convert_state(tree, version)?;
     Ok(())

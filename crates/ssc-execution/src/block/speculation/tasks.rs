@@ -20,7 +20,8 @@ use crate::block::speculation::prediction::{has_turn_tasks, predict_turn};
 use crate::block::turns::{TaskBudget, has_budget, run_turn, run_turns};
 use crate::guest::service_state::{MAX_COMMITTED_WRITE_COUNT, PREFETCHED_SERVICE_COUNT, ServiceState};
 use crate::resources::disk_meter::CONCURRENT_READ_COUNT;
-use crate::resources::service_meter::{CpuClock, TurnTimer};
+use crate::resources::reported_costs::Slowdown;
+use crate::resources::service_meter::{CpuClock, TurnTime, TurnTimer, TurnWork};
 use crate::scheduler::task::LaneId;
 use crate::scheduler::{LentTasks, QueueIndex};
 use crate::state::services::Service;
@@ -55,13 +56,14 @@ struct Turn {
     tasks: LentTasks,
     max_fuel: u64,
     is_warm: bool,
+    slowdown: Slowdown,
     state: ServiceState,
     /// Whether a read has missed the row cache, if a worker has run the turn.
     has_missed: Option<bool>,
     disk_wait_count: usize,
     /// Present if the turn is timed.
     clock: Option<CpuClock>,
-    duration_ns: u64,
+    time: TurnTime,
 }
 
 #[derive(Default)]
@@ -98,11 +100,12 @@ impl Worker<'_> {
                 state.log.truncate_writes(write_count);
                 break;
             };
-            turn_fuel += cost.compute_total_fuel(if turn.is_warm { 0 } else { self.read_fuel });
+            let fuel = cost.compute_total_fuel(if turn.is_warm { 0 } else { self.read_fuel });
+            turn_fuel += fuel.max(turn.slowdown.estimate_duration_ns(cost.fuel, cost.read_count + 1));
             state.speculations.push_back(speculation);
         }
         state.prepare_flush(service.id, self.budget);
-        turn.duration_ns = timer.map_or(0, TurnTimer::measure_ns);
+        turn.time = timer.map(TurnTimer::measure_time).unwrap_or_default();
         turn.has_missed = Some(self.budget.miss_count > 0);
     }
 }
@@ -125,10 +128,10 @@ fn prepare_turns(context: &mut BlockContext, queues: &[QueueIndex], jobs: &[Turn
         }
         jobs.get(index + 2).inspect(|job| ssc_types::prefetch_value(*job));
         let turn = &mut *job.lock_turn();
-        let slowdown = context.state.costs.get_group_costs().get_slowdown(context.state.scheduler.get_service(*queue));
-        turn.max_fuel = context.state.scheduler.get_turn_fuel(*queue).div_ceil(slowdown);
-        turn.clock = context.output.turn_times.find_clock(slowdown);
-        let max_count = turn.max_fuel.div_ceil(SHORT_TASK_FUEL);
+        turn.slowdown = context.state.costs.get_group_costs().get_slowdown(context.state.scheduler.get_service(*queue));
+        turn.max_fuel = context.state.scheduler.get_turn_fuel(*queue);
+        turn.clock = context.output.turn_times.find_clock(turn.slowdown);
+        let max_count = turn.max_fuel.div_ceil(turn.slowdown.estimate_duration_ns(SHORT_TASK_FUEL, 1));
         turn.service = predict_turn(context, *queue, max_count as usize, &mut budget_bytes, &mut turn.inputs);
         turn.state.service_id = turn.service.as_ref().map(|(_, service)| service.id);
         if let Some(id) = turn.state.service_id {
@@ -169,12 +172,12 @@ fn merge_turns(
         missed_count += usize::from(turn.has_missed.take() == Some(true));
         context.state.service_states.activate_state(&mut turn.state);
         context.state.scheduler.return_tasks(queues[index], &mut turn.tasks);
-        let (duration_ns, start_fuel) = (std::mem::take(&mut turn.duration_ns), context.output.statistics.fuel_used);
+        let (time, start_fuel) = (std::mem::take(&mut turn.time), context.output.statistics.fuel_used);
         drop(turn);
         run_turn(context, queues[index], budget)?;
         // A full block leaves the results of a worker unused.
-        if duration_ns > 0 && context.output.statistics.fuel_used > start_fuel {
-            context.output.turn_times.add_time(context.state.scheduler.get_service(queues[index]), duration_ns, 0);
+        if time.compute_total_ns() > 0 && context.output.statistics.fuel_used > start_fuel {
+            context.output.turn_times.add_time(context.state.scheduler.get_service(queues[index]), time, TurnWork::default());
         }
         if context.output.statistics.fuel_used - applied_fuel >= APPLY_INTERVAL_FUEL || index + 1 == jobs.len() {
             applied_fuel = context.output.statistics.fuel_used;
