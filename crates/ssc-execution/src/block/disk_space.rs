@@ -30,7 +30,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use ssc_store::{SizeScale, StateTree, estimate_headroom_bytes};
-use ssc_types::{GroupId, Limits, StateError, StateWrite, codec};
+use ssc_types::{GroupId, Limits, ServiceName, StateError, StateWrite, codec};
 
 use self::calls::CallReservation;
 use self::pressure::DiskPressure;
@@ -136,6 +136,12 @@ pub struct DiskState {
     handoff_bytes: u64,
     #[serde(skip)]
     pressure: DiskPressure,
+    /// The services with an entry in [`Table::WriteDebtor`].
+    #[serde(skip)]
+    debtors: BTreeSet<ServiceName>,
+    /// What the open block repays of a debt.
+    #[serde(skip)]
+    repayment_bytes: u64,
     /// The storage with its allowance.
     #[serde(skip)]
     max_storage_bytes: u64,
@@ -156,8 +162,9 @@ impl DiskState {
     pub fn load(tree: &StateTree) -> Result<Self, StateError> {
         let state: Self = read_record(tree, &Table::Disk.build_key(&[]))?.unwrap_or_default();
         let deferred_groups = responses::list_deferred_groups(tree)?;
+        let debtors = pressure::load_debtors(tree)?;
         let pressure = read_record(tree, &Table::DiskPressure.build_key(&[]))?.unwrap_or_default();
-        Ok(Self { capacity_bytes: UNLIMITED_CAPACITY_BYTES, pressure, deferred_groups, ..state })
+        Ok(Self { capacity_bytes: UNLIMITED_CAPACITY_BYTES, pressure, debtors, deferred_groups, ..state })
     }
 
     /// Returns the size of the files, plus what the open block has added so far.
@@ -402,10 +409,10 @@ impl DescribeState for DiskState {
         describe_fields!(
             description,
             DiskState = self,
-            loaded: [capacities, exhaustion, pressure, deferred_groups],
+            loaded: [capacities, exhaustion, pressure, debtors, deferred_groups],
             local: [
                 capacity_bytes, size_scale, file_bytes, counted_bytes, handoff_bytes, max_storage_bytes,
-                pending_allowance_bytes, reply_allowance_bytes, call_reservation
+                pending_allowance_bytes, reply_allowance_bytes, call_reservation, repayment_bytes
             ],
         );
         Ok(())

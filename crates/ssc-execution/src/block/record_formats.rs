@@ -68,6 +68,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         Clock.cursor if |key| key.get(8) == Some(&2) => Single, waits::TimerKey;
         Clock.service_cursor if |key| key.get(8) == Some(&3) => Single, u64;
         DiskPressure => Single, disk_space::pressure::DiskPressure;
+        WriteDebtor => Single, ServiceName;
         Disk => Single, disk_space::DiskState;
         OutcomeUsage.group if |key| key.len() == 1 => Single, requests::usage::OutcomeUsage;
         OutcomeUsage.service if |key| key.len() > 1 => Single, ExpiringUsage;

@@ -22,6 +22,8 @@ pub struct TaskBudget {
     pub max_fuel: u64,
     pub max_reply_bytes: u64,
     pub max_file_bytes: u64,
+    /// A task that writes more adds to the write debt.
+    pub exempt_bytes: u64,
 }
 
 pub fn has_budget(context: &BlockContext, budget: TaskBudget) -> bool {
@@ -86,6 +88,7 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
     let mut work = TurnWork::default();
     while turn_fuel < max_turn_fuel
         && has_budget(context, budget)
+        && !context.state.disk.is_waiting_debtor(&service)
         && (!slowdown.is_slow() || context.state.costs.find_cooldown_end(&service, timer_time).is_none())
     {
         let GroupState { scheduler, streams, disk, .. } = &mut *context.state;
@@ -110,7 +113,8 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
             }
             task => context.run_task(&service, task)?,
         }
-        context.count_writes(write_mark);
+        let written_bytes = context.count_writes(write_mark);
+        context.state.disk.record_task_writes(context.tree, &service, written_bytes, budget.exempt_bytes);
         let fuel = context.output.statistics.fuel_used - start_fuel;
         context.output.load_sample.observe_entry(context.time, &service, fuel);
         let task = TurnWork {

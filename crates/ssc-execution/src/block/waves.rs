@@ -20,7 +20,8 @@ pub fn run_tasks(context: &mut BlockContext, speculator: &mut Speculator) -> Res
         // Tasks keep half of the fuel, whatever uploads and aborts have used.
         max_fuel: max_block_fuel.max(context.output.statistics.fuel_used + max_block_fuel.div_ceil(2)),
         max_reply_bytes: context.output.replies.get_bytes() + context.limits.max_block_reply_bytes.div_ceil(2),
-        max_file_bytes: start_file_bytes + budget_bytes,
+        max_file_bytes: start_file_bytes + context.compute_task_budget_bytes(),
+        exempt_bytes: budget_bytes,
     };
     let mut wave = Vec::new();
     loop {

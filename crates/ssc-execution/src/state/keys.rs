@@ -51,6 +51,8 @@ pub enum Table {
     ReportedCosts = 0x84,
     /// What limits the writes of accepted work on full disks.
     DiskPressure = 0x79,
+    /// Name → that name, if its tasks wait while blocks repay the write debt.
+    WriteDebtor = 0xa7,
     /// Nothing → the disk space that the members have reported.
     Disk = 0x7a,
     /// Nothing → the size of all retained outcomes. Name → the size of the large replies of that service.

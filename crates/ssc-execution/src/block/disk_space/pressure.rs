@@ -1,16 +1,21 @@
 //! Paces the writes that are never refused: small overwrites, and the tombstones of deletions.
 //!
 //! Each checkpoint advances the merges by one bounded step. So the tasks of a block have a budget that keeps flushes at their
-//! planned size. What the last task writes beyond it becomes a *debt*, and after the reserve all writes do. No task runs until
-//! enough blocks have repaid it, and those blocks take checkpoints, so the merges process a multiple of what was written.
+//! planned size. What the last task writes beyond it becomes a *debt*, and after the reserve all writes do. The blocks that repay
+//! it take checkpoints, so the merges process a multiple of what was written.
+//!
+//! **Invariant:** while the files have space, a debt stops only the *debtors*, which are the services whose tasks write much.
+//! The tasks of the others write less than a block repays, and each service exceeds that at most once before it is a debtor.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use ssc_store::StateTree;
-use ssc_types::{Limits, StateWrite};
+use ssc_types::{Limits, ServiceName, StateError, StateWrite};
 
 use super::{DiskLevel, DiskState};
 use crate::block::context::BlockContext;
-use crate::state::keys::Table;
+use crate::state::keys::{Table, decode_record, scan_records};
 
 /// A flush may exceed `flush_bytes` up to this fraction of the free space. Each of several merges writes a multiple of it.
 const FLUSH_SPACE_DIVISOR: u64 = 64;
@@ -20,17 +25,47 @@ const MAX_UNFLUSHED_BYTES: u64 = 64 << 20;
 const HANDOFF_MEMORY_FACTOR: u64 = 4;
 /// A block repays this fraction of its budget, before and after the reserve has run out.
 const REPAYMENT_DIVISORS: [u64; 2] = [3, 8];
+/// A block that repays has a budget of this fraction of its repayment, and a task that writes the second one makes a debtor.
+const REPAYING_BUDGET_DIVISOR: u64 = 4;
+const DEBTOR_TASK_DIVISOR: u64 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskPressure {
     /// The lowest size of the files since they have exceeded [`DiskLevel::Files`].
     pub lowest_file_bytes: Option<u64>,
     debt_bytes: u64,
-    /// Whether the open block runs no task, because it repays the debt.
+    /// Whether the open block repays the debt.
     is_repaying: bool,
 }
 
+pub(super) fn load_debtors(tree: &StateTree) -> Result<BTreeSet<ServiceName>, StateError> {
+    let mut debtors = BTreeSet::new();
+    scan_records(tree, &Table::WriteDebtor.build_key(&[]), &Table::WriteDebtor.get_end_key(), |key, value| {
+        debtors.insert(decode_record(key, value)?);
+        Ok(true)
+    })?;
+    Ok(debtors)
+}
+
 impl DiskState {
+    /// Returns whether the tasks of `service` wait for the repayment of the debt.
+    #[inline]
+    pub fn is_waiting_debtor(&self, service: &ServiceName) -> bool {
+        self.pressure.is_repaying && self.debtors.contains(service)
+    }
+
+    /// Records that a task of `service` has written `written_bytes`, in a block with `budget_bytes` for all tasks.
+    #[inline]
+    pub fn record_task_writes(&mut self, tree: &mut StateTree, service: &ServiceName, written_bytes: u64, budget_bytes: u64) {
+        if written_bytes <= self.repayment_bytes / DEBTOR_TASK_DIVISOR {
+            if !self.debtors.is_empty() && self.debtors.remove(service) {
+                tree.delete(&Table::WriteDebtor.build_name_key(service));
+            }
+        } else if written_bytes > budget_bytes && self.debtors.insert(service.clone()) {
+            tree.put_record(&Table::WriteDebtor.build_name_key(service), service, false);
+        }
+    }
+
     fn set_pressure(&mut self, tree: &mut StateTree, pressure: DiskPressure) {
         let key = Table::DiskPressure.build_key(&[]);
         match std::mem::replace(&mut self.pressure, pressure) {
@@ -70,13 +105,19 @@ impl BlockContext<'_> {
             pressure.lowest_file_bytes = Some(file_bytes.min(previous.lowest_file_bytes.unwrap_or(u64::MAX)));
             self.tree.report_exhausted_space();
         }
+        let disk = &mut self.state.disk;
+        let flush_bytes = disk.compute_flush_bytes(self.limits);
+        let divisor = StateTree::MIN_CHECKPOINT_INTERVAL_BLOCKS * REPAYMENT_DIVISORS[usize::from(disk.exhaustion.is_some())];
+        disk.repayment_bytes = flush_bytes.div_ceil(divisor);
         // Without a merge, waiting frees no space.
         if !self.tree.has_finished_merges() {
-            let flush_bytes = self.state.disk.compute_flush_bytes(self.limits);
-            let divisor = StateTree::MIN_CHECKPOINT_INTERVAL_BLOCKS
-                * REPAYMENT_DIVISORS[usize::from(self.state.disk.exhaustion.is_some())];
-            pressure.debt_bytes = previous.debt_bytes.saturating_sub(flush_bytes.div_ceil(divisor));
+            pressure.debt_bytes = previous.debt_bytes.saturating_sub(disk.repayment_bytes);
             pressure.is_repaying = pressure.debt_bytes > flush_bytes;
+        }
+        if previous.debt_bytes == 0 {
+            for service in std::mem::take(&mut disk.debtors) {
+                self.tree.delete(&Table::WriteDebtor.build_name_key(&service));
+            }
         }
         if pressure.is_repaying {
             self.tree.request_checkpoint();
@@ -84,14 +125,23 @@ impl BlockContext<'_> {
         self.state.disk.set_pressure(self.tree, pressure);
     }
 
-    /// Returns the size of the writes after which the open block starts no further task. It is 0 only while a checkpoint is due.
+    /// Returns the size of the writes after which a phase of the open block ends. It is 0 only while a checkpoint is due.
     pub fn compute_write_budget_bytes(&self) -> u64 {
         let disk = &self.state.disk;
-        if disk.pressure.is_repaying || self.tree.get_unflushed_bytes() >= disk.compute_max_unflushed_bytes(self.limits)
-        {
-            return 0;
+        if disk.pressure.is_repaying || self.is_memtable_full() { 0 } else { disk.compute_block_bytes(self.limits) }
+    }
+
+    /// Returns the size of the writes after which the open block starts no further task.
+    pub fn compute_task_budget_bytes(&self) -> u64 {
+        let disk = &self.state.disk;
+        if disk.pressure.is_repaying && !self.is_memtable_full() && self.has_disk_space(DiskLevel::Files, 0) {
+            return disk.repayment_bytes / REPAYING_BUDGET_DIVISOR;
         }
-        disk.compute_block_bytes(self.limits)
+        self.compute_write_budget_bytes()
+    }
+
+    fn is_memtable_full(&self) -> bool {
+        self.tree.get_unflushed_bytes() >= self.state.disk.compute_max_unflushed_bytes(self.limits)
     }
 
     /// Returns whether the memtable has space for a large handoff. Tasks stop far below this bound, so only other handoffs reach it.

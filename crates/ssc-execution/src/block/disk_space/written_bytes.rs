@@ -47,11 +47,13 @@ impl BlockContext<'_> {
         WriteMark { counted_bytes: self.state.disk.counted_bytes, measured_bytes: self.tree.get_direct_bytes() }
     }
 
-    /// Counts the writes since `start` that nothing has announced. Each write to the storage of a service is announced.
+    /// Counts the writes since `start` that nothing has announced, and returns the size of all. Each write to the storage of a
+    /// service is announced.
     #[inline]
-    pub fn count_writes(&mut self, start: WriteMark) {
+    pub fn count_writes(&mut self, start: WriteMark) -> u64 {
         let end = self.mark_writes();
         let announced_bytes = end.counted_bytes - start.counted_bytes;
         self.state.disk.add_written_bytes((end.measured_bytes - start.measured_bytes).saturating_sub(announced_bytes));
+        self.state.disk.counted_bytes - start.counted_bytes
     }
 }

@@ -38,8 +38,9 @@ pub(super) fn predict_turn(
     budget_bytes: &mut u64,
     inputs: &mut Vec<(LaneId, Input)>,
 ) -> Option<(ServiceName, Service)> {
-    let GroupState { scheduler, costs, clock, .. } = &*context.state;
-    if *budget_bytes == 0 || costs.find_cooldown_end(scheduler.get_service(queue), clock.timer_time).is_some() {
+    let GroupState { scheduler, costs, clock, disk, .. } = &*context.state;
+    let name = scheduler.get_service(queue);
+    if *budget_bytes == 0 || costs.find_cooldown_end(name, clock.timer_time).is_some() || disk.is_waiting_debtor(name) {
         return None;
     }
     let (GroupState { scheduler, services, invocations, streams, disk, .. }, tree) =

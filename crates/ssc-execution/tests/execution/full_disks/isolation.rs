@@ -70,9 +70,17 @@ fn only_a_stopped_group_becomes_unavailable_while_a_paused_service_has_no_credit
     cluster.finish_test();
 }
 
-/// The expected failure of write-debt.
+impl Cluster {
+    fn count_blocks_until_outcome(&mut self, id: RequestId) -> u64 {
+        let block_count = (1..2000).find(|_| {
+            self.run_checked_rounds(1);
+            self.outcomes.contains_key(&id)
+        });
+        block_count.expect("the call has no outcome")
+    }
+}
+
 #[test]
-#[should_panic(expected = "blocks after a large transaction of its neighbour")]
 fn large_transaction_on_small_disks_delays_no_other_call() {
     let (mut cluster, [writer, probe]) = start_cluster([0, 0], &[0]);
     // The first transactions start the merges that the later ones wait for.
@@ -80,11 +88,27 @@ fn large_transaction_on_small_disks_delays_no_other_call() {
         let parameters = Parameters { key_step: 1, call_count: 15, value_bytes: VALUE_BYTES, ..Default::default() };
         assert!(is_replied(&cluster.run_guest_update(&writer, "write_rows", parameters)));
         let id = cluster.submit_guest_update(&probe, "send_calls", Parameters { callee: &probe, ..Default::default() });
-        let block_count = (1..2000).find(|_| {
-            cluster.run_checked_rounds(1);
-            cluster.outcomes.contains_key(&id)
-        });
-        let block_count = block_count.expect("the call has no outcome");
+        let block_count = cluster.count_blocks_until_outcome(id);
         assert!(block_count <= 50, "a call waits {block_count} blocks after a large transaction of its neighbour");
     }
+}
+
+#[test]
+fn backlogs_of_large_deletions_fit_small_disks_and_delay_no_other_call() {
+    let (mut cluster, [writers @ .., probe]) = start_cluster([0; 7], &[0]);
+    let rows = Parameters { key_step: 0x9e37_79b9, call_count: 2400, padding_bytes: 400, ..Default::default() };
+    let batches = (0..).map(|index| (&writers[index as usize % 6], Parameters { key: index * rows.call_count, ..rows }));
+    let batches = batches.take_while(|(writer, rows)| is_replied(&cluster.run_guest_update(writer, "write_rows", *rows)));
+    let batches = Vec::from_iter(batches);
+    assert!(batches.len() >= 2 * writers.len());
+    let ids = Vec::from_iter(batches.iter().map(|(writer, rows)| cluster.submit_guest_update(writer, "delete_rows", *rows)));
+    let mut block_counts = Vec::new();
+    while !ids.iter().all(|id| cluster.outcomes.contains_key(id)) {
+        let id = cluster.submit_guest_update(&probe, "send_calls", Parameters { callee: &probe, ..Default::default() });
+        block_counts.push(cluster.count_blocks_until_outcome(id));
+    }
+    // The first probe follows the first deletion of each writer, whose size nothing predicts.
+    assert!(block_counts.len() > 1 && block_counts[1..].iter().all(|count| *count <= 50), "{block_counts:?}");
+    assert!(ids.into_iter().all(|id| is_replied(&cluster.wait_for_checked_outcome(id))));
+    cluster.finish_test();
 }
