@@ -26,6 +26,8 @@ const MIN_BATCH_DIVISOR: u64 = 4;
 const MAX_BATCH_DIVISOR: u64 = 16;
 /// For how many blocks the disk counts as slow after the batches have shrunk.
 const SLOW_BLOCK_COUNT: u32 = 48;
+/// Few blocks would take minutes for that and for the growth of the batches, so both end this long after the last shrink.
+const SHRINK_TIMEOUT: Duration = Duration::from_secs(8);
 /// Each other block grows the batches by this fraction, or by the second one while the group is slow.
 const GROWTH_DIVISORS: [u64; 2] = [8, 32];
 /// Bounds the effect of a wrong estimate.
@@ -46,6 +48,7 @@ pub(crate) struct WriteThrottle {
     small_log_write_duration: MovingAverage,
     max_batch_cost_us: u64,
     remaining_slow_count: u32,
+    shrink_time: MonotonicTime,
     are_peers_slow: bool,
     max_block_bytes: u64,
     size_scale: SizeScale,
@@ -62,6 +65,7 @@ impl WriteThrottle {
             small_log_write_duration: MovingAverage::default(),
             max_batch_cost_us: MAX_BLOCK_COST_US,
             remaining_slow_count: 0,
+            shrink_time: now,
             are_peers_slow: false,
             max_block_bytes: limits.max_block_bytes,
             size_scale: SizeScale::default(),
@@ -131,6 +135,9 @@ impl WriteThrottle {
             }
         }
         (self.backlog, self.observation_time) = (backlog, now);
+        if now >= self.shrink_time + SHRINK_TIMEOUT {
+            (self.remaining_slow_count, self.max_batch_cost_us) = (0, MAX_BLOCK_COST_US);
+        }
     }
 
     /// Records the execution of a block of `cost_us`, which began at `start_time` and has left `backlog`.
@@ -146,7 +153,7 @@ impl WriteThrottle {
         self.execution_time = start_time;
         tracing::trace!(cost_us, interval = ?self.compute_interval(), self.max_batch_cost_us, ?backlog);
         match self.compute_interval() {
-            interval if interval > TARGET_INTERVAL => self.shrink_batches(cost_us, TARGET_INTERVAL, interval),
+            interval if interval > TARGET_INTERVAL => self.shrink_batches(now, cost_us, TARGET_INTERVAL, interval),
             _ => {
                 let growth_us = self.max_batch_cost_us.div_ceil(GROWTH_DIVISORS[usize::from(self.is_group_slow())]);
                 self.max_batch_cost_us = MAX_BLOCK_COST_US.min(self.max_batch_cost_us + growth_us);
@@ -154,22 +161,22 @@ impl WriteThrottle {
         }
     }
 
-    pub fn observe_log_write(&mut self, size: usize, duration: Duration) {
+    pub fn observe_log_write(&mut self, now: MonotonicTime, size: usize, duration: Duration) {
         let target_duration = TARGET_LOG_WRITE_DURATION.max(self.small_log_write_duration.get_mean() * 3 / 2);
         if size < LARGE_LOG_WRITE_BYTES {
             self.small_log_write_duration.add_sample(duration);
         } else if duration > target_duration {
-            self.shrink_batches(estimate_cost_us(0, size), target_duration, duration);
+            self.shrink_batches(now, estimate_cost_us(0, size), target_duration, duration);
         }
     }
 
     /// Work of `cost_us` has taken `duration`. The number of batches that it consists of is known only roughly.
-    fn shrink_batches(&mut self, cost_us: u64, target_duration: Duration, duration: Duration) {
+    fn shrink_batches(&mut self, now: MonotonicTime, cost_us: u64, target_duration: Duration, duration: Duration) {
         let target_cost_us = (cost_us as f64 * target_duration.div_duration_f64(duration)) as u64;
         let cost_us = (self.max_batch_cost_us * 3 / 4)
             .clamp(target_cost_us / MAX_BATCH_DIVISOR, target_cost_us / MIN_BATCH_DIVISOR);
         self.max_batch_cost_us = cost_us.clamp(1, self.max_batch_cost_us);
-        self.remaining_slow_count = SLOW_BLOCK_COUNT;
+        (self.remaining_slow_count, self.shrink_time) = (SLOW_BLOCK_COUNT, now);
     }
 }
 
@@ -202,6 +209,24 @@ mod tests {
             (throttle.compute_interval(), throttle.get_max_batch_cost_us()),
             (Duration::ZERO, MAX_BLOCK_COST_US)
         );
+    }
+
+    #[test]
+    fn batches_regain_their_size_within_10_s_at_any_block_rate() {
+        for block_count in [1, 10, 1000] {
+            let mut throttle = create_throttle(20_000_000);
+            throttle.set_peers_slow(true);
+            assert!(throttle.is_group_slow());
+            for index in 1..=block_count {
+                let now = Duration::from_secs(1) + Duration::from_secs(10) * index / block_count;
+                throttle.observe_execution(now, now, 1, CheckpointBacklog::default());
+            }
+            assert_eq!(
+                (throttle.is_disk_slow(), throttle.get_max_batch_cost_us()),
+                (false, MAX_BLOCK_COST_US),
+                "{block_count} blocks"
+            );
+        }
     }
 
     #[test]

@@ -16,7 +16,7 @@ impl Replica {
             WorkResult::LogMaintenance(result) => self.log.log.handle_job_result(result).map_err(ReplicaError::from),
             WorkResult::LogWrite(result) => {
                 let (size, duration) = self.log_writer.finish_write(now.monotonic);
-                self.write_throttle.observe_log_write(size, duration);
+                self.write_throttle.observe_log_write(now.monotonic, size, duration);
                 self.observe_disk_wait(duration);
                 self.durations.log_write.record_duration(duration);
                 self.leader_monitor.observe_log_write(duration);
