@@ -283,7 +283,9 @@ impl Executor {
             // A simulation must not depend on the real time.
             _ if self.speculator.pool.shuffle_seed.is_some() => Duration::from_secs(1),
             // All turns have run on this thread. A wait for a core must not start the timing of each one.
-            Some(timer) if !self.speculator.has_workers() => Duration::from_nanos(timer.measure_time().compute_total_ns()),
+            Some(timer) if !self.speculator.has_workers() => {
+                Duration::from_nanos(timer.measure_time().compute_total_ns())
+            }
             _ => start_time.elapsed(),
         };
         self.service_meter.finish_block(

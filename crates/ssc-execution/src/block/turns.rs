@@ -8,7 +8,7 @@ use crate::block::context::BlockContext;
 use crate::block::group_state::{GroupState, is_lane_blocked};
 use crate::guest::service_state::PREFETCHED_SERVICE_COUNT;
 use crate::lifecycle::run_task_during_upgrade;
-use crate::resources::cost::TASK_FUEL;
+use crate::resources::cost::{COOLDOWN_EXEMPT_READ_COUNT, TASK_FUEL};
 use crate::resources::service_meter::{TurnTimer, TurnWork};
 use crate::scheduler::QueueIndex;
 use crate::scheduler::task::Task;
@@ -125,10 +125,17 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
         work += task;
         let mut fuel = task.charged_fuel;
         if slowdown.is_slow() {
-            let duration_ns = slowdown.estimate_duration_ns(task.fuel, task.read_count);
-            context.state.costs.record_task(context.tree, &service, timer_time, duration_ns, context.limits.max_block_fuel);
+            let waiting_count = task.read_count.saturating_sub(COOLDOWN_EXEMPT_READ_COUNT);
+            let duration_ns = slowdown.estimate_duration_ns(task.fuel, waiting_count);
+            context.state.costs.record_task(
+                context.tree,
+                &service,
+                timer_time,
+                duration_ns,
+                context.limits.max_block_fuel,
+            );
             // The share of a service is one of time.
-            fuel = fuel.max(duration_ns);
+            fuel = fuel.max(slowdown.estimate_duration_ns(task.fuel, task.read_count));
         }
         context.state.scheduler.charge_fuel(index, fuel, context.limits.max_block_fuel);
         turn_fuel += fuel;

@@ -35,6 +35,9 @@ pub const SCHEMA_STEP_FUEL: u64 = 10;
 pub const LONG_TASK_DIVISOR: u64 = 8;
 /// A task of a slow service starts a cooldown if its estimated nanoseconds exceed `max_block_fuel` divided by this.
 pub const COOLDOWN_TASK_DIVISOR: u64 = 2;
+/// That estimate omits this many reads of the task. If so few take long, the disks are slow for all services, and cooldowns would
+/// only serialize waits that otherwise overlap.
+pub const COOLDOWN_EXEMPT_READ_COUNT: u64 = 32;
 /// A service is heavy in a block once its tasks have used more than `max_block_fuel` divided by this.
 pub const HEAVY_QUEUE_DIVISOR: u64 = 256;
 /// The further tasks of heavy services share `max_block_fuel` divided by this, plus as much as all other tasks use.

@@ -133,7 +133,9 @@ impl Costs {
             loaded_module_bytes: self.loaded_module_bytes,
             code_size_percent: self.code_size_percent.clamp(MIN_CODE_SIZE_PERCENT, 100),
             slow_services: services
-                .map(|(name, slowdown)| (name.clone(), Slowdown::new(slowdown.ns_per_fuel.into(), slowdown.read_wait_ns.into())))
+                .map(|(name, slowdown)| {
+                    (name.clone(), Slowdown::new(slowdown.ns_per_fuel.into(), slowdown.read_wait_ns.into()))
+                })
                 .collect(),
         }
     }

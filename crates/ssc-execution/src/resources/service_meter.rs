@@ -151,7 +151,14 @@ impl ServiceMeter {
     }
 
     /// Records a block that has taken `duration` for `fuel`. That is its wall time only if workers have run turns.
-    pub fn finish_block(&mut self, time: Timestamp, duration: Duration, fuel: u64, turn_times: TurnTimes, limits: &Limits) {
+    pub fn finish_block(
+        &mut self,
+        time: Timestamp,
+        duration: Duration,
+        fuel: u64,
+        turn_times: TurnTimes,
+        limits: &Limits,
+    ) {
         if duration > MIN_EXCESS_DURATION + Duration::from_nanos(fuel) {
             self.timing_end_time = time.add_ms(TIMING_DURATION_MS + 2 * duration.as_millis() as u64);
         }
@@ -217,11 +224,13 @@ mod tests {
         ] {
             for _ in 0..block_count {
                 time = time.add_ms(100);
-                let (mut times, slowdown) =
-                    (meter.begin_block(time), meter.list_slow_services().first().map(|entry| entry.1).unwrap_or_default());
+                let (mut times, slowdown) = (
+                    meter.begin_block(time),
+                    meter.list_slow_services().first().map(|entry| entry.1).unwrap_or_default(),
+                );
                 if fuel > 0 && times.find_clock(slowdown).is_some() {
                     let work = TurnWork { fuel, read_count: 1, charged_fuel: fuel };
-times.add_time(&name, TurnTime { cpu_ns: duration_ms * 1_000_000, wait_ns: 0 }, work);
+                    times.add_time(&name, TurnTime { cpu_ns: duration_ms * 1_000_000, wait_ns: 0 }, work);
                 }
                 meter.finish_block(time, Duration::from_millis(duration_ms), fuel, times, &Limits::default());
             }

@@ -361,7 +361,8 @@ pub fn run_seed(seed: u64, module: &'static [u8]) -> Cluster {
             }
             if seed % 2 == 1 && round % 30 == 10 && !cluster.groups[index].is_down {
                 let read_fuel = [2_000, 0, 2_000_000, 30_000][(round / 30 + index) % 4];
-                let slow_services = vec![(names[round / 30].parse().unwrap(), ssc_execution::Slowdown::new(32, read_fuel))];
+                let slow_services =
+                    vec![(names[round / 30].parse().unwrap(), ssc_execution::Slowdown::new(32, read_fuel))];
                 let warm_service_ids = Vec::from_iter((round as u64 / 30 % 2..20).step_by(2));
                 cluster.set_costs(
                     index,

@@ -89,17 +89,19 @@ fn slow_service_with_short_tasks_does_not_wait_for_the_cooldowns_of_others() {
 }
 
 #[test]
-fn reads_of_a_slow_service_start_a_cooldown_only_by_their_measured_waits() {
-    for (read_wait_ns, has_cooldown) in [(0, false), (1_000_000, false), (10_000_000, true)] {
+fn reads_of_a_slow_service_start_a_cooldown_only_if_they_are_many_and_wait() {
+    for (row_count, read_wait_ns, has_cooldown) in
+        [(20, 0, false), (20, 60_000_000, false), (80, 100_000, false), (80, 2_000_000, true)]
+    {
         let (mut cluster, [name]) = Cluster::with_services(build_limits(), [0]);
         let slow_services = vec![(name.parse().unwrap(), Slowdown::new(SLOWDOWN, read_wait_ns))];
-        // The reads of a task take about a fifth of a block.
+        // 20 reads take about a fifth of a block.
         let read_fuel = cluster.registry.limits.max_block_fuel / 100;
         cluster.set_costs(0, Costs { slow_services, read_fuel, ..Costs::default() });
-        cluster.call_update::<()>(&name, "set_numbers", (Vec::from_iter(0..20), 1));
+        cluster.call_update::<()>(&name, "set_numbers", (Vec::from_iter(0..row_count), 1));
         let id = cluster.submit_update(&name, "append", ("x",));
         cluster.run_rounds(1);
-        assert_eq!(!cluster.outcomes.contains_key(&id), has_cooldown, "read_wait_ns is {read_wait_ns}");
+        assert_eq!(!cluster.outcomes.contains_key(&id), has_cooldown, "{row_count} reads of {read_wait_ns} ns");
         cluster.drain_work();
         compare_variants(&cluster);
         cluster.finish_test();

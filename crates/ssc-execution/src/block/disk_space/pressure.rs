@@ -56,7 +56,13 @@ impl DiskState {
 
     /// Records that a task of `service` has written `written_bytes`, in a block with `budget_bytes` for all tasks.
     #[inline]
-    pub fn record_task_writes(&mut self, tree: &mut StateTree, service: &ServiceName, written_bytes: u64, budget_bytes: u64) {
+    pub fn record_task_writes(
+        &mut self,
+        tree: &mut StateTree,
+        service: &ServiceName,
+        written_bytes: u64,
+        budget_bytes: u64,
+    ) {
         if written_bytes <= self.repayment_bytes / DEBTOR_TASK_DIVISOR {
             if !self.debtors.is_empty() && self.debtors.remove(service) {
                 tree.delete(&Table::WriteDebtor.build_name_key(service));
@@ -107,7 +113,8 @@ impl BlockContext<'_> {
         }
         let disk = &mut self.state.disk;
         let flush_bytes = disk.compute_flush_bytes(self.limits);
-        let divisor = StateTree::MIN_CHECKPOINT_INTERVAL_BLOCKS * REPAYMENT_DIVISORS[usize::from(disk.exhaustion.is_some())];
+        let divisor =
+            StateTree::MIN_CHECKPOINT_INTERVAL_BLOCKS * REPAYMENT_DIVISORS[usize::from(disk.exhaustion.is_some())];
         disk.repayment_bytes = flush_bytes.div_ceil(divisor);
         // Without a merge, waiting frees no space.
         if !self.tree.has_finished_merges() {

@@ -177,7 +177,11 @@ fn merge_turns(
         run_turn(context, queues[index], budget)?;
         // A full block leaves the results of a worker unused.
         if time.compute_total_ns() > 0 && context.output.statistics.fuel_used > start_fuel {
-            context.output.turn_times.add_time(context.state.scheduler.get_service(queues[index]), time, TurnWork::default());
+            context.output.turn_times.add_time(
+                context.state.scheduler.get_service(queues[index]),
+                time,
+                TurnWork::default(),
+            );
         }
         if context.output.statistics.fuel_used - applied_fuel >= APPLY_INTERVAL_FUEL || index + 1 == jobs.len() {
             applied_fuel = context.output.statistics.fuel_used;

@@ -97,11 +97,14 @@ fn large_transaction_on_small_disks_delays_no_other_call() {
 fn backlogs_of_large_deletions_fit_small_disks_and_delay_no_other_call() {
     let (mut cluster, [writers @ .., probe]) = start_cluster([0; 7], &[0]);
     let rows = Parameters { key_step: 0x9e37_79b9, call_count: 2400, padding_bytes: 400, ..Default::default() };
-    let batches = (0..).map(|index| (&writers[index as usize % 6], Parameters { key: index * rows.call_count, ..rows }));
-    let batches = batches.take_while(|(writer, rows)| is_replied(&cluster.run_guest_update(writer, "write_rows", *rows)));
+    let batches =
+        (0..).map(|index| (&writers[index as usize % 6], Parameters { key: index * rows.call_count, ..rows }));
+    let batches =
+        batches.take_while(|(writer, rows)| is_replied(&cluster.run_guest_update(writer, "write_rows", *rows)));
     let batches = Vec::from_iter(batches);
     assert!(batches.len() >= 2 * writers.len());
-    let ids = Vec::from_iter(batches.iter().map(|(writer, rows)| cluster.submit_guest_update(writer, "delete_rows", *rows)));
+    let ids =
+        Vec::from_iter(batches.iter().map(|(writer, rows)| cluster.submit_guest_update(writer, "delete_rows", *rows)));
     let mut block_counts = Vec::new();
     while !ids.iter().all(|id| cluster.outcomes.contains_key(id)) {
         let id = cluster.submit_guest_update(&probe, "send_calls", Parameters { callee: &probe, ..Default::default() });
