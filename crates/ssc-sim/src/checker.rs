@@ -18,7 +18,7 @@ use serde::Serialize;
 pub(crate) use self::draws::{check_coin_share, check_draws};
 pub(crate) use self::events::decode_grant;
 pub(crate) use self::files::{check_state_files, find_file_with_bytes};
-pub(crate) use self::history::{History, check_history};
+pub(crate) use self::history::{History, check_history, check_unfinished_history};
 pub(crate) use self::keys::check_key_file;
 pub(crate) use self::local_steps::check_timer_runs;
 pub(crate) use self::replicas::ReplicaChecker;

@@ -47,10 +47,24 @@ impl Cpu {
     }
 }
 
+thread_local! {
+    /// The time and the step of [`read_stepping_clock`]. A run uses one thread.
+    static STEPPING_CLOCK: Cell<(Duration, Duration)> = const { Cell::new((Duration::ZERO, Duration::ZERO)) };
+}
+
 /// A CPU clock that advances by 20 ms at each reading, so that every timed turn seems slow.
 pub fn read_stepping_clock() -> Duration {
-    thread_local!(static READING_COUNT: Cell<u32> = const { Cell::new(0) });
-    Duration::from_millis(20) * READING_COUNT.replace(READING_COUNT.get() + 1)
+    let (time, step) = STEPPING_CLOCK.get();
+    STEPPING_CLOCK.set((time + step, step));
+    time
+}
+
+pub fn start_stepping_clock() {
+    STEPPING_CLOCK.set((Duration::ZERO, Duration::from_millis(20)));
+}
+
+pub fn stop_stepping_clock() {
+    STEPPING_CLOCK.set((STEPPING_CLOCK.get().0, Duration::ZERO));
 }
 
 /// What a running process has spent and shown.

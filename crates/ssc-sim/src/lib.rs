@@ -36,8 +36,10 @@ mod scenario;
 mod scrub;
 mod shrink;
 mod simulation;
-mod slow_reads;
+mod stream_attacks;
+mod throttles;
 mod timed_waits;
+mod unfinished_runs;
 mod upgrade;
 mod workload;
 
@@ -175,6 +177,11 @@ pub fn run_scrub_seed(seed: u64) -> SeedReport {
 /// Rolls a quorum of one group back, and lets a member return with the lost blocks.
 pub fn run_group_rollback_seed(seed: u64) -> SeedReport {
     run_simulation(seed, Simulation::run_group_rollback)
+}
+
+/// Lets one member in each of two groups withhold or forge slices, with the delays of `seed`.
+pub fn run_stream_attack_seed(seed: u64) -> SeedReport {
+    run_simulation(seed, |simulation| simulation.run_stream_attack(seed))
 }
 
 fn run_simulation(seed: u64, run: impl FnOnce(&mut Simulation) -> Result<(), Violation>) -> SeedReport {

@@ -15,8 +15,7 @@ const PURGE_COUNT: usize = 2;
 const TIMER_UPDATE_COUNT: usize = 3;
 /// A removal deletes 128 rows at once, and a block about 2,000. So only the larger count leaves dead rows for later blocks.
 const ROW_COUNTS: [u32; 2] = [400, 4096];
-/// The fuel of a block that the rows need, for each of them. With less, or with slow reads, they would delay
-/// their service for minutes.
+/// The fuel of a block that the rows need, for each of them. With less, they would delay their service for minutes.
 const MIN_BLOCK_FUEL_PER_ROW: u64 = 200;
 const MAX_AUDIT_COUNT: usize = 240;
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
@@ -111,7 +110,7 @@ impl Simulation {
         let service = self.random.draw_index(self.scenario.permanent_service_count);
         let (row_count, mut delay) = (ROW_COUNTS[usize::from(self.random.draw_bool(0.4))], Duration::ZERO);
         let min_block_fuel = u64::from(row_count) * MIN_BLOCK_FUEL_PER_ROW;
-        if self.scenario.has_slow_reads() || self.scenario.registry.limits.max_block_fuel < min_block_fuel {
+        if self.scenario.registry.limits.max_block_fuel < min_block_fuel {
             return;
         }
         for index in 0..ROW_UPDATE_COUNT {

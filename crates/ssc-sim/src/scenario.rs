@@ -117,7 +117,8 @@ impl Scenario {
             }),
         };
         let mut processes = scenario.create_processes(random, keys);
-        for process in processes.iter_mut().filter(|_| scenario.operation_count % 4 == 1) {
+        crate::cpu::start_stepping_clock();
+        for process in processes.iter_mut().filter(|_| scenario.has_slow_turns()) {
             process.config.settings.cpu_clock = Some(crate::cpu::read_stepping_clock);
         }
         for (index, process) in processes.iter().enumerate().filter(|_| scenario.has_slow_reads()) {
@@ -131,6 +132,11 @@ impl Scenario {
     /// Returns whether the replicas measure up to a second per read. One task then fills a block, or starts a cooldown.
     pub fn has_slow_reads(&self) -> bool {
         self.operation_count.is_multiple_of(3)
+    }
+
+    /// Returns whether the replicas measure 20 ms of CPU time per turn.
+    pub fn has_slow_turns(&self) -> bool {
+        self.operation_count % 4 == 1
     }
 
     pub fn get_service_group(&self, service: ServiceIndex) -> GroupId {

@@ -40,6 +40,8 @@ pub struct Simulation {
     /// The scheduled steps of growth.
     pub growth_step_count: usize,
     pub is_fault_phase: bool,
+    /// It stays set after a violation within an event, after which the run cannot continue.
+    pub is_handling_event: bool,
     /// When the fault phase of a shrink ends.
     pub fault_phase_end: Duration,
     pub replica_checker: ReplicaChecker,
@@ -66,6 +68,7 @@ impl Simulation {
             network: Network::default(),
             clients: Clients::default(),
             is_fault_phase: false,
+            is_handling_event: false,
             fault_phase_end: Duration::ZERO,
             growth_step_count: 0,
             trace_hasher: DefaultHasher::new(),
@@ -91,6 +94,14 @@ impl Simulation {
         tracing::debug!(scenario = ?self.scenario, settings = ?self.processes[0].config.settings);
         self.repair_all()?;
         self.deploy_services()?;
+        match self.run_phases() {
+            Ok(()) => check_history(&self.collect_history()?),
+            Err(violation) if self.is_handling_event => Err(violation),
+            Err(violation) => Err(self.append_history_check(violation)),
+        }
+    }
+
+    fn run_phases(&mut self) -> Result<(), Violation> {
         match self.scenario.outage_group {
             Some(group) => self.run_outage(group)?,
             None => self.run_fault_phase()?,
@@ -121,12 +132,11 @@ impl Simulation {
         self.check_excusal()?;
         self.run_paused_move_phase()?;
         self.run_clock_phase()?;
-        self.check_read_fuel()?;
-        check_history(&self.collect_history()?)
+        self.check_reported_costs()
     }
 
     /// Checks the delay of the first message on an idle stream, if the only faulty replicas are those that attack streams.
-    fn check_stream_delay(&mut self) -> Result<(), Violation> {
+    pub fn check_stream_delay(&mut self) -> Result<(), Violation> {
         let behaviours = self.list_behaviours();
         let is_stream_attack =
             |behaviour: &Behaviour| matches!(behaviour, Behaviour::SliceWithholder | Behaviour::SliceForger);
@@ -304,7 +314,9 @@ impl Simulation {
         for service in 0..self.scenario.permanent_service_count {
             self.schedule_operation(Duration::ZERO, Operation::ListJournal(service));
         }
-        self.wait_for_operations("the audit")?;
+        self.wait_until(Property::Liveness, "the audit", |simulation| {
+            simulation.clients.records[first_audit..].iter().all(|record| record.completion.is_some())
+        })?;
         let mut records = std::mem::take(&mut self.clients.records);
         let mut journals = Vec::new();
         for audit in records.split_off(first_audit) {
@@ -365,6 +377,7 @@ impl Simulation {
 
     pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
         let end_time = self.queue.get_time() + duration;
+        self.is_handling_event = true;
         while let Some(event) = self.queue.pop_event(end_time) {
             match event {
                 Event::Step(process) => self.step_process(process)?,
@@ -391,6 +404,7 @@ impl Simulation {
                 Event::Repair(repair) => self.apply_repair(repair)?,
             }
         }
+        self.is_handling_event = false;
         Ok(())
     }
 }

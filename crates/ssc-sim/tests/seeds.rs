@@ -47,8 +47,16 @@ fn fixed_seeds_keep_all_promises_and_reach_the_rare_states() {
         "imported_key_of_suspended_update",
     ];
     let clock_names = ["ForwardClockStep", "BackwardClockStep", "LongOutage", "block_time_corrected"];
-    let controller_names =
-        ["leader_streams", "pacing", "standby", "resignation", "reduced_window", "read_fuel", "slow_service"];
+    let controller_names = [
+        "leader_streams",
+        "pacing",
+        "standby",
+        "resignation",
+        "reduced_window",
+        "read_fuel",
+        "slow_service",
+        "slow_service_check",
+    ];
     let mut missing_names = [&names[..], &controller_names, &workload_names, &membership_names, &clock_names].concat();
     // Any change of timing alters the later draws of a seed, so the first range misses a state at some commits.
     for seeds in [0..48, 48..96, 96..144] {

@@ -48,21 +48,9 @@ struct HistoryChecker<'a> {
 }
 
 /// Checks all properties that clients can observe.
-pub fn check_history(history @ History { records, journals, forgeries, .. }: &History) -> Result<(), Violation> {
+pub fn check_history(history @ History { records, journals, .. }: &History) -> Result<(), Violation> {
     let keyed_updates = check_idempotency(history)?;
-    let known_lengths = vec![Vec::new(); journals.len()];
-    let (unexplained, call_indices, tail_calls) = Default::default();
-    let mut checker = HistoryChecker { journals, forgeries, unexplained, known_lengths, call_indices, tail_calls };
-    for (service, journal) in journals.iter().enumerate() {
-        for (index, entry) in journal.iter().enumerate() {
-            let previous = checker.unexplained.insert((entry.id, entry.kind), (service, index));
-            require!(
-                previous.is_none() || entry.kind == EntryKind::Repeated,
-                Property::ExactlyOnce,
-                "{entry:?} occurs twice"
-            );
-        }
-    }
+    let mut checker = HistoryChecker::new(history)?;
     let updates = records.iter().filter(|record| matches!(record.operation, Operation::Update { .. }));
     for record in updates.chain(keyed_updates) {
         if let Some(invocation) = record.operation.get_invocation()
@@ -89,6 +77,45 @@ pub fn check_history(history @ History { records, journals, forgeries, .. }: &Hi
     Ok(())
 }
 
+/// Checks what holds also while operations and calls are open: nothing has run twice, each answered update has run if and only if
+/// its outcome says so, and the answered reads were fresh and durable.
+pub fn check_unfinished_history(history: &History) -> Result<(), Violation> {
+    let mut history = history.clone();
+    history.records.retain(|record| record.completion.is_some());
+    check_idempotency(&history)?;
+    let mut checker = HistoryChecker::new(&history)?;
+    for record in &history.records {
+        if let Operation::Update { invocation, .. } = &record.operation
+            && !checker.is_transient(invocation)
+        {
+            // The journals are read at different times, so those of its callees may lack their entries.
+            checker.check_start(record, invocation, |checker, known_time| {
+                Ok(checker.take_entry(invocation.service, invocation.id, EntryKind::Started, known_time))
+            })?;
+        }
+    }
+    checker.check_reads(&history.records, Vec::new())?;
+    super::local_steps::check_rows(&history.records)
+}
+
+impl<'a> HistoryChecker<'a> {
+    fn new(History { journals, forgeries, .. }: &'a History) -> Result<Self, Violation> {
+        let mut unexplained = BTreeMap::new();
+        for (service, journal) in journals.iter().enumerate() {
+            for (index, entry) in journal.iter().enumerate() {
+                let previous = unexplained.insert((entry.id, entry.kind), (service, index));
+                require!(
+                    previous.is_none() || entry.kind == EntryKind::Repeated,
+                    Property::ExactlyOnce,
+                    "{entry:?} occurs twice"
+                );
+            }
+        }
+        let (known_lengths, (call_indices, tail_calls)) = (vec![Vec::new(); journals.len()], Default::default());
+        Ok(Self { journals, forgeries, unexplained, known_lengths, call_indices, tail_calls })
+    }
+}
+
 impl HistoryChecker<'_> {
     /// Returns the index of an entry in the journal of `service`, which a client knew to exist from `known_time` on.
     fn take_entry(
@@ -105,10 +132,24 @@ impl HistoryChecker<'_> {
     }
 
     fn check_update(&mut self, record: &Record, invocation: &Invocation) -> Result<(), Violation> {
+        self.check_start(record, invocation, |checker, known_time| checker.check_invocation(invocation, known_time))?;
+        match record.get_reply().filter(|reply| !(invocation.is_anonymous && **reply == DUPLICATE_REPLY)) {
+            Some(value) => self.check_tail_results(invocation, &decode_tail_results(value)),
+            None => Ok(()),
+        }
+    }
+
+    /// Checks that the outcome of `record` agrees with the index of its start, which `take_start` returns.
+    fn check_start(
+        &mut self,
+        record: &Record,
+        invocation: &Invocation,
+        take_start: impl FnOnce(&mut Self, Option<Duration>) -> Result<Option<usize>, Violation>,
+    ) -> Result<(), Violation> {
         let (id, (outcome, time)) = (invocation.id, record.completion.as_ref().expect("all operations are answered"));
         let is_duplicate = invocation.is_anonymous && record.get_reply().is_some_and(|reply| reply == DUPLICATE_REPLY);
         let known_time = record.get_reply().filter(|_| !is_duplicate).map(|_| *time);
-        let start_index = self.check_invocation(invocation, known_time)?;
+        let start_index = take_start(self, known_time)?;
         let has_not_run = *outcome == RequestOutcome::Expired || record.is_rejected_for(RejectionReason::ServicePaused);
         self.take_entry(invocation.service, id, EntryKind::Repeated, None);
         let entries = self.journals[invocation.service].iter();
@@ -130,7 +171,6 @@ impl HistoryChecker<'_> {
                     "update {id} replied {:?}, and has index {start_index:?}",
                     decode_reply_words(value)
                 );
-                self.check_tail_results(invocation, &decode_tail_results(value))?;
             }
             RequestOutcome::Unknown(_) => {}
             RequestOutcome::Completed(CallOutcome::Failed(failure))
