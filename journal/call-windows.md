@@ -72,7 +72,7 @@ Three guesses were wrong: a repair repeats the report of an arrival, it frees th
 | 20 idle groups on one file system, after two moves | 3 blocks per group in 30 s, as in version 3 |
 | Seeds 20 to 139 of the random pauses | A probe exceeds 200 blocks in 31, 44, 63 and 108. In version 3 it does in 63, 86 and 124, and seed 113 exceeds the size of the files |
 
-The probes of 31, 44 and 63 end after 227 to 287 blocks, of which over 90% repay a write debt. That wait stays.
+The probes of 31, 44 and 63 end after 227 to 287 blocks, of which over 90% repay a write debt. [That is fixed](bugs/write-debt-stops-all-tasks.md).
 
 | Replaced test | Verdict |
 |---|---|
