@@ -201,35 +201,6 @@ fn schema_query_reencodes_the_items_of_each_encoded_type() {
     assert!(results[2].is_err());
 }
 
-/// The expected failure of flint-5. An upgrade compares the results of both modules.
-#[test]
-#[should_panic(expected = "both defaults give the same result")]
-fn schema_query_shows_the_change_of_a_default_that_both_modules_omit() {
-    #[derive(Serialize, Deserialize)]
-    struct Order<const TAX: u8> {
-        #[serde(default = "Order::<TAX>::get_default_tax", skip_serializing_if = "Order::<TAX>::is_default_tax")]
-        tax: u8,
-    }
-    impl<const TAX: u8> Order<TAX> {
-        fn get_default_tax() -> u8 {
-            TAX
-        }
-
-        fn is_default_tax(tax: &u8) -> bool {
-            *tax == TAX
-        }
-
-        fn reencode_empty_map() -> Vec<u8> {
-            let mut writer = schema::SchemaWriter::new("Service");
-            <Encoded<Self> as ssc_sdk::Encode>::describe_type(&mut writer);
-            writer.into_reply(|| b"\x82\x81\x82\x00\x41\xa0\xf4".to_vec())
-        }
-    }
-    let replies = [Order::<19>::reencode_empty_map(), Order::<0>::reencode_empty_map()];
-    assert!(cbor::decode::<Vec<Result<&[u8], String>>>(&replies[0]).unwrap()[0].is_ok());
-    assert_ne!(replies[0], replies[1], "both defaults give the same result");
-}
-
 #[test]
 fn float_in_a_message_accepts_a_wide_integer_that_converts_exactly() {
     let (schema, node) = describe_type::<f64>();

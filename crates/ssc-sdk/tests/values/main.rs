@@ -5,6 +5,7 @@ mod decoding;
 mod definitions;
 mod model;
 mod mutation;
+mod omitted_fields;
 mod properties;
 mod slots;
 mod versions;

@@ -5,12 +5,14 @@
 //! sends without a schema, such as an integer for a float.
 
 mod deserializer;
+mod omitted_fields;
 mod reader;
 mod round_trip;
 mod serializer;
 
 use std::fmt;
 
+pub use omitted_fields::{OmittedValues, UNKNOWN_OMISSION_PREFIX};
 pub use reader::{Head, Reader};
 pub(crate) use round_trip::encode_reversibly;
 use serde::de::{self, Expected, Unexpected};

@@ -2,6 +2,7 @@
 
 use serde::ser::{self, Serialize};
 
+use super::omitted_fields::{FieldId, TracedItem};
 use super::{
     ARRAY, BREAK, Error, MAP, MAX_DEPTH, NULL, RAW_ITEM_NAME, SOME_HEAD, decode, describe_excess_depth, try_encode,
 };
@@ -16,6 +17,8 @@ type Status = Result<(), Error>;
 pub(super) struct Serializer {
     encoder: Encoder,
     remaining_depth: u32,
+    /// It is set while it builds a [`TracedItem`].
+    omissions: Option<Vec<(usize, FieldId)>>,
 }
 
 /// An array or a map that has not ended.
@@ -24,11 +27,19 @@ pub(super) struct Container<'a> {
     is_indefinite: bool,
     /// Whether it is the content of an enum variant, whose map ends with it.
     is_variant: bool,
+    /// That of a struct or its variant.
+    name: &'static str,
 }
 
 impl Serializer {
     pub fn new() -> Self {
-        Self { encoder: Encoder::new(Destination::Argument), remaining_depth: MAX_DEPTH }
+        Self { encoder: Encoder::new(Destination::Argument), remaining_depth: MAX_DEPTH, omissions: None }
+    }
+
+    pub fn trace_value<T: Serialize>(value: &T) -> Result<TracedItem, Error> {
+        let mut serializer = Self { omissions: Some(Vec::new()), ..Self::new() };
+        value.serialize(&mut serializer)?;
+        Ok(TracedItem { omissions: serializer.omissions.take().unwrap_or_default(), bytes: serializer.into_bytes() })
     }
 
     pub fn into_bytes(mut self) -> Vec<u8> {
@@ -54,7 +65,13 @@ impl Serializer {
             Some(count) => self.encoder.write_head(major_type, count as u64),
             None => self.encoder.write_raw(&[major_type | INDEFINITE_LENGTH]),
         }
-        Ok(Container { serializer: self, is_indefinite: count.is_none(), is_variant: false })
+        Ok(Container { serializer: self, is_indefinite: count.is_none(), is_variant: false, name: "" })
+    }
+
+    /// Starts a struct or a sequence.
+    #[inline]
+    fn start_traced_container(&mut self, major_type: u8, count: Option<usize>) -> Result<Container<'_>, Error> {
+        self.start_container(major_type, count.filter(|_| self.omissions.is_none()))
     }
 
     fn start_variant(&mut self, variant: &str) -> Status {
@@ -140,7 +157,7 @@ impl<'a> ser::Serializer for &'a mut Serializer {
     }
 
     fn serialize_seq(self, count: Option<usize>) -> Result<Container<'a>, Error> {
-        self.start_container(ARRAY, count)
+        self.start_traced_container(ARRAY, count)
     }
 
     fn serialize_tuple(self, count: usize) -> Result<Container<'a>, Error> {
@@ -160,13 +177,19 @@ impl<'a> ser::Serializer for &'a mut Serializer {
         self.start_container(MAP, count)
     }
 
-    fn serialize_struct(self, _: &str, count: usize) -> Result<Container<'a>, Error> {
-        self.start_container(MAP, Some(count))
+    fn serialize_struct(self, name: &'static str, count: usize) -> Result<Container<'a>, Error> {
+        Ok(Container { name, ..self.start_traced_container(MAP, Some(count))? })
     }
 
-    fn serialize_struct_variant(self, _: &str, _: u32, variant: &str, count: usize) -> Result<Container<'a>, Error> {
+    fn serialize_struct_variant(
+        self,
+        _: &str,
+        _: u32,
+        variant: &'static str,
+        count: usize,
+    ) -> Result<Container<'a>, Error> {
         self.start_variant(variant)?;
-        Ok(Container { is_variant: true, ..self.start_container(MAP, Some(count))? })
+        Ok(Container { is_variant: true, name: variant, ..self.start_traced_container(MAP, Some(count))? })
     }
 
     fn is_human_readable(&self) -> bool {
@@ -185,7 +208,15 @@ macro_rules! implement_container {
             fn $method<T: Serialize + ?Sized>(&mut self, $($field_name: &'static str,)? item: &T) -> Status {
                 $(self.serializer.write_scalar($field_name)?;)?
                 item.serialize(&mut *self.serializer)
-            })*
+            }
+
+            $(#[inline]
+            fn skip_field(&mut self, $field_name: &'static str) -> Status {
+                if let Some(omissions) = &mut self.serializer.omissions {
+                    omissions.push((self.serializer.encoder.get_length(), (self.name, $field_name)));
+                }
+                Ok(())
+            })?)*
 
             #[inline]
             fn end(self) -> Status {

@@ -155,9 +155,9 @@ impl<T: Serialize + DeserializeOwned> Encode for Encoded<T> {
     }
 
     fn describe_type(schema: &mut SchemaWriter) {
-        schema.write_encoded_type(|item, is_write| {
+        schema.write_encoded_type(|item, is_write, omitted_values| {
             if !is_write {
-                return cbor::try_encode(&cbor::decode::<T>(item)?);
+                return omitted_values.reencode_item::<T>(item);
             }
             let rewritten = Dynamic::from_bytes(item).and_then(|item| Self::new(&Self::from(item).decode_value()?));
             rewritten.map(|item| item.0.bytes).map_err(de::Error::custom)

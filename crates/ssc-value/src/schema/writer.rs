@@ -19,8 +19,8 @@ pub(super) const EXPORTED_TYPE_TAG: usize = 5;
 /// stands for an `Encoded<T>`, and that of [`TypeTag::Tuple`] for a `TailCall`. That of the service type says that all of them have one.
 pub(super) const MARK_BYTES: usize = 9;
 
-/// Decodes an item as a serde type, and encodes the result. With `true`, it also has the checks of a write.
-pub type Reencode = fn(&[u8], bool) -> Result<Vec<u8>, cbor::Error>;
+/// Decodes an item as a serde type, and encodes the result. With `true`, it has the checks of a write, and otherwise the omitted fields.
+pub type Reencode = fn(&[u8], bool, &mut cbor::OmittedValues) -> Result<Vec<u8>, cbor::Error>;
 /// Returns the reply to an argument of the schema query, if that has items to re-encode.
 type AnswerQuery = fn(&[Reencode], &[u8]) -> Option<Vec<u8>>;
 
@@ -28,8 +28,13 @@ type AnswerQuery = fn(&[Reencode], &[u8]) -> Option<Vec<u8>>;
 /// has a `Result` for each item.
 fn reencode_items(reencoders: &[Reencode], argument: &[u8]) -> Option<Vec<u8>> {
     let (items, is_write): (Vec<(usize, &[u8])>, bool) = cbor::decode(argument).ok()?;
+    let mut omitted_values = Vec::from_iter(reencoders.iter().map(|_| cbor::OmittedValues::default()));
     let results = items.into_iter().map(|(index, item)| {
-        Some(reencoders.get(index)?(item, is_write).map(Bytes).map_err(cbor::Error::into_message))
+        Some(
+            reencoders.get(index)?(item, is_write, &mut omitted_values[index])
+                .map(Bytes)
+                .map_err(cbor::Error::into_message),
+        )
     });
     Some(cbor::encode(&results.collect::<Option<Vec<_>>>()?))
 }

@@ -2,6 +2,7 @@
 //!
 //! An item passes if the result equals that of the deployed module: a client can store any item, and an
 //! [earlier upgrade](super::review) may have confirmed a change. Without such a result, it must equal the item.
+//! The results include the fields that serde omits. An item never passes if a module cannot tell the value of one.
 
 use ssc_runtime::End;
 use ssc_types::{Bytes, Digest, Domain, ServiceName};
@@ -112,18 +113,23 @@ impl Reencoder<'_, '_> {
         let mut old_results = self.reencode_items(old_module_id, old_items)?.unwrap_or_default().into_iter();
         for (item, result) in items.iter().zip(results) {
             let old_result = item.type_indices.1.and_then(|_| old_results.next());
+            let unknown_omission = (old_result.iter().chain([&result])).find_map(|result| {
+                result.as_ref().err().filter(|cause| cause.starts_with(cbor::UNKNOWN_OMISSION_PREFIX))
+            });
             let is_unchanged = match (&old_result, &result) {
+                _ if unknown_omission.is_some() => false,
                 (Some(Ok(old)), Ok(new)) => self.is_equivalent(old, new),
                 (_, Ok(new)) => self.is_equivalent(new, &item.bytes),
                 (old, Err(_)) => matches!(old, Some(Err(_))),
             };
             if !is_unchanged && !self.is_deleted(service_id, item)? {
-                let change = match (result, old_result) {
+                let change = match (&result, &old_result) {
+                    _ if let Some(cause) = unknown_omission => truncate_error(cause).into(),
                     (Ok(new), Some(Ok(old))) => {
-                        format!("would read as {} instead of {}", format_item(&new), format_item(&old))
+                        format!("would read as {} instead of {}", format_item(new), format_item(old))
                     }
-                    (Ok(bytes), _) => format!("would read as {}", format_item(&bytes)),
-                    (Err(cause), _) => format!("would not decode: {}", truncate_error(&cause)),
+                    (Ok(bytes), _) => format!("would read as {}", format_item(bytes)),
+                    (Err(cause), _) => format!("would not decode: {}", truncate_error(cause)),
                 };
                 return Ok(Some((item, change)));
             }

@@ -70,18 +70,46 @@ fn timer_that_needs_an_undone_module_refuses_a_complete_export_and_an_upgrade_th
     fixture.finish_test();
 }
 
+/// Lets the sleeper of [`undo_beside_sleeper`] run, and replaces the service with its incomplete export.
+fn reimport_after_sleeper(fixture: &mut Fixture) {
+    fixture.skip_hour();
+    fixture.cluster.run_rounds(3);
+    let snapshot: SnapshotDescription =
+        decode_reply(&fixture.run_command(Command::StartExport { allows_incomplete: true }));
+    let pages = export::read_pages(&mut fixture.cluster, &fixture.service, snapshot.id, |_| {});
+    decode_reply::<()>(&fixture.run_command(Command::ForceDelete));
+    decode_reply::<()>(&fixture.run_import(&(snapshot, pages)));
+}
+
+#[test]
+fn imported_timer_of_an_undone_module_is_not_rounded() {
+    let [narrow, wide] = [32, 64].map(|bits| format!("trace(id: u8, item: {{rates: list f{bits}}}): unit"));
+    for (later_declarations, expected_trace) in [
+        (None, vec![(0, 0)]),
+        (Some(format!("{narrow} others: u8")), vec![(0, 2)]),
+        (Some(wide.clone()), vec![(0, 2), (1, 2)]),
+    ] {
+        let timers =
+            [(0, 0.5), (1, 0.1)].map(|(id, rate)| SetTimer(build_trace(json!([id, {"rates": [rate]}])), HOUR_MS));
+        let mut fixture = undo_beside_sleeper(&narrow, &wide, |_| timers.to_vec());
+        reimport_after_sleeper(&mut fixture);
+        if let Some(declarations) = later_declarations {
+            decode_reply::<()>(&fixture.run_upgrade(&declarations));
+        }
+        fixture.skip_hour();
+        fixture.cluster.drain_work();
+        assert_eq!(fixture.read_trace(), expected_trace);
+        let errors = fixture.cluster.describe_service(&fixture.service).errors;
+        assert_eq!(errors.failed_timer_count, 2 - expected_trace.len() as u64);
+    }
+}
+
 #[test]
 fn imported_timer_that_needs_an_undone_module_fails_unless_a_module_reads_it() {
     for is_extended_again in [false, true] {
         let timers = build_extended_calls(0).into_iter().map(|timer| SetTimer(timer, HOUR_MS));
         let mut fixture = undo_beside_sleeper(FIRST, EXTENDED, |_| timers.collect());
-        fixture.skip_hour();
-        fixture.cluster.run_rounds(3);
-        let snapshot: SnapshotDescription =
-            decode_reply(&fixture.run_command(Command::StartExport { allows_incomplete: true }));
-        let pages = export::read_pages(&mut fixture.cluster, &fixture.service, snapshot.id, |_| {});
-        decode_reply::<()>(&fixture.run_command(Command::ForceDelete));
-        decode_reply::<()>(&fixture.run_import(&(snapshot, pages)));
+        reimport_after_sleeper(&mut fixture);
         if is_extended_again {
             decode_reply::<()>(&fixture.run_upgrade(EXTENDED));
         }

@@ -127,6 +127,21 @@ pub fn build_slow_writer(declarations: &str, version: u32) -> &'static [u8] {
     replace_schema_query(declarations, version, query)
 }
 
+/// Like [`build_guest`], for one `encoded` item, whose re-encoding fails with `cause`.
+pub fn build_failing_reencoder(declarations: &str, version: u32, cause: &str) -> &'static [u8] {
+    let reply = encode_cbor(&json!([{"Err": cause}]));
+    let query = format!(
+        r#"(data (i32.const 0x60000) "{}")
+        (func (export "ssc_query___schema")
+          (if (i32.eq (call $get_argument (i32.const 0x40000) (i32.const 0x20000)) (i32.const 1)) (then (return (call $describe_schema))))
+          (call $reply (i32.const 0x60000) (i32.const {}) (i32.const 0)))
+        (func $describe_schema"#,
+        escape_bytes(&reply),
+        reply.len()
+    );
+    replace_schema_query(declarations, version, &query)
+}
+
 fn replace_schema_query(declarations: &str, version: u32, query: &str) -> &'static [u8] {
     let text = build_guest_text(declarations, version).replace(r#"(func (export "ssc_query___schema")"#, query);
     wat::parse_str(text).unwrap().leak()

@@ -1,6 +1,6 @@
 //! The data that decodes, but whose meaning an upgrade may change: that of a port, and each `Encoded<T>`.
 
-use super::guest::{build_reencoding_guest, build_slow_writer};
+use super::guest::{build_failing_reencoder, build_reencoding_guest, build_slow_writer};
 use super::*;
 
 fn confirm_paths(upgrade: &Upgrade, paths: &[&str]) -> Command {
@@ -81,6 +81,22 @@ fn upgrade_refuses_an_encoded_item_that_it_changes_until_that_is_confirmed() {
     let identity = fixture.upload_reencoder(declarations, 9);
     assert_conflict(fixture.run_command(Command::Upgrade(identity)), "would read as 9 instead of 5");
     fixture.finish_test();
+}
+
+#[test]
+fn encoded_item_needs_a_confirmation_if_either_module_omits_an_unknown_value() {
+    let cause = format!("{} `Order.tax`", ssc_value::cbor::UNKNOWN_OMISSION_PREFIX);
+    let build_module = |version, is_unknown| match is_unknown {
+        true => build_failing_reencoder("items: encoded", version, &cause),
+        false => build_reencoding_guest("items: encoded", version, 9),
+    };
+    for (is_old_unknown, is_new_unknown) in [(true, true), (true, false), (false, true)] {
+        let mut fixture = Fixture::with_module(build_module(0, is_old_unknown));
+        fixture.run_script([Put(0, json!(1))]);
+        let upgrade = Upgrade::new(fixture.cluster.upload_module(build_module(1, is_new_unknown)), Bytes::new());
+        assert_conflict(fixture.run_command(Command::Upgrade(upgrade.clone())), &format!("0x00000000 {cause}"));
+        decode_reply::<()>(&fixture.run_command(confirm_paths(&upgrade, &["items.Encoded"])));
+    }
 }
 
 #[test]

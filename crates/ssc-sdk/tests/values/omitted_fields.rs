@@ -1,0 +1,181 @@
+//! What the schema query shows of the fields of an `Encoded<T>` that `skip_serializing_if` omits. An upgrade compares that.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use ssc_value::cbor::{self, OmittedValues, UNKNOWN_OMISSION_PREFIX};
+use ssc_value::{Encode, Encoded, schema};
+
+#[derive(Serialize, Deserialize)]
+struct Order<const TAX: u8> {
+    #[serde(default = "get_tax::<TAX>", skip_serializing_if = "is_tax::<TAX>")]
+    tax: u8,
+}
+
+fn get_tax<const TAX: u8>() -> u8 {
+    TAX
+}
+
+fn is_tax<const TAX: u8>(tax: &u8) -> bool {
+    *tax == TAX
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+fn reencode_item<T: Serialize + DeserializeOwned>(item: &Value) -> Result<Value, String> {
+    let result = OmittedValues::default().reencode_item::<T>(&cbor::encode(item));
+    result.map(|bytes| cbor::decode(&bytes).unwrap()).map_err(cbor::Error::into_message)
+}
+
+/// Returns the result of the schema query for an empty map.
+fn query_empty_map<T: Serialize + DeserializeOwned>() -> Result<Value, String> {
+    let mut writer = schema::SchemaWriter::new("Service");
+    Encoded::<T>::describe_type(&mut writer);
+    let reply = writer.into_reply(|| b"\x82\x81\x82\x00\x41\xa0\xf4".to_vec());
+    cbor::decode::<Vec<Result<&[u8], String>>>(&reply).unwrap().remove(0).map(|bytes| cbor::decode(bytes).unwrap())
+}
+
+#[test]
+fn schema_query_shows_the_change_of_a_default_that_both_modules_omit() {
+    assert_eq!(query_empty_map::<Order<19>>(), Ok(json!({"tax": 19})));
+    assert_eq!(query_empty_map::<Order<0>>(), Ok(json!({"tax": 0})));
+    assert!(
+        query_empty_map::<Order<200>>().unwrap_err().starts_with(&format!("{UNKNOWN_OMISSION_PREFIX} `Order.tax`"))
+    );
+}
+
+#[test]
+fn structs_of_one_name_do_not_share_an_omitted_value() {
+    let error = reencode_item::<(Order<19>, Order<0>)>(&json!([{}, {}])).unwrap_err();
+    assert!(error.starts_with(UNKNOWN_OMISSION_PREFIX), "{error}");
+}
+
+#[test]
+fn omitted_struct_is_unknown_because_an_empty_map_hides_its_defaults() {
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    #[serde(default)]
+    struct Rates {
+        tax: u8,
+    }
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    #[serde(default, deny_unknown_fields)]
+    struct StrictRates {
+        tax: u8,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Invoice<T: Default + PartialEq> {
+        #[serde(default, skip_serializing_if = "is_default")]
+        rates: T,
+    }
+    for result in [query_empty_map::<Invoice<Rates>>(), query_empty_map::<Invoice<StrictRates>>()] {
+        assert!(result.unwrap_err().starts_with(UNKNOWN_OMISSION_PREFIX));
+    }
+    assert_eq!(query_empty_map::<Invoice<BTreeMap<String, Option<u8>>>>(), Ok(json!({"rates": {}})));
+}
+
+/// The expected failure of flint-5. Serde reports no omission in or beside a flattened field.
+#[test]
+#[should_panic(expected = "both defaults give the same result")]
+fn schema_query_shows_the_change_of_an_omitted_default_in_a_flattened_struct() {
+    #[derive(Serialize, Deserialize)]
+    struct Invoice<const TAX: u8> {
+        #[serde(flatten)]
+        order: Order<TAX>,
+    }
+    assert_ne!(query_empty_map::<Invoice<19>>(), query_empty_map::<Invoice<0>>(), "both defaults give the same result");
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+enum Priority {
+    Low,
+    #[default]
+    Normal,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Task {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    note: Option<String>,
+    #[serde(skip_serializing_if = "is_default")]
+    priority: Priority,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    steps: Vec<Step>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    subtasks: BTreeMap<String, (u8, Task)>,
+    #[serde(skip_serializing_if = "is_default")]
+    is_done: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type")]
+enum Step {
+    Order(Order<19>),
+    Run {
+        #[serde(default, skip_serializing_if = "String::is_empty")]
+        command: String,
+        task: Task,
+    },
+}
+
+/// Returns a random [`Task`] without its omitted fields, and with those that are not null.
+fn generate_task(draw_number: &mut impl FnMut(u64) -> u64, depth: u64) -> [Value; 2] {
+    let (mut steps, mut subtasks) = ([json!([]), json!([])], [json!({}), json!({})]);
+    for index in 0..draw_number(2 * depth + 1) {
+        let (tasks, kind) = (generate_task(draw_number, depth - 1), draw_number(4));
+        for (is_complete, task) in tasks.into_iter().enumerate() {
+            let step = match (kind, is_complete) {
+                (0, _) => {
+                    subtasks[is_complete][index.to_string()] = json!([index, task]);
+                    continue;
+                }
+                (1, 0) => json!({"type": "Order"}),
+                (1, _) => json!({"type": "Order", "tax": 19}),
+                (2, 0) => json!({"type": "Run", "task": task}),
+                _ => json!({"type": "Run", "command": if kind == 2 { "" } else { "ls" }, "task": task}),
+            };
+            steps[is_complete].as_array_mut().unwrap().push(step);
+        }
+    }
+    let (priority, is_done) = (["Low", "Normal"][draw_number(2) as usize], draw_number(2) == 0);
+    let defaults = [json!("Normal"), json!([]), json!({}), json!(false)];
+    let mut tasks = [0, 1].map(
+        |index| json!({"priority": priority, "steps": steps[index], "subtasks": subtasks[index], "is_done": is_done}),
+    );
+    tasks[0].as_object_mut().unwrap().retain(|_, value| !defaults.contains(value));
+    tasks
+}
+
+#[test]
+fn random_items_are_reencoded_with_all_omitted_values() {
+    for seed in 0..500u64 {
+        let mut state = seed;
+        let mut draw_number = |bound| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+            (state >> 33) % bound
+        };
+        let [stored, expected] = generate_task(&mut draw_number, 3);
+        assert_eq!(reencode_item::<Task>(&stored), Ok(expected), "seed {seed}");
+    }
+}
+
+#[test]
+fn long_collection_is_decoded_twice_however_many_candidates_are_tried() {
+    thread_local!(static DECODED_COUNT: Cell<usize> = const { Cell::new(0) });
+    #[derive(Serialize)]
+    struct Sample(u8);
+    impl<'a> Deserialize<'a> for Sample {
+        fn deserialize<D: serde::Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+            DECODED_COUNT.set(DECODED_COUNT.get() + 1);
+            u8::deserialize(deserializer).map(Self)
+        }
+    }
+    let item = json!([vec![1; 1000], vec![json!([1, {}]); 1000]]);
+    reencode_item::<(Vec<Sample>, Vec<(Sample, Order<19>)>)>(&item).unwrap();
+    assert!(DECODED_COUNT.get() < 2 * 2000 + 100, "{} samples were decoded", DECODED_COUNT.get());
+}
