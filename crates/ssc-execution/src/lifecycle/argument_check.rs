@@ -11,10 +11,10 @@
 use std::collections::BTreeSet;
 
 use ssc_types::{CallOutcome, Caller, MethodName, RejectionReason, ServiceName, StateError};
-use ssc_value::schema::{StepBudget, find_withdrawn_member};
+use ssc_value::schema::{StepBudget, find_rounded_float, find_withdrawn_member};
 
 use super::schema::InterfaceHistory;
-use super::type_cache::load_interface_history;
+use super::type_cache::{load_cached_schema, load_interface_history};
 use super::withdrawn_modules::select_own_module;
 use crate::block::context::BlockContext;
 use crate::moves::reject_earlier_argument;
@@ -45,14 +45,21 @@ pub fn check_task_argument(
         return Ok(Err(reject_earlier_argument(name, method)));
     }
     // An upgrade checks own work against the type of its writer. The history joins all earlier types, so it would reject more.
-    let is_checked = is_own && !history.unchecked_methods.contains(method.as_str());
-    let Some(parameters) = history.parameters.find_type(method.as_str()).filter(|_| !is_checked) else {
-        return Ok(Ok(service.module_id));
-    };
-    let mut budget = StepBudget::default();
-    let result = find_withdrawn_member(parameters, argument, &mut budget);
+    let is_unchecked_own = is_own && history.unchecked_methods.contains(method.as_str());
+    let (mut budget, mut mismatch) = (StepBudget::default(), None);
+    if let Some(parameters) = history.parameters.find_type(method.as_str()).filter(|_| !is_own || is_unchecked_own) {
+        mismatch = find_withdrawn_member(parameters, argument, &mut budget).unwrap_or_else(Some);
+    }
+    // The history has no width of a float, and only own work must not be rounded.
+    if is_unchecked_own
+        && mismatch.is_none()
+        && let Some(schema) = load_cached_schema(context, service.module_id)?.get_interface()
+        && let Some(method) = schema.find_method(method.as_str())
+    {
+        mismatch = find_rounded_float((schema, &method.parameters), argument, &mut budget).unwrap_or_else(Some);
+    }
     context.charge_fuel(budget.get_step_count() * SCHEMA_STEP_FUEL);
-    let Some(mismatch) = result.unwrap_or_else(Some) else { return Ok(Ok(service.module_id)) };
+    let Some(mismatch) = mismatch else { return Ok(Ok(service.module_id)) };
     let message = format!(
         "service {name} no longer reads all of the argument of `{method}`: {}; omit that member, or deploy a module that reads it",
         mismatch.describe_at("argument")

@@ -194,6 +194,7 @@ impl InterfaceHistory {
         self.parameters.has_hidden_members()
             || self.last_reinterpretation.is_some()
             || !self.withdrawn_modules.is_empty()
+            || !self.unchecked_methods.is_empty()
     }
 }
 

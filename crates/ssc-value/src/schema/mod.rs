@@ -24,7 +24,7 @@ pub use mismatch::{Mismatch, StepBudget};
 use serde::{Deserialize, Serialize};
 pub use value_check::{
     OpaqueParts, UnknownMembers, ValueSource, check_argument, check_recorded_argument, check_retyped_value,
-    check_value, find_withdrawn_member, list_opaque_argument_parts, list_opaque_parts,
+    check_value, find_rounded_float, find_withdrawn_member, list_opaque_argument_parts, list_opaque_parts,
 };
 pub use writer::{DescribeType, SchemaWriter, TypeTag};
 

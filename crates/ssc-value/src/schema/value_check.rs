@@ -95,6 +95,20 @@ pub fn find_withdrawn_member(
     budget.take_steps(0).map(|()| mismatch)
 }
 
+/// Returns where `parameters` would round a float in the argument `bytes` of a service. The error is an exceeded `budget`.
+pub fn find_rounded_float(
+    (schema, parameters): (&Schema, &[Field]),
+    bytes: &[u8],
+    budget: &mut StepBudget,
+) -> Result<Option<Mismatch>, Mismatch> {
+    let [rounding_result, exact_result] = [true, false].map(|may_round| {
+        let mut checker =
+            Checker { may_round, ..Checker::new(normalize_argument(bytes), ValueSource::Service, budget) };
+        checker.check_parameters(Record::from_parameters(schema, parameters), None)
+    });
+    budget.take_steps(0).map(|()| exact_result.err().filter(|_| rounding_result.is_ok()))
+}
+
 /// The parts of a value whose meaning the schema of their writer decides, and not their bytes. Defaults and arrays are listed only
 /// where the written type is unknown.
 #[derive(Debug, Default)]
@@ -251,6 +265,8 @@ struct Checker<'a, 'b> {
     opaque_parts: Option<OpaqueParts<'a>>,
     /// Whether the type that has written the current item is unknown.
     is_untyped: bool,
+    /// Whether a float in a message may be rounded.
+    may_round: bool,
 }
 
 impl<'a, 'b> Checker<'a, 'b> {
@@ -268,6 +284,7 @@ impl<'a, 'b> Checker<'a, 'b> {
             has_withdrawn_member: false,
             opaque_parts: None,
             is_untyped: false,
+            may_round: true,
         }
     }
 
@@ -462,7 +479,7 @@ impl<'a, 'b> Checker<'a, 'b> {
         let is_stored = self.is_stored();
         let may_round = match self.source {
             ValueSource::Closed => replaced.is_some_and(|replaced| *replaced.get_node() == Node::Float(32)),
-            _ => !is_stored,
+            _ => self.may_round && !is_stored,
         };
         // The SDK of version 4 reads no float from such an integer, so no upgrade may rely on that.
         if let (Node::Float(bits), Head::Tag(_), ValueSource::Service | ValueSource::Client) = (node, head, self.source)
