@@ -13,6 +13,7 @@
 //! | Large overwrites, calls, suspension and idempotency key of a new invocation | `Reserve` | It fails |
 //! | A large reply to a client | `Reserve` | The update fails; after an await, only its reply does |
 //! | Unacknowledged messages to one group | A share of `Reserve` | Its invocations wait: see [`responses`]. Moves to it fail |
+//! | Small writes of a small started invocation | `Files`, and an allowance | It waits |
 //! | Large writes of a started invocation or a timer | `Files` | It fails |
 //! | A large response | `Files` | It is replaced by a failure |
 //! | A handoff | `Files`, and a reservation at `Growth` | The move fails. If the disks shrink after that, the destination defers the message |
@@ -101,7 +102,7 @@ impl DiskDemand {
         }
     }
 
-    fn compute_added_bytes(self) -> u64 {
+    pub fn compute_added_bytes(self) -> u64 {
         self.written_bytes.max(self.growth_bytes.max(0) as u64) + self.retained_bytes
     }
 }

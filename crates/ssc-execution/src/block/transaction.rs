@@ -126,8 +126,10 @@ impl BlockContext<'_> {
             Entry::Resume(continuation) => Some(invocation.slots.compute_bytes_without_outcomes(continuation)),
             _ => None,
         };
-        let may_postpone = invocation.slots.has_drawn_value() && invocation.slots.get_tail_call().is_none();
-        let drawn_slots = may_postpone.then(|| invocation.slots.clone());
+        let has_drawn_value = invocation.slots.has_drawn_value();
+        let may_await_disks = previous_bytes.is_some_and(|bytes| self.may_await_disks(bytes, &invocation.slots));
+        let may_postpone = (has_drawn_value || may_await_disks) && invocation.slots.get_tail_call().is_none();
+        let previous_slots = may_postpone.then(|| invocation.slots.clone());
         let mut transaction = TransactionState {
             name,
             service,
@@ -156,6 +158,7 @@ impl BlockContext<'_> {
         let is_suspension = needs_suspension_space(&end, &frame, &limits);
         let verdict = self.compute_verdict(&limits, &mut transaction, entry, &frame, previous_bytes, end);
         let verdict = self.limit_idempotency_keys(&transaction, &frame, verdict)?;
+        let awaits_disks = may_await_disks && self.lacks_small_step_space(&transaction, &verdict);
         let verdict = self.limit_space(&transaction, &frame, verdict)?;
         self.write_log(&mut transaction, entry, &verdict)?;
         let (is_committed, is_ended) = (verdict.is_committed(), verdict.get_continuation().is_none());
@@ -165,7 +168,8 @@ impl BlockContext<'_> {
             *key = transaction.key;
         } else {
             self.discard_effects(&mut transaction, last_old_handle);
-            if let Some(slots) = drawn_slots.filter(|_| lacks_space(&verdict, is_suspension)) {
+            let is_postponed = awaits_disks || (has_drawn_value && lacks_space(&verdict, is_suspension));
+            if let Some(slots) = previous_slots.filter(|_| is_postponed) {
                 invocation.slots = self.postpone_resumption((name, service), *key, start.time, slots);
                 return Ok(StepEnd::Postponed(frame));
             }

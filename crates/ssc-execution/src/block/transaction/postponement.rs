@@ -1,14 +1,20 @@
-//! Repeats a transaction that would discard random bytes for lack of space.
+//! Repeats a transaction that lacks space. It is discarded, and its invocation resumes again from the same state after a sleep.
 //!
-//! **Invariant:** an invocation that has got a draw's value never fails for lack of space. Whoever can fill the group could
-//! otherwise choose which values count. Its transaction is discarded, and it resumes again from the same state after a sleep.
+//! # Invariants
+//!
+//! - An invocation that has got a draw's value never fails for lack of space. Whoever can fill the group could otherwise choose
+//!   which values count.
+//! - No resumption fails for lack of disk space if the invocation and the transaction each store at most [`SMALL_STEP_BYTES`]. It may
+//!   be a refund. A larger invocation can be what fills the disks, and a larger transaction may never fit.
 
 use ssc_runtime::End;
 use ssc_types::{CallOutcome, FailureReason, ServiceName, Timestamp};
 
 use crate::block::context::BlockContext;
+use crate::block::disk_space::{DiskLevel, SMALL_STEP_BYTES};
 use crate::calls::invocation::{Frame, SlotState, Slots};
 use crate::calls::verdict::Verdict;
+use crate::guest::host::TransactionState;
 use crate::resources::cost::SUSPENSION_FUEL;
 use crate::resources::work_limits::WorkLimits;
 use crate::scheduler::task::InvocationKey;
@@ -33,6 +39,20 @@ pub(super) fn lacks_space(verdict: &Verdict, needs_suspension_space: bool) -> bo
 }
 
 impl BlockContext<'_> {
+    /// Returns whether the disks can refuse a small transaction, and the invocation is small. It has `bytes` beside its outcomes.
+    #[inline]
+    pub(super) fn may_await_disks(&self, bytes: u64, slots: &Slots) -> bool {
+        !self.has_disk_space(DiskLevel::Files, SMALL_STEP_BYTES)
+            && bytes + slots.measure_untaken_outcomes() <= SMALL_STEP_BYTES
+    }
+
+    /// Returns whether the resumption `transaction` is small, and the disks refuse it.
+    #[cold]
+    pub(super) fn lacks_small_step_space(&self, transaction: &TransactionState, verdict: &Verdict) -> bool {
+        let demand = self.measure_demand(transaction, verdict);
+        demand.compute_added_bytes() <= SMALL_STEP_BYTES && self.check_disk_demand(demand, true).is_err()
+    }
+
     /// Returns the `slots` that the invocation `key` had before its discarded transaction, with one awaited sleep.
     #[cold]
     pub(super) fn postpone_resumption(

@@ -74,7 +74,7 @@ impl BlockContext<'_> {
         })
     }
 
-    fn measure_demand(&self, transaction: &TransactionState, verdict: &Verdict) -> DiskDemand {
+    pub(super) fn measure_demand(&self, transaction: &TransactionState, verdict: &Verdict) -> DiskDemand {
         let TransactionState { service, effects, slots, .. } = transaction;
         let suspended_bytes = match verdict {
             Verdict::Discard(_) => return DiskDemand::default(),

@@ -44,10 +44,18 @@
   (func $reply_value (call $reply (i32.const 0) (i32.load (global.get $value_bytes)) (i32.const 0)))
 
   (func (export "ssc_query_get_runs") (call $read_runs) (call $reply (global.get $runs) (i32.const 8) (i32.const 0)))
-  (func (export "ssc_update_write_value")
-    (call $read_argument)
+  (func $write_value
     (call $storage_put (global.get $sequence) (i32.const 4) (i32.const 0) (i32.load (global.get $value_bytes)))
     (call $reply_results))
+  (func (export "ssc_update_write_value") (call $read_argument) (call $write_value))
+  ;; Sleeps for `$caller_delay_ms`, then `$call_count` times without a delay, and writes.
+  (func $sleep_before_write (param $delay_ms i64)
+    (i32.store (global.get $handles) (i32.const -2))
+    (i32.store (global.get $buffer) (call $sleep (local.get $delay_ms)))
+    (call $suspend (global.get $buffer) (i32.const 1) (i32.const 0)))
+  (func (export "ssc_update_write_later")
+    (call $read_argument)
+    (call $sleep_before_write (i64.load32_u (global.get $caller_delay_ms))))
   (func (export "ssc_update_log_and_trap") (local $count i32)
     (call $read_argument)
     (loop $next_line
@@ -146,8 +154,14 @@
     (call $suspend (global.get $buffer) (i32.const 1) (i32.const 0)))
   (func (export "ssc_update_replace_timers_forever") (call $read_argument) (call $replace_timers))
 
-  ;; The first of `$handles` is 0 in `serve_call`, and -1 in `replace_timers_forever`.
+  ;; The first of `$handles` is 0 in `serve_call`, -1 in `replace_timers_forever`, and -2 in `write_later`.
   (func (export "ssc_resume") (local $index i32) (local $length i32)
+    (if (i32.eq (i32.load (global.get $handles)) (i32.const -2)) (then
+      (call $increment_counter (global.get $results))
+      (if (i32.gt_u (i32.load (global.get $results)) (i32.load (global.get $call_count)))
+        (then (call $write_value))
+        (else (call $sleep_before_write (i64.const 0))))
+      (return)))
     (if (i32.eq (i32.load (global.get $handles)) (i32.const -1)) (then (return (call $replace_timers))))
     (if (i32.eqz (i32.load (global.get $handles))) (then (return (call $reply_value))))
     (loop $next_result

@@ -226,3 +226,33 @@ fn calls_that_wait_for_random_pauses_delay_no_other_call() {
         workload.cluster.verify_replay(seed);
     }
 }
+
+#[test]
+fn small_steps_of_started_invocations_wait_for_disk_space() {
+    const INVOCATION_COUNT: u32 = 300;
+    for seed in 0..3 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (mut cluster, [store, service]) = start_cluster([0, 0], &[0]);
+        let invocations = Vec::from_iter((0..INVOCATION_COUNT).map(|key| {
+            let (call_count, value_bytes) = (random.random_range(0..4), random.random_range(0..60_000));
+            let caller_delay_ms = random.random_range(20_000..21_000);
+            let parameters = Parameters { key, call_count, value_bytes, caller_delay_ms, ..Default::default() };
+            (cluster.submit_guest_update(&service, "write_later", parameters), call_count)
+        }));
+        let end_time = cluster.time.add_ms(25_000);
+        let value_count = cluster.fill_storage(&store);
+        while cluster.time < end_time {
+            cluster.run_checked_rounds(1);
+        }
+        let ended_count = invocations.iter().filter(|(id, _)| cluster.outcomes.contains_key(id)).count();
+        assert!((1..invocations.len()).contains(&ended_count), "seed {seed}: {ended_count} invocations have ended");
+        for key in 0..value_count {
+            let parameters = Parameters { key, ..Default::default() };
+            assert!(is_replied(&cluster.run_guest_update(&store, "delete_value", parameters)), "seed {seed}");
+        }
+        for (id, call_count) in invocations {
+            assert_eq!(decode_counters(&cluster.wait_for_checked_outcome(id)), [call_count + 1], "seed {seed}");
+        }
+        cluster.finish_test();
+    }
+}
