@@ -90,6 +90,7 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
         && has_budget(context, budget)
         && !context.state.disk.is_waiting_debtor(&service)
         && (!slowdown.is_slow() || context.state.costs.find_cooldown_end(&service, timer_time).is_none())
+        && !context.state.moves.is_throttled(&service)
     {
         let GroupState { scheduler, streams, disk, .. } = &mut *context.state;
         let is_blocked = |lane_id| is_lane_blocked(streams, disk, context.limits, context.group, lane_id);

@@ -3,7 +3,7 @@
 //! The source sends pages in key order. At the end of each block it *mirrors* the entries before its cursor that the
 //! block wrote. The stream is a FIFO, so once the cursor has passed all keys, the copy is exact between any two blocks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use foldhash::HashMap;
@@ -17,6 +17,7 @@ use super::source::{
     Member, OutgoingMove, Stage, StepResult, abort_move, parse_service_key, send_to_destination, store_move,
     take_moves, write_members,
 };
+use super::write_throttle::pause_writers;
 use crate::block::context::BlockContext;
 use crate::guest::storage::compute_entry_bytes;
 use crate::lifecycle::read_moved_module;
@@ -272,9 +273,12 @@ pub fn mirror_writes(context: &mut BlockContext) -> Result<(), StateError> {
 /// Sends the entries `keys` in pages, so that the destination stores no large incomplete message.
 fn mirror_entries(context: &mut BlockContext, outgoing: &mut OutgoingMove, mut keys: BTreeSet<Key>) -> StepResult {
     let (destination, mut entries, mut page_bytes) = (outgoing.status.destination, Vec::new(), 0);
+    let mut written_sizes = BTreeMap::new();
     while let Some(key) = keys.pop_first() {
         let entry = read_copied_entry(context, &key)?;
-        page_bytes += compute_entry_bytes(&key, entry.value.as_deref().unwrap_or_default());
+        let entry_bytes = compute_entry_bytes(&key, entry.value.as_deref().unwrap_or_default());
+        page_bytes += entry_bytes;
+        *written_sizes.entry(entry.service_id).or_default() += entry_bytes;
         entries.push(entry);
         if page_bytes < MAX_PAGE_BYTES && !keys.is_empty() {
             continue;
@@ -287,6 +291,7 @@ fn mirror_entries(context: &mut BlockContext, outgoing: &mut OutgoingMove, mut k
         }
         send_to_destination(context, outgoing, SourceMessage::Entries(std::mem::take(&mut entries)));
     }
+    pause_writers(context, outgoing, &written_sizes);
     Ok(Ok(()))
 }
 

@@ -32,6 +32,7 @@ mod single_names;
 mod source;
 mod space;
 pub mod trust;
+mod write_throttle;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -67,6 +68,7 @@ pub use self::source::{advance_moves, parse_service_key};
 use self::space::measure_held_calls;
 use self::trust::{Trust, reset_trust};
 pub use self::trust::{may_host_names, may_send_call};
+use self::write_throttle::WriteThrottle;
 use crate::block::context::BlockContext;
 use crate::scheduler::task::CallOrigin;
 use crate::state::description::{DescribeState, StateDescription, describe_fields};
@@ -131,6 +133,7 @@ impl Moves {
         for (_, mut record) in read_records::<OutgoingMove>(tree, Table::OutgoingMove, &[])? {
             let members = read_record(tree, &Table::MoveMembers.build_key(&[record.status.id]))?;
             record.batch.members = members.unwrap_or_default();
+            record.batch.throttle = WriteThrottle::load(tree, &record)?;
             outgoing.insert(record.status.id, record);
         }
         let mut incoming = read_records::<IncomingBatch>(tree, Table::IncomingBatch, &[])?;

@@ -24,6 +24,7 @@ use super::retransmission::{release_messages, retain_message};
 use super::settlement::compute_offered_grants;
 use super::space::{build_reservation_key, find_awaited_handoff};
 use super::trust::{add_successor, exchange_successors};
+use super::write_throttle::{WriteThrottle, build_throttle_key, start_throttle, update_throttle};
 use crate::block::call_windows::find_larger_window;
 use crate::block::context::BlockContext;
 use crate::lifecycle::{list_pinned_modules, read_moved_records};
@@ -103,6 +104,9 @@ pub struct Batch {
     pub min_handoff_time: Timestamp,
     /// [`crate::state::clock::GroupClock::compute_unserved_ms`] at the previous step of the copy.
     pub unserved_ms: u64,
+    /// It has its own record, which protocol version 4 lacks.
+    #[serde(skip)]
+    pub throttle: Option<WriteThrottle>,
 }
 
 impl Batch {
@@ -175,9 +179,13 @@ pub(super) fn store_move(context: &mut BlockContext, outgoing: OutgoingMove) {
         context.tree.delete(&build_reservation_key(id));
         context.tree.delete(&build_conditions_key(id));
         context.tree.delete(&build_acceptance_key(id));
+        context.tree.delete(&build_throttle_key(id));
         let expiry = context.state.clock.served_time.add_ms(RETENTION_MS);
         let status = ssc_types::codec::encode(&outgoing.status);
         return context.tree.put_expiring(&Table::EndedMove.build_key(&[id]), status, expiry);
+    }
+    if let Some(throttle) = &outgoing.batch.throttle {
+        context.tree.put_record(&build_throttle_key(id), throttle, false);
     }
     context.tree.put_record(&Table::OutgoingMove.build_key(&[id]), &outgoing, false);
     context.state.moves.outgoing.insert(id, outgoing);
@@ -333,6 +341,7 @@ fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Step
     if outgoing.batch.get_unconfirmed_bytes() > MAX_UNCONFIRMED_BYTES {
         return Ok(Err(format!("group {destination} is over {MAX_UNCONFIRMED_BYTES} bytes behind the writes")));
     }
+    update_throttle(context, outgoing);
     if context.state.counters.unavailable_groups.contains(&destination) {
         outgoing.status.phase = MovePhase::Waiting(destination);
         return Ok(Ok(()));
@@ -340,29 +349,32 @@ fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Step
     outgoing.status.phase = MovePhase::Copying;
     let is_complete = copy_page(context, outgoing)?;
     let (batch, MoveStatus { copied_bytes, total_bytes, .. }) = (&mut outgoing.batch, &outgoing.status);
-    let required_bytes = batch.required_bytes.get_or_insert(batch.sent_bytes);
+    let required_bytes = *batch.required_bytes.get_or_insert(batch.sent_bytes);
     if !is_complete && *copied_bytes > MAX_GROWTH_FACTOR * total_bytes + MAX_UNCONFIRMED_BYTES {
         return Ok(Err(format!(
             "{copied_bytes} bytes were copied for a state of {total_bytes}, which grows faster than the copy; raise its rate"
         )));
     }
-    let Some(catch_up_bytes) = batch.confirmed_bytes.checked_sub(*required_bytes).filter(|_| is_complete) else {
+    let Some(catch_up_bytes) = batch.confirmed_bytes.checked_sub(required_bytes).filter(|_| is_complete) else {
         return Ok(Ok(()));
     };
-    if batch.sent_bytes.saturating_sub(batch.confirmed_bytes) > MAX_BYTES_BEFORE_HANDOFF {
+    let is_early = time < batch.min_handoff_time;
+    // A call could go directly to the next host, which has no call fence.
+    let fence_peer = context.state.moves.call_fences.find_awaited_group(&batch.names);
+    let hold_peer = find_unfinished_hold(context, &batch.names);
+    let awaited_peer = fence_peer.or(hold_peer).or(find_awaited_handoff(context, outgoing)?);
+    if !is_early && awaited_peer.is_none() && outgoing.batch.get_unconfirmed_bytes() > MAX_BYTES_BEFORE_HANDOFF {
+        start_throttle(context, outgoing);
         return Ok(match catch_up_bytes > MAX_CATCH_UP_BYTES {
             true => Err(format!("group {destination} stays over {MAX_BYTES_BEFORE_HANDOFF} bytes behind the writes")),
             false => Ok(()),
         });
     }
-    *required_bytes = batch.confirmed_bytes;
-    if time < batch.min_handoff_time {
+    outgoing.batch.required_bytes = Some(outgoing.batch.confirmed_bytes);
+    if is_early {
         return Ok(Ok(()));
     }
-    // A call could go directly to the next host, which has no call fence.
-    let fence_peer = context.state.moves.call_fences.find_awaited_group(&batch.names);
-    let hold_peer = find_unfinished_hold(context, &batch.names);
-    if let Some(peer) = fence_peer.or(hold_peer).or(find_awaited_handoff(context, outgoing)?) {
+    if let Some(peer) = awaited_peer {
         outgoing.status.phase = MovePhase::Waiting(peer);
         return Ok(Ok(()));
     }

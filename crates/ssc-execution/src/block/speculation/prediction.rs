@@ -43,6 +43,9 @@ pub(super) fn predict_turn(
     if *budget_bytes == 0 || costs.find_cooldown_end(name, clock.timer_time).is_some() || disk.is_waiting_debtor(name) {
         return None;
     }
+    if context.state.moves.is_throttled(context.state.scheduler.get_service(queue)) {
+        return None;
+    }
     let (GroupState { scheduler, services, invocations, streams, disk, .. }, tree) =
         (&mut *context.state, &*context.tree);
     *budget_bytes = budget_bytes.saturating_sub(scheduler.decode_tasks(queue, tree, max_count).ok()? as u64);

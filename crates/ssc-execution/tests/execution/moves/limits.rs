@@ -1,5 +1,7 @@
 //! The credits, quotas and size limits of services that move.
 
+use std::collections::VecDeque;
+
 use serde::de::IgnoredAny;
 use ssc_sdk::Refusal;
 use ssc_types::*;
@@ -124,27 +126,35 @@ fn move_writing_service(row_count: usize) -> MovePhase {
 }
 
 #[test]
-fn move_of_services_that_write_fast_finishes_or_fails() {
+fn move_of_services_that_write_fast_finishes() {
     assert_eq!(move_writing_service(1), MovePhase::Finished);
-    let phase = move_writing_service(5);
-    assert!(matches!(&phase, MovePhase::Failed(cause) if cause.contains("behind the writes")), "{phase:?}");
+    assert_eq!(move_writing_service(5), MovePhase::Finished);
 }
 
-/// The expected failure of moves-10. The service overwrites 400 kB per block, and the shorter round trip is the control.
+impl Cluster {
+    /// Passes the slices for group 0 of the next round through `delayed_slices`.
+    fn delay_receipts(&mut self, delayed_slices: &mut VecDeque<Vec<ssc_messaging::Slice>>) {
+        self.stalled_stream = None;
+        delayed_slices.push_back(self.pull_slices(GroupId(0)));
+        self.stalled_stream = Some((GroupId(1), GroupId(0)));
+        self.groups[0].payload.slices.extend(delayed_slices.pop_front().unwrap());
+    }
+
+    fn submit_blob(&mut self, service: &str, fill_byte: u8, bytes: usize) -> RequestId {
+        self.submit_update(service, "replace_blob", (Bytes::from(vec![fill_byte; bytes]),))
+    }
+}
+
+/// The service overwrites 400 kB per block.
 #[test]
-#[should_panic(expected = "delay_round_count = 8: Failed(\"group 1 stays over 2097152 bytes behind the writes")]
 fn move_of_a_service_that_writes_over_two_mib_per_round_trip_finishes() {
     for delay_round_count in [1, 8] {
         let (mut cluster, [service, _]) = Cluster::with_services(Limits::default(), [0, 1]);
-        cluster.is_recording = false;
         let mut status = cluster.start_move(GroupId(0), build_order(build_scope(&service), 1));
-        let mut delayed_slices = std::collections::VecDeque::from(vec![Vec::new(); delay_round_count]);
+        let mut delayed_slices = VecDeque::from(vec![Vec::new(); delay_round_count]);
         for round in (0..=u8::MAX).cycle().take(1000) {
-            cluster.stalled_stream = None;
-            delayed_slices.push_back(cluster.pull_slices(GroupId(0)));
-            cluster.stalled_stream = Some((GroupId(1), GroupId(0)));
-            cluster.groups[0].payload.slices.extend(delayed_slices.pop_front().unwrap());
-            cluster.submit_update(&service, "replace_blob", (Bytes::from(vec![round; 400_000]),));
+            cluster.delay_receipts(&mut delayed_slices);
+            cluster.submit_blob(&service, round, 400_000);
             status = cluster.describe_move(&status);
             cluster.outcomes.clear();
             if status.has_ended() {
@@ -152,7 +162,66 @@ fn move_of_a_service_that_writes_over_two_mib_per_round_trip_finishes() {
             }
         }
         assert!(status.phase == MovePhase::Finished, "delay_round_count = {delay_round_count}: {:?}", status.phase);
+        cluster.verify_replay(1);
     }
+}
+
+/// Returns a cluster that moves all its `N` services. The copy has passed their blobs, and has at least 2 MB to go.
+fn start_long_copy<const N: usize>() -> (Cluster, [String; N], MoveStatus) {
+    let mut cluster = Cluster::new(2, Limits::default());
+    cluster.is_recording = false;
+    let mut names = Vec::from_iter((0..=N).map(|index| cluster.find_name(0, &format!("dev/s{index}"))));
+    cluster.deploy_services(&names, TEST_SERVICE, ());
+    let last_name = names.pop().unwrap();
+    (0..15).for_each(|_| _ = cluster.call_update::<u64>(&last_name, "append", ("x".repeat(200_000),)));
+    let status = cluster.start_move(GroupId(0), build_order(MoveScope::Slots { first: 0, last: Slot::MAX }, 1));
+    let status = cluster.wait_for_move(&status, |status| status.copied_bytes > 100_000);
+    (cluster, names.try_into().unwrap(), status)
+}
+
+#[test]
+fn random_writers_that_outpace_the_destination_move_and_delay_no_light_neighbour() {
+    use rand::{Rng, SeedableRng};
+    for seed in read_seeds(4) {
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let (mut cluster, [neighbour, writers @ ..], mut status) = start_long_copy::<4>();
+        cluster.max_slice_bytes = random.random_range(300_000..600_000);
+        let mut delayed_slices = VecDeque::from(vec![Vec::new(); random.random_range(1..20)]);
+        let mut neighbour_ids = VecDeque::new();
+        for round in (0..=u8::MAX).cycle().take(3000) {
+            cluster.delay_receipts(&mut delayed_slices);
+            writers.iter().for_each(|writer| _ = cluster.submit_blob(writer, round, random.random_range(1..400_000)));
+            neighbour_ids.push_back(cluster.submit_blob(&neighbour, round, 100));
+            status = cluster.describe_move(&status);
+            if status.phase != MovePhase::Copying {
+                break;
+            }
+            neighbour_ids.retain(|id| !cluster.outcomes.contains_key(id));
+            // After a pause, the writers may use two blocks to catch up.
+            assert!(
+                neighbour_ids.len() <= 2,
+                "seed {seed}: the neighbour waits in round {round}: {:?}",
+                cluster.groups[0].statistics
+            );
+            cluster.outcomes.clear();
+        }
+        assert_eq!(status.phase, MovePhase::Installing, "seed {seed}");
+    }
+}
+
+#[test]
+fn throttled_writer_resumes_once_the_receipts_have_stopped() {
+    let (mut cluster, [writer], status) = start_long_copy();
+    cluster.groups[1].is_down = true;
+    let round_counts = Vec::from_iter((0..60).map(|index| {
+        let (id, start_time) = (cluster.submit_blob(&writer, index, 400_000), cluster.time);
+        cluster.wait_for_reply::<IgnoredAny>(id);
+        cluster.time.get_ms_since(start_time) / BLOCK_INTERVAL_MS
+    }));
+    let delays = Vec::from_iter(round_counts.into_iter().filter(|count| *count > 2));
+    assert!(matches!(delays[..], [count] if count <= 1000 / BLOCK_INTERVAL_MS + 2), "{delays:?}");
+    cluster.groups[1].is_down = false;
+    assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
 }
 
 #[test]
