@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use ssc_types::{GroupId, HashRange, HashRanges, StateError, StateRead, StateWrite, Timestamp};
 
+use super::call_fences::{install_call_fences, request_moved_fences};
 use super::conditions::{Conditions, accept_conditions};
 use super::copy::{CopiedEntry, CopiedTable};
 use super::ended_calls::install_ended_calls;
@@ -209,6 +210,7 @@ pub(super) fn handle_source_message(
         }
         SourceMessage::EndedCalls(calls) => install_ended_calls(context, &batch.offer.names, calls),
         SourceMessage::AmbiguousIndices(records) => context.install_ambiguous_indices(&batch.offer.names, &records),
+        SourceMessage::CallFences(fences) => install_call_fences(context, (source, &batch.offer.names), fences)?,
         SourceMessage::FormerStates(states) => install_former_states(context, &batch, states)?,
         SourceMessage::Handoff { services, last_service_id, last_sequence, block_time, timer_time } => {
             // Subscribers compare service IDs, and exports compare the sequence numbers in idempotency keys.
@@ -420,6 +422,7 @@ fn stage_entries(context: &mut BlockContext, batch: &IncomingBatch, entries: &[C
 fn close_batch(context: &mut BlockContext, batch: IncomingBatch) -> Result<(), StateError> {
     context.tree.delete(&batch.build_key());
     context.tree.delete(&batch.build_conditions_key());
+    request_moved_fences(context, (batch.source, &batch.offer.names));
     super::settlement::refresh_requested_routes(context, &batch.offer.names);
     for (key, staged) in read_records(context.tree, Table::StagedService, &[batch.source.0.into(), batch.id])? {
         context.tree.delete(&key);

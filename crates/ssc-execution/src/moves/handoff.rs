@@ -153,6 +153,11 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
     if !ambiguous_indices.is_empty() {
         send_to_destination(context, outgoing, SourceMessage::AmbiguousIndices(ambiguous_indices));
     }
+    let fences =
+        Vec::from_iter(context.state.moves.call_fences.list_fences(&names).into_iter().map(|(_, fence)| fence.clone()));
+    if !fences.is_empty() {
+        send_to_destination(context, outgoing, SourceMessage::CallFences(fences));
+    }
     remove_single_names(context, &names)?;
     discard_imports(context, &names)?;
     outgoing.names.take_intersection(&names);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, GroupId, HashRanges, MAX_PAYLOAD_BYTES, StateError, StateWrite, Timestamp, codec};
 
+use super::call_fences::CallFence;
 use super::conditions::Conditions;
 use super::copy::CopiedEntry;
 use super::destination::{Offer, Receipt, handle_retransmission, handle_source_message};
@@ -102,6 +103,8 @@ pub enum SourceMessage {
     EndedCalls(Vec<EndedCall>),
     /// Precedes the handoff, with the hashes of those names that have used event indices more than once.
     AmbiguousIndices(Vec<(u64, AmbiguousIndices)>),
+    /// Precedes the handoff, with the fences of its names that unavailable groups have yet to confirm.
+    CallFences(Vec<CallFence>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

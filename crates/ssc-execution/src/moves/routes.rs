@@ -84,7 +84,7 @@ pub(super) fn route_call(
             context.state.moves.redirects.entry(origin.group).or_default().insert(range);
             RelayTarget::Origin(Origin::Call(origin))
         };
-        call.origin = create_relay(context, group, &target, hop_count + 1);
+        call.origin = create_relay(context, group, &target, hop_count + u32::from(expected_group.is_none()));
         call.origin.is_one_way = origin.is_one_way;
     }
     if group == context.group {

@@ -11,6 +11,7 @@ use super::destination::{Offer, Receipt};
 use super::messages::{DestinationMessage, MoveMessage, SourceMessage, send_encoding};
 use super::orders::RETENTION_MS;
 
+use super::call_fences::request_upgraded_confirmations;
 use super::conditions::{build_conditions_key, measure_batch_keys, write_sent_conditions};
 use super::copy::copy_page;
 use super::deleted_data::{build_acceptance_key, record_acceptance};
@@ -132,6 +133,7 @@ pub fn parse_service_key(key: &[u8]) -> Result<ServiceName, StateError> {
 /// relies on the state tree and on the writes that earlier blocks have mirrored.
 pub fn advance_moves(context: &mut BlockContext) -> Result<(), StateError> {
     repeat_fences(context);
+    request_upgraded_confirmations(context);
     advance_closures(context)?;
 
     let mut scan_budget = MAX_SCANNED_SERVICE_COUNT;
@@ -359,8 +361,8 @@ fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Step
         return Ok(Ok(()));
     };
     let is_early = time < batch.min_handoff_time;
-    // A call could go directly to the next host, which has no call fence.
-    let fence_peer = context.state.moves.call_fences.find_awaited_group(&batch.names);
+    let fence_peer =
+        context.state.moves.call_fences.find_awaited_group(&batch.names, &context.state.counters.unavailable_groups);
     let hold_peer = find_unfinished_hold(context, &batch.names);
     let awaited_peer = fence_peer.or(hold_peer).or(find_awaited_handoff(context, outgoing)?);
     if !is_early && awaited_peer.is_none() && outgoing.batch.get_unconfirmed_bytes() > MAX_BYTES_BEFORE_HANDOFF {

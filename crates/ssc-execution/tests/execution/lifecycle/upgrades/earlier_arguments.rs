@@ -4,6 +4,7 @@ use super::*;
 
 const FIRST: &str = "trace(id: u8, item: {kind: enum {A, *}, *}): unit";
 const EXTENDED: &str = "trace(id: u8, item: {kind: enum {A, B, *}, refund: u8 = 0, *}, note: ?u8): unit";
+const FENCE_TABLE: u8 = 0x5f;
 const ORDERED: &str = "trace(amount: u8, fee: u8): unit";
 const SWAPPED: &str = "trace(fee: u8, amount: u8): unit";
 
@@ -331,6 +332,8 @@ fn call_to_an_earlier_host_is_rejected_if_it_was_sent_before_its_parameters_were
             fixture.cluster.start_move(GroupId(1), order);
         }
         run_outage(&mut fixture.cluster);
+        let expected_host = GroupId(if second_move == "none" { 1 } else { 3 });
+        assert_eq!(fixture.cluster.route_name(&fixture.service), expected_host, "{second_move}");
         fixture.send_calls(0, [build_trace(json!([4, 10]))]);
         fixture.cluster.run_rounds(10);
         (fixture.cluster.stalled_stream, fixture.cluster.groups[2].is_down) = (None, false);
@@ -433,6 +436,59 @@ fn swap_beside_held_calls(destination: u16, moves_callee: bool) -> Vec<(u32, u32
 fn held_call_of_a_moved_caller_is_rejected_if_it_was_sent_before_its_parameters_were_reordered() {
     for (destination, moves_callee) in [(0, false), (1, false), (1, true)] {
         assert_eq!(swap_beside_held_calls(destination, moves_callee), [(0, 1), (1, 1), (4, 1)]);
+    }
+}
+
+#[test]
+fn fence_of_an_unavailable_group_moves_with_its_service_and_rejects_only_the_earlier_calls() {
+    use rand::{Rng, SeedableRng};
+
+    use crate::moves::{build_order, build_scope};
+    for seed in read_seeds(12) {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let (mut cluster, controllers) = Cluster::with_module(build_scan_limits(), [2, 3], build_guest("", 0));
+        let (service, first_module) =
+            (cluster.find_name(0, "dev/guest"), cluster.upload_module(build_guest(ORDERED, 0)));
+        let command = Command::Create { module: first_module, argument: Bytes::new(), controllers: Vec::new() };
+        cluster.call_command::<()>(&service, command);
+        // The first move between two groups waits for all groups.
+        [1, 2, 0, 2, 1, 0].into_iter().for_each(|group| cluster.move_service(&service, group));
+        let mut fixture = Fixture { cluster, service, controllers, first_module, last_version: 0 };
+        let upgrade = allow_break(fixture.upload_version(SWAPPED));
+        fixture.cluster.drain_work();
+        // Group 3 sends one call, and holds the next one if it has seen the first move.
+        fixture.cluster.stalled_stream = Some((GroupId(3), GroupId(0)));
+        for destination in [None, Some(1).filter(|_| random.random())] {
+            destination.into_iter().for_each(|group| fixture.cluster.move_service(&fixture.service, group));
+            let id = fixture.send_calls(1, [build_trace(json!([10, 3]))]);
+            fixture.cluster.wait_for_reply::<()>(id);
+        }
+        fixture.cluster.groups[3].is_down = true;
+        decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
+        fixture.cluster.run_rounds(10);
+        let mut valid_count = 0;
+        for _ in 0..random.random_range(1..4) {
+            let source = fixture.cluster.route_name(&fixture.service);
+            let destination = (source.0 + random.random_range(1..3)) % 3;
+            let status = fixture.cluster.start_move(source, build_order(build_scope(&fixture.service), destination));
+            let is_finished = (0..500).any(|_| {
+                fixture.cluster.time = fixture.cluster.time.add_ms(200);
+                fixture.send_calls(0, [build_trace(json!([4, 10]))]);
+                valid_count += 1;
+                fixture.cluster.describe_move(&status).phase == MovePhase::Finished
+            });
+            assert!(is_finished, "seed {seed}: {:?}", fixture.cluster.describe_move(&status));
+        }
+        fixture.cluster.groups[3].is_down = false;
+        fixture.cluster.stalled_stream = Some((GroupId(random.random_range(0..3)), GroupId(3)));
+        fixture.cluster.run_rounds(20);
+        fixture.cluster.stalled_stream = None;
+        fixture.cluster.drain_work();
+        fixture.send_calls(1, [build_trace(json!([4, 10]))]);
+        fixture.cluster.drain_work();
+        assert_eq!(fixture.read_trace(), vec![(4, 1); valid_count + 1], "seed {seed}");
+        assert_eq!([0, 1, 2].map(|group| fixture.cluster.count_keys(group, FENCE_TABLE..FENCE_TABLE + 1)), [0; 3]);
+        fixture.finish_test();
     }
 }
 
