@@ -17,7 +17,7 @@ use ssc_types::{
     TrialStatus,
 };
 
-use self::moves::{detect_blocked_upgrade, wait_for_moves};
+use self::moves::MoveWaiter;
 use super::membership::{ExcusalArguments, Plan, find_group};
 use super::submission::UpdateOptions;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
@@ -171,10 +171,15 @@ impl UpgradeArguments {
         let (options, registry) = (&self.options, client.get_current_registry());
         let mut unsigned_groups = groups.to_vec();
         unsigned_groups.retain(|id| registry.groups[id.to_index()].next_release.is_none());
-        wait_for_moves(client, &unsigned_groups, Duration::from_secs(options.submit.timeout_s.into())).await?;
+        // No move is cancelled for an update that cannot be signed.
+        let key = options
+            .find_admin_key()
+            .filter(|_| !options.is_proposal() && options.clone().check_keys(&registry).is_ok());
+        let waiter = MoveWaiter::start(client, groups, key).await;
+        waiter.wait_for_moves(&unsigned_groups, Duration::from_secs(options.submit.timeout_s.into())).await?;
         let (id, cause) = tokio::select! {
             status = options.clone().run_handover(printer, |registry| self.plan_upgrades(registry, groups, release)) => return status,
-            blocked_upgrade = detect_blocked_upgrade(client, groups), if !options.is_proposal() => blocked_upgrade,
+            blocked_upgrade = waiter.wait_until_blocked(), if !options.is_proposal() => blocked_upgrade,
         };
         print_diagnostic(format_args!("withdrawing the upgrade of group {id}, which waits for {cause}"));
         match options.clone().run_cancellation(id, printer).await? {

@@ -377,8 +377,8 @@ fn rebalance_waits_for_no_move_that_starts_after_it() {
     wait_until("the command proceeds", || has_logged("measuring the load"));
 }
 
-#[test]
-fn no_upgrade_stays_pending_during_a_move() {
+/// Returns a cluster of two groups that can upgrade to [`NEXT_VERSION`].
+fn start_upgradable_groups() -> Cluster {
     let mut cluster = Cluster::prepare();
     cluster.dev_environment.push(("SSC_RELEASE_DIR", cluster.get_path("")));
     install_script(
@@ -386,6 +386,12 @@ fn no_upgrade_stays_pending_during_a_move() {
         &format!("SSC_TEST_RELEASE=1 exec '{SSC}' \"$@\""),
     );
     cluster.start_dev(&["--groups", "2", "--replicas", "1", "--no-balancer"]);
+    cluster
+}
+
+#[test]
+fn no_upgrade_stays_pending_during_a_move() {
+    let cluster = start_upgradable_groups();
     start_slow_move(&cluster, "mover");
     let (client, runtime) = (cluster.create_client(), tokio::runtime::Runtime::new().unwrap());
     let run_upgrade = |options: &str| cluster.run_line(&format!("cluster upgrade {NEXT_VERSION} {options}"));
@@ -393,15 +399,25 @@ fn no_upgrade_stays_pending_during_a_move() {
         run_upgrade(&format!("--group {group} --timeout-s 1"))
             .assert_error(1, "from group 0 to group 1 is unfinished after 1s");
     }
-    cluster.kill_replicas(1..2);
-    run_upgrade("--group 0").assert_error(1, "cannot end while group 1 is down");
     assert_eq!(cluster.show_registry()["registry"]["version"], 1);
-
-    let _destination = cluster.restart_replica("1.0");
-    wait_until("the destination serves", || cluster.fetch_statuses(1)[0]["phase"] == "serving");
     cluster.kill_replicas(0..1);
     run_upgrade("--group 1").assert_error(1, "after the end of an unfinished move from group 0, which is down");
     assert!(runtime.block_on(client.fetch_registry()).groups[1].next_release.is_none());
+}
+
+#[test]
+fn upgrade_cancels_a_move_whose_destination_is_down() {
+    let cluster = start_upgradable_groups();
+    let name = start_slow_move(&cluster, "mover");
+    cluster.kill_replicas(1..2);
+    let output = cluster.run_line(&format!("cluster upgrade {NEXT_VERSION} --group 0"));
+    assert!(output.exit_code == Some(0) && output.stderr.contains("cancelling move"), "{}", output.stderr);
+    let _destination = cluster.restart_replica("1.0");
+    wait_until("the destination serves", || cluster.fetch_statuses(1)[0]["phase"] == "serving");
+    let output = cluster.run_line(&format!("cluster upgrade {NEXT_VERSION}"));
+    assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
+    let output = cluster.run_line(&format!("service move {name} --group 1"));
+    assert!(output.stdout.contains("from group 0 to group 1"), "{}", output.stderr);
 }
 
 #[test]

@@ -260,6 +260,13 @@ fn run_fails_exactly_if_a_tail_call_that_its_reply_type_declares_has_failed() {
     check_cases(describe_job::<Vec<Result<(), CallError>>>(false), &[]);
 }
 
+/// The expected failure of dowel-2. The SDK of version 4 describes a `TailCall` like a plain pair.
+#[test]
+#[should_panic(expected = "forwarded")]
+fn run_of_a_module_of_version_4_fails_for_an_error_behind_a_forwarder() {
+    check_failed_runs(describe_job::<ssc_sdk::TailCall<(), ssc_sdk::TailCall<(), ()>>>(false), &[("forwarded", 3)]);
+}
+
 /// Returns a schema whose update `run` replies with `T`.
 fn describe_job<T: ssc_sdk::Encode>(has_marks: bool) -> ssc_value::schema::Schema {
     use ssc_value::schema::{MethodKind, Schema, SchemaWriter};
