@@ -2,6 +2,7 @@
 //!
 //! An item passes if the result equals that of the deployed module: a client can store any item, and an
 //! [earlier upgrade](super::review) may have confirmed a change. Without such a result, it must equal the item.
+//! So must the result of the deployed module for an item that the upgrade splits, or merges with others.
 //! The results include the fields that serde omits. An item never passes if a module cannot tell the value of one.
 
 use ssc_runtime::End;
@@ -20,6 +21,7 @@ use crate::state::keys::build_storage_key;
 
 /// A step of a scan starts no check once its items have this size.
 pub const MAX_STEP_ITEM_BYTES: usize = 32 << 10;
+const MALFORMED_REPLY_CAUSE: &str = "its reply is malformed";
 const MAX_PRINTED_ERROR_BYTES: usize = 200;
 /// Hashing one item of a value takes about this many steps.
 const HASH_STEP_COUNT: u64 = 16;
@@ -57,12 +59,12 @@ impl Reencoder<'_, '_> {
             End::Failed { message, .. } => return Ok(Err(message)),
             End::Suspended { .. } | End::TailCall { .. } => None,
         };
-        Ok(results.filter(|results| results.len() == items.len()).ok_or_else(|| "its reply is malformed".into()))
+        Ok(results.filter(|results| results.len() == items.len()).ok_or_else(|| MALFORMED_REPLY_CAUSE.into()))
     }
 
     /// Returns whether one transaction of `module_id` can decode `item` and write it.
-    fn can_rewrite(&mut self, module_id: u64, item: &EncodedItem) -> Result<bool, ExecutionError> {
-        let argument = cbor::encode(&(vec![(item.type_indices.0, &item.bytes)], true));
+    fn can_rewrite(&mut self, module_id: u64, item: (usize, &Bytes)) -> Result<bool, ExecutionError> {
+        let argument = cbor::encode(&(vec![item], true));
         let max_fuel = self.context.limits.max_transaction_fuel;
         let fuel_limit = max_fuel - max_fuel / STORAGE_FUEL_DIVISOR;
         let result = run_schema_query(self.context, (self.name, module_id), (SCHEMA_METHOD, &argument), fuel_limit)?;
@@ -88,20 +90,20 @@ impl Reencoder<'_, '_> {
         (service_id, [old_module_id, new_module_id]): (u64, [u64; 2]),
         items: &'a [EncodedItem],
     ) -> Result<Option<(&'a EncodedItem, String)>, ExecutionError> {
-        let results =
-            match self.reencode_items(new_module_id, items.iter().map(|item| (item.type_indices.0, &item.bytes)))? {
-                Ok(results) => results,
-                Err(cause) => {
-                    return Ok(Some((
-                        &items[0],
-                        format!("or a later item makes the module fail: {}", truncate_error(&cause)),
-                    )));
-                }
-            };
+        let describe_failure = |module, cause: &str| {
+            Ok(Some((&items[0], format!("or a later item makes the {module} fail: {}", truncate_error(cause)))))
+        };
+        let new_items = items.iter().filter_map(|item| Some((item.type_indices.0?, &item.bytes)));
+        let mut new_results = match self.reencode_items(new_module_id, new_items)? {
+            Ok(results) => results.into_iter(),
+            Err(cause) => return describe_failure("module", &cause),
+        };
         // The SDK of version 4 has written without the check of `Encoded::new`, which takes fuel.
-        for item in items.iter().filter(|item| item.type_indices.1.is_none() && item.bytes.len() > MAX_STEP_ITEM_BYTES)
-        {
-            if !self.can_rewrite(new_module_id, item)? && !self.is_deleted(service_id, item)? {
+        for item in items.iter().filter(|item| item.bytes.len() > MAX_STEP_ITEM_BYTES) {
+            if let (Some(index), None) = item.type_indices
+                && !self.can_rewrite(new_module_id, (index, &item.bytes))?
+                && !self.is_deleted(service_id, item)?
+            {
                 let bytes = item.bytes.len();
                 return Ok(Some((
                     item,
@@ -110,9 +112,14 @@ impl Reencoder<'_, '_> {
             }
         }
         let old_items = items.iter().filter_map(|item| Some((item.type_indices.1?, &item.bytes)));
-        let mut old_results = self.reencode_items(old_module_id, old_items)?.unwrap_or_default().into_iter();
-        for (item, result) in items.iter().zip(results) {
+        let mut old_results = match self.reencode_items(old_module_id, old_items)? {
+            Err(cause) if cause != MALFORMED_REPLY_CAUSE => return describe_failure("deployed module", &cause),
+            results => results.unwrap_or_default().into_iter(),
+        };
+        for item in items {
             let old_result = item.type_indices.1.and_then(|_| old_results.next());
+            // The new items that overlap it are compared with their own bytes.
+            let result = item.type_indices.0.and_then(|_| new_results.next()).unwrap_or_else(|| Ok(item.bytes.clone()));
             let unknown_omission = (old_result.iter().chain([&result])).find_map(|result| {
                 result.as_ref().err().filter(|cause| cause.starts_with(cbor::UNKNOWN_OMISSION_PREFIX))
             });

@@ -23,6 +23,9 @@ const MAX_PRINTED_FIELD_COUNT: usize = 16;
 /// About the bytes whose re-encoding takes as much fuel as that of an empty item.
 const ITEM_OVERHEAD_BYTES: usize = 16;
 
+/// The index of the type of an item among the encoded ones of the new module, and of the deployed one. One of them may lack it.
+type TypeIndices = (Option<usize>, Option<usize>);
+
 /// A stored `Encoded<T>`.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncodedItem {
@@ -30,8 +33,7 @@ pub struct EncodedItem {
     /// The key of its value, without `prefix`.
     pub key: Bytes,
     pub bytes: Bytes,
-    /// The index of its type among the encoded ones of the new module, and of the deployed one if that has it.
-    pub type_indices: (usize, Option<usize>),
+    pub type_indices: TypeIndices,
 }
 
 impl EncodedItem {
@@ -86,6 +88,23 @@ fn format_fields(fields: &[Field], item: &[u8]) -> String {
     let format_field =
         |field: &Field| Some(format!("{}: {}", field.name.escape_debug(), format_item(reader.read_item().ok()?)));
     Vec::from_iter(fields.iter().take(MAX_PRINTED_FIELD_COUNT).map_while(format_field)).join(", ")
+}
+
+/// Returns the `new` items of a value with their [`EncodedItem::type_indices`], and the `old` ones that an upgrade splits or merges.
+/// Both lists are in the order of that value.
+fn pair_encoded_items<'a>(new: &[(usize, &'a [u8])], old: &[(usize, &'a [u8])]) -> Vec<(TypeIndices, &'a [u8])> {
+    let find_overlap = |others: &[(usize, &'a [u8])], item: &[u8]| {
+        let position = others.partition_point(|(_, other)| other.as_ptr_range().end <= item.as_ptr());
+        others.get(position).copied().filter(|(_, other)| other.as_ptr() < item.as_ptr_range().end)
+    };
+    let new_items = new.iter().map(|&(index, item)| {
+        let partner = find_overlap(old, item).filter(|(_, other)| other.as_ptr() == item.as_ptr());
+        ((Some(index), partner.map(|(old_index, _)| old_index)), item)
+    });
+    let old_items = old
+        .iter()
+        .filter(|(_, item)| find_overlap(new, item).is_some_and(|(_, other)| other.as_ptr() != item.as_ptr()));
+    new_items.chain(old_items.map(|&(index, item)| ((None, Some(index)), item))).collect()
 }
 
 impl Review {
@@ -146,9 +165,7 @@ impl Review {
             let old_items =
                 old_type.map(|old| list_opaque_parts(old, None, value, budget).encoded_items).unwrap_or_default();
             let key = Bytes::copy_from_slice(key);
-            for (index, item) in parts.encoded_items {
-                let position = old_items.binary_search_by_key(&item.as_ptr(), |(_, old)| old.as_ptr());
-                let type_indices = (index, position.ok().map(|position| old_items[position].0));
+            for (type_indices, item) in pair_encoded_items(&parts.encoded_items, &old_items) {
                 let (prefix, key, bytes) = (prefix.into(), key.clone(), Bytes::copy_from_slice(item));
                 let item = EncodedItem { prefix, key, bytes, type_indices };
                 self.encoded_bytes += item.measure_size();

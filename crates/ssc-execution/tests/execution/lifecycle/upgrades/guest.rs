@@ -127,9 +127,9 @@ pub fn build_slow_writer(declarations: &str, version: u32) -> &'static [u8] {
     replace_schema_query(declarations, version, query)
 }
 
-/// Like [`build_guest`], for one `encoded` item, whose re-encoding fails with `cause`.
-pub fn build_failing_reencoder(declarations: &str, version: u32, cause: &str) -> &'static [u8] {
-    let reply = encode_cbor(&json!([{"Err": cause}]));
+/// Like [`build_guest`], for one `encoded` item, whose re-encoding has `result`.
+pub fn build_constant_reencoder(declarations: &str, version: u32, result: Result<Value, &str>) -> &'static [u8] {
+    let reply = encode_cbor(&[result.map(|item| ssc_value::Bytes(encode_cbor(&item).to_vec()))]);
     let query = format!(
         r#"(data (i32.const 0x60000) "{}")
         (func (export "ssc_query___schema")

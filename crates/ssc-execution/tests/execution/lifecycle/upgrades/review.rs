@@ -1,6 +1,8 @@
 //! The data that decodes, but whose meaning an upgrade may change: that of a port, and each `Encoded<T>`.
 
-use super::guest::{build_failing_reencoder, build_reencoding_guest, build_slow_writer};
+use serde_json::Value;
+
+use super::guest::{build_constant_reencoder, build_reencoding_guest, build_slow_writer};
 use super::*;
 
 fn confirm_paths(upgrade: &Upgrade, paths: &[&str]) -> Command {
@@ -87,7 +89,7 @@ fn upgrade_refuses_an_encoded_item_that_it_changes_until_that_is_confirmed() {
 fn encoded_item_needs_a_confirmation_if_either_module_omits_an_unknown_value() {
     let cause = format!("{} `Order.tax`", ssc_value::cbor::UNKNOWN_OMISSION_PREFIX);
     let build_module = |version, is_unknown| match is_unknown {
-        true => build_failing_reencoder("items: encoded", version, &cause),
+        true => build_constant_reencoder("items: encoded", version, Err(&cause)),
         false => build_reencoding_guest("items: encoded", version, 9),
     };
     for (is_old_unknown, is_new_unknown) in [(true, true), (true, false), (false, true)] {
@@ -97,6 +99,35 @@ fn encoded_item_needs_a_confirmation_if_either_module_omits_an_unknown_value() {
         assert_conflict(fixture.run_command(Command::Upgrade(upgrade.clone())), &format!("0x00000000 {cause}"));
         decode_reply::<()>(&fixture.run_command(confirm_paths(&upgrade, &["items.Encoded"])));
     }
+}
+
+#[test]
+fn split_or_merged_item_must_read_as_it_is_stored() {
+    let stored = json!([{"amount": 100}]);
+    let build_module = |is_split, version, order: &Value| match is_split {
+        true => build_constant_reencoder("items: list encoded", version, Ok(order.clone())),
+        false => build_constant_reencoder("items: encoded", version, Ok(json!([order]))),
+    };
+    for (was_split, has_default) in [(false, false), (false, true), (true, false), (true, true)] {
+        let old_order = if has_default { json!({"amount": 100, "tax": 19}) } else { stored[0].clone() };
+        let mut fixture = Fixture::with_module(build_module(was_split, 0, &old_order));
+        fixture.run_script([Put(0, stored.clone())]);
+        let module = fixture.cluster.upload_module(build_module(!was_split, 1, &json!({"amount": 100, "tax": null})));
+        match fixture.run_command(Command::Upgrade(Upgrade::new(module, Bytes::new()))) {
+            outcome if has_default => assert_conflict(outcome, ": 19}"),
+            outcome => decode_reply(&outcome),
+        }
+    }
+}
+
+#[test]
+fn item_on_which_the_deployed_module_fails_needs_a_confirmation() {
+    let mut fixture = Fixture::with_module(build_reencoding_guest("items: encoded", 0, 5));
+    fixture.run_script([Put(0, json!(23))]);
+    let module = fixture.cluster.upload_module(build_constant_reencoder("items: encoded", 1, Ok(json!(23))));
+    let upgrade = Upgrade::new(module, Bytes::new());
+    assert_conflict(fixture.run_command(Command::Upgrade(upgrade.clone())), "makes the deployed module fail");
+    decode_reply::<()>(&fixture.run_command(confirm_paths(&upgrade, &["items.Encoded"])));
 }
 
 #[test]
