@@ -18,7 +18,7 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | `prepare_update` in a new client checks no route; audit lines on nearly full disks; route pages after `cluster recover` | Not tested |
 | Two of 19 rollouts under faults exited with 1 and asked for a repetition | The cause was not examined |
 | Map keys that differ only in an absent and a null field may escape the check for colliding keys | Confirmed and fixed: [shapes-2](bugs/shapes-2-converted-keys-collide.md) |
-| On disks of 60 and 84 MB, an invocation that awaits 24 calls in turn failed with `StorageFull` halfway | Seen in 2 of 4 runs. Each suspension counts in full against the [allowance](../docs/disks.md), after which further ones fail |
+| On disks of 60 and 84 MB, an invocation that awaits 24 calls in turn failed with `StorageFull` halfway | Seen in 2 of 4 runs. Each suspension counts in full against the [allowance](../docs/disks.md), after which further ones failed. They now [wait](bugs/space-1-started-invocation-fails.md) |
 | With a fast clock and a rejected second request, `ssc call` may print only the second reference | Not tested |
 | An export failed with "snapshot has expired" during moves, and `ssc migrate` ran out of space with 130 MiB free | Seen once each |
 | `ssc sim --seeds 300465` times out with 22 unanswered operations | Confirmed and fixed: [seed-2](bugs/seed-2-lagging-members-cover-stream-links.md) |
@@ -26,4 +26,5 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | Since sequel-4, each unpin by the owner of a namespace stores a record for 24 hours, which no limit seems to count | Confirmed and fixed: without its module, that record now needs space for growth (`unpins_of_missing_modules_need_space_for_growth`). An unpin that races with a growth may also miss the new group |
 | Correcting a backward clock step of about 50 s may count as a forward step; round trips above 800 ms between groups | Not tested |
 | After a power loss of all hosts at 10x, `ssc bench` counted one update of 73 million operations as unanswered | Seen in 1 of 3 runs. The client returned an error other than `Expired` or `Unavailable`, which the history does not record |
-| A large transfer from a member does not end its mark as silent; skipped queries are missing from the balancer's samples; an imported timer can round `f64` to `f32` | Only read |
+| A large transfer from a member does not end its mark as silent; skipped queries are missing from the balancer's samples | Only read |
+| An imported timer can round `f64` to `f32` | Confirmed and [fixed](bugs/lead-imported-timer-is-rounded.md) |

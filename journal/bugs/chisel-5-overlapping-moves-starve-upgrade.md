@@ -13,9 +13,10 @@
 | Only the first listing | Amid a finite series of long moves, the command would sign, postpone draws for 10 s, withdraw and fail, although waiting succeeds |
 | Stay pending during a move whose groups both answer | A group of version 4 would postpone its draws for as long as that move lasts |
 
-**Tests.** `later_moves_are_awaited_only_after_long_ones`, `rebalance_waits_for_no_move_that_starts_after_it`.
+If the rounds last until the timeout, the command signs too. Once the pending upgrade has waited for 10 s, it cancels the moves that started after it. Version 4 lists no names of a move, so a source cancels all its moves. The command
+therefore cancels none if one of them is older than it and can progress, and withdraws the upgrade instead.
 
-**Cost.** A long move that starts during the last round makes the command withdraw the upgrade and fail.
+**Tests.** `later_moves_are_awaited_only_after_long_ones`, `rebalance_waits_for_no_move_that_starts_after_it`, `no_earlier_move_that_can_progress_is_cancelled`, and `wait_ends_although_long_moves_keep_overlapping`, which was the
+expected failure.
 
-**Open.** Moves of more than 10 s that keep overlapping still make the command time out, with no change. Version 4 cannot refuse new moves without postponing draws.
-`wait_ends_although_long_moves_keep_overlapping` is the expected failure.
+**Cost.** A cancelled move loses its copy, and must be repeated. A group of version 4 postpones its draws for those 10 s.

@@ -17,3 +17,4 @@
 
 A module of the SDK of version 4 has no marks, and behaves alike for a refused tail call and a plain pair of that type. Its run fails for such a refusal, and for no
 error behind a forwarder, until it is rebuilt.
+`run_of_a_module_of_version_4_fails_for_an_error_behind_a_forwarder` is the expected failure.

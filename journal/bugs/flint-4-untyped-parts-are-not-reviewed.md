@@ -15,5 +15,4 @@ failed without the fix.
 
 **Cost.** Giving a type to such a `Dynamic` can need `--unchecked-field` once.
 
-**What remains.** If both modules have an `Encoded<T>` whose serde type omits a field with its default, a change of that default is not seen. Serde tells a serializer only the name of such a
-field. Refusing each item that has one would refuse every upgrade of a type that omits a `None`. `schema_query_shows_the_change_of_a_default_that_both_modules_omit` is the expected failure.
+A default that both modules omit has [its own fix](flint-5-omitted-default-changes.md).

@@ -13,4 +13,5 @@ which refreshes a stale route: the name cannot move meanwhile.
 
 **Cost.** The calls of a group of version 4 are rejected for two round trips.
 
-**What remains** (only read): a group of version 4 still confirms early in the case of hasp-1. That needs the cancellation, a second move, the upgrade of the new host to version 5 and that of the service, all within one outage.
+**Groups of version 4** still confirm early in the case of hasp-1, and their code cannot change. The call that passes is always a forwarded one. So the fence keeps rejecting forwarded calls until each such group has
+confirmed again after its upgrade. Until then the service does not move. `forwarded_call_is_rejected_until_a_group_of_version_4_has_confirmed_after_its_upgrade` tests that rule; no run of both binaries has shown the case.

@@ -10,11 +10,17 @@ writes always left over 2 MiB unconfirmed, and a cursor behind a service that ap
 **Fix.** One page may always be unconfirmed. A move fails with its cause once 128 MiB of writes have followed the copy without a chance for the handoff, or once its pages
 exceed four times the offered size and 64 MiB.
 
-**Test.** `move_of_services_that_write_fast_finishes_or_fails` and `move_of_a_service_that_grows_faster_than_its_copy_fails` in `ssc-execution`.
+**The throttle.** With that fix, a service that always wrote more than 2 MiB per round trip, or faster than the destination stored it, could not move. On an overloaded host, the tester's script ended with "group 1 is over 67108864 bytes
+behind the writes" in 7 of 7 runs. Now a backlog of 8 MiB, or one of 2 MiB that alone prevents the handoff, limits the writes to half of what the destination confirms.
 
-**Cost.** A service that always writes more than 2 MiB per round trip between the groups cannot move until it writes less. No attempt failed.
+| Option | Assessment |
+|---|---|
+| Pause the service until its backlog is gone | After one burst, a service with few writes would stand still for the whole transfer |
+| A fixed window | The same, and an outage of the destination would stop the service |
+| Pause all services of the batch | One writer would delay up to 1,023 neighbours |
+| **Credit from receipts; pause the larger writers of a block that exceeds it** | Chosen. No service waits for over 1 s after the last receipt |
 
-**On an overloaded host.** The tester's script allows 45 s. It failed once at a load average of 110 on 32 cores, and in 2 of 3 repetitions at 90 to 170.
-Seven runs without that limit, at 140 to 330, all ended after 38 to 113 s with "group 1 is over 67108864 bytes behind the writes", and the service kept answering.
-The destination is then slower than the writes. Each page waits behind the growing backlog of mirrored writes, so the copy slows to one page per round trip until
-that backlog reaches 64 MiB. This is the documented result, and nothing was changed.
+**Tests.** `move_of_a_service_that_writes_over_two_mib_per_round_trip_finishes` was the expected failure. Also `random_writers_that_outpace_the_destination_move_and_delay_no_light_neighbour`, `throttled_writer_resumes_once_the_receipts_have_stopped`
+and `move_of_a_service_that_grows_faster_than_its_copy_fails`.
+
+**Cost.** The updates of a throttled service wait, and beyond 500 ms further ones get `ServiceOverloaded`. Its queries do not wait. A move still fails if the receipts stop for as long as the service takes to write 64 MiB.

@@ -11,9 +11,10 @@
 | Within a group, discard the first transaction of a call whose reply does not fit | [Built](../../experiments/local-replies/README.md). Exactly the calls with a reply then run. But the others still fail, and `random_workloads_fit_small_disks_and_lose_no_call` refuted it in seed 0: an accepted call that does not await must commit on full disks, because it may be a refund or a deletion. 62 of 94 did not |
 | Let the calls wait for space | A caller that awaits all of them would wait for good |
 | Reserve the largest reply for each call | 1 MiB per open call would refuse ordinary fan-outs on disks of any usual size |
-| Repeat each started invocation that lacks space, as after a draw | Its own untaken responses can be what fills the disks, and only its failure frees them |
+| Repeat each started invocation that lacks space, as after a draw | Its own untaken responses can be what fills the disks, and only its failure frees them. [Built for small ones](space-1-started-invocation-fails.md) |
+| Hold the calls only while their caller does not await them | The calls of a group to one callee share a queue, so any service could stop it by sleeping. It would not help a caller that awaits all |
 
-Only the first option was built. No design gives one invocation more replies than its disks hold, so such a call must lose its effect or its reply. A bound on the reply that each call declares would let the sender
+The caller of the test resumes once, with 40 MB of replies, on disks of 33.6 MB. No design gives one invocation more replies than its disks hold, so such a call must lose its effect or its reply. A bound on the reply that each call declares would let the sender
 refuse it instead, but needs a new ABI and helps no deployed module.
 
 **Test.** `accepted_local_calls_on_small_disks_get_their_replies` is the expected failure.

@@ -13,7 +13,12 @@ The other commands need those calls, and print at once what they wait for. (b) I
 asks the same groups, so it keeps the reservation long enough. The sum is bounded by the full windows of those groups. If it exceeds a quarter of the destination's disks, the move
 still waits, and the command names the group. (c) The refusal names the group.
 
-**Open.** (c) still fails; `empty_service_moves_to_small_disks_while_a_third_group_is_stopped` is its expected failure. No fix was built. The source would have to keep the
+**After a reordering of parameters,** a service could not move until every group had confirmed its [call fence](dowel-1-forwarded-call-passes-the-fence.md). A fence that waits only for unavailable groups now moves with it, and stays in the
+source too. The new host rejects the calls of those groups, and forwarded ones unless they come from the source, which has checked them. A held call that its own group releases to the new host now has no hop, so it does not count as forwarded.
+The test is `fence_of_an_unavailable_group_moves_with_its_service_and_rejects_only_the_earlier_calls`.
+
+**Open.** An upgrade or an export must read the queued calls, so it waits while those are in the stream of a group that is down.
+(c) still fails; `empty_service_moves_to_small_disks_while_a_third_group_is_stopped` is its expected failure. No fix was built. The source would have to keep the
 forwarded calls and release them within the destination's window, which changes the order and the fences of all forwarding. Reserving less would let those calls block the stream on full disks.
 
 **Test.** `forced_deletion_needs_no_previous_host_and_no_arriving_call_reaches_a_successor`, `name_keeps_moving_between_large_disks_while_a_group_with_calls_to_it_is_stopped`

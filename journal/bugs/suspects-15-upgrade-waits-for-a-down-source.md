@@ -15,8 +15,12 @@
 | Refuse while any group is down | An outage would block the upgrade of all others without a reason |
 | List the moves of all groups that answer, and recognize the other case by a complete key that does not hand over | Chosen |
 
-**Fix.** The command refuses before it signs if the source lists the move and the destination is down. If the source is down, it withdraws the upgrade once the complete key has waited for 10 s, and names the groups that do not answer. The group still cannot upgrade before that source returns.
+**Fix.** If the source waits for a destination that is down, the command [cancels](chisel-5-overlapping-moves-starve-upgrade.md) the move, or refuses before it signs if the batch is handed off. If the source is down, it withdraws the upgrade once the
+complete key has waited for 10 s, and names the groups that do not answer.
 
-**Test.** `no_upgrade_stays_pending_during_a_move`.
+**Tests.** `upgrade_cancels_a_move_whose_destination_is_down` and `no_upgrade_stays_pending_during_a_move`.
 
-**Cost.** In that case two registry updates, and in version 4 draws wait for those 10 s.
+**Cost.** In the last case two registry updates, and in version 4 draws wait for those 10 s.
+
+**Open.** The destination cannot upgrade before its source returns. The released binary freezes no state with an incoming batch, and only a message of the source ends one. Discarding it would be wrong in any version, because the handoff may be in
+the stream. The last step of `no_upgrade_stays_pending_during_a_move` asserts that refusal.

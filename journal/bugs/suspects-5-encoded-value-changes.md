@@ -28,6 +28,4 @@ at 32 KiB of items per block. The record of a pending upgrade is followed by its
 
 **What remains** is in docs/sdk.md and docs/services.md: variants that serde shows alike, pending arguments, and later writes of suspended invocations.
 
-The model tester "dowel" found two costs. One is [dowel-4](dowel-4-encoded-value-becomes-unwritable.md), and the other stays open with an expected failure:
-
-- **dowel-6.** A module of the SDK of version 4 cannot re-encode, so an item that only gains a default refuses the first rebuild. Accepting added fields would also accept a changed default.
+The model tester "dowel" found two costs. One is [dowel-4](dowel-4-encoded-value-becomes-unwritable.md), and the other is [dowel-6](dowel-6-first-rebuild-needs-a-confirmation.md).

@@ -1,0 +1,25 @@
+# flint-5, the rest: an upgrade changes a default that `skip_serializing_if` omits
+
+**Found by** a model, as the tester "flint".
+
+**Symptom.** A tax of 19 in an `Encoded<Order>` read as 0 after an upgrade without options, if both modules omitted their default.
+
+**Cause.** The upgrade compared two re-encodings, and serde passes only the name of an omitted field.
+
+| Option | Assessment |
+|---|---|
+| Refuse each item with an omitted field | It refuses every upgrade of a type that omits a `None` |
+| Compare the output of `Debug` | A new bound on `T` stops existing services from compiling |
+| Read the field through its offset in a value that has it | Unsound with `serialize_with`, `into` and enums |
+| Let the decoder supply absent fields | Serde decodes tagged and untagged enums from its own buffer |
+| **Insert candidates, and take the one that is omitted again** | Chosen. It needs nothing but decoding and encoding |
+
+**Fix.** The schema query returns each item with its omitted values. The candidates are null, the booleans, -1 to 23, the empty strings and collections, and the unit variants. They are tried once per field and query, on a copy of the item
+with one element per collection. One more decoding confirms all insertions. An item with any other omitted value needs `--unchecked-field`. So does an omitted struct: the first version took `{}` for its value, which hid its own defaults.
+
+**Tests.** `omitted_fields.rs` in `ssc-sdk`, whose first test was the expected failure, and `encoded_item_needs_a_confirmation_if_either_module_omits_an_unknown_value`.
+
+**Cost.** An item with an omitted value other than null is decoded twice in the scan. A type that omits a default such as `"EUR"` needs the option in each upgrade, until it stores that field. The first rebuild of a module of the SDK of version 4
+needs it for an omitted empty list too, as for any other default (dowel-6).
+
+**What remains.** In or beside a flattened field, serde reports no omission to the serializer and no field names to the deserializer. `schema_query_shows_the_change_of_an_omitted_default_in_a_flattened_struct` is the expected failure.

@@ -1,0 +1,13 @@
+# An imported timer of an undone module rounds an `f64` to an `f32`
+
+**Found by** a model, by reading the fix of [dowel-5](dowel-5-imported-timer-is-truncated.md).
+
+**Symptom.** An undo narrowed a parameter to `f32`, and a suspended invocation then set a timer with 0.1. After `--allow-incomplete` and an import, that timer ran with the rounded value.
+
+**Cause.** Such a timer was checked only for withdrawn members, and a decoder rounds the floats of a message.
+
+**Fix.** It also fails if the deployed module would round one of its floats. It runs whole if a module that reads it is deployed first.
+
+**Test.** `imported_timer_of_an_undone_module_is_not_rounded`, which failed without the fix.
+
+**Cost.** Two more passes over the argument of own work, only for the methods that such an export has marked.
