@@ -16,7 +16,7 @@
 If the rounds last until the timeout, the command signs too. Once the pending upgrade has waited for 10 s, it cancels the moves that started after it. Version 4 lists no names of a move, so a source cancels all its moves. The command
 therefore cancels none if one of them is older than it and can progress, and withdraws the upgrade instead.
 
-**Tests.** `later_moves_are_awaited_only_after_long_ones`, `rebalance_waits_for_no_move_that_starts_after_it`, `no_earlier_move_that_can_progress_is_cancelled`, and `wait_ends_although_long_moves_keep_overlapping`, which was the
+**Tests.** `later_moves_are_awaited_only_after_long_ones`, `rebalance_waits_for_no_move_that_starts_after_it`, `upgrade_cancels_a_long_move_that_starts_after_it`, `no_earlier_move_that_can_progress_is_cancelled`, and `wait_ends_although_long_moves_keep_overlapping`, which was the
 expected failure.
 
 **Cost.** A cancelled move loses its copy, and must be repeated. A group of version 4 postpones its draws for those 10 s.

@@ -416,8 +416,25 @@ fn upgrade_cancels_a_move_whose_destination_is_down() {
     wait_until("the destination serves", || cluster.fetch_statuses(1)[0]["phase"] == "serving");
     let output = cluster.run_line(&format!("cluster upgrade {NEXT_VERSION}"));
     assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
-    let output = cluster.run_line(&format!("service move {name} --group 1"));
-    assert!(output.stdout.contains("from group 0 to group 1"), "{}", output.stderr);
+    cluster.run_line(&format!("service move {name} --group 1")).parse_json(0);
+}
+
+#[test]
+fn upgrade_cancels_a_long_move_that_starts_after_it() {
+    let cluster = start_upgradable_groups();
+    let (name, log_path) = (start_slow_move(&cluster, "earlier"), cluster.get_path("upgrade.log"));
+    let mut command = cluster.build_command();
+    command.args(["cluster", "upgrade", &NEXT_VERSION.to_string(), "--group=1", "--timeout-s=60"]);
+    let _upgrade = Process::spawn(command.stderr(fs::File::create(&log_path).unwrap()));
+    let has_logged = |text| fs::read_to_string(&log_path).unwrap().contains(text);
+    wait_until("the command waits", || has_logged("waiting: move"));
+    start_slow_move(&cluster, "later");
+    cluster.run_line(&format!("service move {name} --group 0")).parse_json(0);
+    let (client, runtime) = (cluster.create_client(), tokio::runtime::Runtime::new().unwrap());
+    wait_until("group 1 is upgraded", || {
+        runtime.block_on(client.fetch_registry()).get_group_version(GroupId(1)) == NEXT_VERSION
+    });
+    assert!(has_logged("cancelling move"));
 }
 
 #[test]
