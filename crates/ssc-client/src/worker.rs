@@ -111,6 +111,10 @@ impl WorkerHandle {
         self.is_saturated.load(Ordering::Relaxed)
     }
 
+    pub(crate) fn has_stopped(&self) -> bool {
+        lock_inbox(&self.inbox).is_closed
+    }
+
     /// Makes the thread read the shared history before its next command.
     pub(crate) fn announce_history(&self) {
         lock_inbox(&self.inbox).has_new_history = true;

@@ -82,6 +82,13 @@ impl Context {
     }
 }
 
+async fn check_health(State(context): State<Arc<Context>>) -> Result<&'static str, HttpError> {
+    match context.client.has_stopped() {
+        true => Err(HttpError::Unavailable("an I/O thread of the gateway has failed; restart the gateway".into())),
+        false => Ok("ok\n"),
+    }
+}
+
 pub(crate) fn build_router(context: Arc<Context>) -> Router {
     let origins = context.settings.allowed_origins.clone();
     let is_allowed = move |origin: &HeaderValue| origin.to_str().is_ok_and(|origin| origins.contains_origin(origin));
@@ -127,7 +134,7 @@ pub(crate) fn build_router(context: Arc<Context>) -> Router {
         .fallback(async || HttpError::NotFound)
         .layer(middleware::from_fn_with_state(context.clone(), admit_client))
         // A load balancer's checks must depend neither on the rate limit nor on the type of the response.
-        .route("/v1/health", restrict_inputs(get("ok\n"), RouteInputs::default()))
+        .route("/v1/health", restrict_inputs(get(check_health), RouteInputs::default()))
         .method_not_allowed_fallback(async || HttpError::MethodNotAllowed)
         .layer(middleware::from_fn(convert_transient_errors))
         .layer(middleware::map_request_with_state(context.clone(), identify_client))

@@ -25,11 +25,12 @@ const MAX_CAUSE_LENGTH: usize = 300;
 
 impl Session {
     pub(crate) fn handle_event(&mut self, now: Instant, endpoint: &mut Endpoint, member: usize, event: EventKind) {
+        // A resize or a retirement may have dropped the member since the event.
+        let Some(state) = self.members.get_mut(member) else { return };
         if self.restart.is_active(now) {
-            self.members[member].limit_backoffs(super::restart::MAX_RESTART_BACKOFF_COUNT);
+            state.limit_backoffs(super::restart::MAX_RESTART_BACKOFF_COUNT);
         }
         match event {
-            _ if member >= self.members.len() => {}
             EventKind::Connected => self.members[member].handle_connected(endpoint),
             EventKind::Closed(error) => {
                 self.members[member].has_mismatch = error.is_mismatch();

@@ -78,3 +78,27 @@ impl Session {
         age >= timeout && !self.has_connection()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ssc_transport::{Endpoint, EventKind};
+    use ssc_types::GroupId;
+
+    use super::*;
+    use crate::group_health::GroupHealth;
+
+    #[test]
+    fn event_of_a_dropped_member_is_ignored_during_a_restart() {
+        let (mut registry, now) = (ssc_crypto::deal_cluster(&[7], |_| "127.0.0.1:1".into(), [1; 32]).0, Instant::now());
+        let mut endpoint = Endpoint::new(registry.clone(), None, Default::default()).unwrap();
+        let mut session =
+            Session::new(registry.clone().into(), Arc::default(), GroupHealth::create_table(), GroupId(0), now);
+        session.restart.end_time = Some(now + RESTART_TIMEOUT);
+        registry.groups[0].members.truncate(4);
+        session.set_registry(now, &mut endpoint, registry.into());
+        session.handle_event(now, &mut endpoint, 6, EventKind::Connected);
+        assert!(!session.has_connection());
+    }
+}
