@@ -1,7 +1,7 @@
 //! The replies to the leases of workers.
 //!
 //! Such a reply has a copy of each request, and each attempt needs another one. So a large reply is not retained. Its request records
-//! [`WITHHELD_OUTCOME`], and a small *receipt* lets a repetition of that request get the same reply while all its calls are open.
+//! [`WITHHELD_OUTCOME`], and a small *receipt* lets a repetition of that request get that reply with the calls that are still open.
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{
@@ -64,7 +64,7 @@ impl BlockContext<'_> {
         }
     }
 
-    /// Returns the first reply to the repeated request `origin` if it has a receipt, and otherwise its recorded `outcome`.
+    /// Returns the open calls of the first reply to the repeated request `origin` if it has a receipt, and otherwise its recorded `outcome`.
     pub fn restore_lease_reply(
         &mut self,
         origin: &RequestOrigin,
@@ -76,9 +76,9 @@ impl BlockContext<'_> {
         let key = Table::LeaseReceipt.build_request_key(origin.expiry, &origin.id);
         let Some(LeaseReceipt { service_id, calls }) = read_record(self.tree, &key)? else { return Ok(outcome) };
         self.output.statistics.query_fuel_used += calls.len() as u64 * STATE_ENTRY_FUEL;
-        let addresses = calls.iter().map(|(id, ..)| self.state.timed_waits.find_call(service_id, id));
-        let Some(addresses) = Option::<Vec<_>>::from_iter(addresses) else { return Ok(outcome) };
-        let calls = calls.into_iter().zip(addresses).map(|((id, lease_number, remaining_ms), address)| {
+        let open_calls =
+            calls.into_iter().filter_map(|call| Some((call, self.state.timed_waits.find_call(service_id, &call.0)?)));
+        let calls = open_calls.map(|((id, lease_number, remaining_ms), address)| {
             let request = read_required(self.tree, &build_request_key(address.build_key(service_id), address.handle))?;
             Ok(LeasedCall { id, lease_number, remaining_ms, request })
         });

@@ -254,8 +254,23 @@ fn retries_of_large_calls_use_no_retained_outcomes_and_a_repeated_lease_gets_its
     let [call]: [LeasedCall; 1] = decode_reply(&first);
     report_result(&mut cluster, &service, &call, build_response("done"));
     assert_eq!(wait_for_result(&mut cluster, update), CallResult::Response("done".into()));
-    assert_eq!(cluster.run_request(GroupId(0), &request), RequestOutcome::Unknown(UnknownReason::OutcomeWithheld));
+    assert_eq!(decode_reply::<Vec<LeasedCall>>(&cluster.run_request(GroupId(0), &request)), []);
     assert_eq!(cluster.sum_statistic(|statistics| statistics.external_lease_count), 16);
+    finish_test(cluster);
+}
+
+#[test]
+fn repeated_lease_gets_its_open_calls_after_others_have_ended() {
+    let (mut cluster, service) = create_cluster(build_limits());
+    ["a", "b", "c"].iter().for_each(|text| _ = start_update(&mut cluster, &service, "call", &text.repeat(1500)));
+    let (endpoint, command) = ("cards".parse().unwrap(), build_lease());
+    let action = Action::Worker(Box::new(WorkerRequest { service: service.parse().unwrap(), endpoint, command }));
+    let request = cluster.build_request(Some(OWNER), action);
+    let mut open_calls: Vec<LeasedCall> = decode_reply(&cluster.run_request(GroupId(0), &request));
+    for index in [1, 0, 0] {
+        report_result(&mut cluster, &service, &open_calls.remove(index), build_response("done"));
+        assert_eq!(decode_reply::<Vec<LeasedCall>>(&cluster.run_request(GroupId(0), &request)), open_calls);
+    }
     finish_test(cluster);
 }
 
