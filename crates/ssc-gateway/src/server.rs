@@ -34,6 +34,7 @@ use tokio_util::io::InspectReader;
 use crate::accept_pacing::AcceptPacer;
 use crate::admission::ConnectionPermit;
 use crate::backlog::{Backlog, open_listener};
+use crate::body::reserve_response;
 use crate::departure::DepartureDetector;
 use crate::keep_alive::{Phase, PhaseTracker, ResponseGuard};
 use crate::routes::{Context, PeerAddress, build_router, identify_client_address};
@@ -190,7 +191,11 @@ impl Connection {
     }
 
     fn is_memory_scarce(&self) -> bool {
-        self.context.clients.is_memory_scarce(*self.client_address.lock().expect("no holder panics"))
+        self.context.clients.is_memory_scarce(self.get_client_address())
+    }
+
+    fn get_client_address(&self) -> IpAddr {
+        *self.client_address.lock().expect("no holder panics")
     }
 
     fn get_lease_duration(&self) -> Duration {
@@ -235,7 +240,9 @@ impl Connection {
                 RequestsEnd::Aborted => return,
             };
             let deadline = self.get_shutdown_time() + self.get_shutdown_duration();
-            let Ok(Ok(())) = timeout_at(deadline, write_chunks(&mut stream, body)).await else { return };
+            let charge_bytes = |size_bytes| reserve_response(&self.context, self.get_client_address(), size_bytes).ok();
+            let write = write_chunks(&mut stream, body, settings.timeout, charge_bytes);
+            let Ok(Ok(())) = timeout_at(deadline, write).await else { return };
             tracker.set_phase(Phase::Idle);
             if !is_reusable {
                 let _ = stream.shutdown().await;

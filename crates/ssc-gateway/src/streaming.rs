@@ -6,6 +6,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
@@ -38,7 +39,15 @@ pub(crate) fn may_close<B>(request: &Request<B>) -> bool {
 }
 
 /// Writes `body` in the chunked transfer coding. While it waits, it flushes, which detects the departure of the client.
-pub(crate) async fn write_chunks(stream: &mut (impl AsyncWrite + Unpin), mut body: Body) -> io::Result<()> {
+///
+/// Subscribers share their chunks only while those are recent. So a chunk that takes longer than `timeout` needs a permit from
+/// `charge_bytes`.
+pub(crate) async fn write_chunks<P>(
+    stream: &mut (impl AsyncWrite + Unpin),
+    mut body: Body,
+    timeout: Duration,
+    charge_bytes: impl Fn(usize) -> Option<P>,
+) -> io::Result<()> {
     loop {
         let next_frame = poll_fn(|context| {
             ready!(Pin::new(&mut *stream).poll_flush(context))?;
@@ -49,8 +58,14 @@ pub(crate) async fn write_chunks(stream: &mut (impl AsyncWrite + Unpin), mut bod
             return stream.flush().await;
         };
         if !frame.is_empty() {
-            let size_line = format!("{:x}\r\n", frame.len());
-            stream.write_all_buf(&mut Buf::chain(size_line.as_bytes(), frame).chain(&b"\r\n"[..])).await?;
+            let (frame_bytes, size_line) = (frame.len(), format!("{:x}\r\n", frame.len()));
+            let mut chunk = Buf::chain(size_line.as_bytes(), frame).chain(&b"\r\n"[..]);
+            if let Ok(result) = tokio::time::timeout(timeout, stream.write_all_buf(&mut chunk)).await {
+                result?;
+            } else {
+                let _permit = charge_bytes(frame_bytes).ok_or(io::ErrorKind::OutOfMemory)?;
+                stream.write_all_buf(&mut chunk).await?;
+            }
         }
     }
 }
@@ -58,6 +73,8 @@ pub(crate) async fn write_chunks(stream: &mut (impl AsyncWrite + Unpin), mut bod
 #[cfg(test)]
 mod tests {
     use futures_util::stream;
+    use tokio::io::AsyncReadExt;
+    use tokio::sync::Semaphore;
 
     use super::*;
 
@@ -65,9 +82,33 @@ mod tests {
     async fn only_the_end_of_the_body_is_an_empty_chunk() {
         for (last_item, expected_end) in [(Ok("z"), "1\r\nz\r\n0\r\n\r\n"), (Err("planned error"), "")] {
             let (items, mut output) = ([Ok("0123456789abcdefg"), Ok(""), last_item], Vec::new());
-            let result = write_chunks(&mut output, Body::from_stream(stream::iter(items))).await;
+            let result =
+                write_chunks(&mut output, Body::from_stream(stream::iter(items)), Duration::MAX, |_| Some(())).await;
             assert_eq!(result.is_ok(), last_item.is_ok());
             assert_eq!(String::from_utf8(output).unwrap(), format!("11\r\n0123456789abcdefg\r\n{expected_end}"));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_chunk_counts_against_the_budget_until_it_is_written() {
+        const TIMEOUT: Duration = Duration::from_secs(10);
+        for (budget_bytes, pause, expected_free_bytes, is_written) in
+            [(1500, TIMEOUT / 2, 1500, true), (1500, 2 * TIMEOUT, 500, true), (999, 2 * TIMEOUT, 999, false)]
+        {
+            let ((mut client, mut server), budget) = (tokio::io::duplex(100), &Semaphore::new(budget_bytes));
+            let write = async move {
+                let charge_bytes = |size_bytes| budget.try_acquire_many(size_bytes as u32).ok();
+                write_chunks(&mut server, vec![7; 1000].into(), TIMEOUT, charge_bytes).await.is_ok()
+            };
+            let read = async {
+                tokio::time::sleep(pause).await;
+                assert_eq!(budget.available_permits(), expected_free_bytes);
+                let mut bytes = Vec::new();
+                client.read_to_end(&mut bytes).await.unwrap();
+                bytes == [&b"3e8\r\n"[..], &[7; 1000], b"\r\n0\r\n\r\n"].concat()
+            };
+            assert_eq!(tokio::join!(write, read), (is_written, is_written));
+            assert_eq!(budget.available_permits(), budget_bytes);
         }
     }
 }
