@@ -194,7 +194,8 @@ impl Admission {
         WINDOW_BATCH_COUNT * self.get_batch_cost_us()
     }
 
-    fn get_full_queue_cost_us(&self) -> u64 {
+    /// Returns [`Self::get_queue_cost_us`] without an overload.
+    pub fn get_full_queue_cost_us(&self) -> u64 {
         apply_factor(self.queue_cost_us, self.throughput_factor)
     }
 

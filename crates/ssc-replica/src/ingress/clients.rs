@@ -71,7 +71,7 @@ impl Clients {
         let is_for_dominant_service = call.is_some_and(|call| self.request_queue.observe_service(&call.service));
         let is_large = request.action.get_call().is_some_and(|call| call.argument.len() >= MIN_PACED_REQUEST_BYTES);
         let flow = FlowId { client, index: (tag >> FLOW_INDEX_SHIFT) as FlowIndex, is_for_dominant_service, is_large };
-        if !self.request_queue.has_capacity(flow, max_cost_us) {
+        if !self.request_queue.admits_request(flow, max_cost_us, self.admission.get_full_queue_cost_us()) {
             self.admission.observe_full_queue(now);
             return Err(get_shedding_reason(flow));
         }

@@ -106,12 +106,22 @@ impl RequestQueue {
     }
 
     /// Returns whether flow `id` may add a request. One flow can hold `max_flow_cost_us`, and all together twice that.
-    pub fn has_capacity(&self, id: FlowId, max_flow_cost_us: u64) -> bool {
+    fn has_capacity(&self, id: FlowId, max_flow_cost_us: u64) -> bool {
         let is_within_limit = |total: u64, limit: u64, get_amount: fn(&Flow) -> u64| {
             total < limit || total + self.flows.get(&id).map_or(0, get_amount) < limit.saturating_mul(2)
         };
         is_within_limit(self.cost_us, max_flow_cost_us, |flow| flow.cost_us)
             && is_within_limit(self.size, MAX_FLOW_BYTES, |flow| flow.size)
+    }
+
+    /// Like [`Self::has_capacity`] for the limit `max_flow_cost_us` of an overload, which a single request of another flow can
+    /// exceed. So a flow that would have capacity if no other held more than it does only needs it at `full_flow_cost_us`.
+    pub fn admits_request(&self, id: FlowId, max_flow_cost_us: u64, full_flow_cost_us: u64) -> bool {
+        let is_within_share = || {
+            let flow_cost_us = self.flows.get(&id).map_or(0, |flow| flow.cost_us);
+            (self.flows.len() as u64 + 1) * flow_cost_us < max_flow_cost_us.saturating_mul(2)
+        };
+        self.has_capacity(id, max_flow_cost_us) || is_within_share() && self.has_capacity(id, full_flow_cost_us)
     }
 
     pub fn push_request(&mut self, id: FlowId, queued: QueuedRequest) {
@@ -320,6 +330,23 @@ mod tests {
             assert_eq!(batch.iter().filter(|queued| queued.waiter.client == ClientId(4)).count(), 40);
             queue.take_requests(u64::MAX, usize::MAX);
             assert!(queue.is_empty() && queue.flows.is_empty() && queue.get_cost_us() == 0);
+        }
+    }
+
+    #[test]
+    fn requests_above_the_limit_of_an_overload_leave_a_light_flow_its_share() {
+        const OVERLOAD_COST_US: u64 = 350;
+        let build_id =
+            |client| FlowId { client: ClientId(client), index: 0, is_for_dominant_service: false, is_large: false };
+        for (heavy_count, expected_light_count) in [(1, 47), (3, 28), (11, 0)] {
+            let mut queue = RequestQueue::default();
+            (1..=heavy_count).for_each(|client| assert_eq!(offer_queries(&mut queue, 0, client, 1, 500_000), 1));
+            let mut light_count = 0;
+            while queue.admits_request(build_id(0), OVERLOAD_COST_US, MAX_FLOW_COST_US) {
+                light_count += offer_queries(&mut queue, 0, 0, 1, 0);
+            }
+            assert_eq!(light_count, expected_light_count);
+            assert!(!queue.admits_request(build_id(1), OVERLOAD_COST_US, MAX_FLOW_COST_US));
         }
     }
 
