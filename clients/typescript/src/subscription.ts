@@ -32,6 +32,8 @@ const LEASE_MARGIN_MS = 2000;
 const RETRY_DELAY_MS = 500;
 /** A replica without capacity ends a lease at once. The subscription then polls, with a backoff between these bounds. */
 const [MIN_POLL_DELAY_MS, MAX_POLL_DELAY_MS] = [100, 8000];
+/** A reserved lease is replaced after this time, because a gateway retains its first batches no longer. */
+const MAX_RESERVATION_AGE_MS = 10_000;
 
 export interface SubscribeOptions {
   /** The index of the first event. By default it is the next one that the service emits. */
@@ -93,8 +95,21 @@ interface Lease extends GrantResponse {
   backlog: EventBatch;
   /** `performance.now()` when the grant arrived. */
   startMs: number;
+  durationMs: number;
   /** It is false if the backlog does not reach the newest event. */
   hasLeaseEnd: boolean;
+}
+
+/** Decodes `response`, and limits it to the duration of its lease. */
+function openLease(response: GrantResponse): Lease {
+  const [{ leaseEndMs, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
+  const durationMs = Math.max((leaseEndMs ?? 0) - response.timeMs, 0);
+  response.exchange.setTimeout(durationMs + LEASE_MARGIN_MS);
+  return { ...response, backlog, startMs, durationMs, hasLeaseEnd: leaseEndMs !== undefined };
+}
+
+function isSameGeneration(first: EventBatch, second: EventBatch): boolean {
+  return first.serviceId === second.serviceId && first.revocationCount === second.revocationCount;
 }
 
 function readBatch(reader: Reader): EventBatch {
@@ -171,6 +186,8 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
 
   private readonly controller = new AbortController();
   private lease: Lease | undefined;
+  /** The lease that a lagging subscriber takes at the newest event, so that its backlogs only need to reach a fixed index. */
+  private reservedLease: Lease | undefined;
   private index: number | undefined;
   private knownServiceId: number | undefined;
   private readonly forwardAbort = () => this.close();
@@ -262,6 +279,7 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
           const backoffMs = Math.min(MIN_POLL_DELAY_MS * 2 ** (shortLeaseCount - 2), MAX_POLL_DELAY_MS);
           await waitForDelay((backoffMs * (1 + Math.random())) / 2, signal);
         }
+        if (!endedLease.hasLeaseEnd && !hasFailed) await this.reserveLease();
         lease = await this.renewLease(hasFailed);
         if (lease?.backlog.revocationCount !== endedLease.backlog.revocationCount) shortLeaseCount = 0;
         if (lease && !isLate) waits.reportDelay(lease.backlog);
@@ -286,7 +304,7 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
     // After a handover, the request for the next grant follows the group to its new key.
     if (!frame || new Reader(frame).readUint() !== this.keys.groups[group]?.epoch) return undefined;
     const batch = await verifyEvents(this.keys, group, this.service, frame);
-    if (batch.serviceId !== backlog.serviceId || batch.revocationCount !== backlog.revocationCount) {
+    if (!isSameGeneration(batch, backlog)) {
       throw new VerificationError("the events belong to another generation than the grant");
     }
     if (batch.firstIndex !== this.index || batch.events.length === 0) {
@@ -307,18 +325,51 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
         if (!isTemporaryFailure(error)) throw error;
       });
       const lease = response && (await this.acceptGrant(response));
-      if (lease) return lease;
+      if (lease) return this.joinReservedLease(lease);
+      this.dropReservedLease();
       hasFailed = !response;
     }
   }
 
+  /** Returns the reserved lease, unless it is too old. */
+  private getReservedLease(): Lease | undefined {
+    const { startMs = 0, durationMs = 0 } = this.reservedLease ?? {};
+    if (performance.now() >= startMs + Math.min(durationMs, MAX_RESERVATION_AGE_MS)) this.dropReservedLease();
+    return this.reservedLease;
+  }
+
+  private dropReservedLease(): void {
+    this.reservedLease?.exchange.close();
+    this.reservedLease = undefined;
+  }
+
+  private async reserveLease(): Promise<void> {
+    if (this.getReservedLease() || this.controller.signal.aborted) return;
+    // The request for the next backlog reports a lasting error.
+    const response = await this.requestGrant(undefined, this.controller.signal, false).catch(() => undefined);
+    this.reservedLease = response && openLease(response);
+  }
+
+  /** Returns the reserved lease with the backlog of `lease` if that reaches it, and otherwise `lease`. */
+  private joinReservedLease(lease: Lease): Lease {
+    const [reserved, { backlog }] = [this.getReservedLease(), lease];
+    if (!reserved) return lease;
+    const eventCount = reserved.backlog.firstIndex - backlog.firstIndex;
+    const isUseful = !lease.hasLeaseEnd && eventCount >= 0 && isSameGeneration(backlog, reserved.backlog);
+    if (!isUseful) this.dropReservedLease();
+    if (!isUseful || eventCount > backlog.events.length) return lease;
+    lease.exchange.close();
+    this.reservedLease = undefined;
+    return { ...reserved, backlog: { ...backlog, events: backlog.events.slice(0, eventCount) } };
+  }
+
   /** Reports a gap before the backlog. Returns `undefined` if the service is new, so that it needs another grant. */
   private async acceptGrant(response: GrantResponse): Promise<Lease | undefined> {
-    const [{ leaseEndMs, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
-    response.exchange.setTimeout(Math.max((leaseEndMs ?? 0) - response.timeMs, 0) + LEASE_MARGIN_MS);
+    const lease = openLease(response);
+    const { backlog } = lease;
     const expectedIndex = this.index ?? backlog.firstIndex;
     // Only the grant for an index that an earlier service may have used has neither a lease nor an event.
-    const isAmbiguous = this.isIndexUnbound && leaseEndMs === undefined && backlog.events.length === 0;
+    const isAmbiguous = this.isIndexUnbound && !lease.hasLeaseEnd && backlog.events.length === 0;
     const isNewService = isAmbiguous || (this.knownServiceId ?? backlog.serviceId) !== backlog.serviceId;
     const previousCursor = [this.index, this.knownServiceId];
     [this.index, this.knownServiceId] = [isNewService ? 0 : backlog.firstIndex, backlog.serviceId];
@@ -332,7 +383,7 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
         throw error;
       }
     }
-    if (!isNewService) return { ...response, backlog, startMs, hasLeaseEnd: leaseEndMs !== undefined };
+    if (!isNewService) return lease;
     response.exchange.close();
     return undefined;
   }

@@ -37,6 +37,26 @@ for (const error of [createTimeoutError(), new ssc.ExpiredError(0), new ssc.Move
   });
 }
 
+test("a subscriber gets a lease although the service emits more than a backlog per grant", async () => {
+  let [endIndex, leaseIndex] = [10, -1];
+  const requestGrant = async (index?: number) => {
+    endIndex += 4;
+    if (index !== undefined) return buildGrant(index);
+    const [exchange, firstIndex] = [new Exchange(undefined), endIndex];
+    exchange.readFrame = () => {
+      leaseIndex = firstIndex;
+      subscription.close();
+      return Promise.resolve(undefined);
+    };
+    const value = joinBytes([[1], encodeUint(60_000), [1, 0], encodeUint(firstIndex), [0]]);
+    return { group: 0, timeMs: 0, value, exchange, reportFault: assert.fail };
+  };
+  const subscription = await startSubscription(requestGrant, { startIndex: 0 });
+  const values = [];
+  for await (const { value } of subscription) if (values.push(value) === 1000) break;
+  assert.deepEqual(values, [...Array(Math.max(leaseIndex, 0)).keys()]);
+});
+
 test("an event that does not decode is named, and stays the next event", async () => {
   const subscription = await startSubscription(() => buildGrant(256), {}, ssc.codec.u8);
   await assert.rejects(subscription[Symbol.asyncIterator]().next(), { name: "DecodeError", message: /^event 256 / });

@@ -1,6 +1,7 @@
 //! The public operations. They sign on the caller's thread and hand the request to the I/O thread of its group.
 
 mod clock;
+mod grants;
 mod groups;
 pub(crate) mod request_queue;
 pub(crate) mod route_certificates;
@@ -47,6 +48,7 @@ struct Shared {
     routes: std::sync::RwLock<RouteTable>,
     health: HealthTable,
     route_pages: route_certificates::RoutePageCache,
+    grant_requests: grants::GrantRequests,
     /// The last search for an unknown group, unless it found that. It is locked during a search.
     failed_search: tokio::sync::Mutex<Option<groups::FailedSearch>>,
 }
@@ -76,9 +78,15 @@ impl Client {
             routes,
             health,
             route_pages: Default::default(),
+            grant_requests: Default::default(),
             failed_search,
         };
         Ok(Self(Arc::new(shared), None, 0))
+    }
+
+    /// Returns whether an I/O thread has failed. The operations of its groups then fail until the client is replaced.
+    pub fn has_stopped(&self) -> bool {
+        self.0.workers.iter().any(WorkerHandle::has_stopped)
     }
 
     /// Returns a clone whose new requests are sent in `flow`; see [`PreparedRequest::with_flow`].

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
-use ssc_client::{SigningKey, Subscription, SubscriptionError, SubscriptionOptions, build_call, decode_cbor};
+use ssc_client::{
+    ReceivedEvents, SigningKey, Subscription, SubscriptionError, SubscriptionOptions, build_call, decode_cbor,
+};
 use ssc_types::Limits;
 use tokio::task::JoinSet;
 
@@ -65,6 +67,27 @@ async fn every_event_arrives_once_and_in_order_while_leases_end_the_key_rotates_
     assert_eq!(with_gap.parse_json(1)["value"], "10");
     let counter = cluster.deploy("counter", 0, COUNTER_MODULE);
     cluster.run(&["subscribe", &counter.name]).assert_error(4, "no query method authorize_subscription");
+}
+
+#[tokio::test]
+async fn subscriber_gets_a_lease_although_the_service_emits_more_than_a_backlog_per_grant() {
+    let cluster = Cluster::start_with_limits(&[1], Limits::default());
+    let (service, client, key) = (cluster.deploy("a", 0, TEST_MODULE), cluster.create_client(), cluster.load_key());
+    let options = SubscriptionOptions { start_index: Some(0), ..Default::default() };
+    let (mut subscription, mut expected_index) = (client.subscribe(None, service.name.parse().unwrap(), options), 0);
+    for _ in 0..30 {
+        let call = build_call(&service.name, "emit_events", &("x", 16_000, 20)).unwrap();
+        client.update(&key, call).await.unwrap().decode_reply::<u64>().unwrap();
+        let first_event = match subscription.receive_events().await.unwrap() {
+            ReceivedEvents::Shared(verified) => return assert_eq!(verified.message.batch.first_index, expected_index),
+            ReceivedEvents::Single(event) => event,
+        };
+        for event in [first_event].into_iter().chain(std::iter::from_fn(|| subscription.take_backlog_event())) {
+            assert_eq!(event.index, expected_index);
+            expected_index += 1;
+        }
+    }
+    panic!("the subscriber has no lease at index {expected_index}");
 }
 
 #[tokio::test]

@@ -8,18 +8,19 @@ use serde::Serialize;
 use ssc_crypto::SigningKey;
 use ssc_transport::compute_backoff;
 use ssc_types::{
-    AUTHORIZATION_METHOD, Action, Bytes, CertifiedReplies, Event, EventBatch, EventGeneration, EventIndex, Grant,
-    MethodCall, ServiceName, SubscriptionRequest, Timestamp, codec,
+    AUTHORIZATION_METHOD, Action, Bytes, CertifiedReplies, Event, EventBatch, EventGeneration, EventIndex, MethodCall,
+    ServiceName, SubscriptionRequest, Timestamp, codec,
 };
 use tokio::sync::oneshot;
 
 use super::Client;
-use super::signing::Attachments;
 use crate::{ClientError, EventLease, PreparedRequest, ReplyError, VerifiedEvents};
 
 /// A replica without capacity ends a lease at once. The subscription then polls, with a backoff between these bounds.
 const MIN_POLL_DELAY: Duration = Duration::from_millis(100);
 const MAX_POLL_DELAY: Duration = Duration::from_secs(8);
+/// A reserved lease is replaced after this time, because the client retains its first batches no longer.
+const MAX_RESERVATION_AGE: Duration = Duration::from_secs(10);
 
 /// Returns the encoding of `message` after its length as 4 little-endian bytes, as a gateway streams it.
 pub fn encode_frame(message: &impl Serialize) -> Bytes {
@@ -96,6 +97,17 @@ pub struct Subscription {
     events: VecDeque<Event>,
     lease: Option<EventLease>,
     backoff: PollBackoff,
+    /// Whether the last grant has ended before the newest event.
+    is_lagging: bool,
+    reservation: Option<Box<Reservation>>,
+}
+
+/// The lease that a lagging subscriber takes at the newest event. Its backlogs then only need to reach a fixed index, however
+/// fast the service emits.
+struct Reservation {
+    generation: EventGeneration,
+    lease: EventLease,
+    expiry: Instant,
 }
 
 /// What [`Subscription::receive_events`] returns.
@@ -214,17 +226,22 @@ impl Subscription {
         if let Some(retry_time) = self.backoff.retry_time {
             self.client.wait_for_duration(retry_time.saturating_duration_since(Instant::now())).await;
         }
+        if self.is_lagging && self.reservation.as_ref().is_none_or(|reservation| Instant::now() >= reservation.expiry) {
+            let request = SubscriptionRequest { authorization: self.authorization.clone(), start_index: None };
+            let (grant, lease) = self.client.request_grant(self.key.as_ref(), Action::Subscribe(request)).await?;
+            let (generation, expiry) = (grant.backlog.generation, Instant::now() + MAX_RESERVATION_AGE);
+            self.reservation = lease.map(|lease| Box::new(Reservation { generation, lease, expiry }));
+        }
         let (authorization, start_index) = (self.authorization.clone(), self.next_index);
-        let group = self.client.route_service(&authorization.service);
         let request = SubscriptionRequest { authorization, start_index };
         let is_index_unbound = self.service_id.is_none() && start_index.is_some_and(|index| index > 0);
         let action =
             if is_index_unbound { Action::SubscribeWithoutServiceId(request) } else { Action::Subscribe(request) };
-        let (outcome, Attachments { lease, .. }) =
-            self.client.run_signed(self.key.as_ref(), group, action, None, |_| {}).await?;
-        let grant: Grant = codec::decode(outcome.get_reply()?)
-            .map_err(|error| ClientError::Internal(format!("the certified grant is malformed: {error}")))?;
+        let (mut grant, lease) = self.client.request_grant(self.key.as_ref(), action).await?;
         let is_ambiguous = is_index_unbound && grant.is_index_ambiguous();
+        let lease = lease.or_else(|| self.take_reserved_lease(&mut grant.backlog));
+        self.is_lagging = lease.is_none() && grant.lease_end.is_none() && !is_ambiguous;
+        self.reservation.take_if(|_| !self.is_lagging);
         let EventBatch { generation, first_index, events } = grant.backlog;
         self.backoff.record_grant(Instant::now(), generation);
         let expected_index = start_index.unwrap_or(first_index);
@@ -238,6 +255,18 @@ impl Subscription {
             return Err(SubscriptionError::Gap { expected_index, next_index: first_index, is_new_service: false });
         }
         Ok(())
+    }
+
+    /// Returns the reserved lease if `backlog` reaches it, and ends `backlog` there.
+    fn take_reserved_lease(&mut self, backlog: &mut EventBatch) -> Option<EventLease> {
+        let Reservation { generation, lease, .. } = *self.reservation.take_if(|reservation| {
+            reservation.generation != backlog.generation
+                || reservation.lease.get_next_index() <= backlog.get_end_index()
+        })?;
+        let event_count =
+            lease.get_next_index().checked_sub(backlog.first_index).filter(|_| generation == backlog.generation)?;
+        backlog.events.truncate(event_count as usize);
+        Some(lease)
     }
 }
 
@@ -260,6 +289,8 @@ impl Client {
             events: VecDeque::new(),
             lease: None,
             backoff: PollBackoff::default(),
+            is_lagging: false,
+            reservation: None,
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use ssc_types::{Bytes, CertifiedEvents, EventBatch, EventGeneration, EventIndex, Grant, ServiceName, Timestamp};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 
 use crate::encode_frame;
 
@@ -41,15 +41,15 @@ struct EventLog {
     evicted_end_index: EventIndex,
 }
 
-/// The events of one service from a grant on, until the lease ends.
-#[derive(Debug)]
+/// The events of one service from a grant on, until the lease ends. Each clone has its own position.
+#[derive(Clone, Debug)]
 pub struct EventLease {
     log: watch::Receiver<EventLog>,
     generation: EventGeneration,
     next_index: EventIndex,
     end_time: Timestamp,
     /// Closes when the lease has ended. If its member has ended it, the time of that arrives first.
-    end_signal: Option<oneshot::Receiver<Instant>>,
+    end_signal: Option<watch::Receiver<Option<Instant>>>,
     cancellation_time: Option<Instant>,
 }
 
@@ -66,7 +66,7 @@ impl EventLease {
             let end_signal = self.end_signal.as_mut()?;
             tokio::select! {
                 Ok(()) = self.log.changed() => {}
-                time = end_signal => (self.end_signal, self.cancellation_time) = (None, time.ok()),
+                _ = end_signal.changed() => self.cancellation_time = self.end_signal.take().and_then(|signal| *signal.borrow()),
             }
         }
     }
@@ -103,7 +103,7 @@ impl EventLease {
 struct OpenLease {
     member: usize,
     deadline: Instant,
-    end_signal: oneshot::Sender<Instant>,
+    end_signal: watch::Sender<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -158,7 +158,7 @@ impl EventStreams {
             stream.log.send_replace(EventLog::default());
         }
         stream.advance_generation(generation);
-        let (sender, receiver) = oneshot::channel();
+        let (sender, receiver) = watch::channel(None);
         let deadline = now + Duration::from_millis(end_time.get_ms_since(block_time));
         stream.leases.push(OpenLease { member, deadline, end_signal: sender });
         self.next_sweep_time.get_or_insert(now + SWEEP_INTERVAL);
@@ -225,7 +225,7 @@ impl EventStreams {
             stream
                 .leases
                 .extract_if(.., |lease| lease.member == member)
-                .for_each(|lease| _ = lease.end_signal.send(now));
+                .for_each(|lease| _ = lease.end_signal.send(Some(now)));
         };
         match service {
             Some(service) => self.streams.get_mut(service).into_iter().for_each(end_leases),
