@@ -156,10 +156,7 @@ impl FunctionRewriter<'_> {
             }
             Operator::GlobalGet { global_index } => _ = self.get_sink().global_get(map_global(global_index)),
             Operator::GlobalSet { global_index } => _ = self.get_sink().global_set(map_global(global_index)),
-            Operator::MemoryGrow { .. } => {
-                let numbers = layout.cached_numbers;
-                self.get_sink().save_numbers(numbers).call(layout.grow_function).restore_numbers(numbers);
-            }
+            Operator::MemoryGrow { .. } => _ = self.get_sink().call(layout.grow_wrapper),
             Operator::MemoryCopy { .. } => _ = self.get_sink().call(layout.copy_function),
             Operator::MemoryFill { .. } => _ = self.get_sink().call(layout.fill_function),
             Operator::MemorySize { .. } => {

@@ -5,7 +5,7 @@
 //! - a second memory, the control memory, with the counters of fuel, stack and memory size, the values of the
 //!   mutable globals, and the dirty map;
 //! - globals that cache the counters;
-//! - an import that replaces `memory.grow`, and two functions that replace `memory.copy` and `memory.fill`;
+//! - three functions that replace `memory.copy`, `memory.fill` and `memory.grow`, and an import for the last;
 //! - the dispatcher, which is the only exported function;
 //! - one function per type that replaces `call_indirect`.
 //!
@@ -25,9 +25,9 @@ mod reachability;
 
 use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
 use wasm_encoder::{
-    CodeSection, ConstExpr, EntityType, ExportKind, ExportSection, FunctionSection, GlobalSection, GlobalType, Ieee32,
-    Ieee64, ImportSection, InstructionSink, MemorySection, MemoryType, RefType, TableSection, TableType, TypeSection,
-    ValType,
+    CodeSection, ConstExpr, EntityType, ExportKind, ExportSection, Function, FunctionSection, GlobalSection,
+    GlobalType, Ieee32, Ieee64, ImportSection, InstructionSink, MemorySection, MemoryType, RefType, TableSection,
+    TableType, TypeSection, ValType,
 };
 use wasmparser::WasmFeatures;
 
@@ -62,6 +62,7 @@ struct Layout<'a> {
     grow_function: u32,
     copy_function: u32,
     fill_function: u32,
+    grow_wrapper: u32,
     dispatch_function: u32,
     /// For each mutable global that is not cached, its type and its offset in the control memory.
     globals: &'a [Option<(ValType, usize)>],
@@ -118,7 +119,8 @@ pub fn rewrite_module(module: &ParsedModule) -> Result<Vec<u8>, ModuleError> {
         grow_function,
         copy_function,
         fill_function: copy_function + 1,
-        dispatch_function: copy_function + 2,
+        grow_wrapper: copy_function + 2,
+        dispatch_function: copy_function + 3,
         globals: &globals,
         cached_numbers: &cached_numbers,
         plans: &plans,
@@ -139,6 +141,8 @@ pub fn rewrite_module(module: &ParsedModule) -> Result<Vec<u8>, ModuleError> {
         functions.function(bulk_type);
         code.function(&body);
     }
+    functions.function(grow_type);
+    code.function(&build_grow_wrapper(layout));
     functions.function(dispatch_type);
     code.function(&dispatch::build_dispatcher(module, layout));
     if module.table_size.is_some() {
@@ -158,6 +162,14 @@ pub fn rewrite_module(module: &ParsedModule) -> Result<Vec<u8>, ModuleError> {
     output.section(&build_memories(module)).section(&build_globals(module)).section(&build_exports(layout));
     output.section(&code);
     Ok(output.finish())
+}
+
+/// Inline, these instructions could make a valid function exceed the engine's limit of the size.
+fn build_grow_wrapper(Layout { grow_function, cached_numbers, .. }: Layout) -> Function {
+    let mut function = Function::new([]);
+    let sink = &mut function.instructions();
+    sink.save_numbers(cached_numbers).local_get(0).call(grow_function).restore_numbers(cached_numbers).end();
+    function
 }
 
 fn convert_type(value_type: wasmparser::ValType) -> ValType {

@@ -3,7 +3,7 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
-use ssc_runtime::{Entry, MAX_STACK_BYTES, Runtime};
+use ssc_runtime::{Entry, MAX_STACK_BYTES, ModuleError, Runtime, validate_module};
 
 use crate::support::*;
 
@@ -130,5 +130,33 @@ fn injected_sequences_stay_short() {
         });
         let statement_bytes = (second_bytes - first_bytes) / 4096;
         assert!(statement_bytes <= max_bytes, "{statement} has {statement_bytes} bytes of machine code");
+    }
+}
+
+/// The engine limits the size of a function, and the rewrite expands these instructions the most.
+#[test]
+fn function_within_the_limits_compiles_however_the_rewrite_expands_it() {
+    let runtime = Runtime::new().unwrap();
+    for (operand, instructions) in [
+        ("i32.const 0", "memory.grow"),
+        ("i32.const 0", "memory.size i32.add"),
+        ("f64.const 0", "f64.sqrt"),
+        ("i32.const 0", "call $reply_i32 i32.const 0"),
+        ("i32.const 0", "global.set 1 global.get 1"),
+        ("i32.const 0", "local.get 0 local.get 0 i32.store local.tee 0"),
+        ("i32.const 0", "local.get 0 call_indirect (param i32) (result i32)"),
+        ("i32.const 0", "loop local.get 0 br_if 0 end"),
+    ] {
+        let build_module = |count: &usize| {
+            let body = format!("{instructions} ").repeat(*count);
+            let globals = "(global (mut i32) (i32.const 0)) ".repeat(2);
+            build_wasm(1, &format!("{globals} (table 1 funcref) (func (param i32) {operand} {body} drop)"))
+        };
+        let counts = Vec::from_iter((1..=63).map(|count| count * 4200));
+        let is_within_limits =
+            |count: &usize| !matches!(validate_module(&build_module(count)), Err(ModuleError::LimitExceeded { .. }));
+        let valid_count = counts.partition_point(is_within_limits);
+        let count = counts[..valid_count].last().expect(instructions);
+        assert!(runtime.load_module(&build_module(count)).unwrap().has_code(), "{count} times {instructions}");
     }
 }
