@@ -17,3 +17,19 @@ In seed 5000244 of `bd435259`, a group lost its quorum between the handoff of a 
 
 It now excuses an upgrade only while the group without quorum leaves the poll of a move unanswered that may include that service. With that change, the seed passes on the same commit.
 The lead model, which did not write it, has read that change and agrees.
+
+## Changes of earlier rounds, and of the work on speed
+
+The lead model, which wrote none of these, has compared each with its earlier form by reading.
+
+| Test | Verdict |
+|---|---|
+| `calls_that_a_moved_caller_holds_during_an_outage_…`, over 50 values instead of over 70 | Confirmed. Its subject is the space for the release: every accepted call must run, and the 70 values must fit afterwards. The space during the outage is reserved by design |
+| `lost_quorum_shows_in_metrics_status_and_streams` | Confirmed. The metric of the backlog must still be exactly 1, and the ranges only admit grants, whose number depends on the file system |
+| ci-42 | Confirmed. The assertion is unchanged, and the reply that a lagging member gave was that of the first run |
+| The small population of Beryl, the sleeping invocation on version 2 only, the timeouts and two error messages of the migration | Not restored. They test the migration, which only the released binaries contain, so no change of this code can make them fail or pass |
+| The simulator's wait for the correction of the block time | As strict. It adds a condition with the usual timeout before the checks of time resume |
+| The counts of cached modules | As strict for the new accounting: they are exact, and the bound for small modules rose from 340 to 700 |
+| The history of messages no longer requires that an own argument has no withdrawn member | As strict. Execution no longer applies that check to a timer that an upgrade has checked, and the history still requires that each argument arrives whole |
+| A leader with packet loss resigns | Weaker for idle followers: with one or two packets per report, it needs 10% loss instead of 5%. That is the cost of [gimlet-2](bugs/gimlet-2-equal-loss-rotates-leaders.md), whose rule needs a significant difference |
+| `slow_disks_extend_the_wait_only_for_few_or_large_requests` | Removed with its mechanism by gimlet-1. Its successor requires that a light flow does not expire |
