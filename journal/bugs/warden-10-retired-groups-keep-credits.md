@@ -8,10 +8,9 @@
 
 **Fix.** The call counts are divided among the groups that are not retired, and every registry record recomputes the windows.
 
-**Open.** The byte budgets still count retired groups, which matters from the fifth group on. A destination derives its disk reservation and its grants from
-that divisor, and a source infers the capacity of the destination from a grant. Two groups with different divisors, because one has version 4 or has yet to learn of the
-retirement, would disagree about both. No attempt was made to send the divisor with the grant.
+The byte budgets follow once version 5 is activated. A destination derives its disk reservation from the same divisor, and one of version 4 would reserve too little for good. One that has yet to learn of a retirement still reserves
+the windows of the retired groups, which cover the larger ones of the others. Around the activation, and for an unsettled move, a window can briefly exceed its reservation, as after raising `group_credit_bytes`. On full disks the excess then waits in its stream.
 
-**Tests.** `retired_group_has_no_share_of_the_call_credits` gets 64 instead of 96 without the fix. `retired_groups_have_no_share_of_the_byte_credits` is the expected failure.
+**Tests.** `retired_group_has_no_share_of_the_call_credits` gets 64 instead of 96 without the fix. `retired_groups_have_no_share_of_the_byte_credits` was the expected failure.
 
 **Cost.** It changes execution results, so it is part of version 5.

@@ -30,6 +30,8 @@ use ssc_types::{GroupId, HashRanges, MAX_PAYLOAD_BYTES, Registry, RouteTable, Se
 const CALLER_FACTOR: u64 = 4;
 /// Byte budgets are divided among at least this many sources, which bounds the backlog of one stream.
 const MIN_BYTE_DIVISOR: u64 = 4;
+/// Once all groups run this protocol version, the byte budgets are divided among the active groups only.
+const FIRST_ACTIVE_DIVISOR_VERSION: u32 = 5;
 /// The most that the last accepted call and the reserve for small calls add to a window and its quarter.
 const MAX_EXCESS_BYTES: u64 = MAX_PAYLOAD_BYTES as u64 + (64 << 10);
 /// A call is small if it takes at most this fraction of what its destination has still reserved.
@@ -135,6 +137,8 @@ const FULL_GRANT: Grant =
 pub struct Credits {
     callee_window: Usage,
     group_window: Usage,
+    /// The number of parts of each byte budget.
+    byte_divisor: u64,
     groups: Vec<Usage>,
     grants: Vec<Grant>,
     /// The number of open calls above [`LARGE_CALL_BYTES`], by destination and size.
@@ -165,6 +169,7 @@ impl Credits {
         let Self {
             callee_window,
             group_window,
+            byte_divisor,
             groups,
             large_call_counts,
             total,
@@ -178,21 +183,24 @@ impl Credits {
         let buckets =
             Vec::from_iter(buckets.iter().copied().enumerate().filter(|(_, usage)| *usage != Usage::default()));
         let (callees, callers) = (BTreeMap::from_iter(callees), BTreeMap::from_iter(callers));
-        (callee_window, group_window, groups, large_call_counts, total, buckets, callees, callers)
+        (callee_window, group_window, byte_divisor, groups, large_call_counts, total, buckets, callees, callers)
     }
 
     /// Returns a ledger without open calls.
     pub fn new(registry: &Registry) -> Self {
         let (limits, group_count) = (&registry.limits, registry.groups.len() as u64);
         let active_count = registry.iter_active_groups().count() as u64;
-        // A retired group keeps its part of the bytes, because each destination derives its grants from the same divisor.
+        // A destination derives its reservation from the same divisor, and protocol version 4 counts retired groups.
+        let is_activated = registry.get_protocol_version() >= FIRST_ACTIVE_DIVISOR_VERSION;
+        let byte_divisor = if is_activated { active_count } else { group_count }.max(MIN_BYTE_DIVISOR);
         let divide_budget = |call_count: u64, bytes: u64| Usage {
             call_count: call_count.div_ceil(active_count),
-            bytes: bytes.div_ceil(group_count.max(MIN_BYTE_DIVISOR)),
+            bytes: bytes.div_ceil(byte_divisor),
         };
         Self {
             callee_window: divide_budget(limits.callee_credit_count, limits.callee_credit_bytes),
             group_window: divide_budget(limits.group_credit_count, limits.group_credit_bytes),
+            byte_divisor,
             groups: vec![Usage::default(); registry.groups.len()],
             grants: vec![FULL_GRANT; registry.groups.len()],
             large_call_counts: BTreeMap::new(),
@@ -207,7 +215,12 @@ impl Credits {
 
     /// Divides the budgets among the groups of `registry`. Open calls keep their credits, even beyond a smaller window.
     pub fn apply_registry(&mut self, registry: &Registry) {
-        Self { callee_window: self.callee_window, group_window: self.group_window, .. } = Self::new(registry);
+        Self {
+            callee_window: self.callee_window,
+            group_window: self.group_window,
+            byte_divisor: self.byte_divisor,
+            ..
+        } = Self::new(registry);
         self.groups.resize(registry.groups.len(), Usage::default());
         self.grants.resize(registry.groups.len(), FULL_GRANT);
     }
@@ -224,7 +237,7 @@ impl Credits {
 
     /// Returns the divisor of [`Self::divide_among_sources`].
     pub fn count_budget_parts(&self) -> u64 {
-        (self.groups.len() as u64).max(MIN_BYTE_DIVISOR)
+        self.byte_divisor
     }
 
     /// Returns the size that the open calls to one destination can reach under a grant of `window_bytes`.

@@ -200,13 +200,16 @@ fn open_calls_never_exceed_what_their_destination_reserves() {
     }
 }
 
-/// The expected failure of the remainder of warden-10.
 #[test]
-#[should_panic(expected = "retired groups keep their share of the bytes")]
 fn retired_groups_have_no_share_of_the_byte_credits() {
     let mut registry = build_registry(8, Limits::default());
     registry.groups[4..].iter_mut().for_each(|group| group.retirement = Some(Default::default()));
-    let [bytes, expected_bytes] = [registry, build_registry(4, Limits::default())]
-        .map(|registry| Credits::new(&registry).get_full_window_bytes());
-    assert_eq!(bytes, expected_bytes, "retired groups keep their share of the bytes");
+    for (protocol_version, part_count) in [(4, 8), (5, 4)] {
+        let mut credits = Credits::new(&build_registry(8, Limits::default()));
+        registry.protocol_version = protocol_version;
+        credits.apply_registry(&registry);
+        let (budget_bytes, expected_bytes) =
+            (registry.limits.group_credit_bytes, registry.limits.group_credit_bytes / part_count);
+        assert_eq!([credits.get_full_window_bytes(), credits.divide_among_sources(budget_bytes)], [expected_bytes; 2]);
+    }
 }
