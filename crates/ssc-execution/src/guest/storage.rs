@@ -90,7 +90,7 @@ impl<'a, State: StateRead> StorageView<'a, State> {
 
     #[inline]
     pub fn get_value(&mut self, key: &[u8]) -> Result<Option<StorageValue<'_>>, StateError> {
-        if self.rows.is_erasing && self.find_covering_tombstone(key)?.is_some() {
+        if self.rows.is_erasing && self.is_dead_key(key)? {
             self.effects.read_count += 1;
             return Ok(None);
         }
@@ -295,6 +295,7 @@ mod tests {
         #[test]
         fn range_deletions_match_an_ordered_map(
             steps in prop::collection::vec((0..12u8, generate_key(), prop::option::of(generate_key())), 1..60),
+            max_rewritten_count in prop::sample::select(vec![0, 1, u64::MAX]),
         ) {
             let (mut state, mut model) = (open_tree(), BTreeMap::new());
             let (mut states, service) = (ServiceStates::new(20_000), Service { id: 1, is_erasing: true, ..Service::default() });
@@ -315,7 +316,7 @@ mod tests {
                         }
                         8 => drop(view.erase_dead_rows((1, 1))?),
                         _ => {
-                            view.delete_range(start, end)?;
+                            view.delete_range_with_limit(start, end, max_rewritten_count)?;
                             model.retain(|key, _| !is_in_range(key));
                         }
                     }

@@ -24,7 +24,7 @@ use crate::requests::idempotency::{KeyStore, open_key_store};
 use crate::resources::cost::{DATA_BYTE_FUEL, STATE_ENTRY_FUEL};
 use crate::scheduler::timers::MethodTimer;
 use crate::scheduler::waits::TimerKey;
-use crate::state::erasure::{PurgedEvents, RESERVED_PREFIX, RangeTombstone, build_purge_key};
+use crate::state::erasure::{LEVEL_COUNT, PurgedEvents, RESERVED_PREFIX, RangeTombstone, build_purge_key};
 use crate::state::keys::{
     Key, Table, build_storage_key, build_storage_prefix, decode_record, join_key, read_key_number, read_record,
     scan_records,
@@ -334,9 +334,26 @@ fn read_snapshot_value(context: &BlockContext, service: &Service, key: &[u8]) ->
 
 /// Removes the `rows` that were dead at the time of the snapshot of `service`, and returns the number of visited tombstones.
 fn remove_dead_rows(context: &BlockContext, service: &Service, rows: &mut Entries) -> Result<usize, StateError> {
+    let upper_keys = RangeTombstone::build_upper_key_range();
+    let [start, end] = [upper_keys.start, upper_keys.end].map(|key| build_storage_key(service.id, &key));
+    let (upper_tombstones, _) = read_merged(context, service.snapshot_id, &start, &end)?;
+    let levels = 0..if upper_tombstones.is_empty() { 1 } else { LEVEL_COUNT };
+    Ok(upper_tombstones.len()
+        + levels.map(|level| apply_tombstones(context, service, level, rows)).sum::<Result<usize, _>>()?)
+}
+
+/// As [`remove_dead_rows`], for the tombstones of `level`.
+fn apply_tombstones(
+    context: &BlockContext,
+    service: &Service,
+    level: u8,
+    rows: &mut Entries,
+) -> Result<usize, StateError> {
     let build_key = |key: &[u8]| build_storage_key(service.id, key);
-    let (prefix_length, end_key, mut visited_count) = (build_key(&[]).len(), build_key(&build_purge_key()), 0);
-    let mut cursor = rows.keys().next().map(|key| build_key(&RangeTombstone::build_search_key(&key[prefix_length..])));
+    let (prefix_length, end_key, mut visited_count) =
+        (build_key(&[]).len(), build_key(&RangeTombstone::build_end_key(level)), 0);
+    let mut cursor =
+        rows.keys().next().map(|key| build_key(&RangeTombstone::build_search_key(level, &key[prefix_length..])));
     while let Some(start_key) = cursor {
         let tombstones;
         (tombstones, cursor) = read_merged(context, service.snapshot_id, &start_key, &end_key)?;

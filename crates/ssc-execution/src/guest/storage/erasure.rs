@@ -9,7 +9,7 @@ use ssc_types::{Bytes, Direction, EventIndex, FailureReason, ScanVisitor, StateE
 
 use super::StorageView;
 use crate::resources::cost::ENTRY_OVERHEAD_BYTES;
-use crate::state::erasure::{PurgedEvents, RESERVED_PREFIX, RangeTombstone, build_purge_key};
+use crate::state::erasure::{LEVEL_COUNT, PurgedEvents, RESERVED_PREFIX, RangeTombstone, build_purge_key};
 use crate::state::keys::{Key, decode_record, join_key};
 use crate::state::row_cache::KeyRange;
 
@@ -22,6 +22,11 @@ const _: () = assert!(EAGER_ROW_COUNT * ENTRY_OVERHEAD_BYTES > 3 * RESERVED_PREF
 const TOMBSTONE_SKIP_COUNT: u64 = 32;
 /// The same for a tombstone after a row, whose fuel covers only a small part of the search.
 const ROW_TOMBSTONE_SKIP_COUNT: u64 = 8;
+/// A range deletion uses the lowest level in which its range has at most this many tombstones.
+const MAX_REWRITTEN_TOMBSTONE_COUNT: u64 = 12_288;
+const _: () = assert!(
+    MAX_REWRITTEN_TOMBSTONE_COUNT * (TOMBSTONE_SKIP_COUNT + LEVEL_COUNT as u64) < super::MAX_SKIPPED_ENTRY_COUNT
+);
 
 /// The first rows of a range.
 #[derive(Default)]
@@ -46,9 +51,28 @@ impl RowPage {
 }
 
 impl<State: StateRead> StorageView<'_, State> {
-    /// Returns the first tombstone from the storage key `bound` on, or in reverse the last one before it.
-    fn find_tombstone(&mut self, bound: &[u8], direction: Direction) -> Result<Option<RangeTombstone>, StateError> {
-        let (first_key, end_key, mut tombstone) = (RangeTombstone::build_key(&[]), build_purge_key(), None);
+    /// Returns the highest level that has a tombstone, or 0. It takes no fuel, so that a service without one keeps its costs.
+    fn find_top_level(&mut self) -> Result<u8, StateError> {
+        let (keys, mut level) = (RangeTombstone::build_upper_key_range(), 0);
+        self.scan_entries(
+            KeyRange { start: &keys.start, end: Some(&keys.end), direction: Direction::Reverse },
+            &mut |key, _| {
+                level = RangeTombstone::decode_level(key);
+                ControlFlow::Break(())
+            },
+        )?;
+        Ok(level)
+    }
+
+    /// Returns the first tombstone of `level` from the storage key `bound` on, or in reverse the last one before it.
+    fn find_tombstone(
+        &mut self,
+        level: u8,
+        bound: &[u8],
+        direction: Direction,
+    ) -> Result<Option<RangeTombstone>, StateError> {
+        let (first_key, end_key, mut tombstone) =
+            (RangeTombstone::build_key(level, &[]), RangeTombstone::build_end_key(level), None);
         let (start, end) =
             if direction == Direction::Forward { (bound, &end_key[..]) } else { (&first_key[..], bound) };
         self.effects.tombstone_search_count += 1;
@@ -59,23 +83,38 @@ impl<State: StateRead> StorageView<'_, State> {
         Ok(tombstone)
     }
 
-    fn write_tombstone(&mut self, start: &[u8], end: &[u8]) -> Result<(), StateError> {
+    fn write_tombstone(&mut self, level: u8, start: &[u8], end: &[u8]) -> Result<(), StateError> {
         (self.rows.is_erasing, self.effects.starts_erasure) = (true, true);
-        self.set_entry(&RangeTombstone::build_key(end), Some(start)).map(drop)
+        self.set_entry(&RangeTombstone::build_key(level, end), Some(start)).map(drop)
     }
 
-    /// Returns the tombstone that contains `key`.
-    #[cold]
-    pub(super) fn find_covering_tombstone(&mut self, key: &[u8]) -> Result<Option<RangeTombstone>, StateError> {
-        let tombstone = self.find_tombstone(&RangeTombstone::build_search_key(key), Direction::Forward)?;
+    /// Returns the tombstone of `level` that contains `key`.
+    fn find_covering_tombstone(&mut self, level: u8, key: &[u8]) -> Result<Option<RangeTombstone>, StateError> {
+        let tombstone =
+            self.find_tombstone(level, &RangeTombstone::build_search_key(level, key), Direction::Forward)?;
         Ok(tombstone.filter(|tombstone| tombstone.start <= key))
     }
 
-    /// Takes `key` out of the tombstone that contains it. The caller must then replace its row.
+    /// Returns whether a tombstone contains `key`.
+    #[cold]
+    pub(super) fn is_dead_key(&mut self, key: &[u8]) -> Result<bool, StateError> {
+        for level in (0..=self.find_top_level()?).rev() {
+            if self.find_covering_tombstone(level, key)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Takes `key` out of the tombstones that contain it. The caller must then replace its row.
     #[cold]
     pub(super) fn split_tombstone(&mut self, key: &[u8]) -> Result<(), StateError> {
-        let Some(RangeTombstone { start, end }) = self.find_covering_tombstone(key)? else { return Ok(()) };
-        self.write_tombstone(&join_key(key, &[0]), &end)?;
+        (0..=self.find_top_level()?).try_for_each(|level| self.split_level(level, key))
+    }
+
+    fn split_level(&mut self, level: u8, key: &[u8]) -> Result<(), StateError> {
+        let Some(RangeTombstone { start, end }) = self.find_covering_tombstone(level, key)? else { return Ok(()) };
+        self.write_tombstone(level, &join_key(key, &[0]), &end)?;
         // Writes in key order usually leave no dead row behind them.
         let range = KeyRange { start: &start, end: Some(key), direction: Direction::Forward };
         let mut has_row = start < key && self.log.iter_range(range).next().is_some();
@@ -84,26 +123,32 @@ impl<State: StateRead> StorageView<'_, State> {
             ControlFlow::Break(())
         };
         self.rows.scan_values(range, &mut find_row, &mut |_, _| ControlFlow::Break(()))?;
-        if has_row { self.write_tombstone(&start, key) } else { Ok(()) }
+        if has_row { self.write_tombstone(level, &start, key) } else { Ok(()) }
     }
 
     /// Visits the rows of `range` that are not dead, and no record of an erasure.
     #[cold]
     pub(super) fn scan_live_rows(&mut self, range: KeyRange, visit: &mut ScanVisitor) -> Result<(), HostError> {
+        let level = self.find_top_level()?;
+        self.scan_gaps(level, range, visit)
+    }
+
+    /// Visits the rows of `range` that are in no tombstone of `level` or below.
+    fn scan_gaps(&mut self, level: u8, range: KeyRange, visit: &mut ScanVisitor) -> Result<(), HostError> {
         let (direction, mut flow) = (range.direction, ControlFlow::Continue(()));
         let [mut start, mut end] = [range.start, range.end.unwrap_or(&RESERVED_PREFIX)].map(Bytes::copy_from_slice);
         let build_bound = |key: &[u8]| match direction {
-            Direction::Forward => RangeTombstone::build_search_key(key),
-            Direction::Reverse => RangeTombstone::build_key(key),
+            Direction::Forward => RangeTombstone::build_search_key(level, key),
+            Direction::Reverse => RangeTombstone::build_key(level, key),
         };
         let mut bound = build_bound(if direction == Direction::Forward { &start } else { &end });
         if direction == Direction::Reverse
-            && let Some(tombstone) = self.find_tombstone(&bound, Direction::Forward)?
+            && let Some(tombstone) = self.find_tombstone(level, &bound, Direction::Forward)?
         {
             end = end.min(tombstone.start);
         }
         while start < end && flow.is_continue() {
-            let tombstone = self.find_tombstone(&bound, direction)?;
+            let tombstone = self.find_tombstone(level, &bound, direction)?;
             tombstone.iter().for_each(|tombstone| bound = build_bound(&tombstone.end));
             let (gap_start, gap_end) = (start.clone(), end.clone());
             let (gap_start, gap_end) = match (tombstone, direction) {
@@ -119,13 +164,15 @@ impl<State: StateRead> StorageView<'_, State> {
             };
             let mut has_row = false;
             if gap_start < gap_end {
-                self.scan_entries(
-                    KeyRange { start: &gap_start, end: Some(&gap_end), direction },
-                    &mut |key, value| {
-                        (has_row, flow) = (true, visit(key, value));
-                        flow
-                    },
-                )?;
+                let gap = KeyRange { start: &gap_start, end: Some(&gap_end), direction };
+                let visit_row = &mut |key: &[u8], value: &[u8]| {
+                    (has_row, flow) = (true, visit(key, value));
+                    flow
+                };
+                match level {
+                    0 => self.scan_entries(gap, visit_row)?,
+                    _ => self.scan_gaps(level - 1, gap, visit_row)?,
+                }
             }
             if start < end && flow.is_continue() {
                 self.skipped_count += if has_row { ROW_TOMBSTONE_SKIP_COUNT } else { TOMBSTONE_SKIP_COUNT };
@@ -140,6 +187,34 @@ impl<State: StateRead> StorageView<'_, State> {
 
     /// Deletes the rows from `start` to `end`, which is greater. Returns those that it has deleted at once.
     pub fn delete_range(&mut self, start: &[u8], end: Option<&[u8]>) -> Result<RowPage, HostError> {
+        self.delete_range_with_limit(start, end, MAX_REWRITTEN_TOMBSTONE_COUNT)
+    }
+
+    /// Returns the lowest level in which at most `max_count` tombstones end between `start` and `end`, or else the last one.
+    fn select_level(&mut self, (start, end): (&[u8], &[u8]), max_count: u64) -> Result<u8, StateError> {
+        for level in 0..LEVEL_COUNT - 1 {
+            let ([start, end], mut count) = ([start, end].map(|key| RangeTombstone::build_search_key(level, key)), 0);
+            self.scan_entries(
+                KeyRange { start: &start, end: Some(&end), direction: Direction::Forward },
+                &mut |_, _| {
+                    count += 1;
+                    if count > max_count { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                },
+            )?;
+            if count <= max_count {
+                return Ok(level);
+            }
+            self.skipped_count += count;
+        }
+        Ok(LEVEL_COUNT - 1)
+    }
+
+    pub(super) fn delete_range_with_limit(
+        &mut self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        max_rewritten_count: u64,
+    ) -> Result<RowPage, HostError> {
         let (mut page, range) = (RowPage::default(), KeyRange { start, end, direction: Direction::Forward });
         self.scan_values(range, u64::MAX, &mut |key, value| {
             page.visit_row(key, value, (EAGER_ROW_COUNT, EAGER_BYTES))
@@ -147,11 +222,13 @@ impl<State: StateRead> StorageView<'_, State> {
         page.keys.iter().try_for_each(|key| self.set_entry(key, None).map(drop))?;
         let Some(start) = &page.next_key else { return Ok(page) };
         let [mut start, end] = [start, end.unwrap_or(&RESERVED_PREFIX)].map(Bytes::copy_from_slice);
+        let level = self.select_level((&start, &end), max_rewritten_count)?;
         // Each tombstone in the range grows over the gap before it.
         while start < end {
-            let other = self.find_tombstone(&RangeTombstone::build_search_key(&start), Direction::Forward)?;
+            let other =
+                self.find_tombstone(level, &RangeTombstone::build_search_key(level, &start), Direction::Forward)?;
             let next_start = other.filter(|other| other.start <= end).map_or_else(|| end.clone(), |other| other.end);
-            self.write_tombstone(&start, &next_start)?;
+            self.write_tombstone(level, &start, &next_start)?;
             self.skipped_count += TOMBSTONE_SKIP_COUNT;
             self.check_skipped_count()?;
             start = next_start;
@@ -161,15 +238,21 @@ impl<State: StateRead> StorageView<'_, State> {
 
     /// Deletes the first dead rows, and shortens or deletes their tombstone. Returns them, or `None` without a tombstone.
     pub fn erase_dead_rows(&mut self, limits: (usize, usize)) -> Result<Option<RowPage>, StateError> {
-        let tombstone = self.find_tombstone(&RangeTombstone::build_key(&[]), Direction::Forward)?;
-        let Some(RangeTombstone { start, end }) = tombstone else { return Ok(None) };
+        // A higher level lets scans pass the many tombstones below it at once, so it ends last.
+        let levels = 0..=self.find_top_level()?;
+        let mut tombstones = levels.map(|level| {
+            let tombstone = self.find_tombstone(level, &RangeTombstone::build_key(level, &[]), Direction::Forward)?;
+            Ok(tombstone.map(|tombstone| (level, tombstone)))
+        });
+        let first: Option<Result<_, StateError>> = tombstones.find_map(Result::transpose);
+        let Some((level, RangeTombstone { start, end })) = first.transpose()? else { return Ok(None) };
         let (mut page, range) =
             (RowPage::default(), KeyRange { start: &start, end: Some(&end), direction: Direction::Forward });
         if start < end {
             self.scan_entries(range, &mut |key, value| page.visit_row(key, value, limits))?;
         }
         page.keys.iter().try_for_each(|key| self.set_entry(key, None).map(drop))?;
-        self.set_entry(&RangeTombstone::build_key(&end), page.next_key.as_deref())?;
+        self.set_entry(&RangeTombstone::build_key(level, &end), page.next_key.as_deref())?;
         Ok(Some(page))
     }
 

@@ -262,17 +262,32 @@ fn purged_events_stop_counting_and_the_others_keep_counting() {
     }
 }
 
-/// A known issue: a removal rewrites each tombstone in its range, and their number is limited.
 #[test]
-#[should_panic(expected = "LimitExceeded")]
 fn range_can_be_removed_again_after_many_writes_among_its_dead_rows() {
-    let (mut cluster, [service]) = Cluster::with_module(Limits::default(), [0], JOB_SERVICE);
-    fill_rows(&mut cluster, &service, 100_000);
-    change_rows(&mut cluster, &service, &[Step::RemoveRange(0, u32::MAX)]);
-    for start in (64_000..100_000).step_by(6000) {
-        change_rows(&mut cluster, &service, &[Step::Fill(start, start + 6000, 2, 1)]);
+    for ending in ["export", "move"] {
+        let (mut cluster, [service, _]) = Cluster::with_module(Limits::default(), [0, 1], JOB_SERVICE);
+        fill_rows(&mut cluster, &service, 100_000);
+        change_rows(&mut cluster, &service, &[Step::RemoveRange(0, u32::MAX)]);
+        for start in (64_000..100_000).step_by(6000) {
+            change_rows(&mut cluster, &service, &[Step::Fill(start, start + 6000, 2, 1)]);
+        }
+        change_rows(&mut cluster, &service, &[Step::RemoveRange(0, u32::MAX), Step::Fill(80_000, 80_003, 1, 2)]);
+        let (expected, is_reverse) = ([80_000, 80_001, 80_002].map(|key| (key, 2)), ending == "move");
+        let mut rows =
+            change_rows(&mut cluster, &service, &[Step::Get(90_000), Step::Scan(0, u32::MAX, 9, is_reverse)]);
+        rows.sort_unstable();
+        assert_eq!(rows, expected);
+        if ending == "export" {
+            let snapshot = start_export(&mut cluster, &service);
+            assert_eq!(scan_storage(&mut cluster, &service, 0, u32::MAX), expected);
+            assert_eq!(decode_rows(&read_pages(&mut cluster, &service, snapshot.id, |_| ())), expected);
+        } else {
+            cluster.move_service(&service, 1);
+        }
+        cluster.drain_work();
+        assert_eq!(count_rows(&cluster), expected.len());
+        cluster.verify_replay(1);
     }
-    change_rows(&mut cluster, &service, &[Step::RemoveRange(0, u32::MAX)]);
 }
 
 #[test]
