@@ -215,12 +215,8 @@ impl Credits {
 
     /// Divides the budgets among the groups of `registry`. Open calls keep their credits, even beyond a smaller window.
     pub fn apply_registry(&mut self, registry: &Registry) {
-        Self {
-            callee_window: self.callee_window,
-            group_window: self.group_window,
-            byte_divisor: self.byte_divisor,
-            ..
-        } = Self::new(registry);
+        let Self { callee_window, group_window, byte_divisor, .. } = Self::new(registry);
+        (self.callee_window, self.group_window, self.byte_divisor) = (callee_window, group_window, byte_divisor);
         self.groups.resize(registry.groups.len(), Usage::default());
         self.grants.resize(registry.groups.len(), FULL_GRANT);
     }
