@@ -94,10 +94,8 @@ pub struct Metadata {
 impl Metadata {
     /// Returns the modules to which `service` holds a reference.
     fn list_module_ids(&self, service: &Service) -> Vec<u64> {
-        let withdrawn_modules = schema::InterfaceHistory::decode(&self.formats).unwrap_or_default().withdrawn_modules;
-        // Protocol version 4 imports any formats unchanged, and acquires no module for them.
-        let withdrawn_ids =
-            withdrawn_modules.iter().filter(|_| service.checks_arguments).map(|module| module.module_id);
+        let withdrawn_modules = schema::InterfaceHistory::decode_stored(&self.formats, service).withdrawn_modules;
+        let withdrawn_ids = withdrawn_modules.iter().map(|module| module.module_id);
         [service.module_id].into_iter().chain(self.previous_module_id).chain(withdrawn_ids).collect()
     }
 

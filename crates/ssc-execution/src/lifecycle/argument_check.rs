@@ -35,8 +35,7 @@ pub fn check_task_argument(
     if is_own && let Some(selection) = select_own_module(context, (service, origin), (method, argument))? {
         return Ok(selection);
     }
-    let (history, accepted_time) =
-        (&load_interface_history(context, service.id)?, context.output.request_accepted_time);
+    let (history, accepted_time) = (&load_interface_history(context, service)?, context.output.request_accepted_time);
     if let (Origin::Request(_), Some((time, methods))) = (origin, &history.last_reinterpretation)
         // After a backward step of the block time, later requests have earlier times too.
         && (accepted_time <= *time && !(accepted_time..*time).contains(&context.time))

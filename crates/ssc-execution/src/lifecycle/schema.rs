@@ -189,6 +189,13 @@ impl InterfaceHistory {
         decode_history(encoded.interface).map(Option::unwrap_or_default)
     }
 
+    /// Decodes the `formats` of `service`. Protocol version 4 imports this part unchecked, and acquires no module for it.
+    pub fn decode_stored(formats: &[FieldFormat], service: &Service) -> Self {
+        let mut history = Self::decode(formats).unwrap_or_default();
+        history.withdrawn_modules.retain(|_| service.checks_arguments);
+        history
+    }
+
     /// Returns whether a task can be rejected, or run on another module, because of it.
     pub fn restricts_arguments(&self) -> bool {
         self.parameters.has_hidden_members()
@@ -385,4 +392,24 @@ pub(super) fn load_schema(context: &mut BlockContext, module_id: u64) -> Command
     let (schema, fuel) = read_schema(context.tree, module_id)?;
     context.charge_fuel(fuel);
     Ok(schema)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn history_that_version_4_has_imported_has_no_module_and_no_error() {
+        let mut formats = StorageFormats::default();
+        formats.interface.withdrawn_modules.push(WithdrawnModule { module_id: 7, methods: BTreeSet::new() });
+        for checks_arguments in [false, true] {
+            let service = Service { checks_arguments, ..Service::default() };
+            let history = InterfaceHistory::decode_stored(&formats.clone().encode().unwrap(), &service);
+            assert_eq!(history.withdrawn_modules.len(), usize::from(checks_arguments));
+        }
+        let history = EncodedHistory { interface: Some(Bytes::from_static(b"\xff")), ..EncodedHistory::default() };
+        let malformed = [FieldFormat { prefix: String::new(), schema: cbor::encode(&history).into() }];
+        assert!(InterfaceHistory::decode(&malformed).is_err());
+        assert_eq!(InterfaceHistory::decode_stored(&malformed, &Service::default()), InterfaceHistory::default());
+    }
 }

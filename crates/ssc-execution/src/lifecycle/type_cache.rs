@@ -9,7 +9,7 @@ use super::access::read_metadata;
 use super::schema::{InterfaceHistory, ModuleSchema, StorageFormats, read_schema};
 use crate::block::context::BlockContext;
 use crate::resources::cost::{DATA_BYTE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
-use crate::state::keys::{Table, build_record_error};
+use crate::state::services::Service;
 
 /// It is empty between blocks.
 #[derive(Default)]
@@ -37,11 +37,11 @@ fn decode_formats<T>(
     context: &mut BlockContext,
     service_id: u64,
     byte_fuel: u64,
-    decode: impl FnOnce(&[FieldFormat]) -> Result<T, String>,
+    decode: impl FnOnce(&[FieldFormat]) -> T,
 ) -> Result<T, StateError> {
     let formats = read_metadata(context.tree, service_id)?.formats;
     context.charge_fuel(STATE_ENTRY_FUEL + codec::compute_encoded_size(&formats) as u64 * byte_fuel);
-    decode(&formats).map_err(|cause| build_record_error(&Table::Metadata.build_key(&[service_id]), cause))
+    Ok(decode(&formats))
 }
 
 /// Returns the schema of a module that has been deployed.
@@ -59,7 +59,9 @@ pub(super) fn load_cached_formats(
     service_id: u64,
 ) -> Result<Arc<StorageFormats>, StateError> {
     if !context.state.types.formats.contains_key(&service_id) {
-        let formats = decode_formats(context, service_id, SCHEMA_STEP_FUEL, StorageFormats::decode)?;
+        // Protocol version 4 can have imported malformed ones. They refuse each upgrade in its next step.
+        let decode = |formats: &[FieldFormat]| StorageFormats::decode(formats).unwrap_or_default();
+        let formats = decode_formats(context, service_id, SCHEMA_STEP_FUEL, decode)?;
         context.state.types.formats.insert(service_id, formats.into());
     }
     Ok(context.state.types.formats[&service_id].clone())
@@ -67,10 +69,12 @@ pub(super) fn load_cached_formats(
 
 pub(super) fn load_interface_history(
     context: &mut BlockContext,
-    service_id: u64,
+    service @ &Service { id: service_id, .. }: &Service,
 ) -> Result<Arc<InterfaceHistory>, StateError> {
     if !context.state.types.interface_histories.contains_key(&service_id) {
-        let history = decode_formats(context, service_id, DATA_BYTE_FUEL, InterfaceHistory::decode)?;
+        let history = decode_formats(context, service_id, DATA_BYTE_FUEL, |formats| {
+            InterfaceHistory::decode_stored(formats, service)
+        })?;
         context.charge_fuel(codec::compute_encoded_size(&history) as u64 * SCHEMA_STEP_FUEL);
         context.state.types.interface_histories.insert(service_id, history.into());
     }

@@ -240,7 +240,7 @@ fn run_step(
         );
     }
     pending.awaited_module_ids.clear();
-    let withdrawn = &load_withdrawn_schemas(context, service.id)?;
+    let withdrawn = &load_withdrawn_schemas(context, &service)?;
     if !advance_scan(context, name, ModulePair { deployed, new, formats: &formats, withdrawn }, pending)? {
         return Ok(None);
     }

@@ -41,7 +41,7 @@ pub(super) fn read_exported_formats(
     service: &Service,
 ) -> Result<Vec<FieldFormat>, StateError> {
     let stored = read_metadata(context.tree, service.id)?.formats;
-    if load_interface_history(context, service.id)?.withdrawn_modules.is_empty() {
+    if load_interface_history(context, service)?.withdrawn_modules.is_empty() {
         return Ok(stored);
     }
     let build_error = |cause| build_record_error(&Table::Metadata.build_key(&[service.id]), cause);
@@ -55,9 +55,9 @@ pub(super) fn read_exported_formats(
 
 pub(super) fn load_withdrawn_schemas(
     context: &mut BlockContext,
-    service_id: u64,
+    service: &Service,
 ) -> Result<Vec<Arc<ModuleSchema>>, StateError> {
-    let history = load_interface_history(context, service_id)?;
+    let history = load_interface_history(context, service)?;
     history.withdrawn_modules.iter().map(|module| load_cached_schema(context, module.module_id)).collect()
 }
 
@@ -131,12 +131,12 @@ pub(super) fn select_own_module(
     (service, origin): (&Service, Origin),
     work @ (method, _): (&MethodName, &[u8]),
 ) -> Result<Option<Result<u64, CallOutcome>>, StateError> {
-    let modules = &load_interface_history(context, service.id)?.withdrawn_modules;
+    let modules = &load_interface_history(context, service)?.withdrawn_modules;
     if !modules.iter().any(|module| module.methods.contains(method.as_str())) {
         return Ok(None);
     }
     let (deployed, mut budget) = (load_cached_schema(context, service.module_id)?, StepBudget::default());
-    let withdrawn = load_withdrawn_schemas(context, service.id)?;
+    let withdrawn = load_withdrawn_schemas(context, service)?;
     let index = select_withdrawn_module(&deployed, &withdrawn, work, &mut budget);
     let (callee_id, callee) =
         index.map_or((service.module_id, &deployed), |index| (modules[index].module_id, &withdrawn[index]));
@@ -168,12 +168,12 @@ pub(super) fn find_withdrawn_timer(
     context: &mut BlockContext,
     service: &Service,
 ) -> Result<Option<MethodName>, StateError> {
-    let modules = &load_interface_history(context, service.id)?.withdrawn_modules;
+    let modules = &load_interface_history(context, service)?.withdrawn_modules;
     if modules.is_empty() {
         return Ok(None);
     }
     let (deployed, withdrawn) =
-        (load_cached_schema(context, service.module_id)?, load_withdrawn_schemas(context, service.id)?);
+        (load_cached_schema(context, service.module_id)?, load_withdrawn_schemas(context, service)?);
     let ([start, end], mut fuel, mut method) =
         ([0, 1].map(|offset| Table::MethodTimer.build_key(&[service.id + offset])), 0, None);
     // One budget bounds the work for all timers.

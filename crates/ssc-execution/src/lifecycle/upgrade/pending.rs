@@ -245,8 +245,7 @@ fn check_effects<'a>(
     let Some(new_module_id) = upgrade.map(|upgrade| upgrade.module_id) else { return Ok(()) };
     let (deployed, new) =
         (&load_cached_schema(context, service.module_id)?, &load_cached_schema(context, new_module_id)?);
-    let (formats, withdrawn) =
-        (&load_cached_formats(context, service.id)?, &load_withdrawn_schemas(context, service.id)?);
+    let (formats, withdrawn) = (&load_cached_formats(context, service.id)?, &load_withdrawn_schemas(context, service)?);
     let writes = storage.map(|storage| context.state.service_states.copy_written_values(storage)).unwrap_or_default();
     let writes = writes.iter().map(|(key, value)| (&key[..], &value[..]));
     let PendingUpgrades { upgrades, changed_names } = &mut context.state.upgrades;
