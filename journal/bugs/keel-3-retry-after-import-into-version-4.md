@@ -1,14 +1,13 @@
-# keel-3: After an import into a group of version 4, an identical retry is rejected as a reused key
+# keel-3: a group of version 4 rejects the retry of an imported key
 
-**Open** while versions differ. **Found by** a model, as the tester "keel".
+**Found by** a model, as the tester "keel".
 
-**Symptom.** A service is exported from an upgraded group, and imported into one of version 4. The retry of an earlier keyed update whose last parameter is null is rejected. Nothing runs twice.
+**Symptom.** A service was exported from an upgraded group into one of version 4. The identical retry of `pay [100, null]` was then rejected as a reused key.
 
-**Cause.** Version 5 stores the digest of the argument without its trailing nulls (builder-6), and version 4 compares it with that of the whole argument.
+**Cause.** Version 5 stored the digest of the argument without its absent parameters, and version 4 compares the whole one.
 
-| Option | Assessment |
-|---|---|
-| Store the digest of the whole argument | A retry that drops or appends a null would be rejected again, unless every lookup hashed the argument once per possible length |
-| Refuse such an import | An export does not name the version of its group. It would also refuse the way back to a cluster of version 4, for a rejection that loses nothing |
+**Fix.** Until version 5 is activated, a new key covers the whole argument. A retry of such a key may still append up to four nulls to an array, which also helps the keys of version 4.
 
-Neither was built. The comparison is in the released binary, and the retry gets its reply once that group is upgraded. docs/rolling-upgrade.md states it.
+**Test.** `key_covers_the_whole_argument_while_a_group_of_version_4_can_import_it`.
+
+**Cost.** For those keys, a retry that omits a null, or adds one to a map that has one, is rejected as in version 4. An export of a cluster of version 5 still has the short digests.

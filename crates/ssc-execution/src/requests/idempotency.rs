@@ -25,7 +25,7 @@ use ssc_types::{
     Timestamp, UnknownReason, codec,
 };
 
-use self::argument::remove_absent_parameters;
+use self::argument::{iter_stored_forms, select_stored_form};
 use self::former::{build_former_outcome, look_up_former_key};
 pub use self::moving::{MovedKeyUsage, RunningKey};
 pub use self::quota::RECORD_OVERHEAD_BYTES;
@@ -239,7 +239,8 @@ pub fn run_keyed_update(
     context.charge_fuel(record.as_ref().and_then(KeyRecord::get_outcome).map_or(0, measure_outcome) * DATA_BYTE_FUEL);
     let outcome = match (look_up_former_key(context, &account, key, call, record.as_ref())?, record) {
         (None, None) => {
-            let call_digest = compute_call_digest(&provenance, call, &remove_absent_parameters(&call.argument));
+            let argument = select_stored_form(&call.argument, context.registry.get_protocol_version());
+            let call_digest = compute_call_digest(&provenance, call, &argument);
             return start_first_update(context, origin, (caller, expiry_rejection), &reference, call_digest, call);
         }
         _ if expiry_rejection.is_some() => WITHHELD_OUTCOME,
@@ -328,11 +329,9 @@ fn compute_call_digest(provenance: &Provenance, call: &MethodCall, argument: &By
     Digest::hash_value(Domain::IdempotentCall, &(&provenance.key_name, &call.method, argument))
 }
 
-/// Returns whether `call` repeats the update with `stored_digest`. Up to protocol version 4, that covers absent parameters too.
+/// Returns whether `call` repeats the update with `stored_digest`.
 fn is_same_call(provenance: &Provenance, call: &MethodCall, stored_digest: Digest) -> bool {
-    [&remove_absent_parameters(&call.argument), &call.argument]
-        .into_iter()
-        .any(|argument| compute_call_digest(provenance, call, argument) == stored_digest)
+    iter_stored_forms(&call.argument).any(|argument| compute_call_digest(provenance, call, &argument) == stored_digest)
 }
 
 /// Returns whether the retry `origin` may keep a copy of `outcome_bytes`. It may whenever a new update of `name` could.

@@ -212,6 +212,20 @@ fn retry_that_differs_only_in_absent_parameters_gets_the_stored_reply() {
 }
 
 #[test]
+fn key_covers_the_whole_argument_while_a_group_of_version_4_can_import_it() {
+    let mut cluster = Cluster::with_genesis_version(1, build_limits(), 4);
+    let service = cluster.find_name(0, "dev/lines");
+    cluster.deploy_services(std::slice::from_ref(&service), TEST_SERVICE, ());
+    let mut run_append = |argument| run_keyed(&mut cluster, "k", &build_call(&service, "append", argument));
+    let expected = run_append(json!(["a", null]));
+    for retry in [json!(["a", null]), json!(["a", null, null]), json!(["a", null, null, null])] {
+        assert_eq!(run_append(retry), expected);
+    }
+    // Version 4 would find no digest of the identical retry if this one matched.
+    assert_eq!(expect_rejection(&run_append(json!(["a"]))), RejectionReason::IdempotencyKeyReused);
+}
+
+#[test]
 fn other_device_learns_that_an_update_found_no_space_to_start() {
     let (mut cluster, [service]) =
         Cluster::with_services(Limits { max_idempotency_bytes: 8192, ..build_limits() }, [0]);

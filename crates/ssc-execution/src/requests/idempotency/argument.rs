@@ -7,9 +7,30 @@ use ssc_value::cbor::{Head, NULL, Reader};
 
 const ARRAY: u8 = 0x80;
 const MAP: u8 = 0xa0;
+/// Earlier protocol versions compare whole arguments.
+const FIRST_REWRITING_VERSION: u32 = 5;
+/// A retry of a whole argument that ends with a null may append this many more.
+const MAX_APPENDED_NULL_COUNT: u8 = 4;
+
+/// Returns what a new key stores of `argument`. While a group has an earlier `cluster_version`, an export can bring the key there.
+pub fn select_stored_form(argument: &Bytes, cluster_version: u32) -> Bytes {
+    if cluster_version >= FIRST_REWRITING_VERSION { remove_absent_parameters(argument) } else { argument.clone() }
+}
+
+/// Iterates over the results of [`select_stored_form`] for the updates that a retry with `argument` repeats.
+pub fn iter_stored_forms(argument: &Bytes) -> impl Iterator<Item = Bytes> {
+    let shortest = remove_absent_parameters(argument);
+    let null_count = match (argument.first(), shortest.first()) {
+        (Some(head @ ARRAY..0x98), Some(shortest_head)) => head - shortest_head,
+        _ => 0,
+    };
+    let shorter_arrays = (1..null_count.min(MAX_APPENDED_NULL_COUNT + 1))
+        .map(|count| [&[argument[0] - count], &argument[1..argument.len() - usize::from(count)]].concat().into());
+    [shortest, argument.clone()].into_iter().chain(shorter_arrays)
+}
 
 /// Returns `argument` without the nulls at the end of its array, or without the null entries of its map.
-pub fn remove_absent_parameters(argument: &Bytes) -> Bytes {
+fn remove_absent_parameters(argument: &Bytes) -> Bytes {
     rewrite_argument(argument).map_or_else(|| argument.clone(), Bytes::from)
 }
 
