@@ -25,3 +25,5 @@ item of over 32 KiB, and is refused with a sample if that takes over 96% of the 
 **Test.** `first_rebuild_refuses_an_encoded_item_that_no_update_can_rewrite`, and `large_encoded_value_is_rewritten_within_the_transaction_fuel`.
 
 **Cost.** One more query per large item in that upgrade. It cannot see what else an update spends its fuel on.
+
+The tester "keel" noticed that `--unchecked-field FIELD.Encoded`, which a first rebuild often needs for a default, also skipped this check. It now has its own path, `FIELD.Encoded.size`.

@@ -16,7 +16,7 @@ use ssc_value::schema::{Comparison, Member, Mismatch, StepBudget, Usage, compare
 
 use super::hidden_types::HiddenTypes;
 use super::interface::{list_withdrawn_methods, plan_interface};
-use super::review::format_encoded_path;
+use super::review::{format_encoded_path, format_size_path};
 use crate::lifecycle::schema::{HiddenMembers, ModuleSchema, StorageFormats, format_field_name, has_other_keys};
 
 /// The error is an exceeded [`StepBudget`].
@@ -200,8 +200,11 @@ pub fn plan_upgrade(change: ModuleChange, budget: &mut StepBudget) -> Result<Upg
             true => (has_hidden_mismatch || (has_conflict && is_open)) && Check::StoredConflict.is_enabled(),
             false => check.is_enabled(),
         };
-        let has_encoded_items =
-            read.has_encoded_type(budget)? && !change.unchecked_fields.contains(&format_encoded_path(prefix));
+        let is_confirmed = |path| change.unchecked_fields.contains(&path);
+        let is_first_rebuild = !change.live_modules[0].schema.declared.as_ref().is_some_and(|schema| schema.has_marks);
+        let has_encoded_items = read.has_encoded_type(budget)?
+            && (!is_confirmed(format_encoded_path(prefix))
+                || (is_first_rebuild && !is_confirmed(format_size_path(prefix))));
         if has_other_keys || needs_scan || has_encoded_items {
             plan.field_scans.push(FieldScan { prefix: prefix.into(), has_other_keys, is_subtype });
         } else {

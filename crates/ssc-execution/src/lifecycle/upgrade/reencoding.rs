@@ -11,7 +11,7 @@ use ssc_value::cbor::{self, Head, Reader};
 use ssc_value::schema::SCHEMA_METHOD;
 
 use super::pending::PendingUpgrade;
-use super::review::{EncodedItem, format_encoded_path, format_item};
+use super::review::{EncodedItem, format_encoded_path, format_item, format_size_path};
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
 use crate::lifecycle::schema::{format_key, read_schema, run_schema_query};
@@ -84,6 +84,28 @@ impl Reencoder<'_, '_> {
         Ok(find_stored_tombstone(self.context.tree, service_id, &key)?.is_some())
     }
 
+    /// Returns the first of `items` that the new module cannot write. The SDK of version 4 has written without the check of
+    /// `Encoded::new`, which takes fuel.
+    fn find_unwritable_item<'a>(
+        &mut self,
+        (service_id, [_, new_module_id]): (u64, [u64; 2]),
+        items: &'a [EncodedItem],
+    ) -> Result<Option<(&'a EncodedItem, String)>, ExecutionError> {
+        for item in items.iter().filter(|item| item.bytes.len() > MAX_STEP_ITEM_BYTES) {
+            if let (Some(index), None) = item.type_indices
+                && !self.can_rewrite(new_module_id, (index, &item.bytes))?
+                && !self.is_deleted(service_id, item)?
+            {
+                let bytes = item.bytes.len();
+                return Ok(Some((
+                    item,
+                    format!("has {bytes} bytes, which no update has the fuel to decode and write again"),
+                )));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the first of `items` that the upgrade would change, and how.
     fn find_changed_item<'a>(
         &mut self,
@@ -98,19 +120,6 @@ impl Reencoder<'_, '_> {
             Ok(results) => results.into_iter(),
             Err(cause) => return describe_failure("module", &cause),
         };
-        // The SDK of version 4 has written without the check of `Encoded::new`, which takes fuel.
-        for item in items.iter().filter(|item| item.bytes.len() > MAX_STEP_ITEM_BYTES) {
-            if let (Some(index), None) = item.type_indices
-                && !self.can_rewrite(new_module_id, (index, &item.bytes))?
-                && !self.is_deleted(service_id, item)?
-            {
-                let bytes = item.bytes.len();
-                return Ok(Some((
-                    item,
-                    format!("has {bytes} bytes, which no update has the fuel to decode and write again"),
-                )));
-            }
-        }
         let old_items = items.iter().filter_map(|item| Some((item.type_indices.1?, &item.bytes)));
         let mut old_results = match self.reencode_items(old_module_id, old_items)? {
             Err(cause) if cause != MALFORMED_REPLY_CAUSE => return describe_failure("deployed module", &cause),
@@ -199,11 +208,14 @@ pub fn check_encoded_items(
         is_same
     };
     for batch in items.chunk_by(is_same_batch) {
-        let path = format_encoded_path(&batch[0].prefix);
-        if review.needs_sample(&path)
-            && let Some((item, change)) =
-                reencoder.find_changed_item((service.id, [service.module_id, upgrade.module_id]), batch)?
-        {
+        let (prefix, ids) = (&batch[0].prefix, (service.id, [service.module_id, upgrade.module_id]));
+        for (path, is_size) in [(format_encoded_path(prefix), false), (format_size_path(prefix), true)] {
+            let finding = match review.needs_sample(&path) {
+                false => None,
+                true if is_size => reencoder.find_unwritable_item(ids, batch)?,
+                true => reencoder.find_changed_item(ids, batch)?,
+            };
+            let Some((item, change)) = finding else { continue };
             let (schema, fuel) = read_schema(reencoder.context.tree, upgrade.module_id)?;
             reencoder.context.charge_fuel(fuel);
             let key = format_key(&item.key, &schema.key_layouts[&item.prefix]);

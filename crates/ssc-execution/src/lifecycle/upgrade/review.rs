@@ -13,6 +13,7 @@ use ssc_value::schema::{
 };
 
 use super::checks::ModulePair;
+use super::reencoding::MAX_STEP_ITEM_BYTES;
 use crate::lifecycle::schema::{format_field_name, format_key};
 use crate::state::outcomes::build_rejection;
 
@@ -57,6 +58,11 @@ pub struct Review {
 /// Returns the path that stands for all `Encoded<T>` in the storage field `prefix`.
 pub fn format_encoded_path(prefix: &str) -> String {
     format!("{}.Encoded", format_field_name(prefix))
+}
+
+/// Returns the path that stands for the sizes of those items.
+pub fn format_size_path(prefix: &str) -> String {
+    format!("{}.size", format_encoded_path(prefix))
 }
 
 /// Returns the start of the diagnostic notation of `item`.
@@ -160,7 +166,8 @@ impl Review {
                 || format!("the item {} lacks a field whose declared default no longer applies", format_item(item));
             self.add_sample(format_encoded_path(prefix), describe);
         }
-        if !parts.encoded_items.is_empty() && self.needs_sample(&format_encoded_path(prefix)) {
+        let may_be_large = || value.len() > MAX_STEP_ITEM_BYTES && self.needs_sample(&format_size_path(prefix));
+        if !parts.encoded_items.is_empty() && (self.needs_sample(&format_encoded_path(prefix)) || may_be_large()) {
             let old_type = modules.deployed.find_value_type(prefix);
             let old_items =
                 old_type.map(|old| list_opaque_parts(old, None, value, budget).encoded_items).unwrap_or_default();

@@ -187,10 +187,14 @@ fn first_rebuild_refuses_an_encoded_item_that_no_update_can_rewrite() {
         let mut fixture = Fixture::new(&format!("items: {old}"));
         fixture.run_script([Put(0, json!("x".repeat(item_bytes)))]);
         let upgrade = Upgrade::new(fixture.cluster.upload_module(build_slow_writer("items: encoded", 1)), Bytes::new());
-        match fixture.run_command(Command::Upgrade(upgrade)) {
-            outcome if is_refused => assert_conflict(outcome, "has 40003 bytes, which no update has the fuel"),
-            outcome => decode_reply(&outcome),
+        if is_refused {
+            for paths in [&[][..], &["items.Encoded"]] {
+                let outcome = fixture.run_command(confirm_paths(&upgrade, paths));
+                assert_conflict(outcome, "has 40003 bytes, which no update has the fuel");
+            }
         }
+        let paths: &[_] = if is_refused { &["items.Encoded.size"] } else { &[] };
+        decode_reply::<()>(&fixture.run_command(confirm_paths(&upgrade, paths)));
     }
 }
 
