@@ -8,6 +8,26 @@
 - **Fix:** a step runs up to its first missing input. A sync that gains nothing in as many checkpoints as the state has tables holds its
   target instead. If that fails too, it reports the rates from then on.
 - **Test:** `sync_of_a_small_state_finishes_although_merges_rewrite_all_its_tables` in `crates/ssc-store/tests/tree/sync.rs`. The script's sync finishes after 75 s.
-- **Limit:** each merge can still cost the last table of the fetched range, and the lease budget of the peers ends a hold after a few
-  checkpoints. In the test's model, states of 3 to 13 flushes finish at twice the write rate, but at 1.3 times it they are only reported.
-  Closing that gap needs smaller tables or more disk space on the peers.
+
+## Below twice the write rate
+
+- **Cause:** each pass of a merge cost the partly fetched table at the end of the local range, and often the last complete one, whose successor
+  ends a few keys later. With less than a table of spare bandwidth per pass, the range never grew.
+- **Fix:** the step waits for that table, and the sync fetches no other one until it has caught up. The output that it can compute only in
+  part becomes a partial file, whose equal chunks are reused. It holds its target only after four times as long without a gain.
+- **Test:** `sync_of_a_small_state_finishes_below_twice_the_write_rate`, formerly an expected failure.
+- **Cost:** a sync may lag by one more checkpoint, and copies one table per merge step.
+
+`measure_sync_durations_of_small_states` prints these durations in simulated seconds, for four histories. The services write 8.4 kB/s. The flushes and manifests, which
+any sync that follows must fetch, have about 10 kB/s with 400 keys and 11 kB/s with 800, because manifests are large at the scale of the test.
+
+| Keys; link | Only the wait | All changes |
+|---|---|---|
+| 200; 10 kB/s | 34 to 175 | 32 to 48 |
+| 400; 11 kB/s | Over 400 | 66 to 130 |
+| 600; 11 kB/s | Over 400 | 197, 271, and twice over 400 |
+| 800; 13 kB/s | 131 to 201 | 84 to 103 |
+| 1,200; 13 kB/s | Over 400 | 216 to 393 |
+
+The wait alone failed: requests for the next table used up the bandwidth that should have ended the lag. A link within about a tenth of the
+rate of the flushes still takes very long, and the status names the rates.

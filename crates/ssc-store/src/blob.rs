@@ -180,6 +180,22 @@ pub(crate) struct StagedBlob {
 }
 
 impl StagedBlob {
+    /// Copies up to `max_length` bytes of its content to the partial blob `digest`, whose download then reuses the equal chunks.
+    pub fn copy_to_partial_blob(
+        &self,
+        directory: &Directory,
+        digest: Digest,
+        max_length: u64,
+    ) -> Result<(), StoreError> {
+        let Some(source) = directory.open_file(&self.temporary_name)? else { return Ok(()) };
+        let (destination, length) = (directory.create_file(&format_partial_name(digest))?, self.length.min(max_length));
+        for offset in (0..length).step_by(MAX_PART_BYTES) {
+            let Some(data) = source.read_range(offset, MAX_PART_BYTES.min((length - offset) as usize))? else { break };
+            destination.write_at(offset, &data)?;
+        }
+        Ok(())
+    }
+
     /// Gives the blob its final name, unless an earlier call has. The name is durable after the next sync of `directory`.
     pub fn install(&self, directory: &Directory) -> Result<(), StoreError> {
         let name = format_blob_name(self.digest);

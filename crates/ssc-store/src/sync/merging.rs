@@ -14,6 +14,8 @@ use crate::tree::run_merge_step;
 
 /// Runs each merge step of `manifest` as far as its inputs are local, and returns the tables of `successor` that this has
 /// installed. An output counts only if `successor` lists its digest, so the inputs need no verification.
+///
+/// The output that reaches a missing input starts like the listed table, so it becomes the partial blob of that table.
 pub(super) fn run_local_merge_steps(
     directory: &Directory,
     geometry: Geometry,
@@ -22,6 +24,7 @@ pub(super) fn run_local_merge_steps(
     token: &JobToken,
 ) -> Result<Vec<StagedBlob>, StoreError> {
     let expected_blobs: BTreeSet<Digest> = successor.iter_tables().map(|table| table.digest).collect();
+    let previous_blobs: BTreeSet<Digest> = manifest.iter_tables().map(|table| table.digest).collect();
     let (local_blobs, mut manifest, mut installed) = (list_complete_blobs(directory)?, manifest.clone(), Vec::new());
     // A step depends on the levels after its own, which are still complete when it runs.
     for level_index in 0..manifest.levels.len() {
@@ -29,18 +32,28 @@ pub(super) fn run_local_merge_steps(
         remove_later_inputs(merge, successor);
         let missing_inputs = merge.inputs.iter().flatten().filter(|table| !local_blobs.contains(&table.digest));
         // The outputs below the first missing input do not depend on it, and keep what the sync has fetched of that range.
+        let mut straddling_output = None;
         if let Some(end_key) = missing_inputs.map(|table| table.first_key.clone()).min() {
-            let mut missing_outputs = successor.iter_tables().filter(|table| !local_blobs.contains(&table.digest));
-            if !missing_outputs.any(|table| table.first_key >= merge.next_key && table.last_key < end_key) {
-                continue;
-            }
+            let missing_outputs = successor.iter_tables().filter(|table| {
+                !local_blobs.contains(&table.digest)
+                    && !previous_blobs.contains(&table.digest)
+                    && (&merge.next_key..&end_key).contains(&&table.first_key)
+            });
+            let Some(last_output) = missing_outputs.max_by_key(|table| &table.first_key) else { continue };
+            straddling_output = Some(last_output).filter(|table| table.last_key >= end_key);
             merge.inputs.iter_mut().for_each(|run| run.retain(|table| table.first_key < end_key));
         }
-        let staged_blobs = match run_merge_step(directory, geometry, &manifest, level_index, token) {
+        let extension = match run_merge_step(directory, geometry, &manifest, level_index, token) {
             Err(StoreError::CorruptFile(_)) => continue,
-            result => result?.staged_blobs,
+            result => result?,
         };
-        for blob in staged_blobs.into_iter().filter(|blob| expected_blobs.contains(&blob.digest)) {
+        if let Some(expected) = straddling_output
+            && let Some(table) = extension.iter_written_tables().find(|table| table.first_key == expected.first_key)
+            && let Some(blob) = extension.staged_blobs.iter().find(|blob| blob.digest == table.digest)
+        {
+            blob.copy_to_partial_blob(directory, expected.digest, expected.get_length())?;
+        }
+        for blob in extension.staged_blobs.into_iter().filter(|blob| expected_blobs.contains(&blob.digest)) {
             blob.install(directory)?;
             installed.push(blob);
         }

@@ -283,6 +283,7 @@ impl StateSync {
         {
             return None;
         }
+        let awaited_table = self.target.as_ref().and_then(|target| target.awaited_table);
         let is_overdue = |time: MonotonicTime| now >= time + self.settings.hedging_delay;
         let (_, (part, request_time)) = self.downloads[..active_count]
             .iter_mut()
@@ -290,9 +291,16 @@ impl StateSync {
             .filter(|(_, download)| download.lacking_peers.get(&peer).is_none_or(|time| is_overdue(*time)))
             .flat_map(|(index, download)| download.missing_parts.iter_mut().map(move |part| (index, part)))
             .filter(|(_, (part, request_time))| request_time.is_none_or(is_overdue) && !state.has_request(part))
+            .filter(|(index, (part, _))| {
+                !self.convergence.has_waited
+                    || *index < urgent_count
+                    || Some(part.get_blob()) == awaited_table
+                    || matches!(part, BlobPart::ChunkList(_))
+            })
             // Parts that another peer owes come last, unless the next checkpoint waits for them.
-            .min_by_key(|(index, (_, request_time))| {
-                request_time.filter(|_| *index >= urgent_count || !state.is_fast())
+            .min_by_key(|(index, (part, request_time))| {
+                let is_awaited = Some(part.get_blob()) == awaited_table;
+                (request_time.filter(|_| (*index >= urgent_count && !is_awaited) || !state.is_fast()), !is_awaited)
             })?;
         *request_time = Some(now);
         let part = *part;

@@ -5,8 +5,10 @@
 //! runs every merge step whose inputs it has. The remaining bandwidth fetches the other tables in key order, so all runs
 //! are local up to some key, and stay so. The link thus carries the state once, plus the flushes.
 //!
+//! A merge cannot read the partly fetched table at the end of that range. So the step waits for it, and the sync then catches up.
+//!
 //! A sync that cannot keep up with the flushes *holds* its target instead, and fetches the deepest level first, which
-//! changes least. So does one whose gain the merges undo, because each pass costs it the table at the end of its range.
+//! changes least. So does one that gains nothing for long.
 //! Once the peers have deleted a file of it, it jumps to the newest checkpoint and follows again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,6 +26,8 @@ const MAX_SUCCESSOR_COUNT: usize = 3;
 /// lease budget of a peer keeps.
 const MIN_LAG_LIMIT: usize = 4;
 const TABLES_PER_LAG_CHECKPOINT: usize = 48;
+/// A sync that gains nothing in as many checkpoints as it has tables reports its rates, and after this multiple of them holds its target.
+const HOLD_STALL_MULTIPLE: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mode {
@@ -40,6 +44,8 @@ pub(super) struct Convergence {
     min_missing_bytes: Option<u64>,
     /// The number of checkpoints since that minimum.
     stalled_count: usize,
+    /// Set from a wait for a table until the sync has reached the newest checkpoint again. Meanwhile it starts no other table.
+    pub has_waited: bool,
 }
 
 /// The files to complete.
@@ -52,6 +58,8 @@ pub(super) struct Target {
     pub tables: BTreeMap<Digest, TargetTable>,
     /// The tables whose download has not started, by rank.
     pub queue: VecDeque<Digest>,
+    /// The partly fetched table that is completed before the merge steps replace it.
+    pub awaited_table: Option<Digest>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -71,12 +79,13 @@ impl Target {
         let tables =
             ranks.map(|(rank, table)| (table.digest, TargetTable { length: table.get_length(), rank })).collect();
         let queue = ordered.iter().map(|table| table.digest).collect();
-        Self { checkpoint: Some(checkpoint), mode, successors, tables, queue }
+        Self { checkpoint: Some(checkpoint), mode, successors, tables, queue, awaited_table: None }
     }
 
     pub fn for_repair(digest: Digest) -> Self {
         let tables = [(digest, TargetTable::default())].into();
-        Self { checkpoint: None, mode: Mode::Holding, successors: VecDeque::new(), tables, queue: [digest].into() }
+        let queue = [digest].into();
+        Self { checkpoint: None, mode: Mode::Holding, successors: VecDeque::new(), tables, queue, awaited_table: None }
     }
 
     pub fn get_id(&self) -> Option<CheckpointId> {
@@ -120,20 +129,27 @@ impl StateSync {
             return;
         };
         let lag_limit = MIN_LAG_LIMIT + target.tables.len() / TABLES_PER_LAG_CHECKPOINT;
+        let stall_limit = MIN_LAG_LIMIT.max(target.tables.len());
+        self.rate_monitor.has_stalled |= self.convergence.stalled_count >= stall_limit;
         match target.mode {
-            Mode::Following { .. } if self.convergence.stalled_count >= MIN_LAG_LIMIT.max(target.tables.len()) => {
-                (self.candidate, self.rate_monitor.has_stalled) = (None, true);
+            Mode::Following { .. } if self.convergence.stalled_count >= HOLD_STALL_MULTIPLE * stall_limit => {
+                self.candidate = None;
                 self.replace_target(Target::new(checkpoint, Mode::Holding, VecDeque::new()));
             }
             Mode::Following { .. } if !is_chain_broken && self.newer_checkpoints.len() <= lag_limit => {
                 let is_local = |digest| self.complete_blobs.contains(&digest);
                 let successor = target.successors.front().filter(|next| iter_flushed_tables(next).all(is_local));
-                self.tasks.extend(successor.map(|successor| Task::Merge { checkpoint, successor: successor.clone() }));
+                let successor = successor.cloned();
                 if self.candidate.is_none()
                     && target.successors.len() < MAX_SUCCESSOR_COUNT
                     && let Some(&next) = self.newer_checkpoints.iter().find(|id| Some(**id) > target.get_last_id())
                 {
                     self.load_candidate(next, false);
+                }
+                if let Some(successor) = successor
+                    && (self.newer_checkpoints.len() >= lag_limit || !self.await_partial_table(&successor))
+                {
+                    self.tasks.push(Task::Merge { checkpoint, successor });
                 }
             }
             Mode::Following { has_kept_up: false } => {
@@ -143,6 +159,22 @@ impl StateSync {
             Mode::Holding if !self.is_unavailable(|digest| target.tables.contains_key(digest)) => {}
             Mode::Holding | Mode::Following { has_kept_up: true } => self.load_candidate(self.newest, true),
         }
+    }
+
+    /// Returns whether the merge steps wait for the first incomplete table, whose fetched part is lost if `successor` lacks it.
+    /// They wait for at most one table per checkpoint.
+    fn await_partial_table(&mut self, successor: &Checkpoint) -> bool {
+        let first_download = self.downloads.iter().find(|download| self.get_rank(&download.digest).is_some());
+        let Some(&Download { digest, present_bytes, .. }) = first_download else { return false };
+        let is_replaced = successor.manifest.iter_tables().all(|table| table.digest != digest);
+        let is_needed = is_replaced && present_bytes > 0 && !self.is_unavailable(|other| *other == digest);
+        let target = self.target.as_mut().expect("a successor belongs to a target");
+        // Before the lag from the last wait has ended, only a table that is mostly present is worth another one.
+        let is_affordable = !self.convergence.has_waited || 2 * present_bytes >= target.tables[&digest].length;
+        if is_needed && is_affordable && target.awaited_table.is_none() {
+            (target.awaited_table, self.convergence.has_waited) = (Some(digest), true);
+        }
+        is_needed && target.awaited_table == Some(digest)
     }
 
     pub(super) fn load_candidate(&mut self, id: CheckpointId, is_jumping: bool) {
@@ -177,15 +209,18 @@ impl StateSync {
         let next = successors.pop_front().expect("merge steps lead to a successor");
         let mode = if next.id == self.newest { Mode::Following { has_kept_up: true } } else { mode };
         self.replace_target(Target::new(next, mode, successors));
-        let (missing_bytes, convergence) = (self.get_progress().missing_bytes, &mut self.convergence);
+        let missing_bytes = self.get_progress().missing_bytes;
+        let convergence = &mut self.convergence;
+        convergence.has_waited &= !self.newer_checkpoints.is_empty();
         convergence.stalled_count += 1;
         if convergence.min_missing_bytes.is_none_or(|min_bytes| missing_bytes < min_bytes) {
-            *convergence = Convergence { min_missing_bytes: Some(missing_bytes), stalled_count: 0 };
+            (convergence.min_missing_bytes, convergence.stalled_count) = (Some(missing_bytes), 0);
         }
     }
 
     fn replace_target(&mut self, target: Target) {
         self.newer_checkpoints.retain(|id| Some(*id) > target.get_id());
+        self.convergence.has_waited &= target.mode != Mode::Holding;
         let moved_checkpoint = target.checkpoint.clone().filter(|_| target.mode != Mode::Holding);
         self.target = Some(target);
         self.collect_garbage();

@@ -284,20 +284,25 @@ fn sync_finishes_on_a_link_that_is_barely_faster_than_the_flushes_and_disks_stay
     }
 }
 
-/// The expected failure of the remainder of storage-7. The source writes 8.4 kB/s, and the faster sync is the control.
+/// The source writes 8.4 kB/s. Its flushes and manifests have 10 kB/s with 400 keys, and 11 kB/s with 800.
 #[test]
-#[should_panic(expected = "the sync at 11000 B/s is incomplete")]
 fn sync_of_a_small_state_finishes_below_twice_the_write_rate() {
-    let key_count = 400;
-    for bytes_per_s in [17_000, 11_000] {
-        let (mut source, file_system) = (create_bounded_source(key_count), MemoryFileSystem::new());
-        overwrite_keys(&mut source, key_count, 400);
-        let (mut sync, mut network) =
-            (start_limited_sync(&file_system, &source, bytes_per_s), Network::new(&HONEST_PEERS, 0));
-        while !sync.is_complete() && network.now.as_secs() < 400 {
-            run_with_overwrites(&mut network, &mut sync, &mut source, key_count);
+    for (key_count, bytes_per_s) in [(400, 17_000), (400, 11_000), (200, 10_000), (600, 13_000), (800, 13_000)] {
+        for write_count in [400, 520, 777, 1500] {
+            let (mut source, file_system) = (create_bounded_source(key_count), MemoryFileSystem::new());
+            overwrite_keys(&mut source, key_count, write_count);
+            let (mut sync, mut network) =
+                (start_limited_sync(&file_system, &source, bytes_per_s), Network::new(&HONEST_PEERS, 0));
+            while !sync.is_complete() && network.now.as_secs() < 200 {
+                run_with_overwrites(&mut network, &mut sync, &mut source, key_count);
+            }
+            let progress = sync.get_progress();
+            assert!(
+                sync.is_complete(),
+                "the sync of {key_count} keys at {bytes_per_s} B/s is incomplete: {progress:?}"
+            );
+            assert_eq!(scan_all(&open_replica(&file_system).tree).unwrap().len(), key_count as usize);
         }
-        assert!(sync.is_complete(), "the sync at {bytes_per_s} B/s is incomplete: {:?}", sync.get_progress());
     }
 }
 
@@ -547,4 +552,24 @@ fn sync_replaces_damaged_local_files() {
     let mut reopened = Replica::open(&replica.file_system, &history.limits, 0).unwrap();
     assert_eq!(reopened.tree.get_durable_checkpoint(), source.tree.get_durable_checkpoint());
     reopened.finish_history(&history);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_sync_durations_of_small_states() {
+    for bytes_per_s in [10_000, 11_000, 13_000, 17_000] {
+        for key_count in [130, 200, 400, 600, 800, 1200] {
+            let durations_s = [400, 520, 777, 1500].map(|write_count| {
+                let (mut source, file_system) = (create_bounded_source(key_count), MemoryFileSystem::new());
+                overwrite_keys(&mut source, key_count, write_count);
+                let (mut sync, mut network) =
+                    (start_limited_sync(&file_system, &source, bytes_per_s), Network::new(&HONEST_PEERS, 0));
+                while !sync.is_complete() && network.now.as_secs() < 400 {
+                    run_with_overwrites(&mut network, &mut sync, &mut source, key_count);
+                }
+                network.now.as_secs()
+            });
+            println!("{bytes_per_s} B/s, {key_count} keys: {durations_s:?} s");
+        }
+    }
 }
