@@ -15,5 +15,15 @@ resort. The conditions for a sync are unchanged.
 
 **Cost.** If the checkpoint of a running member is permanently damaged and its log has block 1, its replay starts 8 s later.
 
-**Limit.** If every retry fails for 8 s, such a member still replays its whole log. The start of a process is unchanged.
-In one of three restarts during the errors, one member went back to checkpoint 24 of 871, without an outage of the group.
+## Errors that last longer, and restarts
+
+**Cause.** No timeout tells a transient error from a permanent one. The first checkpoint of the replay replaced the pointer and deleted the intact files, so
+the replay then had to run to its end. The same happened at once after a restart.
+
+**Fix.** A replay keeps the pointer, those files and the whole log until it reaches the newest certified checkpoint. The replica tries the old checkpoint once
+per second, and returns to it. So the outage ends with the errors, however long they last.
+
+**Test.** `a_replay_from_block_1_ends_as_soon_as_the_checkpoint_is_readable_again`, with errors of 10 to 50 s and blocks of 1 s. It replaces the expected failure,
+whose 60 blocks took no time: that one could pass only with a timeout between its 10 s and the 15 s of the test of permanent damage.
+
+**Cost.** Such a replay starts again at block 1 after a crash, and needs space for both states. It gives up the old one if the disk is short.

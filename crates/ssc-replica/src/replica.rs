@@ -249,6 +249,7 @@ impl Replica {
         };
         replica.resize_parts(now);
         replica.follow_opened_state(now);
+        replica.keep_unreadable_checkpoint(now)?;
         replica.resume_sync(now, checkpoint.height)?;
         Ok(replica)
     }

@@ -204,7 +204,12 @@ fn read_checkpoint_id(directory: &Directory, name: &str) -> Result<Option<Checkp
 
 /// Returns whether `file_system` has a durable checkpoint whose manifest is readable and whose tables exist.
 pub fn has_readable_checkpoint(file_system: Arc<dyn FileSystem>) -> bool {
-    Checkpoint::read_durable(&Directory(file_system)).is_ok_and(|checkpoint| checkpoint.id.height > 0)
+    read_checkpoint_height(file_system) > 0
+}
+
+/// Returns the height of that checkpoint, or 0 if there is none.
+pub fn read_checkpoint_height(file_system: Arc<dyn FileSystem>) -> Height {
+    Checkpoint::read_durable(&Directory(file_system)).map_or(0, |checkpoint| checkpoint.id.height)
 }
 
 /// Durably makes a restart open the empty state.

@@ -19,7 +19,7 @@ mod tree;
 
 pub use archive::{OpenStateFile, StateFile, select_checkpoint};
 pub use blob::{is_blob_name, is_unfinished_name};
-pub use checkpoint::{SYNC_MARKER_NAME, has_readable_checkpoint, read_sync_target};
+pub use checkpoint::{SYNC_MARKER_NAME, has_readable_checkpoint, read_checkpoint_height, read_sync_target};
 pub use error::StoreError;
 pub use file_system::{
     DiskSpace, File, FileSystem, LockedFile, MemoryFileSystem, MemorySnapshot, OsFileSystem, ScratchFileSystem,

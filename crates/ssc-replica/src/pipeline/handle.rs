@@ -26,6 +26,8 @@ pub(crate) enum Command {
     ChangePins(PinCommand),
     /// Makes the checkpoint of a frozen state durable.
     PublishLastCheckpoint,
+    /// See [`ssc_store::StateTree::keep_unreadable_checkpoint`].
+    KeepUnreadableCheckpoint(Height),
 }
 
 /// Keeps files or the log for a peer that syncs.
@@ -164,6 +166,9 @@ impl ExecutorHandle {
                 Command::InstallModule(result) => executor.handle_compile_result(result),
                 Command::ChangePins(command) => executor.get_tree_mut().run_pin_command(command),
                 Command::PublishLastCheckpoint => executor.get_tree_mut().publish_last_checkpoint(),
+                Command::KeepUnreadableCheckpoint(height) => {
+                    executor.get_tree_mut().keep_unreadable_checkpoint(height)?
+                }
                 Command::FinishTreeJob(result) => {
                     executor.get_tree_mut().handle_job_result(result)?;
                     self.background_status = BackgroundStatus::new(executor);
@@ -189,6 +194,11 @@ impl ExecutorHandle {
     /// Returns whether the files of all checkpoints below `height` are deleted. It is false while a block executes.
     pub fn has_deleted_files_before(&self, height: Height) -> bool {
         self.executor.as_ref().is_some_and(|executor| executor.get_tree().has_deleted_files_before(height))
+    }
+
+    /// Returns whether a replay runs beside a checkpoint that was unreadable. It is false while a block executes.
+    pub fn has_unreadable_checkpoint(&self) -> bool {
+        self.executor.as_ref().is_some_and(|executor| executor.get_tree().has_unreadable_checkpoint())
     }
 
     /// Stops the jobs of the state tree, so that a repair can own the directory. No block may be executing.

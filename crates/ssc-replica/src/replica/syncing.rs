@@ -4,7 +4,7 @@
 //! the blocks above it are executed from the log or fetched from peers.
 //!
 //! A read error may be transient and may hit all members at once. So a replica that gets nothing from its peers returns
-//! to its own checkpoint.
+//! to its own checkpoint. If that is unreadable, it replays its log beside it, and returns to it as soon as it can be read.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use ssc_consensus::Phase;
 use ssc_execution::{ExecutionError, ExecutorStatus, build_start_header};
 use ssc_store::{
     FileSystem, ServeJob, StateSync, StateTree, StoreError, SyncJobResult, SyncRequest, SyncResponse, SyncSettings,
-    has_readable_checkpoint, read_sync_target,
+    read_checkpoint_height, read_sync_target,
 };
 use ssc_types::{
     CheckpointId, Digest, Header, Height, MemberIndex, MonotonicTime, Now, StateError, SyncProgress, codec,
@@ -32,7 +32,7 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// The interval at which a replica without a state reads its checkpoint again.
 const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a reopened checkpoint may stay unreadable before a replay from block 1 replaces it.
+/// How long a reopened checkpoint may stay unreadable before a replay from block 1 starts.
 const CHECKPOINT_RETRY_TIMEOUT: Duration = Duration::from_secs(8);
 /// How many sync requests of one peer may be in progress. An honest peer sends fewer.
 const MAX_SERVE_JOB_COUNT: usize = 64;
@@ -227,7 +227,8 @@ impl Replica {
     fn retry_local_checkpoint(&mut self, now: Now) -> Result<(), ReplicaError> {
         let lacks_state = match &self.state {
             State::Executing(pipeline) => {
-                pipeline.get_applied_header().height == 0 && !pipeline.executor.is_executing()
+                (pipeline.get_applied_header().height == 0 && !pipeline.executor.is_executing())
+                    || pipeline.executor.has_unreadable_checkpoint()
             }
             State::Syncing(sync) => {
                 sync.is_stalled(MANIFEST_TIMEOUT)
@@ -241,10 +242,23 @@ impl Replica {
         }
         self.catch_up.checkpoint_retry_time = now.monotonic + CHECKPOINT_RETRY_INTERVAL;
         self.wake_at(self.catch_up.checkpoint_retry_time);
-        if has_readable_checkpoint(self.file_system.clone()) { self.reopen_state(now) } else { Ok(()) }
+        if read_checkpoint_height(self.file_system.clone()) <= self.get_applied_height().unwrap_or(0) {
+            return Ok(());
+        }
+        if let Some(pipeline) = self.state.get_pipeline_mut() {
+            pipeline.executor.cancel_tree_jobs();
+        }
+        self.reopen_state(now)
     }
 
-    /// Returns whether execution waits for a retry of the local checkpoint, which a replay on the empty state would delete.
+    /// Lets no replay replace a checkpoint that the state has just failed to open by an older one.
+    pub(super) fn keep_unreadable_checkpoint(&mut self, now: Now) -> Result<(), ReplicaError> {
+        let certificate = self.consensus.get_highest_certificate();
+        let max_height = certificate.map_or(0, |certificate| certificate.header.checkpoint.height);
+        self.send_executor_command(now, Command::KeepUnreadableCheckpoint(max_height))
+    }
+
+    /// Returns whether execution waits for a retry of the local checkpoint, which is cheaper than a replay on the empty state.
     pub(super) fn is_awaiting_checkpoint_retry(&mut self, now: Now) -> bool {
         if self.catch_up.checkpoint_retry_deadline.is_some_and(|deadline| self.check_due(now, deadline)) {
             self.catch_up.checkpoint_retry_deadline = None;
@@ -357,6 +371,6 @@ impl Replica {
         self.consensus.set_applied_height(now, checkpoint.height);
         self.catch_up.observe_progress();
         self.wake_at(now.monotonic);
-        Ok(())
+        self.keep_unreadable_checkpoint(now)
     }
 }

@@ -4,11 +4,11 @@
 //! and write temporary files. A seal job then names the files and writes the manifest. Seal and publish jobs
 //! exclude each other, so garbage collection never deletes a blob that is being named.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ssc_types::CheckpointId;
+use ssc_types::{CheckpointId, Digest, Height};
 
 use super::compaction::RunExtension;
 use super::job::{Output, Seal, Task};
@@ -52,7 +52,16 @@ struct Frozen {
     is_seal_interrupted: bool,
 }
 
+/// The files of a checkpoint that could not be opened. They and their pointer stay until a replay has reached `max_height`.
+pub(super) struct UnreadableCheckpoint {
+    pub max_height: Height,
+    pub blobs: BTreeSet<Digest>,
+}
+
 pub(super) struct Checkpointer {
+    pub unreadable: Option<UnreadableCheckpoint>,
+    /// Whether the pointer names that checkpoint instead of `durable`.
+    pub is_pointer_kept: bool,
     /// The newest sealed checkpoint, which serves reads.
     pub newest: Arc<Checkpoint>,
     pub durable: CheckpointId,
@@ -73,6 +82,8 @@ pub(super) struct Checkpointer {
 impl Checkpointer {
     pub fn new(durable: Checkpoint, retention: Retention) -> Self {
         let mut checkpointer = Self {
+            unreadable: None,
+            is_pointer_kept: false,
             newest: Arc::default(),
             durable: durable.id,
             retention,
@@ -97,7 +108,10 @@ impl Checkpointer {
     }
 
     pub fn has_deleted_files_before(&self, height: ssc_types::Height) -> bool {
-        self.durable.height >= height && !self.is_exclusive_job_in_flight && !self.retention.keeps_files_before(height)
+        !self.is_pointer_kept
+            && self.durable.height >= height
+            && !self.is_exclusive_job_in_flight
+            && !self.retention.keeps_files_before(height)
     }
 
     pub fn get_frozen_memtable(&self) -> Option<&Memtable> {
@@ -182,10 +196,17 @@ impl Checkpointer {
         // A backup releases files at any rate, so their deletion must not precede a seal.
         let task = (!is_publish_due).then(|| self.poll_seal()).flatten().or_else(|| {
             (is_publish_due || (!is_seal_interrupted && self.retention.pins.has_obsolete_files()))
-                .then(|| Task::Publish { id, live_blobs: self.retention.collect_live_blobs(self.certified.height) })
+                .then(|| self.build_publish_task(id))
         });
         self.is_exclusive_job_in_flight = task.is_some();
         task
+    }
+
+    fn build_publish_task(&mut self, id: Option<CheckpointId>) -> Task {
+        self.unreadable.take_if(|unreadable| id.is_some_and(|id| id.height >= unreadable.max_height));
+        let mut live_blobs = self.retention.collect_live_blobs(self.certified.height);
+        live_blobs.extend(self.unreadable.iter().flat_map(|unreadable| &unreadable.blobs));
+        Task::Publish { id, keeps_pointer: self.unreadable.is_some(), live_blobs }
     }
 
     fn poll_seal(&mut self) -> Option<Task> {
@@ -236,6 +257,7 @@ impl Checkpointer {
             Output::Published(id) => {
                 self.is_exclusive_job_in_flight = false;
                 self.durable = id.unwrap_or(self.durable);
+                self.is_pointer_kept &= self.unreadable.is_some();
             }
             Output::Released | Output::Metadata(_) | Output::ReadSample(_) => {}
         }

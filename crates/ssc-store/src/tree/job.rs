@@ -46,6 +46,8 @@ pub(super) enum Task {
     /// Points restarts at the certified checkpoint `id`, if there is one, then deletes the blobs that are not live.
     Publish {
         id: Option<CheckpointId>,
+        /// If set, restarts keep opening the checkpoint that was unreadable.
+        keeps_pointer: bool,
         live_blobs: BTreeSet<Digest>,
     },
     /// Frees a flushed memtable, which takes milliseconds.
@@ -132,8 +134,8 @@ impl Task {
             Task::Seal(seal) => {
                 report_corruption(None, seal.write_checkpoint((directory, read_thread_count), geometry, base, token))
             }
-            Task::Publish { id, live_blobs } => {
-                id.map_or(Ok(()), |id| write_pointer(directory, id))?;
+            Task::Publish { id, keeps_pointer, live_blobs } => {
+                id.filter(|_| !keeps_pointer).map_or(Ok(()), |id| write_pointer(directory, id))?;
                 remove_unlisted_blobs(directory, &live_blobs)?;
                 Ok(Output::Published(id))
             }

@@ -250,6 +250,22 @@ impl StateTree {
         self.open_error.as_ref()
     }
 
+    /// Keeps the checkpoint that [`Self::get_open_error`] is about, which is at most at `max_height`, while a replay is below that
+    /// height and the disk has space for both. Meanwhile a restart opens it or the empty state, and the whole log is retained.
+    pub fn keep_unreadable_checkpoint(&mut self, max_height: Height) -> Result<(), StoreError> {
+        if self.open_error.is_some() && self.chain.height == 0 {
+            let blobs = crate::blob::list_complete_blobs(&self.directory)?;
+            self.checkpointer.unreadable = Some(checkpointer::UnreadableCheckpoint { max_height, blobs });
+            self.checkpointer.is_pointer_kept = true;
+        }
+        Ok(())
+    }
+
+    /// Returns whether [`Self::keep_unreadable_checkpoint`] still applies.
+    pub fn has_unreadable_checkpoint(&self) -> bool {
+        self.checkpointer.is_pointer_kept
+    }
+
     /// Returns the annotation of the checkpoint at which the tree opened, or `None` if it opened empty.
     pub fn get_checkpoint_annotation(&self) -> Option<Bytes> {
         self.open_annotation.clone()
@@ -404,6 +420,14 @@ impl StateTree {
 
     /// Returns the next job that can start. Jobs may run concurrently and finish in any order.
     pub fn poll_job(&mut self) -> Option<TreeJob> {
+        if let Some(unreadable) = &mut self.checkpointer.unreadable
+            && let flush_bytes =
+                self.checkpointer.newest.manifest.forecast.size_scale.scale_bytes(self.limits.flush_bytes)
+            && let Some(available_bytes) = self.directory.0.measure_available_bytes()
+            && available_bytes < estimate_headroom_bytes(flush_bytes, self.schedule.get_state_bytes())
+        {
+            unreadable.max_height = 0;
+        }
         let task = self
             .checkpointer
             .poll_task()
@@ -483,7 +507,8 @@ impl StateTree {
     /// Expires leases and pins, and returns the height above which the log must keep all blocks, for a restart and for
     /// syncing peers. It is never above the durable checkpoint.
     pub fn get_log_retention_height(&mut self, now: MonotonicTime) -> Height {
-        self.checkpointer.retention.get_oldest_height(now).min(self.checkpointer.durable.height)
+        let restart_height = if self.has_unreadable_checkpoint() { 0 } else { self.checkpointer.durable.height };
+        self.checkpointer.retention.get_oldest_height(now).min(restart_height)
     }
 
     /// Returns sizes and counters. The cost is linear in the number of tables.

@@ -503,20 +503,34 @@ fn fail_checkpoint_open_after_repair() -> (Group, [MemoryFileSystem; 4]) {
     (group, disks)
 }
 
-/// The expected failure of the remainder of logbook-1.
 #[test]
-#[should_panic(expected = "an intact checkpoint was replaced by a replay")]
-fn read_errors_for_ten_seconds_cause_no_replay_from_block_1() {
-    let (mut group, disks) = fail_checkpoint_open_after_repair();
-    group.run_until(10 * SECOND, |_| false);
-    disks.iter().for_each(|disk| disk.rename_file("saved", "checkpoint").unwrap());
-    assert!(group.run_until(10 * SECOND, |group| group.replicas.iter().all(|replica| replica.availability.is_serving)));
-    // The log has over 60 blocks.
-    let counts = group.execution_counts;
-    assert!(
-        counts.iter().all(|count| *count < 60),
-        "an intact checkpoint was replaced by a replay of {counts:?} blocks"
-    );
+fn a_replay_from_block_1_ends_as_soon_as_the_checkpoint_is_readable_again() {
+    for (error_duration_s, restarts) in [(10, false), (25, false), (45, false), (25, true)] {
+        let (mut group, disks) = fail_checkpoint_open_after_repair();
+        let certified_height = group.replicas[0].log.get_certified_height();
+        // The replay takes over a minute.
+        group.execution_durations = [SECOND; 4];
+        for _ in 0..1 + usize::from(restarts) {
+            if restarts {
+                group.running_executions.clear();
+                disks.iter().enumerate().for_each(|(index, disk)| group.reopen_member(index, disk));
+            }
+            group.run_until(error_duration_s * SECOND, |_| false);
+        }
+        let replayed_height = group.get_height(0);
+        assert!((1..certified_height - 15).contains(&replayed_height), "the replay is at height {replayed_height}");
+        for disk in &disks {
+            assert!(!ssc_store::has_readable_checkpoint(Arc::new(disk.clone())), "an older checkpoint was published");
+            disk.rename_file("saved", "checkpoint").unwrap();
+        }
+        let has_returned = |group: &Group| (0..4).all(|index| group.get_height(index) + 15 > certified_height);
+        assert!(group.run_until(2 * SECOND, has_returned), "the replay continues after {error_duration_s} s");
+        group.execution_durations = [Duration::ZERO; 4];
+        assert!(
+            group.run_until(5 * SECOND, |group| group.replicas.iter().all(|replica| replica.availability.is_serving))
+        );
+        group.commit_blocks(1, 0);
+    }
 }
 
 #[test]
@@ -537,6 +551,8 @@ fn a_replay_starts_at_block_1_only_if_the_checkpoint_stays_unreadable() {
         );
         let has_replayed_all_blocks = group.execution_counts.map(|count| count as Height >= certified_height);
         assert_eq!(has_replayed_all_blocks, [is_permanent; 4], "execution_counts: {:?}", group.execution_counts);
+        group.run_until(SECOND / 5, |_| false);
+        assert!(disks.iter().all(|disk| ssc_store::has_readable_checkpoint(Arc::new(disk.clone()))));
         group.commit_blocks(1, 0);
     }
 }
