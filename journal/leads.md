@@ -26,5 +26,6 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | Since sequel-4, each unpin by the owner of a namespace stores a record for 24 hours, which no limit seems to count | Confirmed and fixed: without its module, that record now needs space for growth (`unpins_of_missing_modules_need_space_for_growth`). An unpin that races with a growth may also miss the new group |
 | Correcting a backward clock step of about 50 s may count as a forward step; round trips above 800 ms between groups | Not tested |
 | After a power loss of all hosts at 10x, `ssc bench` counted one update of 73 million operations as unanswered | Seen in 1 of 3 runs. The client returned an error other than `Expired` or `Unavailable`, which the history does not record |
-| A large transfer from a member does not end its mark as silent; skipped queries are missing from the balancer's samples | Only read |
+| A large transfer from a member does not end its mark as silent | Confirmed and [fixed](bugs/transfer-does-not-end-silence.md) |
+| Skipped queries are missing from the balancer's samples | Only read |
 | An imported timer can round `f64` to `f32` | Confirmed and [fixed](bugs/lead-imported-timer-is-rounded.md) |

@@ -23,6 +23,7 @@ use self::recovery::Recovery;
 use crate::block_tree::{BlockTree, PayloadState};
 use crate::coordinator::Coordinator;
 use crate::failure_detector::FailureDetector;
+use crate::peer_clocks::PeerClocks;
 use crate::proof::Verifier;
 use crate::proposal_clock::ProposalClock;
 use crate::rejoin_pool::RejoinPool;
@@ -129,7 +130,9 @@ pub struct Consensus {
     identity: SigningKey,
     verifier: Verifier,
     settings: ConsensusSettings,
+    /// Its wall time is corrected by `peer_clocks`.
     now: Now,
+    peer_clocks: PeerClocks,
     start_time: MonotonicTime,
     /// Whether the replica is executing a block.
     is_executing: bool,
@@ -220,6 +223,7 @@ impl Consensus {
             member,
             identity,
             now,
+            peer_clocks: PeerClocks::new(group.members.len(), settings.max_clock_skew, now),
             start_time: now.monotonic,
             is_executing: false,
             actions: VecDeque::new(),
@@ -280,6 +284,7 @@ impl Consensus {
         self.set_connection(now, member, Connection::Open);
         if !self.is_observer() {
             self.resend_to_new_connection(member);
+            self.request_clock(member);
         }
         self.advance();
     }
@@ -304,6 +309,7 @@ impl Consensus {
             Some(self.get_heartbeat_time()),
             self.get_connection_deadline(),
             self.get_vote_deadline(),
+            self.peer_clocks.get_response_deadline(),
             self.failure_detector.get_deadline(),
         ];
         let deadlines =
@@ -408,6 +414,18 @@ impl Consensus {
             }
             Message::Ping => self.handle_ping(from),
             Message::Pong => Ok(()),
+            Message::ClockRequest { request_time } => {
+                if self.consume_response_budget(from) {
+                    let time = self.peer_clocks.get_reading().wall;
+                    self.send(Recipient::Member(from), Message::ClockResponse { request_time, time });
+                }
+                Ok(())
+            }
+            Message::ClockResponse { request_time, time } => {
+                self.peer_clocks.handle_response(from, request_time, time);
+                self.now = self.peer_clocks.correct_time(self.peer_clocks.get_reading());
+                Ok(())
+            }
             Message::Timeout { view, lock, signature } => self.handle_peer_timeout(from, view, lock, signature),
             Message::Progress { progress, expects_response } => self.handle_progress(from, *progress, expects_response),
             Message::BlockRequest { block, certified_height } => {
@@ -443,9 +461,20 @@ impl Consensus {
         if self.is_executing {
             self.exclude_wait(now.monotonic.saturating_sub(self.now.monotonic));
         }
-        let previous = std::mem::replace(&mut self.now, now);
+        let previous = self.peer_clocks.get_reading();
+        if self.peer_clocks.observe_reading(now, self.has_work) && !self.is_observer() {
+            (0..self.peers.len() as MemberIndex).for_each(|member| self.request_clock(member));
+        }
+        self.now = self.peer_clocks.correct_time(now);
         for attempt_id in self.signer.discard_copied_nonces(previous, now) {
             self.send_share(attempt_id, None);
+        }
+    }
+
+    fn request_clock(&mut self, member: MemberIndex) {
+        if member != self.member && self.peers[usize::from(member)].connection == Connection::Open {
+            let request_time = self.peer_clocks.start_request(member);
+            self.send(Recipient::Member(member), Message::ClockRequest { request_time });
         }
     }
 
@@ -453,6 +482,7 @@ impl Consensus {
         assert_ne!(member, self.member, "a replica has no connection to itself");
         self.set_time(now);
         self.peers[usize::from(member)].connection = connection;
+        self.peer_clocks.cancel_request(member);
         self.set_member_silent(member, false);
         self.coordinator.reset_signer(now.monotonic, member);
         if member == self.get_leader() {

@@ -25,6 +25,7 @@ mod consensus;
 mod coordinator;
 mod failure_detector;
 mod message;
+mod peer_clocks;
 mod proof;
 mod proposal_clock;
 mod rejoin_pool;

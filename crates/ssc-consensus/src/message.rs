@@ -114,6 +114,18 @@ pub enum Message {
         /// The view.
         view: View,
     },
+    /// Asks for the wall clock of the recipient (C6).
+    ClockRequest {
+        /// The wall clock of the sender.
+        request_time: ssc_types::Timestamp,
+    },
+    /// Answers a [`Message::ClockRequest`].
+    ClockResponse {
+        /// From the request.
+        request_time: ssc_types::Timestamp,
+        /// The wall clock of the sender, without its correction.
+        time: ssc_types::Timestamp,
+    },
 }
 
 /// Proves that the first block of a view may extend its parent (C1).

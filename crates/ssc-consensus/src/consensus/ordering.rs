@@ -40,7 +40,7 @@ impl Consensus {
         if !self.is_leader() || !self.is_participating() || self.view_state.proposal.is_some() || self.must_resign() {
             return None;
         }
-        if self.is_stepping_down() {
+        if self.is_stepping_down() || self.peer_clocks.get_response_deadline().is_some() {
             return None;
         }
         let parent = self.resolve_lock(&self.safety.lock);
@@ -61,7 +61,7 @@ impl Consensus {
 
     /// Returns the time of a block that this replica would propose at `now`.
     pub fn compute_proposal_time(&self, now: Now) -> Timestamp {
-        self.proposal_clock.compute_time(now)
+        self.proposal_clock.compute_time(self.peer_clocks.correct_time(now))
     }
 
     /// Proposes a block with `payload` in the slot that [`Self::can_propose`] has just returned.

@@ -34,6 +34,7 @@ impl Consensus {
 
     /// Records that a bulk transfer with `member` has advanced. A ping may wait behind it, but `member` is neither paused nor cut off.
     pub fn observe_transfer(&mut self, now: Now, member: MemberIndex) {
+        self.set_member_silent(member, false);
         if member == self.get_leader() {
             self.failure_detector.handle_leader_message(now.monotonic);
         }
@@ -62,7 +63,7 @@ impl Consensus {
     }
 
     pub(super) fn is_stepping_down(&self) -> bool {
-        self.is_draining || self.view_state.has_resigned
+        self.is_draining || self.view_state.has_resigned || self.peer_clocks.is_outlier()
     }
 
     fn compute_suspicion_expiry(&self) -> MonotonicTime {

@@ -44,6 +44,8 @@ pub struct Cluster {
     pub links: Vec<Vec<Link>>,
     pub checker: Checker,
     pub message_count: usize,
+    /// Makes each clock response repeat the time of its request. No clock is then corrected, as on a faulty member.
+    pub hides_clock_offsets: bool,
     /// Work exists at a node while it has not committed this height.
     pub target_height: Height,
     /// By time and sequence number: the node, its start count and the event.
@@ -69,6 +71,7 @@ impl Cluster {
             nodes,
             checker: Checker::default(),
             message_count: 0,
+            hides_clock_offsets: false,
             target_height: 0,
             events: BTreeMap::new(),
             event_count: 0,
@@ -422,7 +425,12 @@ impl Cluster {
         self.schedule_event(delay, index, Event::Applied(header.height));
     }
 
-    fn send_message(&mut self, index: usize, to: Recipient, message: Message) {
+    fn send_message(&mut self, index: usize, to: Recipient, mut message: Message) {
+        if let Message::ClockResponse { request_time, time } = &mut message
+            && self.hides_clock_offsets
+        {
+            *time = *request_time;
+        }
         let Node { member, behaviour, is_rolled_back, .. } = self.nodes[index];
         self.checker.record_sign_request(&message);
         if behaviour == Behaviour::Honest && !is_rolled_back {

@@ -361,6 +361,7 @@ fn survivor_of_a_halted_group_executes_its_lock_after_it_has_timed_out() {
 #[test]
 fn skewed_leaders_are_replaced_and_block_time_follows_the_honest_clocks() {
     let mut cluster = start_honest_cluster(7);
+    cluster.hides_clock_offsets = true;
     cluster.run_for(8 * SECOND);
     cluster.nodes[0].clock_offset_ms = 3_600_000;
     cluster.nodes[1].clock_offset_ms = -3_600_000;
@@ -400,25 +401,46 @@ fn measure_time_stall(cluster: &mut Cluster, duration: Duration) -> Duration {
     longest_stall
 }
 
-/// The expected failure of the remainder of twins-2. The right clock is the control.
+/// Commits blocks for `duration`, and asserts that each takes less than 50 ms and has the right time.
+fn assert_block_times(cluster: &mut Cluster, duration: Duration, case: &str) {
+    let end_time = cluster.time + duration;
+    while cluster.time < end_time {
+        let start_time = cluster.time;
+        commit_blocks(cluster, 1, 10 * SECOND);
+        let block_time = cluster.checker.committed_headers.values().last().unwrap().time;
+        let error_ms = block_time.0.abs_diff(START_TIME_MS as u64 + cluster.time.as_millis() as u64);
+        let latency = cluster.time - start_time;
+        assert!(error_ms < 50 && latency < SECOND / 20, "{case}: a block takes {latency:?} and is {error_ms} ms off");
+        cluster.run_for(SECOND / 4);
+    }
+}
+
 #[test]
-#[should_panic(expected = "a leader with an offset of -5500 ms")]
 fn one_wrong_clock_does_not_slow_the_time_of_blocks() {
-    for offset_ms in [0, -5500] {
-        let mut cluster = start_honest_cluster(4);
-        cluster.nodes[1].clock_offset_ms = offset_ms;
-        commit_blocks(&mut cluster, 1, 10 * SECOND);
-        let get_time = |cluster: &Cluster| cluster.checker.committed_headers.values().map(|header| header.time).max();
-        let (first_block_time, start_time, now) = (get_time(&cluster).unwrap(), cluster.time, cluster.get_now(0));
-        // Member 1 becomes the leader.
-        cluster.nodes[0].process.as_mut().unwrap().consensus.set_draining(now, true);
-        measure_time_stall(&mut cluster, 8 * SECOND);
-        let advance = Duration::from_millis(get_time(&cluster).unwrap().get_ms_since(first_block_time));
-        let duration = cluster.time - start_time;
-        assert!(
-            advance + SECOND > duration,
-            "under a leader with an offset of {offset_ms} ms, the time advances by {advance:?} in {duration:?}"
-        );
+    let magnitudes_ms = [0, 300, 3000, 4800, 5500, 11_000, 19_000, 21_000, 3_600_000];
+    for offset_ms in magnitudes_ms.into_iter().flat_map(|magnitude_ms| [-magnitude_ms, magnitude_ms]) {
+        // Member 0 leads first, and then member 1.
+        for (member_count, member, restarts) in
+            [(4, 0, false), (4, 1, false), (4, 1, true), (7, 0, false), (7, 1, true)]
+        {
+            let case = format!("member {member} of {member_count} has an offset of {offset_ms} ms");
+            let mut cluster = start_honest_cluster(member_count);
+            commit_blocks(&mut cluster, 1, 10 * SECOND);
+            cluster.run_for(SECOND);
+            cluster.nodes[member].clock_offset_ms = offset_ms;
+            if restarts {
+                cluster.stop_node(member, cluster.nodes[member].log.len());
+                cluster.start_node(member);
+            }
+            assert_block_times(&mut cluster, 4 * SECOND, &case);
+            let now = cluster.get_now(0);
+            cluster.nodes[0].process.as_mut().unwrap().consensus.set_draining(now, true);
+            assert_block_times(&mut cluster, 8 * SECOND, &case);
+            cluster.nodes[member].clock_offset_ms = 0;
+            assert_block_times(&mut cluster, 2 * SECOND, &case);
+            // A leader resigns if its error is beyond correction.
+            assert_eq!(get_view(&cluster, 2), if offset_ms.abs() > 20_000 { 1 + member as u64 } else { 1 }, "{case}");
+        }
     }
 }
 
@@ -426,6 +448,7 @@ fn one_wrong_clock_does_not_slow_the_time_of_blocks() {
 fn one_wrong_clock_does_not_stop_the_time_of_blocks() {
     for (offset_ms, member) in (-11_000..=6000).step_by(500).flat_map(|offset_ms| [(offset_ms, 0), (offset_ms, 1)]) {
         let mut cluster = start_honest_cluster(4);
+        cluster.hides_clock_offsets = true;
         cluster.nodes[member].clock_offset_ms = offset_ms;
         // Member 0 leads first, and then member 1.
         for _ in 0..2 {
@@ -446,6 +469,7 @@ fn slow_clock_of_a_leader_stops_the_time_for_at_most_one_view_change() {
         (-19_000..=0).step_by(500).flat_map(|offset_ms| [(offset_ms, 0), (offset_ms, 5)])
     {
         let mut cluster = start_honest_cluster(4);
+        cluster.hides_clock_offsets = true;
         // Views without a quorum of votes raise the view timeout.
         if failed_view_count > 0 {
             cluster.nodes[..2].iter_mut().for_each(|node| node.clock_offset_ms = -60_000);
@@ -475,6 +499,7 @@ fn clocks_that_agree_commit_at_once_after_the_crash_of_a_leader_with_a_fast_cloc
             (1..4).flat_map(|member| [Duration::ZERO, SECOND].map(|idle| (member, idle)))
         {
             let mut cluster = start_honest_cluster(4);
+            cluster.hides_clock_offsets = true;
             cluster.nodes[0].clock_offset_ms = fast_offset_ms;
             cluster.nodes[slow_member].clock_offset_ms = slow_offset_ms;
             commit_blocks(&mut cluster, 5, SECOND);
@@ -494,6 +519,7 @@ fn clocks_that_agree_commit_at_once_after_the_crash_of_a_leader_with_a_fast_cloc
 fn leader_cannot_increase_the_lead_of_its_blocks_in_small_steps() {
     for step_ms in [10, 100] {
         let mut cluster = start_honest_cluster(4);
+        cluster.hides_clock_offsets = true;
         for offset_ms in (4000..8000).step_by(step_ms) {
             cluster.nodes[0].clock_offset_ms = offset_ms;
             commit_blocks(&mut cluster, 1, 10 * SECOND);
