@@ -78,7 +78,6 @@ No small update failed, as they did in three of the eight bursts of 512 KiB befo
 
 ## Limits
 
-- Uploads of clients are not paced. If they fill the link to a member, views change and small updates take seconds, as measured above.
+- The transport has since [paced](bulk-pacing.md) uploads, replies and catch-up traffic, and that file has the remaining limits.
 - After 500 ms without large requests, a window shrinks. The next batch above 12 KiB then takes up to 10 round trips for 1 MiB, of which TCP's own slow start would need about 7.
-- Many requests below 8 KiB, large slices, large replies and the batches that a lagging member fetches are not paced.
 - A link that becomes slow within 2 s of a large request gets one burst of the old window.

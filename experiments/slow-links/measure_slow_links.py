@@ -5,6 +5,8 @@ Each member runs in a network namespace of its own, behind a router in a private
 """
 
 import argparse
+import hashlib
+import itertools
 import json
 import os
 import subprocess
@@ -52,9 +54,9 @@ def create_host(stack: ExitStack, index: int, options: argparse.Namespace) -> st
     return prefix
 
 
-def run_update(method: str, parameters: list[object]) -> tuple[int, float]:
+def run_call(service: str, method: str, parameters: list[object]) -> tuple[int, float]:
     """Returns the exit code and the latency."""
-    start_time, command = time.monotonic(), [os.environ["SSC"], "call", "dev/test", method, "-"]
+    start_time, command = time.monotonic(), [os.environ["SSC"], "call", service, method, "-"]
     result = subprocess.run(command, input=json.dumps(parameters), text=True, capture_output=True, check=False)
     return result.returncode, time.monotonic() - start_time
 
@@ -73,13 +75,33 @@ def count_sent_bytes(hosts: list[str]) -> int:
     return sum(link["stats64"]["tx"]["bytes"] for link in links)
 
 
-def measure_burst(hosts: list[str], update_count: int, size_bytes: int) -> None:
-    start_view, start_bytes = fetch_view(), count_sent_bytes(hosts)
+def deploy_service(is_in_first_half: bool) -> str:
+    """Deploys a new service whose slot is in the first or second half, and so in that one of two groups."""
+    names = (f"dev/test-{index}" for index in itertools.count(time.monotonic_ns()))
+    name = next(name for name in names if (hashlib.sha256(b"\2" + name.encode()).digest()[0] < 128) == is_in_first_half)
+    run_command(f"{os.environ['SSC']} deploy {name} {MODULE_PATH}")
+    return name
+
+
+def wait_for_lines(service: str, line_count: int) -> None:
+    while int(run_command(f"{os.environ['SSC']} query {service} get_line_count")) < line_count:
+        time.sleep(SMALL_UPDATE_INTERVAL_S)
+
+
+def measure_burst(hosts: list[str], service: str, update_count: int, size_bytes: int, kind: str) -> None:
+    large_call: tuple[str, str, list[object]] = (service, "append", ["x" * size_bytes])
+    if kind == "replies":
+        large_call = (deploy_service(True), "list_lines", [])
+        run_call(large_call[0], "append", ["x" * size_bytes])
+    elif kind == "calls":
+        large_call = (deploy_service(False), "send_reserved", [deploy_service(True), size_bytes + 100, size_bytes])
+    start_view, start_bytes, start_time = fetch_view(), count_sent_bytes(hosts), time.monotonic()
     with ThreadPoolExecutor(update_count + 100) as pool:
-        large = [pool.submit(run_update, "append", ["x" * size_bytes]) for _ in range(update_count)]
+        large = [pool.submit(run_call, *large_call) for _ in range(update_count)]
+        delivery = pool.submit(wait_for_lines, str(large_call[2][0]), update_count) if kind == "calls" else large[0]
         small = []
-        while not all(future.done() for future in large):
-            small.append(pool.submit(run_update, "append", ["x"]))
+        while not (delivery.done() and all(future.done() for future in large)):
+            small.append(pool.submit(run_call, service, "append", ["x"]))
             time.sleep(SMALL_UPDATE_INTERVAL_S)
     for name, futures in [(f"{update_count} x {size_bytes}", large), ("  small", small)]:
         exit_codes = dict(Counter(future.result()[0] for future in futures))
@@ -87,8 +109,10 @@ def measure_burst(hosts: list[str], update_count: int, size_bytes: int) -> None:
         print(
             f"{name}: exit codes {exit_codes}, p50 {latencies_s[len(futures) // 2]:.2f} s, max {latencies_s[-1]:.2f} s"
         )
-    amplification = (count_sent_bytes(hosts) - start_bytes) / (update_count * size_bytes * (len(hosts) - 1))
+    least_bytes = update_count * size_bytes * {"updates": len(hosts) - 1, "replies": 1, "calls": len(hosts) // 2}[kind]
+    amplification = (count_sent_bytes(hosts) - start_bytes) / least_bytes
     print(f"  view changes {fetch_view() - start_view}, {amplification:.2f} times the least bytes")
+    print(f"  {time.monotonic() - start_time:.1f} s in all")
 
 
 def main() -> None:
@@ -96,6 +120,7 @@ def main() -> None:
     parser.add_argument("bursts", nargs="+", metavar="COUNTxBYTES")
     parser.add_argument("--mbit", type=float, default=5, help="what each member can send; 0 for no limit")
     parser.add_argument("--both-ways", action="store_true", help="also limit what it can receive")
+    parser.add_argument("--kind", choices=["updates", "replies", "calls"], default="updates", help="what is large")
     parser.add_argument("--members", type=int, default=4)
     options, ssc = parser.parse_args(), os.environ["SSC"]
     # Only a new namespace has no device that is up.
@@ -104,8 +129,9 @@ def main() -> None:
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        hosts = [create_host(stack, index, options) for index in range(options.members)]
-        inventory = f"groups = 1\nreplicas_per_group = {len(hosts)}\n"
+        group_count = 2 if options.kind == "calls" else 1
+        hosts = [create_host(stack, index, options) for index in range(group_count * options.members)]
+        inventory = f"groups = {group_count}\nreplicas_per_group = {options.members}\n"
         for index in range(len(hosts)):
             inventory += f"[[host]]\nname = 'h{index}'\naddress = '10.0.{index}.2'\nbase_port = 7000\n"
         (directory / "inventory.toml").write_text(inventory)
@@ -115,12 +141,13 @@ def main() -> None:
             cluster_option = f"--cluster {directory}/cluster/hosts/h{index}/cluster.toml"
             run_command(f"{ssc} node init {cluster_option}")
             start_process(stack, f"{host} {ssc} node run {cluster_option} --threads 1 --memory-bytes 500000000")
-        while fetch_group_status()["serving_count"] < len(hosts):
+        while fetch_group_status()["serving_count"] < options.members:
             time.sleep(0.2)
-        run_command(f"{ssc} deploy dev/test {MODULE_PATH}")
+        service = deploy_service(True)
         for burst in options.bursts:
             time.sleep(2)
-            measure_burst(hosts, *map(int, burst.split("x")))
+            update_count, size_bytes = map(int, burst.split("x"))
+            measure_burst(hosts, service, update_count, size_bytes, options.kind)
 
 
 if __name__ == "__main__":

@@ -271,9 +271,8 @@ impl Outbox {
     }
 
     /// Sends the batch to those `members` to which it is not in flight. The others get its `Ping` again, in case they dropped it.
-    pub fn send_batch(&mut self, members: &[MemberIndex], digest: &Digest, encoded: &Bytes) {
-        let batch = PeerMessage::Batch(encoded.clone());
-        let (priority, message) = (batch.get_priority(), LazyCell::new(|| codec::encode(&batch)));
+    pub fn send_batch(&mut self, members: &[MemberIndex], digest: &Digest, encoded: &Bytes, priority: Priority) {
+        let message = LazyCell::new(|| codec::encode(&PeerMessage::Batch(encoded.clone())));
         for &member in members {
             let (peer, ping_number) =
                 (ReplicaId { member, ..self.own_id }, compute_ping_number(member, digest, encoded.len()));
@@ -281,7 +280,8 @@ impl Outbox {
                 self.actions.push_back(Action::SendPeer { peer, message: message.clone(), priority });
             }
             if let Some(number) = ping_number {
-                self.send_replica(peer, &PeerMessage::Ping(number));
+                let message = codec::encode(&PeerMessage::Ping(number));
+                self.actions.push_back(Action::SendPeer { peer, message, priority });
             }
         }
     }

@@ -16,10 +16,14 @@ use ssc_types::{
 };
 
 use crate::endpoint::Probe;
-use crate::frame::{CLIENT_LIMIT_CODE, Frame, FrameDecoder, KEEP_ALIVE_CODE, SendQueue};
+use crate::frame::{
+    Allowance, CLIENT_LIMIT_CODE, Frame, FrameDecoder, KEEP_ALIVE_CODE, PROBE_ANSWER_CODE, PROBE_CODE, SendQueue,
+    UNPACED_BYTES, decode_credit_bytes,
+};
 use crate::hello::{Claim, Hello, MAX_HELLO_BYTES, Rules, decode_hello, encode_hello};
 use crate::tls::{ServerConfigs, Session, get_proved_key};
-use crate::{ConnectionId, Event, EventKind, Remote, Signal, TransportError};
+use crate::upload_credit::UploadCredit;
+use crate::{ConnectionId, Event, EventKind, Priority, Remote, Signal, TransportError};
 
 /// The most plaintext that is encrypted and written at once, and the most unsent bytes that the kernel holds.
 /// A high-priority message waits for at most twice this and the remainder of one bulk message.
@@ -50,6 +54,10 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    pub(crate) fn is_member(&self, remote: Option<Remote>) -> bool {
+        matches!((remote, self.identity), (Some(Remote::Replica(id)), Some((local, _))) if id.group == local.group)
+    }
+
     fn count_write(&mut self, remote: Remote, size: usize) {
         let own_group = self.identity.map(|(id, _)| id.group);
         match remote {
@@ -131,6 +139,18 @@ pub(crate) struct Connection {
     pub(crate) loss_meter: crate::loss_meter::LossMeter,
     /// The share of this connection in the endpoint's total of buffered bytes.
     pub(crate) accounted_bytes: usize,
+    /// Whether a read has queued a frame or raised `credit_bytes`.
+    pub(crate) has_new_output: bool,
+    /// Whether the connection is in the queue for the outbound budget.
+    pub(crate) is_waiting_for_budget: bool,
+    /// The probes that the remote member has not answered.
+    pub(crate) open_probe_count: u32,
+    /// Set at a client whose replica grants credit: the paced bytes that it may send.
+    pub(crate) credit_bytes: Option<usize>,
+    /// At a client, when credit or paced bytes last arrived.
+    pub(crate) transfer_time: Option<std::time::Instant>,
+    /// Set at a replica if the remote side supports credit.
+    pub(crate) granted_credit: Option<UploadCredit>,
 }
 
 impl Connection {
@@ -175,6 +195,12 @@ impl Connection {
             received_bytes: 0,
             loss_meter: Default::default(),
             accounted_bytes: 0,
+            has_new_output: false,
+            is_waiting_for_budget: false,
+            open_probe_count: 0,
+            credit_bytes: None,
+            transfer_time: None,
+            granted_credit: None,
         })
     }
 
@@ -216,10 +242,13 @@ impl Connection {
         if self.remote == Some(Remote::Client) {
             context.traffic.from_clients.add_packet(length);
         }
-        let mut ciphertext = &buffer[..length];
+        let (mut ciphertext, progress) = (&buffer[..length], (self.credit_bytes, self.decoder.paced_bytes));
         while !ciphertext.is_empty() {
             self.feed_session(&mut ciphertext, context)?;
             self.decode_plaintext(context)?;
+        }
+        if progress.0.is_some() && progress != (self.credit_bytes, self.decoder.paced_bytes) {
+            self.transfer_time = Some(std::time::Instant::now());
         }
         if self.remote.is_some() {
             self.silent_ticks = 0;
@@ -279,8 +308,12 @@ impl Connection {
                 }
                 (Some(Frame::Message(hello)), None) => {
                     let registry = context.history.get_registry();
-                    let Hello { replica, mut position, version, .. } =
-                        decode_hello(registry.cluster, context.rules.0, &hello)?;
+                    let hello = decode_hello(registry.cluster, context.rules.0, &hello)?;
+                    match context.identity {
+                        None => self.credit_bytes = hello.supports_credit().then_some(0),
+                        Some(_) => self.granted_credit = hello.supports_credit().then(UploadCredit::default),
+                    }
+                    let Hello { replica, mut position, version, .. } = hello;
                     let (replica, fingerprint) = replica.unzip();
                     // A newer version may have added groups.
                     let is_newer = position.version > registry.version;
@@ -304,6 +337,21 @@ impl Connection {
                 }
                 (Some(Frame::Control(CLIENT_LIMIT_CODE)), Some(Remote::Replica(_))) => {
                     return Err(TransportError::ClientLimit);
+                }
+                (Some(Frame::Control(PROBE_CODE)), remote) if context.is_member(remote) => {
+                    self.queue.push_frame(Frame::Control(PROBE_ANSWER_CODE), Priority::High);
+                    self.has_new_output = true;
+                    continue;
+                }
+                (Some(Frame::Control(PROBE_ANSWER_CODE)), _) if self.open_probe_count > 0 => {
+                    self.open_probe_count -= 1;
+                    continue;
+                }
+                (Some(Frame::Control(code)), _)
+                    if let Some((bytes, credit_bytes)) = decode_credit_bytes(code).zip(self.credit_bytes) =>
+                {
+                    (self.credit_bytes, self.has_new_output) = (Some(credit_bytes.saturating_add(bytes)), true);
+                    continue;
                 }
                 (Some(Frame::Control(code)), remote) => match (Signal::from_code(code), remote) {
                     (Some(signal), Some(remote @ Remote::Replica(_))) => (remote, EventKind::Signal(signal)),
@@ -364,6 +412,15 @@ impl Connection {
         Ok(self.remote)
     }
 
+    /// See [`UploadCredit::poll_demand`].
+    pub(crate) fn poll_credit_demand(&mut self, max_window_bytes: Option<usize>) -> bool {
+        let (received_bytes, is_uploading) =
+            (self.decoder.paced_bytes, self.decoder.get_buffered_bytes() > UNPACED_BYTES);
+        self.granted_credit
+            .as_mut()
+            .is_some_and(|credit| credit.poll_demand(received_bytes, is_uploading, max_window_bytes))
+    }
+
     pub(crate) fn has_hello(&self) -> bool {
         self.hello.is_some()
     }
@@ -381,7 +438,11 @@ impl Connection {
     /// Writes until nothing is queued or the socket is full. Queued messages wait for the verified hello.
     ///
     /// Registry records are encoded only when the socket can take them, so a connection holds no copy of the history.
-    pub(crate) fn write_socket(&mut self, context: &mut Context) -> Result<(), TransportError> {
+    pub(crate) fn write_socket(
+        &mut self,
+        context: &mut Context,
+        allowance: &mut Allowance,
+    ) -> Result<(), TransportError> {
         let Session::Started(session) = &mut self.session else { return Ok(()) };
         if self.dial.is_some() {
             return Ok(());
@@ -392,7 +453,7 @@ impl Connection {
                 buffer.clear();
                 if let Some((_, cursor)) = &mut self.hello {
                     let next_record = || cursor.encode_next_record(history);
-                    self.queue.drain_into(buffer, WRITE_CHUNK_BYTES, self.remote.is_some(), next_record);
+                    self.queue.drain_into(buffer, WRITE_CHUNK_BYTES, self.remote.is_some(), allowance, next_record);
                 }
                 if buffer.is_empty() {
                     return Ok(());

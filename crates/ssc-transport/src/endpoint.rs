@@ -1,5 +1,6 @@
 //! The set of connections of one thread: readiness, fairness between connections, and buffer limits.
 
+mod bulk_pacing;
 mod client_limit;
 mod establishment;
 mod handshake_limit;
@@ -21,11 +22,12 @@ use mio::{Events, Poll, Token, Waker};
 use ssc_crypto::SigningKey;
 use ssc_types::{MAX_FRAME_BYTES, PublicKey, QueueStatus, Registry, ReplicaId, TrafficCounters};
 
+use self::bulk_pacing::BulkPacing;
 use self::packet_loss::PacketLoss;
 pub use self::partition::{Partition, PartitionSwitch};
 pub(crate) use self::registry::Probe;
 use crate::connection::{Connection, Context};
-use crate::frame::Frame;
+use crate::frame::{Allowance, Frame};
 use crate::resolver::Resolver;
 use crate::tls::{ServerConfigs, build_client_config};
 use crate::{ConnectionId, EndpointSettings, Event, EventKind, Priority, Remote, Signal, TransportError};
@@ -73,6 +75,7 @@ pub struct Endpoint {
     deferred_reads: Vec<ConnectionId>,
     client_read_budget: usize,
     flush_list: Vec<ConnectionId>,
+    pacing: BulkPacing,
     handshake_count: usize,
     client_count: usize,
     /// The clients that were admitted beyond the limit, oldest first.
@@ -139,6 +142,7 @@ impl Endpoint {
             deferred_reads: Vec::new(),
             client_read_budget: 0,
             flush_list: Vec::new(),
+            pacing: BulkPacing::new(Instant::now()),
             handshake_count: 0,
             client_count: 0,
             reserved_clients: Vec::new(),
@@ -266,6 +270,11 @@ impl Endpoint {
         self.connections.get(&id).map_or(0, |connection| connection.received_bytes)
     }
 
+    /// Returns when the replica of a client connection last advanced the transfer of a large message, in either direction.
+    pub fn get_transfer_time(&self, id: ConnectionId) -> Option<Instant> {
+        self.connections.get(&id)?.transfer_time
+    }
+
     /// Returns how many packets a connection has sent since the last call, and how many it has lost. The latter is negative if
     /// earlier retransmissions have turned out to be spurious.
     pub fn poll_packet_counts(&mut self, id: ConnectionId) -> (u32, i32) {
@@ -308,6 +317,7 @@ impl Endpoint {
             self.write_connection(id);
         }
         self.flush_list = flush_list;
+        self.pace_bulk_traffic();
         self.enforce_buffer_limits();
     }
 
@@ -386,7 +396,10 @@ impl Endpoint {
             let cost = total_bytes + if previous_remote.is_none() { HANDSHAKE_COST_BYTES } else { 0 };
             self.client_read_budget = self.client_read_budget.saturating_sub(cost);
         }
-        if previous_remote.is_none() || connection.has_unwritten_records() {
+        if std::mem::take(&mut connection.has_new_output)
+            || previous_remote.is_none()
+            || connection.has_unwritten_records()
+        {
             schedule_flush(id, connection, &mut self.flush_list);
         }
         let is_established = previous_remote.is_none() && connection.remote.is_some();
@@ -394,6 +407,7 @@ impl Endpoint {
         if is_established {
             self.admit_connection(id);
         }
+        self.observe_bulk_input(id, is_established);
         result
     }
 
@@ -412,11 +426,34 @@ impl Endpoint {
     fn write_connection(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.needs_flush = false;
+        // A probe that is answered but never read would otherwise queue frames without a bound.
+        if connection.queue.get_frame_count() > self.settings.max_queued_message_count {
+            let error = connection.build_buffer_error();
+            return self.fail_connection(id, error);
+        }
+        let is_first = self.pacing.waiting_writers.is_empty();
+        self.write_connection_within(id, if is_first { self.pacing.budgets.outbound.remaining_bytes } else { 0 });
+    }
+
+    /// A replica spends up to `budget_bytes` of its outbound budget, and a client its credit.
+    fn write_connection_within(&mut self, id: ConnectionId, budget_bytes: usize) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let is_replica = self.local_replica.is_some();
+        let allowed_bytes = if is_replica { budget_bytes } else { connection.credit_bytes.unwrap_or(usize::MAX) };
+        let mut allowance = Allowance::new(allowed_bytes, self.context.is_member(connection.remote));
         if !connection.is_write_blocked
             && !self.partition.cuts_remote(connection.remote)
-            && let Err(error) = connection.write_socket(&mut self.context)
+            && let Err(error) = connection.write_socket(&mut self.context, &mut allowance)
         {
             return self.fail_connection(id, error);
+        }
+        if is_replica {
+            self.pacing.budgets.outbound.remaining_bytes -= allowed_bytes - allowance.bytes;
+            if allowance.is_exceeded && !std::mem::replace(&mut connection.is_waiting_for_budget, true) {
+                self.pacing.waiting_writers.push_back(id);
+            }
+        } else if let Some(credit_bytes) = &mut connection.credit_bytes {
+            *credit_bytes = allowance.bytes;
         }
         self.account_buffers(id);
     }
@@ -468,7 +505,10 @@ impl Endpoint {
                 self.reserved_clients.retain(|reserved| *reserved != id);
                 self.client_bytes -= connection.accounted_bytes;
             }
-            Some(Remote::Replica(_)) => self.replica_bytes -= connection.accounted_bytes,
+            Some(Remote::Replica(_)) => {
+                self.pacing.peers.retain(|peer| *peer != id);
+                self.replica_bytes -= connection.accounted_bytes;
+            }
             None => self.handshake_count -= usize::from(connection.dialed_replica.is_none()),
         }
         Some(connection)

@@ -15,6 +15,48 @@ const FIRST_CONTROL_CODE: u32 = 0xffff_ff00;
 pub(crate) const KEEP_ALIVE_CODE: u32 = FIRST_CONTROL_CODE;
 /// The last frame to a client beyond the limit.
 pub(crate) const CLIENT_LIMIT_CODE: u32 = FIRST_CONTROL_CODE + 4;
+/// Between members: starts a round of the [budgets](crate::bulk_budget), and answers that.
+pub(crate) const PROBE_CODE: u32 = FIRST_CONTROL_CODE + 5;
+pub(crate) const PROBE_ANSWER_CODE: u32 = FIRST_CONTROL_CODE + 6;
+/// To a client: the first grants [`CREDIT_UNIT_BYTES`], and each further one twice as much as its predecessor.
+const CREDIT_CODES: std::ops::Range<u32> = FIRST_CONTROL_CODE + 0x10..FIRST_CONTROL_CODE + 0x20;
+pub(crate) const CREDIT_UNIT_BYTES: usize = 1 << 10;
+/// The bytes at the start of each message that need neither budget nor credit. The others are *paced*.
+pub(crate) const UNPACED_BYTES: usize = 8 << 10;
+
+/// Yields the codes that together grant `credit_bytes`.
+pub(crate) fn iter_credit_codes(credit_bytes: usize) -> impl Iterator<Item = u32> {
+    CREDIT_CODES.filter(move |code| decode_credit_bytes(*code).is_some_and(|bytes| credit_bytes & bytes != 0))
+}
+
+pub(crate) fn decode_credit_bytes(code: u32) -> Option<usize> {
+    CREDIT_CODES.contains(&code).then(|| CREDIT_UNIT_BYTES << (code - CREDIT_CODES.start))
+}
+
+/// The paced bytes that a [`SendQueue`] may emit.
+pub(crate) struct Allowance {
+    pub(crate) bytes: usize,
+    /// If set, only large bulk messages count, and each one leaves whole once `bytes` is positive.
+    pub(crate) is_for_member: bool,
+    /// Set once a message has had to wait.
+    pub(crate) is_exceeded: bool,
+}
+
+impl Allowance {
+    pub(crate) fn new(bytes: usize, is_for_member: bool) -> Self {
+        Self { bytes, is_for_member, is_exceeded: false }
+    }
+
+    /// Returns whether the bulk `frame` may start, and charges it if it leaves whole.
+    fn admit_bulk_frame(&mut self, frame: &Frame) -> bool {
+        let Frame::Message(message) = frame else { return true };
+        if self.is_for_member && message.len() > UNPACED_BYTES {
+            self.is_exceeded = self.bytes == 0;
+            self.bytes = self.bytes.saturating_sub(message.len());
+        }
+        !self.is_exceeded
+    }
+}
 
 /// The capacity, in messages, that an empty queue may keep.
 const IDLE_QUEUE_CAPACITY: usize = 16;
@@ -59,6 +101,8 @@ pub(crate) struct FrameDecoder {
     header: [u8; 4],
     header_length: usize,
     body: Vec<u8>,
+    /// The paced bytes of all messages so far.
+    pub(crate) paced_bytes: u64,
 }
 
 impl FrameDecoder {
@@ -82,7 +126,9 @@ impl FrameDecoder {
         }
         let missing_bytes = size - self.body.len();
         self.body.reserve_exact(missing_bytes);
+        let start_length = self.body.len().max(UNPACED_BYTES);
         self.body.extend_from_slice(take_prefix(input, missing_bytes));
+        self.paced_bytes += if is_record { 0 } else { self.body.len().saturating_sub(start_length) as u64 };
         if self.body.len() < size {
             return Ok(None);
         }
@@ -108,6 +154,8 @@ fn take_prefix<'a>(input: &mut &'a [u8], max_length: usize) -> &'a [u8] {
 pub(crate) struct SendQueue {
     /// The remainder of the message whose transmission has started.
     remainder: Bytes,
+    /// The size of its paced end.
+    paced_bytes: usize,
     high: VecDeque<Frame>,
     bulk: VecDeque<Frame>,
     queued_bytes: usize,
@@ -131,11 +179,19 @@ impl SendQueue {
         output: &mut Vec<u8>,
         limit: usize,
         is_authenticated: bool,
+        allowance: &mut Allowance,
         mut next_record: impl FnMut() -> Option<Bytes>,
     ) {
         while output.len() < limit {
             if !self.remainder.is_empty() {
-                let length = self.remainder.len().min(limit - output.len());
+                let unpaced_bytes = self.remainder.len() - self.paced_bytes;
+                let length = (unpaced_bytes + self.paced_bytes.min(allowance.bytes)).min(limit - output.len());
+                if length == 0 {
+                    return allowance.is_exceeded = true;
+                }
+                let charged_bytes = length.saturating_sub(unpaced_bytes);
+                self.paced_bytes -= charged_bytes;
+                allowance.bytes -= charged_bytes;
                 output.extend_from_slice(&self.remainder[..length]);
                 self.queued_bytes -= length;
                 self.remainder.advance(length);
@@ -148,13 +204,16 @@ impl SendQueue {
             if record.is_none() && !is_authenticated {
                 return;
             }
-            let header = match record.or_else(|| self.high.pop_front()).or_else(|| self.bulk.pop_front()) {
+            let frame = record.or_else(|| self.high.pop_front());
+            let header = match frame.or_else(|| self.bulk.pop_front_if(|frame| allowance.admit_bulk_frame(frame))) {
                 Some(Frame::Record(record)) => {
                     self.remainder = record;
                     self.remainder.len() as u32 | RECORD_FLAG
                 }
                 Some(Frame::Control(code)) => code,
                 Some(Frame::Message(message)) => {
+                    self.paced_bytes =
+                        if allowance.is_for_member { 0 } else { message.len().saturating_sub(UNPACED_BYTES) };
                     self.remainder = message;
                     self.remainder.len() as u32
                 }
@@ -194,11 +253,11 @@ mod tests {
             queue.push_frame(build_message("waiting"), Priority::Bulk);
             queue.push_frame(build_message(""), Priority::Bulk);
             let mut stream = Vec::new();
-            queue.drain_into(&mut stream, 6, true, || None);
+            queue.drain_into(&mut stream, 6, true, &mut Allowance::new(usize::MAX, false), || None);
             queue.push_frame(build_message("urgent"), Priority::High);
             queue.push_frame(Frame::Control(KEEP_ALIVE_CODE), Priority::High);
             let mut record = Some(Bytes::from("a long record"));
-            queue.drain_into(&mut stream, usize::MAX, true, || record.take());
+            queue.drain_into(&mut stream, usize::MAX, true, &mut Allowance::new(usize::MAX, false), || record.take());
             assert_eq!((queue.get_queued_bytes(), queue.get_frame_count()), (0, 0));
 
             let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());

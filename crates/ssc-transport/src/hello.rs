@@ -16,6 +16,8 @@ pub const OLDEST_PEER_VERSION: u16 = 4;
 pub(crate) const MAX_HELLO_BYTES: usize = 1024 + 7 * MAX_GROUP_COUNT;
 
 const MAGIC: &[u8; 3] = b"ssc";
+/// If both sides set it, a replica grants credit to its client, which waits for that.
+const CREDIT_FLAG: u8 = 1;
 
 /// The execution rules of a replica: its protocol version and its execution fingerprint.
 pub(crate) type Rules = (u32, u64);
@@ -29,8 +31,14 @@ pub(crate) struct Hello {
     pub(crate) position: RegistryPosition,
     /// The protocol version of the sender.
     pub(crate) version: u32,
-    /// For later versions. This one sends none, and ignores them.
+    /// The first byte holds flags. The other bytes and unknown flags are for later versions.
     extensions: Bytes,
+}
+
+impl Hello {
+    pub(crate) fn supports_credit(&self) -> bool {
+        self.extensions.first().is_some_and(|flags| flags & CREDIT_FLAG != 0)
+    }
 }
 
 /// Returns the hello of `replica`, or of a client if it is `None`.
@@ -40,8 +48,13 @@ pub(crate) fn encode_hello(
     (version, fingerprint): Rules,
 ) -> Bytes {
     let (cluster, position) = (history.get_registry().cluster, history.get_position().clone());
-    let hello =
-        Hello { cluster, replica: replica.map(|id| (id, fingerprint)), position, version, extensions: Bytes::new() };
+    let hello = Hello {
+        cluster,
+        replica: replica.map(|id| (id, fingerprint)),
+        position,
+        version,
+        extensions: Bytes::from_static(&[CREDIT_FLAG]),
+    };
     codec::encode(&(MAGIC, OLDEST_PEER_VERSION.to_le_bytes(), hello))
 }
 
@@ -137,11 +150,11 @@ mod tests {
         let prefix = [&b"ssc\x04\x00"[..], &[0x11; 16]].concat();
         assert_eq!(
             encode_hello(&registry.clone().into(), None, (4, 9)),
-            [&prefix[..], b"\x00\x01\x00\x04\x00"].concat()
+            [&prefix[..], b"\x00\x01\x00\x04\x01\x01"].concat()
         );
         (registry.version, registry.groups[1].epoch) = (5, 7);
         let hello = encode_hello(&registry.into(), Some(ReplicaId { group: GroupId(300), member: 2 }), (5, 9));
-        assert_eq!(hello, [&prefix[..], b"\x01\xac\x02\x02\x09\x05\x01\x01\x07\x05\x00"].concat());
+        assert_eq!(hello, [&prefix[..], b"\x01\xac\x02\x02\x09\x05\x01\x01\x07\x05\x01\x01"].concat());
     }
 
     #[test]
@@ -165,7 +178,11 @@ mod tests {
         );
         let hello = encode_hello(&registry.clone().into(), Some(ReplicaId { group: GroupId(0), member: 0 }), (5, 9));
         assert!(matches!(decode(&[b"ssc\x05\x00", &hello[5..]].concat()), TransportError::VersionMismatch { .. }));
-        let extended_hello = [&hello[..hello.len() - 1], b"\x02ab"].concat();
+        let extended_hello = [&hello[..hello.len() - 2], b"\x02ab"].concat();
+        for (extensions, expected) in [(&b"\x00"[..], false), (b"\x01\x02", false), (b"\x01\x01", true)] {
+            let hello = decode_hello(registry.cluster, 4, &[&hello[..hello.len() - 2], extensions].concat());
+            assert_eq!(hello.unwrap().supports_credit(), expected);
+        }
         assert_eq!(decode_hello(registry.cluster, 4, &extended_hello).unwrap().version, 5);
         assert!((0..hello.len()).all(|length| matches!(decode(&hello[..length]), TransportError::MalformedHello)));
     }

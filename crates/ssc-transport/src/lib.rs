@@ -13,6 +13,9 @@
 //! The hello also says which registry records its sender has. Each side sends those that the other lacks, before
 //! authentication and before any later message, so either side may have missed any number of changes. `docs/protocol.md` specifies the bytes.
 //!
+//! Large messages of a replica and of its clients are paced, so that they fill no queue in which the votes of the group wait; see
+//! `journal/bulk-pacing.md`.
+//!
 //! A pair of replicas has one connection, which either may dial. The replica with the lower (group, member) sends Select
 //! on the connection that it keeps. It refuses another connection for 1 s, and after that lets a new one replace the old.
 //! The other replica sends nothing but keep-alives before it receives Select. Members of one group stay connected. Between
@@ -20,6 +23,7 @@
 //! side needs it. The messages are `PeerMessage` of `ssc-replica`.
 
 mod backoff;
+mod bulk_budget;
 mod connection;
 mod endpoint;
 mod error;
@@ -30,6 +34,7 @@ mod loss_meter;
 mod resolver;
 mod settings;
 mod tls;
+mod upload_credit;
 
 pub use backoff::compute_backoff;
 pub use endpoint::{Endpoint, Partition, PartitionSwitch};

@@ -1,6 +1,8 @@
-//! The packet loss of a connection, from the counters of TCP.
+//! The packet loss and the round-trip times of a connection, from the counters of TCP.
 
 use mio::net::TcpStream;
+
+use crate::bulk_budget::RoundTripTimes;
 
 /// The counters at the last measurement. They wrap around.
 #[derive(Clone, Copy, Default)]
@@ -22,6 +24,21 @@ impl LossMeter {
 /// A retransmission that the peer reports as a duplicate shows a delay, and no loss.
 #[cfg(target_os = "linux")]
 fn read_counters(socket: &TcpStream) -> Option<LossMeter> {
+    let info = read_tcp_info(socket)?;
+    let lost_count = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
+    Some(LossMeter { sent_count: info.tcpi_data_segs_out, lost_count })
+}
+
+#[cfg(target_os = "linux")]
+pub(crate) fn read_round_trip_times(socket: &TcpStream) -> Option<RoundTripTimes> {
+    let info = read_tcp_info(socket)?;
+    let [shortest, smoothed] = [info.tcpi_min_rtt.min(info.tcpi_rtt), info.tcpi_rtt]
+        .map(|time_us| std::time::Duration::from_micros(time_us.into()));
+    Some(RoundTripTimes { shortest, smoothed })
+}
+
+#[cfg(target_os = "linux")]
+fn read_tcp_info(socket: &TcpStream) -> Option<libc::tcp_info> {
     use std::os::fd::AsRawFd;
 
     // SAFETY: The structure holds only integers.
@@ -31,8 +48,12 @@ fn read_counters(socket: &TcpStream) -> Option<LossMeter> {
     let result = unsafe {
         libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length)
     };
-    let lost_count = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
-    (result == 0).then_some(LossMeter { sent_count: info.tcpi_data_segs_out, lost_count })
+    (result == 0).then_some(info)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn read_round_trip_times(_: &TcpStream) -> Option<RoundTripTimes> {
+    None
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -183,10 +183,27 @@ impl Session {
         size
     }
 
-    fn set_attempt_timer(&mut self, now: Instant, id: OperationId) {
-        let base_timeout = self.latency.compute_timeout().max(self.settings.min_attempt_timeout);
+    /// Returns the timeout of a small attempt, and the most that a transfer adds to it.
+    fn compute_timeout_parts(&self) -> (Duration, Duration) {
         // After f silent members, the request must still reach an honest one in time.
-        let max_upload_duration = self.settings.request_lifetime.min(self.settings.timeout) / self.get_witness_count();
+        let max_transfer_duration =
+            self.settings.request_lifetime.min(self.settings.timeout) / self.get_witness_count();
+        (self.latency.compute_timeout().max(self.settings.min_attempt_timeout), max_transfer_duration)
+    }
+
+    /// Returns until when the only open `attempt` at `member` waits because its request or its reply is in transfer. A copy
+    /// would share the same slow links.
+    fn compute_transfer_deadline(&self, endpoint: &Endpoint, member: usize, attempt: &Attempt) -> Option<Instant> {
+        let connection = self.members[member].connection.filter(|_| self.members[member].attempts.len() == 1)?;
+        let duration = endpoint.get_transfer_time(connection)?.checked_duration_since(attempt.send_time)?;
+        let (base_timeout, max_transfer_duration) = self.compute_timeout_parts();
+        // The member then sends a request to each of its peers.
+        let transfer_count = if attempt.is_large { self.members.len() as u32 } else { 1 };
+        Some(attempt.send_time + base_timeout + max_transfer_duration.min(transfer_count * duration))
+    }
+
+    fn set_attempt_timer(&mut self, now: Instant, id: OperationId) {
+        let (base_timeout, max_upload_duration) = self.compute_timeout_parts();
         let operation = self.get_operation(id);
         let upload_duration = TIMEOUT_PER_BYTE * operation.submission.request.get_payload_bytes() as u32;
         let timeout = base_timeout + upload_duration.min(max_upload_duration);
@@ -251,8 +268,11 @@ impl Session {
         }
         match operation.phase {
             Phase::Sent { member, tag } => {
-                let send_time = self.members[member].attempts[&tag].send_time;
-                self.handle_attempt_timeout(now, endpoint, id, member, send_time);
+                let attempt = &self.members[member].attempts[&tag];
+                match self.compute_transfer_deadline(endpoint, member, attempt).filter(|deadline| *deadline > now) {
+                    Some(deadline) => self.set_timer(now, id, deadline - now),
+                    None => self.handle_attempt_timeout(now, endpoint, id, member, attempt.send_time),
+                }
             }
             Phase::BackingOff => self.enqueue_operation(now, id),
             Phase::Queued => {

@@ -13,7 +13,7 @@ use ssc_types::{
 use super::Replica;
 use crate::action::Work;
 use crate::dissemination::batch::{Batch, FULL_BATCH_BYTES, limit_request_cost_us};
-use crate::dissemination::message::PeerMessage;
+use crate::dissemination::message::{PeerMessage, Priority};
 use crate::ingress::client_sink::ClientId;
 use crate::ingress::client_sink::ClientSink;
 use crate::ingress::clients::{RETRY_AFTER_MS, get_shedding_reason};
@@ -242,7 +242,7 @@ impl Replica {
 
     fn broadcast_batch(&mut self, now: Now, batch: Arc<Batch>) {
         let peers = self.outbox.get_connected_peers().to_vec();
-        self.outbox.send_batch(&peers, &batch.digest, &batch.encoded);
+        self.outbox.send_batch(&peers, &batch.digest, &batch.encoded, Priority::High);
         self.pool.insert(now.monotonic, self.config.id.member, batch);
     }
 

@@ -8,7 +8,7 @@ use ssc_types::{Certificate, Digest, Height, MemberIndex, Now};
 
 use super::Replica;
 use crate::dissemination::batch::{Batch, MAX_BLOCK_BATCH_COUNT};
-use crate::dissemination::message::PeerMessage;
+use crate::dissemination::message::{PeerMessage, Priority};
 use crate::error::{PeerError, ReplicaError};
 use crate::log::block_log::BlockKey;
 use crate::pipeline::SyncLease;
@@ -201,8 +201,15 @@ impl Replica {
             Some(Err(error)) => return self.record_error(Err(error)),
             Some(Ok(None)) | None => {}
         }
+        // No vote waits for the batches of a certified block, so the transport paces them.
+        let is_certified = block.is_some_and(|(height, _)| height <= self.log.get_certified_height());
         for (digest, encoded) in batches {
-            self.outbox.send_batch(&[peer], &digest, &encoded);
+            self.outbox.send_batch(
+                &[peer],
+                &digest,
+                &encoded,
+                if is_certified { Priority::Bulk } else { Priority::High },
+            );
         }
     }
 }

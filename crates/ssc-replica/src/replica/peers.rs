@@ -3,7 +3,7 @@
 use ssc_types::{Bytes, JOINING_MEMBER_OFFSET, MemberIndex, Now, ReplicaId, codec};
 
 use super::Replica;
-use crate::dissemination::message::PeerMessage;
+use crate::dissemination::message::{PeerMessage, Priority};
 use crate::error::PeerError;
 
 impl Replica {
@@ -53,7 +53,7 @@ impl Replica {
         }
         for pooled in self.pool.iter_sender(self.config.id.member) {
             budget.charge_item(now.monotonic, pooled.batch.encoded.len());
-            self.outbox.send_batch(&[peer.member], &pooled.batch.digest, &pooled.batch.encoded);
+            self.outbox.send_batch(&[peer.member], &pooled.batch.digest, &pooled.batch.encoded, Priority::High);
         }
     }
 

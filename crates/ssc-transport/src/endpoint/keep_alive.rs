@@ -25,6 +25,7 @@ impl Endpoint {
         let idle_limit = if tick_index.is_multiple_of(KEEP_ALIVE_TICKS.into()) { 2 } else { KEEP_ALIVE_TICKS + 1 };
         self.has_warned = false;
         self.expire_probes();
+        self.pacing.budgets.apply_decay(now);
         self.context.events.shrink_to(1024);
 
         self.backlog_ticks = self.backlog_ticks.saturating_add(self.is_listener_ready.into());
@@ -32,7 +33,9 @@ impl Endpoint {
         let (mut idle_connections, mut silent_dials, mut failures) = (Vec::new(), Vec::new(), Vec::new());
         for (&id, connection) in &mut self.connections {
             connection.idle_ticks += 1;
-            connection.silent_ticks += 1;
+            // A client cannot send a keep-alive within a message.
+            connection.silent_ticks +=
+                u32::from(connection.granted_credit.as_ref().is_none_or(|credit| !credit.is_waiting));
             if connection.remote.is_none() {
                 let is_evictable = is_contended && connection.dialed_replica.is_none();
                 let limit = if is_evictable { CONTENDED_HANDSHAKE_TICKS } else { TIMEOUT_TICKS };

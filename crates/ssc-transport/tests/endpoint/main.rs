@@ -1,5 +1,6 @@
 //! Endpoints on loopback sockets, driven by one thread.
 
+mod bulk_pacing;
 mod registry;
 
 use std::io::{Read, Write};

@@ -246,3 +246,43 @@ fn a_batch_whose_last_part_a_proposal_has_overtaken_is_not_fetched() {
         assert!(group.replicas[to].pool.is_empty() && !group.replicas[to].pool.is_suspended(group.time, 1));
     }
 }
+
+#[test]
+fn a_part_of_a_transfer_ends_the_silence_of_its_sender() {
+    let mut group = Group::start();
+    group.replicas[1].consensus.set_member_silent(3, true);
+    group.deliver_message(&PeerMessage::BatchPart(crate::BatchPart::default()));
+    assert_eq!(group.replicas[1].consensus.iter_silent_members().count(), 0);
+}
+
+#[test]
+fn only_the_batches_of_certified_blocks_are_served_with_bulk_priority() {
+    let mut group = Group::start();
+    group.commit_blocks(1, 100_000);
+    group.run_until(SECOND / 10, |_| false);
+    let (now, replica) = (group.get_now(), &mut group.replicas[1]);
+    let key = replica.log.find_certified_key(1).unwrap();
+    let digest = Batch::compute_digest(&replica.log.read_batches(key).unwrap().unwrap()[0]);
+    let pooled = Arc::new(Batch::encode(1, Payload::default()));
+    replica.pool.insert(now.monotonic, 2, pooled.clone());
+    // The ping that follows a large batch must not overtake it.
+    for (block, digest, expected) in
+        [(Some(key), digest, &[crate::Priority::Bulk; 2][..]), (None, pooled.digest, &[crate::Priority::High])]
+    {
+        replica.serve_batches(now, 3, block, &[digest]);
+        let priorities = std::iter::from_fn(|| replica.poll_action()).filter_map(|action| match action {
+            Action::SendPeer { priority, .. } => Some(priority),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(priorities), expected);
+    }
+}
+
+/// The expected failure of the remainder of slow-links. The requests of 10,000 bytes above are the control.
+#[test]
+#[should_panic(expected = "argument_bytes: 7500")]
+fn many_requests_below_the_paced_size_on_slow_links_do_not_hold_up_small_ones() {
+    let (origins, bytes_per_s) = (0..4, 625_000);
+    SlowLinkCase { origins, request_count: 400, argument_bytes: 7500, bytes_per_s, burst_bytes: 0, running_count: 4 }
+        .check_group();
+}

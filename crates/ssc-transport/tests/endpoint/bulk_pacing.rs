@@ -1,0 +1,79 @@
+//! Large messages wait for the answers of the peers, as they do behind the queue of a slow link.
+
+use super::*;
+
+const MESSAGE_BYTES: usize = 1 << 20;
+
+#[test]
+fn large_messages_to_and_from_a_client_wait_for_the_peers_while_small_ones_pass() {
+    for is_upload in [false, true] {
+        let mut fixture = Fixture::new(EndpointSettings::default());
+        let mut peer = fixture.create_peer(EndpointSettings::default());
+        let (mut client, mut other_client) = (fixture.create_client(), fixture.create_client());
+        fixture.connect(&mut peer);
+        let (ids, other_ids) = (fixture.connect(&mut client), fixture.connect(&mut other_client));
+        let message = Bytes::from_iter((0..MESSAGE_BYTES).map(|index| (index % 251) as u8));
+        let get_received_bytes = |client: &Side, server: &Side| match is_upload {
+            true => server.endpoint.get_received_bytes(ids.1) as usize,
+            false => client.endpoint.get_received_bytes(ids.0) as usize,
+        };
+        match is_upload {
+            true => client.endpoint.send(ids.0, message.clone(), Priority::Bulk),
+            false => fixture.server.endpoint.send(ids.1, message.clone(), Priority::Bulk),
+        }
+        // The peer does not run, so each round lasts until its timeout.
+        fixture.run_until(&mut client, |client, server| get_received_bytes(client, server) > 20_000);
+        for count in 1..=10 {
+            fixture.server.endpoint.send(other_ids.1, vec![0; 8000].into(), Priority::Bulk);
+            fixture.run_until(&mut other_client, |other_client, _| {
+                client.run_round();
+                other_client.list_messages().len() == count
+            });
+        }
+        let received_bytes = get_received_bytes(&client, &fixture.server);
+        assert!(received_bytes < MESSAGE_BYTES / 4, "is_upload = {is_upload}: {received_bytes} bytes have arrived");
+        assert!(client.endpoint.get_transfer_time(ids.0).is_some());
+        fixture.run_until(&mut client, |client, server| {
+            peer.run_round();
+            (if is_upload { server } else { client }).list_messages() == [&message]
+        });
+    }
+}
+
+#[test]
+fn concurrent_messages_of_random_sizes_arrive_intact_also_after_the_loss_of_the_peer() {
+    use rand::{Rng, SeedableRng};
+
+    for seed in 0..6 {
+        let mut random = rand::rngs::StdRng::seed_from_u64(seed);
+        let mut fixture = Fixture::new(EndpointSettings::default());
+        let mut peer = Some(fixture.create_peer(EndpointSettings::default()));
+        fixture.connect(peer.as_mut().unwrap());
+        let mut clients = [(); 4].map(|()| fixture.create_client());
+        let ids = clients.each_mut().map(|client| fixture.connect(client));
+        let messages = Vec::from_iter((0..20).map(|index| {
+            let size = [8191, 8192, 8193, random.random_range(0..20_000), random.random_range(0..300_000)];
+            Bytes::from(vec![index; size[random.random_range(0..size.len())]])
+        }));
+        for (client, (client_id, server_id)) in clients.iter_mut().zip(ids) {
+            for message in &messages {
+                client.endpoint.send(client_id, message.clone(), Priority::Bulk);
+                fixture.server.endpoint.send(server_id, message.clone(), Priority::Bulk);
+            }
+        }
+        wait_until(|| {
+            peer.take_if(|_| seed % 2 == 1 && random.random_ratio(1, 4));
+            clients.iter_mut().chain(&mut peer).chain([&mut fixture.server]).for_each(Side::run_round);
+            fixture.server.list_messages().len() == clients.len() * messages.len()
+                && clients.iter().all(|client| client.list_messages().len() == messages.len())
+        });
+        for (client, (_, server_id)) in clients.iter().zip(ids) {
+            let events = fixture.server.events.iter().filter(|event| event.connection == server_id);
+            let uploads = events.filter_map(|event| match &event.kind {
+                EventKind::Message(message) => Some(message),
+                _ => None,
+            });
+            assert!(uploads.eq(&messages) && client.list_messages().into_iter().eq(&messages), "seed {seed}");
+        }
+    }
+}

@@ -1,0 +1,51 @@
+# Uploads, replies and catch-up on slow links
+
+## Problem
+
+[Paced batches](paced-batches.md) keep their own queue short. But uploads of clients, replies, slices and catch-up traffic filled the same links, and the votes waited behind them.
+At 5 Mbit/s in both directions, a burst of large updates stopped a group for up to 30 s, and a burst of large replies for 10 s.
+
+## Design
+
+A replica has a budget of bytes per direction. When half of it is spent, it sends a probe to its peers, which passes the same queues. Their answers refill it. It doubles while that
+round is short, and halves at a queue of 45 ms. The first 8 KiB of each message are free. Clients wait for credit out of the inbound budget, if both sides name that in their hellos.
+
+| Option | Verdict |
+|---|---|
+| Each client paces itself by its own delay | Not built. It cannot tell the queue of other clients from jitter, and jitter would hold it at its smallest window |
+| A small TCP receive window | Not built. The first 64 KiB are advertised before the connection is accepted, and a clamp on the listener fixes the window scale for good |
+| Credit between groups too | Not built. A grant can wait behind a message that itself waits for credit, on both sides |
+| **The round trip within the group as the only signal** | It is the delay that matters, and no slow or distant client can throttle another one |
+
+## What failed
+
+| Variant | Slowest small update in s: 30 uploads of 100 KB; 12 replies of 900 KB |
+|---|---|
+| Jitter is the third late round at the smallest budget. The budget quadruples, and grows after two late rounds that TCP has not seen | 3.0, 4.0; 10, 12. Members took each other's queues for jitter, and TCP's smoothed time trails a new queue |
+| Jitter is a median of many rounds. The budget doubles, and only with slack or after four such rounds | 2.5; 1.5. But the replies took 21 s instead of 11: clients timed out and fetched 3.6 times the bytes |
+| **Also, a client's only attempt at a member does not time out during its transfer** | 2.7; 0.5 |
+
+The median first needed consecutive rounds at the smallest budget. Under jitter, lucky rounds kept interrupting them, and 4 MB took 69 round trips in the model of `bulk_budget.rs`.
+
+## Measurements
+
+`experiments/slow-links --both-ways`, on 32 cores with a load average of 60 to 170. The new build had the `dev` profile, and the old one was optimized. Each entry is one burst.
+
+| Burst | Before: slowest small update; view changes; failed large ones | After |
+|---|---|---|
+| 30 updates of 100 KB | 6.7, 15 s; 3, 3; 19, 24 | 2.7 s; 1; 2 |
+| 9 updates of 512 KiB | 14, 30 s; 3, 6; 4, 9 | 1.9 s; 0; 3 |
+| 12 replies of 900 KB | 9.8 s; 5; 0 | 0.5 s; 0; 0 |
+
+## Cost
+
+- After an idle minute, a message of 1 MB takes six round trips within the group, or three if those exceed 10 ms. Under jitter it takes up to about 30.
+- A member whose peers do not answer moves 16 KiB of large messages per second at first, until their connections close after 5 s.
+- A faulty member can hold the only request of a client for its lifetime divided by f + 1, by sending a large reply slowly. That was so only for large requests.
+
+## Limits
+
+- Many requests below 8 KiB are not paced. `many_requests_below_the_paced_size_on_slow_links_do_not_hold_up_small_ones` is the expected failure. Their batches are the main path, where
+  an acknowledgement per batch and peer would add packets to every block.
+- Clients of version 4 ignore credit. A fast group is not paced by the link to a slow one.
+- A burst that takes longer than the lifetime of its requests still expires in part, and clients still send copies.
