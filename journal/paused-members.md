@@ -65,3 +65,6 @@ first five seconds, so **the start is within the target.** Then it rose to 400 t
 
 A group without spare members is as slow as its slowest host, which must execute every block. Only less CPU time per transaction, or [less load for that group](slow-hosts.md), shortens that. A member that cannot keep up
 before the fault stalls its group for about its lag. Beyond 1.8 s requests are declined, and beyond 3 s calls are refused.
+
+`the_loss_of_a_member_does_not_stall_a_group_whose_slowest_member_lags` is the expected failure. A member whose blocks take 62.5 ms instead of 50 lags by 38 blocks after 10 s, and the stall is 2.5 s, which is
+38 times 62.5 ms plus three blocks. So no timeout is left in it. Only a group that follows that member beforehand avoids it, which here would cost a fifth of its throughput, and let one faulty member throttle it.

@@ -26,9 +26,23 @@ That is twice the execution time during the member's silence. The first version 
 
 ## Cost
 
-A saturated group loses a third of its throughput while a member catches up. A faulty member can cause that again and again, by reconnecting and reporting a falling lag. A group that
+A saturated group loses a third of its throughput while a member catches up. One that cannot catch up costs that for up to 30 s. A faulty member can cause that again and again, by reconnecting and reporting a falling lag. A group that
 executes for less than two thirds of its time loses no throughput.
 
-## Not shown
+## Other limits than fuel
 
-Blocks that are limited by bytes or by disk reads, and a state of many gigabytes. The idle time follows the execution time, which includes reads but not the wait for a checkpoint.
+`experiments/returning-member` ran real processes on a crowded machine, once per cell. Cells are the time until the member serves after 30 s away.
+
+| Blocks are limited by | Before | After | Cause and change |
+|---|---|---|---|
+| Log bytes | 9 s | Not run | The log is trimmed, so the member syncs |
+| State bytes | 74 s | 10 s | The replay waited for checkpoints, which its meter left out, so it never tried a sync. Those waits now count |
+| Disk reads | 82 s | 35 s | Cold caches raised the lag for over 5 s after the sync, which ended the credit for good. That timeout now starts after the missed execution time, up to 25 s |
+
+With equal disks that limit the group, the member then kept the lag of one checkpoint in `a_member_catches_up_with_a_group_whose_blocks_wait_for_checkpoints`. Waits for the disk now earn idle time too, which
+is spent only while the disk has no work. At any other time it would only replace a wait.
+
+**The target of 15 s is missed with reads.** The sync took 9 s, and the member then executed more slowly than the group until its cache was warm, for about 10 s.
+
+`ssc status` names the phase, and both rates once a sync or a replay has lost ground for 20 s. It does not say whether the processor, the disk or the link is the cause.
+A state of many gigabytes was not run.

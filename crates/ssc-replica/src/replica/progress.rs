@@ -104,7 +104,7 @@ impl Replica {
         self.write_throttle.observe_execution(now.monotonic, start.time, start.cost_us, backlog);
         self.durations.execution.record_duration(now.monotonic - start.time);
         self.leader_monitor.observe_execution(now.monotonic - start.time);
-        self.observe_execution_time(now, now.monotonic - start.time);
+        self.observe_execution_time(now, now.monotonic - start.time, backlog.pending_bytes == 0);
         self.consensus.set_executing(now, false);
         self.exchange.retry_missed_messages();
         if !self.has_execution_thread {

@@ -14,7 +14,7 @@ impl Replica {
     /// Records that the execution of a block has ended after `duration`.
     ///
     /// A catch-up lasts until the replica carries clients again. It serves earlier, but its votes would then still be late.
-    pub(super) fn observe_execution_time(&mut self, now: Now, duration: Duration) {
+    pub(super) fn observe_execution_time(&mut self, now: Now, duration: Duration, is_disk_idle: bool) {
         if self.is_catching_up() {
             self.catch_up.replay_meter.get_or_insert_default();
         } else if !self.is_execution_delayed() {
@@ -23,6 +23,7 @@ impl Replica {
         let Some(meter) = &mut self.catch_up.replay_meter else {
             let members = 0..self.config.get_group().members.len() as MemberIndex;
             let peers = members.filter(|member| *member != self.config.id.member);
+            let duration = duration + if is_disk_idle { self.idle_time.take_disk_wait() } else { Duration::ZERO };
             // A returning member gains on a slow one anyway, and the group may wait for the slow one.
             let duration = if self.load_balancer.is_slow() { Duration::ZERO } else { duration };
             return self.idle_time.observe_execution(now.monotonic, duration, peers);

@@ -56,7 +56,9 @@ struct Group {
     held_jobs: Option<Vec<Job>>,
     /// By member, how long the execution of a block takes.
     execution_durations: [Duration; 4],
-    /// Those executions, each with its end and its member.
+    /// By member, how long each job on the flush lane takes.
+    flush_durations: [Duration; 4],
+    /// Those executions and jobs, each with its end and its member.
     running_executions: Vec<(MonotonicTime, usize, Job)>,
     may_repeat_blocks: bool,
     request_count: u128,
@@ -95,6 +97,7 @@ impl Group {
             stalled_disk: None,
             held_jobs: None,
             execution_durations: [Duration::ZERO; 4],
+            flush_durations: [Duration::ZERO; 4],
             running_executions: Vec::new(),
             may_repeat_blocks: false,
             request_count: 0,
@@ -163,6 +166,11 @@ impl Group {
                         if job.get_lane() == JobLane::Execution && !self.execution_durations[index].is_zero() =>
                     {
                         self.running_executions.push((self.time + self.execution_durations[index], index, job));
+                    }
+                    (Action::RunJob(job), _)
+                        if job.get_lane() == JobLane::Flush && !self.flush_durations[index].is_zero() =>
+                    {
+                        self.running_executions.push((self.time + self.flush_durations[index], index, job));
                     }
                     (Action::RunJob(job), _) => {
                         self.execution_counts[index] += usize::from(job.get_lane() == JobLane::Execution);

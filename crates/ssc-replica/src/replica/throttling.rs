@@ -20,6 +20,8 @@ impl Replica {
             self.consensus.exclude_wait(now.monotonic - poll_time);
             self.observe_disk_wait(now.monotonic - poll_time);
             self.leader_monitor.observe_execution(now.monotonic - start_time);
+            self.idle_time.observe_wait(now.monotonic, poll_time);
+            self.catch_up.replay_meter.iter_mut().for_each(|meter| meter.observe_disk_wait(now.monotonic - poll_time));
         }
         self.write_throttle.observe_backlog(now.monotonic, backlog);
         let key = self.find_next_block()?;

@@ -2,7 +2,7 @@
 //!
 //! Members execute at the same speed, so one that returns to full blocks would keep its lag for ever.
 //!
-//! **Invariants.** A replica idles for at most a third of its time, and only while a member gains on it. For each member, it idles
+//! **Invariants.** A replica idles for at most a third of its time, and only while a member gains on it or has just returned. For each member, it idles
 //! for at most [`CREDIT_FACTOR`] times the execution time that this member has missed, plus [`RESTART_CREDIT`] per
 //! connection that it makes while the replica serves. So a member that is merely slower gets none.
 
@@ -15,6 +15,8 @@ use ssc_types::{Height, MemberIndex, MonotonicTime};
 pub(crate) const IDLE_DIVISOR: u32 = 2;
 /// It bounds the wait of a peer that does not idle, and so has not extended its timeouts.
 const MAX_IDLE_DURATION: Duration = Duration::from_millis(250);
+/// Older waits for the disk cause no idle time.
+const MAX_DISK_WAIT: Duration = Duration::from_secs(4);
 /// A returning member has cold caches, and needs longer for the blocks than its peers did.
 const CREDIT_FACTOR: u32 = 2;
 /// A member that restarts also replays its own log, which has up to two intervals between checkpoints.
@@ -23,6 +25,8 @@ const RESTART_CREDIT: Duration = Duration::from_secs(5);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A member loses its credit once it has neither missed a block nor reduced its lag for this long.
 const GAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// Its lag may grow while its caches are cold. So that timeout starts only after the execution time that it has missed, up to this.
+const MAX_WARM_UP_DURATION: Duration = Duration::from_secs(25);
 
 #[derive(Default)]
 struct MemberLag {
@@ -31,7 +35,7 @@ struct MemberLag {
     catch_up_time: Option<MonotonicTime>,
     /// The least number of blocks by which it has lagged since its absence.
     min_lag: Option<Height>,
-    /// When it was last absent, or reduced that number.
+    /// The end of the warm-up after its last absence, or when it last reduced that number.
     gain_time: MonotonicTime,
     credit: Duration,
 }
@@ -40,13 +44,16 @@ struct MemberLag {
 pub(crate) struct IdleTime {
     members: BTreeMap<MemberIndex, MemberLag>,
     end_time: MonotonicTime,
+    /// The waits of blocks for the disk that no execution time includes yet.
+    disk_wait: Duration,
 }
 
 impl IdleTime {
     /// Records a new connection to `member`, which may have restarted.
     pub fn observe_connection(&mut self, now: MonotonicTime, member: MemberIndex) {
         let entry = self.members.entry(member).or_default();
-        (entry.credit, entry.min_lag, entry.gain_time) = (entry.credit + RESTART_CREDIT, None, now);
+        (entry.credit, entry.min_lag, entry.gain_time) =
+            (entry.credit + RESTART_CREDIT, None, entry.gain_time.max(now));
     }
 
     /// Records that `member` has a state and executes blocks.
@@ -59,8 +66,21 @@ impl IdleTime {
         let entry = self.members.entry(member).or_default();
         (entry.report_time, entry.catch_up_time) = (now, Some(now));
         if entry.min_lag.is_none_or(|min_lag| lag < min_lag) {
-            (entry.min_lag, entry.gain_time) = (Some(lag), now);
+            (entry.min_lag, entry.gain_time) = (Some(lag), entry.gain_time.max(now));
         }
+    }
+
+    /// Records that a block has waited from `start_time` until `now`. The part after the idle time was for the disk.
+    pub fn observe_wait(&mut self, now: MonotonicTime, start_time: MonotonicTime) {
+        self.disk_wait = MAX_DISK_WAIT.min(self.disk_wait + now.saturating_sub(start_time.max(self.end_time)));
+    }
+
+    /// Returns the part of those waits that counts as execution time of a block after which the disk has no work. Idle time
+    /// after any other block would only replace a wait.
+    pub fn take_disk_wait(&mut self) -> Duration {
+        let duration = self.disk_wait.min(IDLE_DIVISOR * MAX_IDLE_DURATION);
+        self.disk_wait -= duration;
+        duration
     }
 
     /// Records that the execution of a block has ended after `duration`, in a group whose other members are `peers`.
@@ -78,7 +98,7 @@ impl IdleTime {
             }
             if !is_recent(entry.report_time) {
                 entry.credit += CREDIT_FACTOR * duration;
-                (entry.min_lag, entry.gain_time) = (None, now);
+                (entry.min_lag, entry.gain_time) = (None, now + MAX_WARM_UP_DURATION.min(entry.credit / CREDIT_FACTOR));
             } else if entry.catch_up_time.is_some_and(is_recent) {
                 let idle_duration = entry.credit.min(duration / IDLE_DIVISOR).min(MAX_IDLE_DURATION);
                 entry.credit -= idle_duration;
@@ -137,6 +157,20 @@ mod tests {
                 absence += if kind == 0 { now - start_time } else { Duration::ZERO };
                 assert!(total <= now / 3 && total <= CREDIT_FACTOR * absence, "seed {seed}: {total:?} of {now:?}");
             }
+        }
+    }
+
+    #[test]
+    fn idle_time_outlasts_a_lag_that_grows_for_a_while_after_a_long_absence() {
+        let (mut idle_time, mut now, mut lag) = (IdleTime::default(), Duration::ZERO, 1000);
+        let phase = Duration::from_secs(15);
+        run_blocks(&mut idle_time, &mut now, 2 * phase, |_, _| {});
+        for (change, expected_total) in [(1, phase / 3), (-2, phase / 3), (1, GAIN_TIMEOUT / 3), (1, Duration::ZERO)] {
+            let total = run_blocks(&mut idle_time, &mut now, phase, |idle_time, now| {
+                lag += change;
+                idle_time.observe_catch_up(now, 1, lag as Height);
+            });
+            assert!(total.abs_diff(expected_total).as_millis() < 100, "change {change}: {total:?}");
         }
     }
 

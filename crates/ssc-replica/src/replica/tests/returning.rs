@@ -114,3 +114,46 @@ fn a_member_that_lags_neither_verifies_nor_fetches_until_the_group_needs_it() {
     group.is_dropped = |sender, recipient, _| sender == 2 || recipient == 2;
     assert!(group.run_load(2 * SECOND) >= 10);
 }
+
+#[test]
+fn a_member_catches_up_with_a_group_whose_blocks_wait_for_checkpoints() {
+    let mut group = Group::start_with_limits(Limits { flush_log_bytes: 32 << 10, ..Limits::default() });
+    group.flush_durations = [SECOND / 2; 4];
+    group.run_load(4 * SECOND);
+    group.is_dropped = ISOLATE_MEMBER;
+    group.run_load(30 * SECOND);
+    group.is_dropped = |_, _, _| false;
+    group.running_executions.retain(|(_, member, _)| *member != LAGGING_MEMBER);
+    group.restart_lagging_member();
+    let deadline = group.time + 20 * SECOND;
+    while !group.replicas[LAGGING_MEMBER].availability.is_serving
+        || group.get_height(LAGGING_MEMBER) + 3 < group.get_height(0)
+    {
+        assert!(group.time < deadline, "heights {:?}", [LAGGING_MEMBER, 0].map(|index| group.get_height(index)));
+        group.run_load(SECOND / 10);
+    }
+    assert!(group.replicas[LAGGING_MEMBER].counters.synced_bytes > 0);
+}
+
+/// The expected failure of paused-members. The member of equal speed is the control.
+#[test]
+#[should_panic(expected = "with blocks of 62.5ms on its slowest member")]
+fn the_loss_of_a_member_does_not_stall_a_group_whose_slowest_member_lags() {
+    for duration in [BLOCK_DURATION, BLOCK_DURATION * 5 / 4] {
+        let mut group = Group::start();
+        group.run_until(6 * SECOND, |_| false);
+        group.execution_durations = [BLOCK_DURATION, BLOCK_DURATION, BLOCK_DURATION, duration];
+        group.run_load(10 * SECOND);
+        group.is_dropped = |sender, recipient, _| sender == 2 || recipient == 2;
+        let (start_time, height) = (group.time, group.get_height(0));
+        let lag = height - group.get_height(LAGGING_MEMBER);
+        while group.get_height(0) < height + 3 && group.time < start_time + 30 * SECOND {
+            group.run_load_step(LOAD);
+        }
+        let stall = group.time - start_time;
+        assert!(
+            stall < SECOND,
+            "with blocks of {duration:?} on its slowest member, a lag of {lag} stalls for {stall:?}"
+        );
+    }
+}

@@ -29,6 +29,11 @@ impl ReplayMeter {
         self.block_count += 1;
     }
 
+    /// Records that a block has waited for the files of a checkpoint.
+    pub fn observe_disk_wait(&mut self, duration: Duration) {
+        self.duration += duration;
+    }
+
     /// Returns the timeout of a trial, if a sync of `table_bytes` should end the catch-up sooner than a replay of `block_count` more blocks.
     ///
     /// The past time counts, so a replay that gains too little is given up however large the state is.
