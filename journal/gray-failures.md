@@ -59,6 +59,8 @@ If another member becomes noisy every 6 s, the first stalls decide the p99, and 
 | 1, 2, at half the threshold | 156 / 186 / 302 | 12 |
 
 Only redundancy would hide a first stall: a second subscription per stream, and a second copy of each request. Neither is built.
+`member_that_has_just_become_slow_delays_no_update` is the expected failure: 3 of its 800 updates exceed 250 ms. Copies would not hide the first stall of a leader, which lasts up to 200 ms in that
+model, as long as the failure detector waits. The table shows that reacting at the first excess already gains nothing more.
 
 Two more changes were not measured alone. A client forgot `Standby` after 2 s and then sent real requests for 20 ms, which is 1% of
 them; it now renews the report with a copy. And most packets end their burst, so only TCP's timeout detects their loss. It is now 28 ms instead

@@ -45,6 +45,15 @@ fn f_paused_members_are_avoided() {
     check_case(GrayCase::PausedMembers, 2);
 }
 
+/// The expected failure of first-stalls. The tests above, whose slow member stays the same, are the control.
+#[test]
+#[should_panic(expected = "the first stalls delay")]
+fn member_that_has_just_become_slow_delays_no_update() {
+    let figures = run_gray_seed(GrayCase::NoisyHosts, 0).unwrap();
+    let late_count = figures.latencies.iter().filter(|latency| latency.as_millis() > 250).count();
+    assert_eq!(late_count, 0, "the first stalls delay some of {} updates beyond 250 ms", figures.latencies.len());
+}
+
 #[test]
 #[ignore = "prints the figures of journal/gray-failures.md"]
 fn measure_noisy_hosts() {
