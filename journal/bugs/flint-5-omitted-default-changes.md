@@ -22,4 +22,4 @@ with one element per collection. One more decoding confirms all insertions. An i
 **Cost.** An item with an omitted value other than null is decoded twice in the scan. A type that omits a default such as `"EUR"` needs the option in each upgrade, until it stores that field. The first rebuild of a module of the SDK of version 4
 needs it for an omitted empty list too, as for any other default (dowel-6).
 
-**What remains.** In or beside a flattened field, serde reports no omission to the serializer and no field names to the deserializer. `schema_query_shows_the_change_of_an_omitted_default_in_a_flattened_struct` is the expected failure.
+**What remains.** In or beside a flattened field, serde reports no omission to the serializer and no field names to the deserializer. Refusing each flattened value would refuse every upgrade of such a type. `schema_query_shows_the_change_of_an_omitted_default_in_a_flattened_struct` is the expected failure.

@@ -19,7 +19,8 @@ The test is `fence_of_an_unavailable_group_moves_with_its_service_and_rejects_on
 
 **Open.** An upgrade or an export must read the queued calls, so it waits while those are in the stream of a group that is down.
 (c) still fails; `empty_service_moves_to_small_disks_while_a_third_group_is_stopped` is its expected failure. No fix was built. The source would have to keep the
-forwarded calls and release them within the destination's window, which changes the order and the fences of all forwarding. Reserving less would let those calls block the stream on full disks.
+forwarded calls and release them within the destination's window, which changes the order and the fences of all forwarding. Reserving less would let those calls block the stream on full disks. Pacing the induction in the source would block the stream of the silent group
+instead, for as long as the moved service is paused.
 
 **Test.** `forced_deletion_needs_no_previous_host_and_no_arriving_call_reaches_a_successor`, `name_keeps_moving_between_large_disks_while_a_group_with_calls_to_it_is_stopped`
 and `third_host_reserves_the_grants_of_an_unsettled_move`. In the random deletions, the creation now waits instead of the deletion.
