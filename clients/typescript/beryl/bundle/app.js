@@ -1490,6 +1490,16 @@ var MAX_DELIVERY_DELAY_MS = 5e3;
 var LEASE_MARGIN_MS = 2e3;
 var RETRY_DELAY_MS = 500;
 var [MIN_POLL_DELAY_MS, MAX_POLL_DELAY_MS] = [100, 8e3];
+var MAX_RESERVATION_AGE_MS = 1e4;
+function openLease(response) {
+  const [{ leaseEndMs, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
+  const durationMs = Math.max((leaseEndMs ?? 0) - response.timeMs, 0);
+  response.exchange.setTimeout(durationMs + LEASE_MARGIN_MS);
+  return { ...response, backlog, startMs, durationMs, hasLeaseEnd: leaseEndMs !== void 0 };
+}
+function isSameGeneration(first, second) {
+  return first.serviceId === second.serviceId && first.revocationCount === second.revocationCount;
+}
 function readBatch(reader) {
   const [serviceId, revocationCount, firstIndex] = [reader.readUint(), reader.readUint(), reader.readUint()];
   const events = [];
@@ -1564,6 +1574,8 @@ var Subscription = class {
   }
   controller = new AbortController();
   lease;
+  /** The lease that a lagging subscriber takes at the newest event, so that its backlogs only need to reach a fixed index. */
+  reservedLease;
   index;
   knownServiceId;
   forwardAbort = () => this.close();
@@ -1634,6 +1646,7 @@ var Subscription = class {
           const backoffMs = Math.min(MIN_POLL_DELAY_MS * 2 ** (shortLeaseCount - 2), MAX_POLL_DELAY_MS);
           await waitForDelay(backoffMs * (1 + Math.random()) / 2, signal);
         }
+        if (!endedLease.hasLeaseEnd && !hasFailed) await this.reserveLease();
         lease = await this.renewLease(hasFailed);
         if (lease?.backlog.revocationCount !== endedLease.backlog.revocationCount) shortLeaseCount = 0;
         if (lease && !isLate) waits.reportDelay(lease.backlog);
@@ -1655,7 +1668,7 @@ var Subscription = class {
     const frame = await exchange.readFrame();
     if (!frame || new Reader(frame).readUint() !== this.keys.groups[group]?.epoch) return void 0;
     const batch = await verifyEvents(this.keys, group, this.service, frame);
-    if (batch.serviceId !== backlog.serviceId || batch.revocationCount !== backlog.revocationCount) {
+    if (!isSameGeneration(batch, backlog)) {
       throw new VerificationError("the events belong to another generation than the grant");
     }
     if (batch.firstIndex !== this.index || batch.events.length === 0) {
@@ -1675,16 +1688,44 @@ var Subscription = class {
         if (!isTemporaryFailure(error)) throw error;
       });
       const lease = response && await this.acceptGrant(response);
-      if (lease) return lease;
+      if (lease) return this.joinReservedLease(lease);
+      this.dropReservedLease();
       hasFailed = !response;
     }
   }
+  /** Returns the reserved lease, unless it is too old. */
+  getReservedLease() {
+    const { startMs = 0, durationMs = 0 } = this.reservedLease ?? {};
+    if (performance.now() >= startMs + Math.min(durationMs, MAX_RESERVATION_AGE_MS)) this.dropReservedLease();
+    return this.reservedLease;
+  }
+  dropReservedLease() {
+    this.reservedLease?.exchange.close();
+    this.reservedLease = void 0;
+  }
+  async reserveLease() {
+    if (this.getReservedLease() || this.controller.signal.aborted) return;
+    const response = await this.requestGrant(void 0, this.controller.signal, false).catch(() => void 0);
+    this.reservedLease = response && openLease(response);
+  }
+  /** Returns the reserved lease with the backlog of `lease` if that reaches it, and otherwise `lease`. */
+  joinReservedLease(lease) {
+    const [reserved, { backlog }] = [this.getReservedLease(), lease];
+    if (!reserved) return lease;
+    const eventCount = reserved.backlog.firstIndex - backlog.firstIndex;
+    const isUseful = !lease.hasLeaseEnd && eventCount >= 0 && isSameGeneration(backlog, reserved.backlog);
+    if (!isUseful) this.dropReservedLease();
+    if (!isUseful || eventCount > backlog.events.length) return lease;
+    lease.exchange.close();
+    this.reservedLease = void 0;
+    return { ...reserved, backlog: { ...backlog, events: backlog.events.slice(0, eventCount) } };
+  }
   /** Reports a gap before the backlog. Returns `undefined` if the service is new, so that it needs another grant. */
   async acceptGrant(response) {
-    const [{ leaseEndMs, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
-    response.exchange.setTimeout(Math.max((leaseEndMs ?? 0) - response.timeMs, 0) + LEASE_MARGIN_MS);
+    const lease = openLease(response);
+    const { backlog } = lease;
     const expectedIndex = this.index ?? backlog.firstIndex;
-    const isAmbiguous = this.isIndexUnbound && leaseEndMs === void 0 && backlog.events.length === 0;
+    const isAmbiguous = this.isIndexUnbound && !lease.hasLeaseEnd && backlog.events.length === 0;
     const isNewService = isAmbiguous || (this.knownServiceId ?? backlog.serviceId) !== backlog.serviceId;
     const previousCursor = [this.index, this.knownServiceId];
     [this.index, this.knownServiceId] = [isNewService ? 0 : backlog.firstIndex, backlog.serviceId];
@@ -1698,7 +1739,7 @@ var Subscription = class {
         throw error;
       }
     }
-    if (!isNewService) return { ...response, backlog, startMs, hasLeaseEnd: leaseEndMs !== void 0 };
+    if (!isNewService) return lease;
     response.exchange.close();
     return void 0;
   }
