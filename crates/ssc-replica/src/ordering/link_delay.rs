@@ -11,6 +11,9 @@ use ssc_types::MonotonicTime;
 const OFFSET_WINDOW: Duration = Duration::from_secs(5);
 /// The time constant with which a [`MeanWait`] forgets.
 const SMOOTHING_DURATION: Duration = Duration::from_secs(3);
+/// That would take over 20 s after long stalls. So a mean that has only fallen for [`RECOVERY_DELAY`] also halves per [`RECOVERY_HALF_LIFE`].
+const RECOVERY_DELAY: Duration = Duration::from_secs(7);
+const RECOVERY_HALF_LIFE: Duration = Duration::from_millis(200);
 /// The longest stall that a [`MeanWait`] counts, so that one outage is forgotten within seconds.
 const MAX_STALL: Duration = Duration::from_millis(250);
 
@@ -20,6 +23,8 @@ pub(crate) struct MeanWait {
     /// Of the stalls since the last update, in square microseconds.
     squared_stall_sum: u128,
     mean_us: u32,
+    /// For how long each update has lowered the mean.
+    fall_duration: Duration,
 }
 
 impl MeanWait {
@@ -31,9 +36,13 @@ impl MeanWait {
 
     /// Adds the stalls of the last `elapsed` to the mean, and returns it.
     pub fn update_mean_us(&mut self, elapsed: Duration) -> u32 {
-        let earlier_sum = u128::from(self.mean_us) * SMOOTHING_DURATION.as_micros();
+        let (previous_us, fall_duration) = (self.mean_us, self.fall_duration + elapsed);
+        let halving_count =
+            fall_duration.saturating_sub(RECOVERY_DELAY).min(elapsed).div_duration_f64(RECOVERY_HALF_LIFE);
+        let earlier_sum = (f64::from(previous_us) / halving_count.exp2()) as u128 * SMOOTHING_DURATION.as_micros();
         let sum = earlier_sum + std::mem::take(&mut self.squared_stall_sum) / 2;
         self.mean_us = (sum / (SMOOTHING_DURATION + elapsed).as_micros()).min(MAX_STALL.as_micros()) as u32;
+        self.fall_duration = if self.mean_us < previous_us { fall_duration } else { Duration::ZERO };
         self.mean_us
     }
 }

@@ -501,6 +501,29 @@ mod tests {
     }
 
     #[test]
+    fn standby_ends_within_10_s_after_the_longest_stalls_at_any_commit_rate() {
+        for commit_count in [1, 10, 100] {
+            let mut balancer = LoadBalancer::new(0, 7, Duration::ZERO);
+            for _ in 0..30 {
+                balancer.observe_round(Duration::from_millis(250));
+                run_intervals(&mut balancer, 1, |_, _| 0);
+            }
+            assert!(balancer.is_slow());
+            for _ in 0..commit_count {
+                (1..7).for_each(|peer| {
+                    balancer.handle_report(peer, LoadReport { link_delays_us: vec![0; 7], ..LoadReport::default() })
+                });
+                balancer.measure_delays(
+                    balancer.interval_start_time + Duration::from_secs(10) / commit_count,
+                    1,
+                    false,
+                );
+            }
+            assert!(!balancer.is_slow(), "{commit_count} commits");
+        }
+    }
+
+    #[test]
     fn delays_of_other_members_do_not_make_a_member_slow() {
         for (member_count, slow_count) in [(4, 1), (4, 2), (4, 3), (7, 2), (7, 4), (7, 6)] {
             for is_inbound in [true, false] {
