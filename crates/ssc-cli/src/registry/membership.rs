@@ -180,12 +180,20 @@ pub async fn run_cluster_resize(arguments: ResizeArguments, printer: Printer) ->
 
 /// Returns the change of each group that gives it `new_members`.
 fn build_targets(registry: &Registry, new_members: Vec<(ReplicaId, Member)>) -> Result<Vec<MemberChange>> {
+    // A new member may take the address of one that the command replaces.
+    let is_staying =
+        |id: &ReplicaId| !registry.is_retired(id.group) && new_members.iter().all(|(new_id, _)| new_id != id);
+    let staying_members = registry.iter_replicas().filter(|(id, _)| is_staying(id));
+    let mut addresses = BTreeMap::from_iter(staying_members.map(|(id, member)| (member.address.clone(), id)));
     let mut members_by_group: BTreeMap<GroupId, BTreeMap<MemberIndex, Member>> = BTreeMap::new();
     for (id, member) in new_members {
         ensure!(
             registry.get_member(id).is_none_or(|current| current.key != member.key || *current == member),
             "replica {id} has this key already; change its address with `ssc registry set-address`"
         );
+        if let Some(other) = addresses.insert(member.address.clone(), id).filter(|other| *other != id) {
+            bail!("replica {id} cannot have the address {} of replica {other}", member.address);
+        }
         let previous = members_by_group.entry(id.group).or_default().insert(id.member, member);
         ensure!(previous.is_none(), "replica {id} is named twice");
     }
@@ -262,7 +270,7 @@ pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result
     };
     printer.print_result(&json!({ "event": "waiting", "member": member }), text);
     if !is_listed(&stored_registry) {
-        let mut session = Session::connect(&cluster).await?;
+        let mut session = Session::connect_during_outage(&cluster).await?;
         while !is_listed(&session.get_registry()) {
             session.poll_statuses().await?;
         }

@@ -48,6 +48,21 @@ impl Session {
 
     /// Like [`Self::connect`]. With an `admin_key`, a replica also accepts the connection at its client limit.
     pub async fn connect_with_key(cluster: &ClusterArguments, admin_key: Option<SigningKey>) -> Result<Self> {
+        let session = Self::open_session(cluster, admin_key).await?;
+        ensure!(!session.statuses.is_empty(), "no replica in {} answers", cluster.get_path().display());
+        Ok(session)
+    }
+
+    /// Like [`Self::connect`], for a command that waits without a timeout, and so also through an outage.
+    pub async fn connect_during_outage(cluster: &ClusterArguments) -> Result<Self> {
+        let session = Self::open_session(cluster, cluster.load_operator_key(None).ok()).await?;
+        if session.statuses.is_empty() {
+            print_diagnostic(format_args!("warning: no replica in {} answers yet", cluster.get_path().display()));
+        }
+        Ok(session)
+    }
+
+    async fn open_session(cluster: &ClusterArguments, admin_key: Option<SigningKey>) -> Result<Self> {
         let client = cluster.create_client(ClientSettings { admin_key, ..Default::default() })?;
         let (history_path, saved_record_count) =
             (build_history_path(cluster.get_path()), client.get_history().get_records().len());
@@ -66,7 +81,6 @@ impl Session {
                 break;
             }
         }
-        ensure!(!session.statuses.is_empty(), "no replica in {} answers", cluster.get_path().display());
         // A command that only reads leaves the directory of a host unchanged.
         if !cluster.get_path().with_file_name("keys").exists() {
             session.store_history();

@@ -336,3 +336,20 @@ fn a_new_member_with_a_wrong_clock_delays_its_handover() {
     let _node = cluster.spawn_node("right-clock", &join_line);
     assert_eq!(replace("--timeout-s 120").parse_json(0)["epochs"], json!({"0": 1}));
 }
+
+#[test]
+fn member_joins_although_it_starts_during_an_outage_but_not_at_the_address_of_another() {
+    let cluster = Cluster::start_with_limits(&[4], Default::default());
+    let mut group = Group::adopt_members(&cluster, 4);
+    (0..4).for_each(|index| group.kill_member(index));
+    let member = group.join_member(3);
+    group.wait_for_message(3, 0, "no replica");
+    (0..3).for_each(|index| group.restart_member(index));
+    group.wait_for_members(0..3);
+    let used_address = cluster.create_client().get_registry().groups[0].members[1].address.clone();
+    let misplaced_member = format!("{}@{used_address}", member.split_once('@').unwrap().0);
+    let refusal = cluster.run(&["node", "replace", &misplaced_member, "--timeout-s=20"]);
+    refusal.assert_error(1, &format!("replica 0.3 cannot have the address {used_address} of replica 0.1"));
+    cluster.run_line(&format!("node replace {member} --timeout-s 120")).parse_json(0);
+    group.wait_for_members(0..4);
+}
