@@ -4,14 +4,15 @@
 //! repeats a request only if it has written none of it.
 //!
 //! **Invariant:** after an attempt has ended without a response, no later attempt uses a connection that was open at its
-//! start, and new connections start with another address of the host.
+//! start, and new connections start with another address of the host. The exception is a server that resets or closes some requests
+//! and answers others: new connections would only add to its load.
 
 use std::error::Error;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use futures_util::future::BoxFuture;
@@ -35,6 +36,8 @@ const TCP_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const TCP_KEEPALIVE_COUNT: u32 = 3;
 /// For how long sent bytes may stay unacknowledged.
 const TCP_USER_TIMEOUT: Duration = Duration::from_secs(30);
+/// For this long after its first use and after each response, a pool outlives requests that the server resets or closes.
+const POOL_GRACE_DURATION: Duration = Duration::from_secs(1);
 const MAX_RESPONSE_HEADER_COUNT: usize = 10_000;
 /// It exceeds the head of any permitted response, also with the 32 bytes that HTTP/2 counts per header.
 const MAX_RESPONSE_HEAD_BYTES: usize = 2 * MAX_EXTERNAL_PAYLOAD_BYTES;
@@ -55,6 +58,7 @@ pub struct HttpClient {
 struct ConnectionPool {
     /// The number of pools before it.
     generation: usize,
+    grace_end_time: Mutex<Option<Instant>>,
     client: Client<HttpsConnector<HttpConnector<Resolver>>, Full<Bytes>>,
 }
 
@@ -72,6 +76,7 @@ impl HttpClient {
     ) -> Result<T, SendError> {
         let lock_pool = || self.pool.lock().expect("no holder of the lock panics");
         let pool = lock_pool().clone();
+        pool.lock_grace_end_time().get_or_insert_with(|| Instant::now() + POOL_GRACE_DURATION);
         let exchange = async {
             let response = pool.client.request(request).await.map_err(|error| match error.source() {
                 Some(cause) if is_invalid_head(cause) => SendError::InvalidResponse(error.into()),
@@ -80,8 +85,17 @@ impl HttpClient {
             read_response(response).await.map_err(|error| SendError::Transport(error.into()))
         };
         let error = match tokio::time::timeout(timeout, exchange).await {
-            Ok(Err(SendError::Transport(error))) => error,
-            Ok(result) => return result,
+            Ok(Err(SendError::Transport(error))) => {
+                let is_dial_error = error.downcast_ref().is_some_and(hyper_util::client::legacy::Error::is_connect);
+                if !is_dial_error && Some(Instant::now()) < *pool.lock_grace_end_time() {
+                    return Err(SendError::Transport(error));
+                }
+                error
+            }
+            Ok(result) => {
+                *pool.lock_grace_end_time() = Some(Instant::now() + POOL_GRACE_DURATION);
+                return result;
+            }
             Err(_) => anyhow!("the attempt timed out after {} ms", timeout.as_millis()),
         };
         // The other attempts in progress keep their connections.
@@ -127,7 +141,11 @@ impl ConnectionPool {
             .http1_allow_spaces_after_header_name_in_responses(true)
             .http2_max_header_list_size(MAX_RESPONSE_HEAD_BYTES as u32)
             .build(builder.enable_all_versions().wrap_connector(connector));
-        Self { generation, client }
+        Self { generation, grace_end_time: Mutex::default(), client }
+    }
+
+    fn lock_grace_end_time(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.grace_end_time.lock().expect("no holder of the lock panics")
     }
 }
 

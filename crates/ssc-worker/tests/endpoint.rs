@@ -289,3 +289,33 @@ fn invalid_configuration_names_its_cause_and_no_secret() {
         assert!(message.contains(expected_text) && !message.contains(SECRET), "{message}");
     }
 }
+
+#[tokio::test]
+async fn server_that_fails_some_requests_keeps_its_other_connections() {
+    const CONNECTION_COUNT: usize = 8;
+    const ROUND_COUNT: usize = 20;
+    let (barrier, connection_count) =
+        (Arc::new(tokio::sync::Barrier::new(CONNECTION_COUNT)), Arc::new(AtomicUsize::new(0)));
+    let count = connection_count.clone();
+    let origin = start_raw_server(move |connection_index, head: String| {
+        count.fetch_max(connection_index + 1, Ordering::Relaxed);
+        let barrier = barrier.clone();
+        async move {
+            if head.starts_with("POST /fail") {
+                return "no status line\r\n\r\n".into();
+            }
+            barrier.wait().await;
+            build_response(200, "", "")
+        }
+    })
+    .await;
+    let (endpoint, request) = (load_endpoint(&origin, "").unwrap(), HttpRequest::new("POST", "/"));
+    for _ in 0..ROUND_COUNT {
+        let attempts = (0..CONNECTION_COUNT).map(|_| send_request(&endpoint, &request, 60_000));
+        futures_util::future::join_all(attempts).await.into_iter().for_each(|result| drop(decode_response(result)));
+        let result = send_request(&endpoint, &HttpRequest::new("POST", "/fail"), 60_000).await;
+        assert!(matches!(result, AttemptResult::Retry { .. }), "{result:?}");
+    }
+    let connection_count = connection_count.load(Ordering::Relaxed);
+    assert!(connection_count < CONNECTION_COUNT * ROUND_COUNT / 2, "{connection_count} connections");
+}
