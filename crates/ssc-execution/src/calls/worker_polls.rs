@@ -10,8 +10,8 @@ use crate::calls::timed_waits::TimedWaits;
 use crate::scheduler::task::RequestOrigin;
 use crate::state::keys::{Table, decode_record, read_key_number, scan_records};
 
-/// Each block examines all polls of its group.
-const MAX_POLL_COUNT: usize = 1024;
+/// Each block examines all polls of its group. One namespace gets half.
+const MAX_POLL_COUNT: usize = 8192;
 
 /// An accepted [`ssc_types::WorkerCommand::WaitForCalls`].
 #[derive(Debug, Serialize, Deserialize)]

@@ -293,11 +293,15 @@ fn requests_leases_and_reports_are_bounded() {
         let id = submit_command(&mut cluster, &service, command);
         assert_eq!(expect_rejection(&cluster.wait_for_outcome(id)), RejectionReason::InvalidRequest);
     }
-    let polls = Vec::from_iter(
-        (0..513).map(|_| submit_as(&mut cluster, OWNER, &service, "mail", WorkerCommand::WaitForCalls(u64::MAX))),
-    );
-    assert_eq!(expect_rejection(&cluster.wait_for_outcome(polls[512])), RejectionReason::Conflict);
-    assert!(!cluster.wait_for_reply::<bool>(polls[511]));
+    let polls = Vec::from_iter((0..4097).map(|index| {
+        // One block lacks the fuel for all.
+        if index % 128 == 0 {
+            cluster.run_rounds(1);
+        }
+        submit_as(&mut cluster, OWNER, &service, "mail", WorkerCommand::WaitForCalls(u64::MAX))
+    }));
+    assert_eq!(expect_rejection(&cluster.wait_for_outcome(polls[4096])), RejectionReason::Conflict);
+    assert!(!cluster.wait_for_reply::<bool>(polls[4095]));
     finish_test(cluster);
 }
 
