@@ -250,7 +250,8 @@ pub fn read_snapshot(
     let service = require_service(context, name)?;
     let Some(head) = read_record(context.tree, &build_head_key(id))?.filter(|_| service.snapshot_id == id) else {
         let message = format!(
-            "snapshot {id} of {name} has expired, was outgrown by writes, was dropped on full disks or was replaced"
+            "snapshot {id} of {name} has expired, was outgrown by writes, was dropped on full disks or was replaced, or the \
+             service was moved or replaced; repeat the export"
         );
         return Err(build_command_error(RejectionReason::Conflict, message));
     };
