@@ -5,6 +5,7 @@
 
 mod file;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,9 @@ pub struct HistoryHeader {
     pub faults: Vec<FaultRecord>,
     /// The durations of the steps outside the phases.
     pub setup: SetupTimes,
+    /// The number of unanswered operations per error of the client. A history file omits it.
+    #[serde(skip)]
+    pub unanswered_causes: BTreeMap<String, u64>,
 }
 
 /// The counts of one class of generated calls, after the run.

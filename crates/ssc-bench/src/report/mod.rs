@@ -42,6 +42,7 @@ pub struct Report {
     pub violation_counts: BTreeMap<ViolationKind, u64>,
     pub violations: Vec<Violation>,
     pub unanswered_count: u64,
+    pub unanswered_causes: BTreeMap<String, u64>,
     pub unknown_update_count: u64,
     pub max_replica_rss_bytes: u64,
     pub peak_queues: Vec<QueueStatus>,
@@ -131,7 +132,13 @@ impl Report {
             goodput: *goodput,
             max_replica_rss_bytes: header.rss_bytes_by_second.get(second).copied().unwrap_or(0),
         };
+        let mut unanswered_causes = BTreeMap::<String, u64>::new();
+        for (cause, count) in histories.iter().flat_map(|history| &history.header.unanswered_causes) {
+            let total = unanswered_causes.entry(cause.clone()).or_default();
+            *total = total.saturating_add(*count);
+        }
         Ok(Self {
+            unanswered_causes,
             groups: run.group_sizes.len(),
             replicas: run.group_sizes.iter().copied().max().unwrap_or(0),
             process_count: run.group_sizes.iter().copied().map(usize::from).sum(),

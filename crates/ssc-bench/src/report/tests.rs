@@ -85,6 +85,14 @@ fn one_unanswered_operation_fails_a_run_without_any_option() {
 }
 
 #[test]
+fn report_names_the_errors_of_unanswered_operations() {
+    let mut history = build_history(|_| {});
+    history.header.unanswered_causes.insert("the retention period is over".into(), 2);
+    let text = Report::build(&[history]).unwrap().to_string();
+    assert!(text.contains("2 operations are unanswered: the retention period is over\n"), "{text}");
+}
+
+#[test]
 fn shards_merge_and_one_lagging_generator_invalidates_the_run() {
     let mut histories = [build_history(|_| {}), build_history(|operation| operation.send_lag_us = 11_000)];
     for (index, history) in histories.iter_mut().enumerate() {

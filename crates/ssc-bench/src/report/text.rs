@@ -52,6 +52,9 @@ impl Display for Report {
         if self.unknown_update_count > 0 {
             writeln!(formatter, "{} updates have an unknown effect", self.unknown_update_count)?;
         }
+        for (cause, count) in &self.unanswered_causes {
+            writeln!(formatter, "{count} operations are unanswered: {}", cause.escape_debug())?;
+        }
         if !self.is_valid {
             writeln!(
                 formatter,

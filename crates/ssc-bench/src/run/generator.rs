@@ -2,6 +2,7 @@
 
 mod sender;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -63,6 +64,7 @@ struct Records {
     uncertified: Vec<UncertifiedUpdate>,
     log: OperationLog,
     counts: Counts,
+    unanswered_causes: BTreeMap<String, u64>,
 }
 
 /// Sends operations and records their outcomes.
@@ -112,6 +114,14 @@ impl Generator {
         self.lock_records().counts
     }
 
+    fn count_unanswered(&self, cause: String) {
+        *self.lock_records().unanswered_causes.entry(cause).or_default() += 1;
+    }
+
+    pub fn take_unanswered_causes(&self) -> BTreeMap<String, u64> {
+        std::mem::take(&mut self.lock_records().unanswered_causes)
+    }
+
     fn prepare_request(&self, Attempt { planned, id, .. }: &Attempt) -> PreparedRequest {
         let call = self.deployment.build_operation_call(planned, *id);
         let group = self.client.route_service(&call.service);
@@ -127,14 +137,25 @@ impl Generator {
         let initial_sequence = self.initial_state[planned.path[0] as usize].sequence;
         match result {
             Ok(certified) => self.deployment.interpret_outcome(planned, *id, &certified.outcome, initial_sequence),
-            Err(ClientError::Expired { .. } | ClientError::Moved { .. }) => {
-                describe_refusal(planned, *id, RefusalCause::Unavailable)
-            }
+            Err(
+                ClientError::Expired { .. }
+                | ClientError::Moved { .. }
+                | ClientError::ClockSkew { has_expired: true, .. },
+            ) => describe_refusal(planned, *id, RefusalCause::Unavailable),
             Err(ClientError::Invalid(_)) => describe_refusal(planned, *id, RefusalCause::Rejected),
             Err(ClientError::Unavailable { .. }) => {
                 (Outcome::Refused(RefusalCause::Unavailable), build_detail(planned, *id, Effect::Unknown))
             }
-            Err(_) => (Outcome::Unanswered, build_detail(planned, *id, Effect::Unknown)),
+            Err(error) => {
+                self.count_unanswered(match error {
+                    // Its message has times, so each would be another cause.
+                    ClientError::ClockSkew { group, .. } => {
+                        format!("the clocks of the generator and of group {group} differ")
+                    }
+                    error => error.to_string(),
+                });
+                (Outcome::Unanswered, build_detail(planned, *id, Effect::Unknown))
+            }
         }
     }
 

@@ -297,6 +297,7 @@ impl<'a> Session<'a> {
         let operations =
             generator.finish_records(REQUEST_LIFETIME + drain_timeout, &start_progress("looking up")).await?;
         monitor.take_usage().await;
+        header.unanswered_causes = generator.take_unanswered_causes();
         header.max_replica_rss_bytes = monitor.get_max_rss_bytes();
         (header.rss_bytes_by_second, header.peak_queues) =
             (monitor.list_rss_by_second(start, end), monitor.get_peak_queues());

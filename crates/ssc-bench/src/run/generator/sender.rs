@@ -160,8 +160,12 @@ impl<'a> Sender<'a> {
         self.counts.ended_count += 1;
         self.counts.completed_count += u64::from(outcome == Outcome::Completed);
         self.counts.refused_count += u64::from(matches!(outcome, Outcome::Refused(_)));
-        if matches!(result, Err(ClientError::Unavailable { .. } | ClientError::Unknown { .. }))
-            && !attempt.planned.kind.is_read()
+        if matches!(
+            result,
+            Err(ClientError::Unavailable { .. }
+                | ClientError::Unknown { .. }
+                | ClientError::ClockSkew { has_expired: false, .. })
+        ) && !attempt.planned.kind.is_read()
         {
             let (group, reference) = (request.get_group(), request.get_reference());
             let updates = &mut self.generator.lock_records().uncertified;
@@ -176,6 +180,7 @@ impl<'a> Sender<'a> {
 impl Drop for Sender<'_> {
     fn drop(&mut self) {
         for OutstandingOperation { attempt, .. } in self.outstanding.drain() {
+            self.generator.count_unanswered("no result arrived within --drain-timeout-s".into());
             let detail = build_detail(&attempt.planned, attempt.id, Effect::Unknown);
             self.log.push_operation(&self.generator.build_record(&attempt, Outcome::Unanswered, detail));
         }
