@@ -19,7 +19,7 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | Two of 19 rollouts under faults exited with 1 and asked for a repetition | The cause was not examined |
 | Map keys that differ only in an absent and a null field may escape the check for colliding keys | Confirmed and fixed: [shapes-2](bugs/shapes-2-converted-keys-collide.md) |
 | On disks of 60 and 84 MB, an invocation that awaits 24 calls in turn failed with `StorageFull` halfway | Seen in 2 of 4 runs. Each suspension counts in full against the [allowance](../docs/disks.md), after which further ones failed. They now [wait](bugs/space-1-started-invocation-fails.md) |
-| With a fast clock and a rejected second request, `ssc call` may print only the second reference | Not tested |
+| With a fast clock and a rejected second request, `ssc call` may print only the second reference | Confirmed and [fixed](bugs/relay-12-call-prints-second-reference.md) |
 | An export failed with "snapshot has expired" during moves, and `ssc migrate` ran out of space with 130 MiB free | Seen once each |
 | `ssc sim --seeds 300465` times out with 22 unanswered operations | Confirmed and fixed: [seed-2](bugs/seed-2-lagging-members-cover-stream-links.md) |
 | `ssc sim --seeds 302565` refuses a page of an import: "its index is 3; expected 0" | The simulator's client was wrong: [seed-3](bugs/seed-3-simulated-import-continues-after-rejection.md) |

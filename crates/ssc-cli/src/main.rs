@@ -199,7 +199,7 @@ fn main() -> ExitCode {
     ssc_node::raise_descriptor_limit();
     ssc_allocator::extend_purge_delay();
     // After exit code 1, a script may send an update again.
-    let lost_output_status = if matches!(command, Command::Call(_)) { ExitStatus::Unknown } else { ExitStatus::Error };
+    let lost_output_status = if concerns_update(&command) { ExitStatus::Unknown } else { ExitStatus::Error };
     let mut status = run_as_replica_user(command, printer).unwrap_or_else(|error| {
         let message = format!("{error:#}");
         print_error(&message);
@@ -215,6 +215,18 @@ fn main() -> ExitCode {
         status = lost_output_status;
     }
     ExitCode::from(status as u8)
+}
+
+/// Returns whether `command` changes a service or a module, or looks up such a change.
+fn concerns_update(command: &Command) -> bool {
+    use management::service::ServiceCommand::{Describe, Export, List, Scan};
+    match command {
+        Command::Call(_) | Command::Deploy(_) | Command::Delete(_) | Command::Lookup(_) => true,
+        Command::Service(command) => !matches!(command, Describe(_) | Export(_) | List(_) | Scan(_)),
+        Command::Module(command) => !matches!(command, management::module::ModuleCommand::List(_)),
+        Command::Invocation(command) => matches!(command, invocation::InvocationCommand::Abort(_)),
+        _ => false,
+    }
 }
 
 /// Runs each command that writes the keys or the data of replicas as the owner of those files.

@@ -15,15 +15,17 @@ use crate::output::{ExitStatus, Printer, print_error};
 
 /// Returns the exit code that `docs/cli.md` gives to the request which caused `error`.
 fn get_exit_status(error: &ManagementError) -> ExitStatus {
-    use ssc_client::ClientError::{ClockSkew, Expired, Moved, Unavailable, Unknown};
+    use ssc_client::ClientError::*;
     match error {
         ManagementError::Reply(ReplyError::Rejected(_))
         | ManagementError::Client(Expired { .. } | Moved { .. } | ClockSkew { has_expired: true, .. }) => {
             ExitStatus::NotExecuted
         }
         ManagementError::Reply(ReplyError::Failed(_)) => ExitStatus::Failed,
-        ManagementError::Client(Unknown { .. } | Unavailable { .. } | ClockSkew { .. }) => ExitStatus::Unknown,
-        _ => ExitStatus::Error,
+        ManagementError::Client(Invalid(_) | Internal(_) | Unreachable { .. } | Admin { .. })
+        | ManagementError::Io(_)
+        | ManagementError::Invalid(_) => ExitStatus::Error,
+        ManagementError::Client(_) | ManagementError::Reply(ReplyError::Undecodable(_)) => ExitStatus::Unknown,
     }
 }
 

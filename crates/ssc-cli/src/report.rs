@@ -38,7 +38,7 @@ impl Report {
         Self { outcome, group, block: None, reference: None, sender_options: String::new(), request_id: None }
     }
 
-    /// Returns an error if the request is invalid or the client has failed.
+    /// Returns an error if the request is invalid or the client has failed during a read.
     pub fn from_lookup(result: Result<CertifiedOutcome<RequestOutcome>, ClientError>) -> Result<Self> {
         let error = match result {
             Ok(CertifiedOutcome { outcome, group, height, time }) => {
@@ -53,13 +53,19 @@ impl Report {
             ClientError::OutcomeWithheld { group } => {
                 Ok(Self::new(RequestOutcome::Unknown(UnknownReason::OutcomeWithheld).into(), group))
             }
+            ClientError::HttpQuotaExceeded { group } => {
+                Ok(Self::new(RequestOutcome::Unknown(UnknownReason::HttpQuotaExceeded).into(), group))
+            }
             ClientError::Unknown { group, reference, cause } => {
                 Ok(Self::create_unknown(Reference { group, request: reference, id_prefix: None }, cause))
             }
             ClientError::Unavailable { group, reference, .. } | ClientError::ClockSkew { group, reference, .. } => {
                 Ok(Self::create_unknown(Reference { group, request: reference, id_prefix: None }, error.to_string()))
             }
-            _ => Err(error.into()),
+            ClientError::Invalid(_)
+            | ClientError::Internal(_)
+            | ClientError::Unreachable { .. }
+            | ClientError::Admin { .. } => Err(error.into()),
         }
     }
 
@@ -75,6 +81,10 @@ impl Report {
 
     pub fn create_unknown(reference: Reference, message: String) -> Self {
         Self::new(Outcome::Unknown { message }, reference.group).with_reference(Some(reference))
+    }
+
+    pub fn get_reference(&self) -> Option<Reference> {
+        self.reference
     }
 
     /// Sets the request that the user can look up, if there is one.

@@ -1,6 +1,6 @@
 //! The commands that send one request: `call`, `query` and `lookup`; and `sign`, which stores one.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::io::{self, IsTerminal, Read};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -104,16 +104,16 @@ fn identify_request(request: &PreparedRequest) -> (Reference, RequestId) {
     (request.into(), request.get_id())
 }
 
-/// `newest_request` names the newest request of `operation`, once there is one. An interruption still reports it.
+/// `operation` appends to `requests`. The report names the request of its error, or else the newest, also after an interruption.
 async fn report_operation(
-    newest_request: &Cell<Option<(Reference, RequestId)>>,
+    requests: &RefCell<Vec<(Reference, RequestId)>>,
     operation: impl Future<Output = Result<CertifiedOutcome, ClientError>>,
 ) -> Result<Report> {
-    let get_request = || newest_request.get().context("interrupted before a request was sent");
+    let get_request = || requests.borrow().last().copied().context("interrupted before a request was sent");
     let mut signals = StopSignals::install()?;
     let wait_for_signal = async {
         if tokio::time::timeout(SLOW_REQUEST_DURATION, signals.wait_for_signal()).await.is_err() {
-            if let Some((_, id)) = newest_request.get().filter(|_| io::stderr().is_terminal()) {
+            if let Some((_, id)) = get_request().ok().filter(|_| io::stderr().is_terminal()) {
                 print_diagnostic(format_args!("Still waiting. To see for what: ssc trace {id}"));
             }
             signals.wait_for_signal().await;
@@ -121,20 +121,23 @@ async fn report_operation(
     };
     let report = tokio::select! {
         biased;
-        result = operation => Report::from_result(result)?.with_reference(Some(get_request()?.0)),
+        result = operation => Report::from_result(result)?,
         () = wait_for_signal => Report::create_unknown(get_request()?.0, "interrupted by a signal".into()),
     };
-    Ok(report.with_request_id(get_request()?.1))
+    let error_request = report.get_reference().map(|reference| reference.request);
+    let request = requests.borrow().iter().copied().find(|(reference, _)| Some(reference.request) == error_request);
+    let (reference, id) = request.map_or_else(get_request, Ok)?;
+    Ok(report.with_reference(Some(reference)).with_request_id(id))
 }
 
 pub async fn run_call(arguments: UpdateArguments, printer: Printer) -> Result<ExitStatus> {
     let UpdateArguments { call: arguments, idempotency_key } = arguments;
     let (call, client) = (arguments.build_call()?, arguments.request.create_client()?);
-    let (key, reference) = (arguments.request.load_key()?, Cell::new(None));
+    let (key, requests) = (arguments.request.load_key()?, RefCell::new(Vec::new()));
     let is_keyed = idempotency_key.is_some();
     let operation =
-        client.run_update(&key, call, idempotency_key, |request| reference.set(Some(identify_request(request))));
-    let status = report_operation(&reference, operation).await?.with_options(&arguments.request).print(printer, None);
+        client.run_update(&key, call, idempotency_key, |request| requests.borrow_mut().push(identify_request(request)));
+    let status = report_operation(&requests, operation).await?.with_options(&arguments.request).print(printer, None);
     if is_keyed && matches!(status, ExitStatus::Unknown | ExitStatus::NotExecuted) {
         print_diagnostic("Keep the idempotency key for every retry: another attempt with it may have run.");
     }
@@ -174,10 +177,10 @@ pub async fn submit_action(
     success_text: &str,
     printer: Printer,
 ) -> Result<ExitStatus> {
-    let (client, key, reference) = (arguments.create_client()?, arguments.load_key()?, Cell::new(None));
-    let on_prepared = |request: &PreparedRequest| reference.set(Some(identify_request(request)));
+    let (client, key, requests) = (arguments.create_client()?, arguments.load_key()?, RefCell::new(Vec::new()));
+    let on_prepared = |request: &PreparedRequest| requests.borrow_mut().push(identify_request(request));
     let operation = client.run_observed_action(&key, client.route_service(service), action, on_prepared);
-    Ok(report_operation(&reference, operation).await?.with_options(arguments).print(printer, Some(success_text)))
+    Ok(report_operation(&requests, operation).await?.with_options(arguments).print(printer, Some(success_text)))
 }
 
 pub async fn run_lookup(

@@ -109,3 +109,17 @@ fn outage_of_two_days_ends_without_an_operator_and_keeps_outcomes() {
     assert_single_execution_of_key(&cluster);
     assert_eq!(count_fired_timers(&cluster), 1);
 }
+
+#[test]
+fn call_with_a_fast_clock_names_the_request_that_may_still_run() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.run(&["deploy", "dev/counter", COUNTER_MODULE, "--json"]).parse_json(0);
+    cluster.run(&["service", "pause", "dev/counter", "--json"]).parse_json(0);
+    // Only the command gets the offset, because the replicas have started.
+    install_clock_offset(&mut cluster, 3600);
+    let arguments = ["call", "dev/counter", "add", "[1]", "--idempotency-key=once", "--json"];
+    let output = cluster.build_command().envs(cluster.dev_environment.clone()).args(arguments).output();
+    let report = crate::harness::Output::from(output.unwrap()).parse_json(6);
+    let lookup = cluster.run(&["lookup", report["reference"].as_str().unwrap(), "--json"]).parse_json(6);
+    assert_eq!(lookup["request_id"], report["request_id"]);
+}

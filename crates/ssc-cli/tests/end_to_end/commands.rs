@@ -185,9 +185,14 @@ fn generated_key_signs_calls_and_is_never_overwritten() {
 fn output_that_cannot_be_written_fails_the_command() {
     let cluster = Cluster::start(1, 1);
     cluster.run(&["deploy", "dev/counter", COUNTER_MODULE, "--json"]).parse_json(0);
-    for (line, exit_code) in
-        [("query dev/counter get_count", 1), ("cluster export", 1), ("call dev/counter add [1]", 6)]
-    {
+    for (line, exit_code) in [
+        ("query dev/counter get_count", 1),
+        ("cluster export", 1),
+        ("call dev/counter add [1]", 6),
+        ("service list", 1),
+        ("service pause dev/counter", 6),
+        ("delete dev/counter", 6),
+    ] {
         let full_device = std::fs::File::options().write(true).open("/dev/full").unwrap();
         let output = cluster.build_command().args(line.split(' ')).stdout(full_device).output().unwrap();
         crate::harness::Output::from(output).assert_error(exit_code, "cannot write to standard output: No space left");
