@@ -6,7 +6,7 @@
 
 **Cause.** The gateway sent the same bytes to a second member, whose short `Replayed` overtook the reply and ended the operation.
 
-**Fix.** `Replayed` is final only when no other attempt is open.
+**Fix.** `Replayed` is final only when no other attempt is open (refined by [relay-7](relay-7-signed-query-waits-for-paused-member.md)).
 
 **Test.** `replayed_copy_does_not_end_a_relayed_read_whose_first_attempt_is_open` in `ssc-client/tests/recovery.rs`.
 

@@ -15,15 +15,15 @@ use std::time::{Duration, Instant};
 use ssc_crypto::{RegistryHistory, SigningKey};
 use ssc_types::{
     Action, AdminCommand, AdminReply, Bytes, CertifiedReplies, ClientMessage, Delegation, Digest, Domain, FlowIndex,
-    GroupId, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MethodCall, Registry, ReplicaDetails, ReplicaId, ReplicaStatus,
-    RequestOutcome, RequestReference, RouteTable, ServerMessage, ServiceName, UnknownReason,
+    GroupId, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, MethodCall, Registry, ReplicaDetails, ReplicaId,
+    ReplicaStatus, RequestOutcome, RequestReference, RouteTable, ServerMessage, ServiceName, UnknownReason, codec,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::capacity::Capacity;
 use crate::group_health::{GroupHealth, HealthTable};
 use crate::request::compute_nonce_prefix;
-use crate::responder::{Responder, build_stop_error};
+use crate::responder::{Responder, build_abandoned_error, build_stop_error};
 use crate::session::{OperationResult, Responders, StatusRequest, Submission};
 use crate::shared_history::SharedHistory;
 use crate::worker::{Command, WorkerHandle};
@@ -370,15 +370,16 @@ impl Client {
     ) -> OperationResult {
         validate_request(&request).map_err(ClientError::Invalid)?;
         let group = request.get_group();
-        if !self.knows_group(group) {
+        if !self.is_decodable(&request) {
             Box::pin(self.require_group(&request, deadline)).await?;
+            Box::pin(self.require_version(&request, deadline)).await?;
         }
         let caller_permit = self.acquire_caller_permit(&request)?;
         let (responder, response) = oneshot::channel();
         let (signer, responder) = (signer.cloned().map(Box::new), Responder::Future(responder));
-        let submission = Submission { request, signer, responder, responders, deadline, permit: None };
+        let submission = Submission { request: request.clone(), signer, responder, responders, deadline, permit: None };
         self.send_command(group, Command::Submit(submission));
-        let result = self.wait_for_answer(group, response).await.map_err(build_worker_error)?;
+        let result = self.wait_for_answer(group, response).await.map_err(|_| build_abandoned_error(&request))?;
         drop(caller_permit);
         if let Ok(CertifiedOutcome { outcome: RequestOutcome::Moved(route), .. }) = result {
             Box::pin(self.discover_route(group, route, deadline)).await;
@@ -423,6 +424,13 @@ fn validate_request(request: &PreparedRequest) -> Result<(), String> {
     };
     match request.get_payload_bytes() {
         size if size > limit => Err(format!("the {subject} has {size} bytes; the limit is {limit} bytes")),
+        // A replica closes the connection on a larger frame. The other fields of a call are short.
+        _ if request.get_request().action.get_call().is_none()
+            && let size = codec::compute_encoded_size(request.get_request())
+            && size > MAX_REQUEST_BYTES =>
+        {
+            Err(format!("the request has {size} bytes; the limit is {MAX_REQUEST_BYTES} bytes"))
+        }
         _ => Ok(()),
     }
 }
@@ -433,4 +441,31 @@ fn build_mismatch_error(replica: ReplicaId) -> ClientError {
 
 fn build_worker_error(_: oneshot::error::RecvError) -> ClientError {
     build_stop_error()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{RequestQueue, build_call};
+
+    #[tokio::test]
+    async fn stopped_thread_leaves_an_update_and_a_lookup_unknown() {
+        let registry = ssc_crypto::deal_cluster(&[1], |_| "127.0.0.1:1".into(), [1; 32]).0;
+        let client = Client::new(registry.into(), ClientSettings::default()).unwrap();
+        let (key, call) = (SigningKey::from_seed([1; 32]), build_call("dev/echo", "echo", &1).unwrap());
+        let request = client.prepare_update(&key, call.clone());
+        let mut queue = RequestQueue::new(client.clone());
+        queue.push_request(request.clone(), ());
+        queue.flush_requests();
+        let (result, ()) =
+            tokio::join!(biased; client.submit(request.clone()), async { client.0.workers[0].stop_thread() });
+        for error in [result.unwrap_err(), queue.wait_for_completion().await.unwrap().result.unwrap_err()] {
+            let is_expected =
+                matches!(error, ClientError::Unknown { reference, .. } if reference == request.get_reference());
+            assert!(is_expected, "{error:?}");
+        }
+        let result = client.lookup(&key, GroupId(0), request.get_reference()).await;
+        assert!(matches!(result, Err(ClientError::Unknown { .. })), "{result:?}");
+        assert_eq!(client.query(None, call).await, Err(build_stop_error()));
+    }
 }

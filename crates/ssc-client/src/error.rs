@@ -88,7 +88,7 @@ pub enum ClientError {
         /// Its answer.
         error: AdminError,
     },
-    /// The client could not start, or its I/O thread has failed. The outcome of a pending request is unknown.
+    /// The client could not start, or a read has failed in it. An update or a lookup gets [`Self::Unknown`] instead.
     #[error("the client failed: {0}")]
     Internal(String),
 }

@@ -129,6 +129,12 @@ impl PreparedRequest {
         self.request.action.is_read()
     }
 
+    /// Returns the protocol version that a replica needs to decode the request, if some released version cannot. Such a replica
+    /// closes the connection, which other operations share.
+    pub(crate) fn get_required_version(&self) -> Option<u32> {
+        matches!(self.request.action, Action::HostedScrub { .. }).then_some(5)
+    }
+
     pub(crate) fn get_payload_bytes(&self) -> usize {
         match &self.request.action {
             Action::Update(call) | Action::Query(call) => call.argument.len(),

@@ -4,13 +4,23 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 
+use ssc_types::Action;
 use tokio::sync::oneshot;
 
-use crate::ClientError;
 use crate::session::OperationResult;
+use crate::{ClientError, PreparedRequest};
 
 pub(crate) fn build_stop_error() -> ClientError {
     ClientError::Internal("its I/O thread has stopped".into())
+}
+
+/// Returns the error for `request` if its I/O thread has stopped. That thread may have sent it.
+pub(crate) fn build_abandoned_error(request: &PreparedRequest) -> ClientError {
+    if request.is_read_only() && !matches!(request.get_request().action, Action::Lookup(_)) {
+        return build_stop_error();
+    }
+    let (group, reference) = (request.get_group(), request.get_reference());
+    ClientError::Unknown { group, reference, cause: build_stop_error().to_string() }
 }
 
 #[derive(Default)]

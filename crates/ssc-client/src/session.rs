@@ -11,6 +11,7 @@ mod restart;
 mod retirement;
 mod retry;
 mod sequence_map;
+mod unsent_queue;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -158,7 +159,9 @@ pub(crate) struct Session {
     /// Completion leaves its entry behind, which is cheaper than removing it.
     timers: BinaryHeap<Reverse<(Instant, OperationId)>>,
     /// Operations that wait for a member to make their first attempt.
-    unsent_queue: VecDeque<OperationId>,
+    unsent_queue: unsent_queue::UnsentQueue,
+    /// Whether a request has had another flow than 0, so that several users share the connections.
+    has_flows: bool,
     /// Operations that wait for a member and a retry token.
     retry_queue: VecDeque<OperationId>,
     events: EventStreams,
@@ -196,7 +199,8 @@ impl Session {
             submission_bytes: 0,
             next_write_time: now,
             timers: BinaryHeap::new(),
-            unsent_queue: VecDeque::new(),
+            unsent_queue: Default::default(),
+            has_flows: false,
             retry_queue: VecDeque::new(),
             events: EventStreams::default(),
             latency: LatencyEstimate::default(),
@@ -213,6 +217,8 @@ impl Session {
         let (group, member_count) = (self.group, registry.groups[self.group.to_index()].members.len());
         if registry.is_retired(group) {
             self.finish_retired_operations(&registry);
+        } else if registry.get_scope(group).epoch > self.registry.get_scope(group).epoch {
+            self.record_handover(now);
         }
         for index in member_count..self.members.len() {
             self.disconnect_member(now, endpoint, index, "a resize has dropped it");
@@ -278,6 +284,7 @@ impl Session {
 
     fn start_operation(&mut self, now: Instant, endpoint: &mut Endpoint, submission: Submission) {
         self.restart.record_operation(now);
+        self.has_flows |= submission.request.flow != 0;
         if self.members.is_empty() {
             let result = retirement::build_retired_result(&self.registry, &submission);
             return self.queue_wakers.extend(submission.responder.send_result(result));
@@ -336,6 +343,7 @@ impl Session {
                 self.disconnect_member(now, endpoint, index, &format!("no status arrived within {STATUS_TIMEOUT:?}"));
             }
             self.enforce_attempt_limit(now, endpoint, index);
+            self.members[index].update_receive_time(now, endpoint);
         }
         self.run_timers(now, endpoint);
         if !self.operations.is_empty() {

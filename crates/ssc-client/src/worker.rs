@@ -133,12 +133,16 @@ impl WorkerHandle {
             let _ = self.waker.wake();
         }
     }
+
+    pub(crate) fn stop_thread(&self) {
+        lock_inbox(&self.inbox).is_closed = true;
+        let _ = self.waker.wake();
+    }
 }
 
 impl Drop for WorkerHandle {
     fn drop(&mut self) {
-        lock_inbox(&self.inbox).is_closed = true;
-        let _ = self.waker.wake();
+        self.stop_thread();
     }
 }
 

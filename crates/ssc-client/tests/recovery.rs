@@ -188,12 +188,24 @@ async fn replayed_copy_does_not_end_a_relayed_read_whose_first_attempt_is_open()
     let (registry, groups) = start_cluster(&[4], BLOCK_INTERVAL);
     let replayed = RequestOutcome::Unknown(UnknownReason::Replayed);
     groups[0].lock_script().behaviours.fill(Behaviour::Certify(replayed.clone()));
-    groups[0].lock_script().next_behaviours.push(Behaviour::Delay(Duration::from_secs(3)));
+    groups[0].lock_script().next_behaviours.push(Behaviour::SlowTransfer(Duration::from_secs(3)));
     let client = create_client(&registry, ClientSettings { fail_fast: true, ..Default::default() });
     let request =
         client.prepare_request(Some(&SigningKey::from_seed([1; 32])), GroupId(0), Action::Query(build_echo()));
     let outcome = client.relay(request.clone()).await.unwrap().replies.remove(0).outcome;
     assert!(matches!(outcome, RequestOutcome::Completed(_)), "{outcome:?}");
+    assert_eq!(client.relay(request).await.unwrap().replies[0].outcome, replayed);
+}
+
+#[tokio::test]
+async fn replayed_copy_ends_a_relayed_read_whose_first_member_is_silent() {
+    let (registry, groups) = start_cluster(&[4], BLOCK_INTERVAL);
+    let replayed = RequestOutcome::Unknown(UnknownReason::Replayed);
+    groups[0].lock_script().behaviours.fill(Behaviour::Certify(replayed.clone()));
+    groups[0].lock_script().next_behaviours.push(Behaviour::Stall);
+    let client = create_client(&registry, ClientSettings { fail_fast: true, ..Default::default() });
+    let request =
+        client.prepare_request(Some(&SigningKey::from_seed([1; 32])), GroupId(0), Action::Query(build_echo()));
     assert_eq!(client.relay(request).await.unwrap().replies[0].outcome, replayed);
 }
 
@@ -283,4 +295,30 @@ async fn move_is_polled_again_after_an_expired_poll() {
     let observe = |_: &MoveStatus| groups[0].lock_script().behaviours.fill(next_behaviours.pop().unwrap());
     let (client, key) = (create_client(&registry, ClientSettings::default()), SigningKey::from_seed([1; 32]));
     assert_eq!(client.run_move(&key, GroupId(0), &order, observe).await.unwrap().phase, MovePhase::Finished);
+}
+
+#[tokio::test]
+async fn request_that_its_group_cannot_decode_is_not_sent() {
+    let (key, namespace) = (SigningKey::from_seed([1; 32]), "x".repeat(2 * MAX_REQUEST_BYTES));
+    let (mut registry, groups) = start_cluster(&[4], BLOCK_INTERVAL);
+    let scrub = Action::HostedScrub { is_new: true };
+    create_client(&registry, Default::default())
+        .run_observed_action(&key, GroupId(0), scrub.clone(), |_| {})
+        .await
+        .unwrap();
+    groups[0].lock_script().attempts = Some(Vec::new());
+    registry.protocol_version = 4;
+    let client = create_client(&registry, ClientSettings { fail_fast: true, ..Default::default() });
+    let mut queue = RequestQueue::new(client.clone());
+    let pin = Action::PinModule { module: Digest::default(), namespace, is_pinned: true };
+    for (action, expected_text) in [(scrub, "has protocol version 4"), (pin, "the request has")] {
+        let request = client.prepare_request(Some(&key), GroupId(0), action);
+        queue.push_request(request.clone(), ());
+        for error in
+            [client.relay(request).await.unwrap_err(), queue.wait_for_completion().await.unwrap().result.unwrap_err()]
+        {
+            assert!(matches!(&error, ClientError::Invalid(text) if text.contains(expected_text)), "{error:?}");
+        }
+    }
+    assert_eq!(count_attempts(&groups[0]), 0);
 }

@@ -613,3 +613,22 @@ async fn member_that_answers_only_small_requests_stops_getting_large_ones() {
     }
     assert!(counts[0] > 0);
 }
+
+#[tokio::test]
+async fn burst_of_large_requests_fails_no_request_of_any_flow() {
+    let settings = ClientSettings { fail_fast: true, ..build_settings() };
+    let fixture = Fixture::new(1, settings);
+    fixture.assert_echo(1).await;
+    let large_call = build_call("dev/echo", "echo", &"x".repeat(900_000)).unwrap();
+    let mut queue = ssc_client::RequestQueue::new(fixture.client.clone());
+    for (call, flow) in std::iter::repeat_n((large_call, 1), 16).chain([(build_echo(1), 2)]) {
+        queue.push_request(fixture.client.prepare_request(None, GroupId(0), Action::Query(call)).with_flow(flow), ());
+    }
+    fixture.take_attempts();
+    while let Some(completion) = queue.wait_for_completion().await {
+        completion.result.unwrap();
+    }
+    let is_small = |(_, request): &(usize, Request)| request.measure_queued_bytes() < MIN_PACED_REQUEST_BYTES;
+    let small_index = fixture.take_attempts().iter().position(is_small).unwrap();
+    assert!(small_index <= 2, "{small_index} large requests were sent before the small one");
+}

@@ -104,6 +104,37 @@ impl Client {
         }
     }
 
+    /// Returns whether the client knows that the group of `request` exists and can decode it.
+    pub(super) fn is_decodable(&self, request: &PreparedRequest) -> bool {
+        let group = request.get_group();
+        self.knows_group(group)
+            && request
+                .get_required_version()
+                .is_none_or(|version| self.get_current_registry().get_group_version(group) >= version)
+    }
+
+    /// Fails unless the known group of `request` can decode it. The client may have missed an upgrade.
+    pub(super) async fn require_version(
+        &self,
+        request: &PreparedRequest,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
+        if self.is_decodable(request) {
+            return Ok(());
+        }
+        let group = request.get_group();
+        let has_answered = self.run_until_deadline(deadline, self.fetch_records(group)).await == Some(true);
+        if self.is_decodable(request) {
+            return Ok(());
+        }
+        let version = self.get_current_registry().get_group_version(group);
+        let cause = format!("group {group} has protocol version {version}, which lacks the action of the request");
+        Err(match has_answered {
+            true => request.build_invalid_error(&self.0.registry, cause),
+            false => ClientError::Unavailable { group, reference: request.get_reference(), cause },
+        })
+    }
+
     pub(super) fn knows_group(&self, group: GroupId) -> bool {
         self.0.registry.get_group(group).is_some() || self.get_current_registry().get_group(group).is_some()
     }

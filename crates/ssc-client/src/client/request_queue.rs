@@ -11,7 +11,7 @@ use ssc_types::RequestOutcome;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Client, validate_request};
-use crate::responder::{Mailbox, Responder};
+use crate::responder::{Mailbox, Responder, build_abandoned_error};
 use crate::session::{OperationResult, Responders, Submission};
 use crate::worker::Command;
 use crate::{CertifiedOutcome, ClientError, PreparedRequest};
@@ -77,7 +77,7 @@ impl<T> RequestQueue<T> {
             let entry = &mut self.entries[key];
             let (request, group) = (entry.request.clone(), entry.request.get_group());
             if validate_request(&request).is_ok()
-                && client.knows_group(group)
+                && client.is_decodable(&request)
                 && client.start_route_check(&request.get_request().action, group).is_none()
             {
                 match client.acquire_caller_permit(&request) {
@@ -147,7 +147,11 @@ impl<T> RequestQueue<T> {
 
     fn complete_entry(&mut self, key: usize, result: OperationResult) -> Completion<T> {
         let Entry { request, value, .. } = self.entries.remove(key);
-        let result = result.and_then(|certified| self.client.require_completion(certified, || request.get_reference()));
+        let result = match result {
+            Ok(certified) => self.client.require_completion(certified, || request.get_reference()),
+            Err(ClientError::Internal(_)) => Err(build_abandoned_error(&request)),
+            Err(error) => Err(error),
+        };
         Completion { request, value, result }
     }
 }

@@ -60,6 +60,8 @@ pub(super) struct Member {
     pub(super) status_waiters: VecDeque<(StatusRequest, Instant)>,
     /// While a backup command is the first of those: the last time at which the connection had made progress, and its received bytes then.
     backup_progress: Option<(Instant, u64)>,
+    /// The received bytes of the connection, and the time since which they have not changed.
+    receive_progress: (u64, Instant),
     /// Whether the last connection failed because of a wrong cluster file, key or version.
     pub(super) has_mismatch: bool,
     pub(super) last_reply_time: Option<Instant>,
@@ -98,6 +100,7 @@ impl Member {
             next_tag: 0,
             status_waiters: VecDeque::new(),
             backup_progress: None,
+            receive_progress: (0, now),
             has_mismatch: false,
             last_reply_time: None,
             last_large_reply_time: None,
@@ -237,6 +240,15 @@ impl Member {
             start_time = start_time.max(progress.0);
         }
         now >= start_time + super::STATUS_TIMEOUT
+    }
+
+    /// Returns the time since which no byte has arrived, at the resolution of the calls of this method.
+    pub(super) fn update_receive_time(&mut self, now: Instant, endpoint: &Endpoint) -> Instant {
+        let bytes = self.connection.map_or(0, |connection| endpoint.get_received_bytes(connection));
+        if bytes != self.receive_progress.0 {
+            self.receive_progress = (bytes, now);
+        }
+        self.receive_progress.1
     }
 
     pub(super) fn handle_connected(&mut self, endpoint: &mut Endpoint) {

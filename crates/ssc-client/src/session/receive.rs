@@ -160,7 +160,7 @@ impl Session {
             let Some(is_newest) = self.close_attempt(member, reply.tag, &attempt) else { continue };
             let id = attempt.operation;
             match reply.outcome {
-                RequestOutcome::Unknown(reason) if self.is_transient(id, reason) => {
+                RequestOutcome::Unknown(reason) if self.is_transient(now, endpoint, id, reason) => {
                     self.last_failure = reason.to_string();
                     let is_overloaded = reason == UnknownReason::Overloaded;
                     if is_overloaded {
@@ -223,12 +223,23 @@ impl Session {
         2 * self.members.iter().filter(is_faster).count() > self.members.len()
     }
 
-    fn is_transient(&self, id: OperationId, reason: UnknownReason) -> bool {
-        let operation = &self.operations[&id];
+    fn is_transient(&mut self, now: Instant, endpoint: &Endpoint, id: OperationId, reason: UnknownReason) -> bool {
         // Without a signer, all attempts are one request, and an open one may carry its only reply.
-        let may_get_reply = operation.submission.signer.is_some() || operation.open_attempt_count > 0;
         matches!(reason, UnknownReason::Overloaded | UnknownReason::ServiceMoving)
-            || reason == UnknownReason::Replayed && may_get_reply
+            || reason == UnknownReason::Replayed
+                && (self.operations[&id].submission.signer.is_some() || self.has_live_attempt(now, endpoint, id))
+    }
+
+    /// Returns whether operation `id` has an open attempt at a member from which a byte has arrived within the attempt timeout.
+    fn has_live_attempt(&mut self, now: Instant, endpoint: &Endpoint, id: OperationId) -> bool {
+        let (timeout, mut live_count) =
+            (self.compute_timeout_parts().0, self.operations[&id].open_attempt_count as usize);
+        for member in &mut self.members {
+            if live_count > 0 && now >= member.update_receive_time(now, endpoint) + timeout {
+                live_count -= member.attempts.iter().filter(|(_, attempt)| attempt.operation == id).count();
+            }
+        }
+        live_count > 0
     }
 
     fn handle_decline(

@@ -1,4 +1,5 @@
-//! The pause in which all members of a group restart, because the group has handed over to the next protocol version.
+//! The pause in which all members of a group restart, because the group has handed over to the next protocol version, or in
+//! which they wait for the new members of any other handover.
 //!
 //! Their closed connections and declines then show neither a failure nor an overload. So operations wait for the group
 //! also with `fail_fast`, and are repeated soon and without tokens. A member sends the handover before either.
@@ -55,6 +56,13 @@ impl Session {
             RESTART_TIMEOUT.checked_sub(Duration::from_millis(age_ms)).map(|duration| now + duration);
     }
 
+    /// Notes a handover that a connected member has reported. The members decline requests until a quorum is in the new epoch.
+    pub(super) fn record_handover(&mut self, now: Instant) {
+        if self.has_connection() {
+            self.restart.end_time = Some(now + RESTART_TIMEOUT);
+        }
+    }
+
     fn has_connection(&self) -> bool {
         self.members.iter().any(|member| member.is_connected)
     }
@@ -100,5 +108,21 @@ mod tests {
         session.set_registry(now, &mut endpoint, registry.into());
         session.handle_event(now, &mut endpoint, 6, EventKind::Connected);
         assert!(!session.has_connection());
+    }
+
+    #[test]
+    fn handover_suspends_fail_fast_until_the_group_has_replied() {
+        let (mut registry, now) = (ssc_crypto::deal_cluster(&[4], |_| "127.0.0.1:1".into(), [1; 32]).0, Instant::now());
+        let mut endpoint = Endpoint::new(registry.clone(), None, Default::default()).unwrap();
+        let settings = crate::ClientSettings { fail_fast: true, ..Default::default() };
+        let mut session =
+            Session::new(registry.clone().into(), settings.into(), GroupHealth::create_table(), GroupId(0), now);
+        session.handle_event(now, &mut endpoint, 0, EventKind::Connected);
+        assert!(session.fails_fast(now));
+        registry.groups[0].epoch += 1;
+        session.set_registry(now, &mut endpoint, registry.into());
+        assert!(!session.fails_fast(now + STRAGGLER_TIMEOUT));
+        session.restart.record_reply(now);
+        assert!(session.fails_fast(now + STRAGGLER_TIMEOUT));
     }
 }

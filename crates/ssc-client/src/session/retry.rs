@@ -24,7 +24,7 @@ use ssc_types::{Action, ClientMessage, FLOW_INDEX_SHIFT, MIN_PACED_REQUEST_BYTES
 
 use super::member::{Attempt, MAX_STANDBY_PROBE_BYTES, Member};
 use super::restart::MAX_RESTART_BACKOFF_COUNT;
-use super::{MemberSet, OperationId, Phase, Rotation, Session};
+use super::{MemberSet, OperationId, Phase, REQUEST_OVERHEAD_BYTES, Rotation, Session};
 
 /// First attempts move to the next member after this time or [`ROTATION_BYTES`]. Each member that holds requests sends a
 /// packet per block, so this interval must exceed the latency of an update with calls.
@@ -124,11 +124,20 @@ impl Session {
         }
         // Another group may know new addresses, while other replicas have taken over the old ones.
         let is_unreachable = self.registry.groups.len() == 1 && self.members.iter().all(|member| member.has_mismatch)
-            || self.fails_fast(now) && !self.members.iter().any(|member| member.is_connecting());
+            || self.fails_fast(now) && !self.expects_member(now, endpoint);
         if is_unreachable {
             self.finish_as_unavailable(id);
         }
         is_unreachable
+    }
+
+    /// Returns whether a member accepts requests, or soon will. With several flows, a full connection may be the work of another one.
+    fn expects_member(&self, now: Instant, endpoint: &Endpoint) -> bool {
+        self.members.iter().any(|member| {
+            member.is_connecting()
+                || member.can_send(now, endpoint)
+                || self.has_flows && member.is_connected && !member.is_declining(now)
+        })
     }
 
     /// Sends a copy of operation `id` to a member whose probe is due. The operation waits for `chosen_member`.
@@ -184,7 +193,7 @@ impl Session {
     }
 
     /// Returns the timeout of a small attempt, and the most that a transfer adds to it.
-    fn compute_timeout_parts(&self) -> (Duration, Duration) {
+    pub(super) fn compute_timeout_parts(&self) -> (Duration, Duration) {
         // After f silent members, the request must still reach an honest one in time.
         let max_transfer_duration =
             self.settings.request_lifetime.min(self.settings.timeout) / self.get_witness_count();
@@ -215,7 +224,9 @@ impl Session {
         let operation = self.get_operation(id);
         operation.phase = Phase::Queued;
         if operation.attempt_count == 0 {
-            self.unsent_queue.push_back(id);
+            let request = &operation.submission.request;
+            let (flow, request_bytes) = (request.flow, REQUEST_OVERHEAD_BYTES + request.get_payload_bytes());
+            self.unsent_queue.push_operation(id, flow, request_bytes);
         } else {
             self.retry_queue.push_back(id);
         }
@@ -238,14 +249,13 @@ impl Session {
             }
             self.retry_queue.pop_front();
         }
-        while let Some(oldest) = self.unsent_queue.front().map(|id| self.operations.get(id)) {
-            let is_stale = oldest.is_some_and(|operation| operation.submission.is_stale(now, &self.settings));
-            let index = if is_stale { self.unsent_queue.len() - 1 } else { 0 };
-            let id = self.unsent_queue[index];
+        while let Some(first) = self.unsent_queue.peek_operation(false).map(|id| self.operations.get(&id)) {
+            let is_stale = first.is_some_and(|operation| operation.submission.is_stale(now, &self.settings));
+            let id = self.unsent_queue.peek_operation(is_stale).expect("the queue has an operation");
             if self.operations.get(&id).is_some() && !self.try_first_attempt(now, endpoint, id) {
                 break;
             }
-            self.unsent_queue.remove(index);
+            self.unsent_queue.pop_operation(is_stale);
         }
     }
 
@@ -368,8 +378,7 @@ impl Session {
             return;
         }
         // Fewer than f + 1 declines may all be lies, so a member that is merely suspected or not yet connected counts.
-        let has_alternative =
-            self.members.iter().any(|member| member.is_connecting() || member.can_send(now, endpoint));
+        let has_alternative = self.expects_member(now, endpoint);
         if self.fails_fast(now) && !may_be_running && (is_confirmed || !has_alternative) {
             return self.finish_as_unavailable(id);
         }

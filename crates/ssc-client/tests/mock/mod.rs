@@ -24,6 +24,8 @@ pub enum Behaviour {
     StallLargeRequests,
     /// Echoes after this delay.
     Delay(Duration),
+    /// Like `Delay`, but sends bytes meanwhile, as a slow link does during a large reply.
+    SlowTransfer(Duration),
     Close,
     SendGarbage,
 }
@@ -84,6 +86,7 @@ pub fn start_cluster(group_sizes: &[usize], block_interval: Duration) -> (Regist
             leaves: Vec::new(),
             answers: Vec::new(),
             delayed_requests: Vec::new(),
+            slow_transfers: Vec::new(),
         };
         std::thread::spawn(move || {
             while !is_stopping.load(Ordering::Relaxed) {
@@ -135,6 +138,8 @@ struct Server {
     leaves: Vec<Digest>,
     answers: Vec<Answer>,
     delayed_requests: Vec<(Instant, (usize, ConnectionId), RequestTag, Request)>,
+    /// The end and the destination of each [`Behaviour::SlowTransfer`].
+    slow_transfers: Vec<(Instant, (usize, ConnectionId))>,
 }
 
 impl Server {
@@ -142,6 +147,11 @@ impl Server {
         let due_requests = Vec::from_iter(self.delayed_requests.extract_if(.., |(time, ..)| *time <= Instant::now()));
         for (_, destination, tag, request) in due_requests {
             self.handle_request(destination, tag, &request, Behaviour::Echo);
+        }
+        self.slow_transfers.retain(|(time, _)| *time > Instant::now());
+        for (_, (member, connection)) in &self.slow_transfers {
+            let message = ServerMessage::LeasesEnded("dev/other".parse().unwrap());
+            self.endpoints[*member].send(*connection, codec::encode(&message), Priority::Bulk);
         }
         for member in 0..self.endpoints.len() {
             self.endpoints[member].wait(Some(Duration::ZERO)).unwrap();
@@ -193,6 +203,10 @@ impl Server {
             Behaviour::Stall => return,
             Behaviour::Delay(delay) => {
                 return self.delayed_requests.push((Instant::now() + delay, destination, tag, request.clone()));
+            }
+            Behaviour::SlowTransfer(delay) => {
+                self.slow_transfers.push((Instant::now() + delay, destination));
+                return self.handle_request(destination, tag, request, Behaviour::Delay(delay));
             }
             Behaviour::Close => return endpoint.close(connection),
             Behaviour::SendGarbage => return endpoint.send(connection, vec![0xff; 9].into(), Priority::Bulk),
