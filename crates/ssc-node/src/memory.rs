@@ -27,7 +27,10 @@ pub(crate) fn size_caches(
         || detect_memory_share(Path::new("/"), count_host_replicas(registry, id), arguments.parent_pid.is_some());
     if let Some(memory_bytes) = arguments.memory_bytes.or_else(detect) {
         let (min_bytes, max_bytes) = CACHE_BYTES_RANGE;
-        settings.cache_bytes = (memory_bytes.saturating_sub(UNCACHED_BYTES) / 4).clamp(min_bytes, max_bytes);
+        // Below 2 GiB, the modules may take more than their quarter.
+        let excess_bytes = ssc_execution::MAX_RESIDENT_BYTES.saturating_sub(memory_bytes / 4);
+        settings.cache_bytes =
+            (memory_bytes.saturating_sub(UNCACHED_BYTES + excess_bytes) / 4).clamp(min_bytes, max_bytes);
         // Filters and indexes take 1.3% of tables with 200-byte rows, so this covers tables of 28 times the memory.
         settings.metadata_bytes = memory_bytes / 8 * 3;
         modules.memory_bytes = memory_bytes / 4;

@@ -7,11 +7,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use ssc_runtime::{Module, Runtime};
 
-/// The total [`Module::estimate_instance_bytes`] of all forks. No worker runs a module beyond it.
-const MAX_FORK_BYTES: u64 = 512 << 20;
-/// The part of it that idle forks may keep, so that other modules can get some.
-const MAX_IDLE_FORK_BYTES: u64 = MAX_FORK_BYTES / 4 * 3;
-
 /// The forks of one module.
 pub struct Forks {
     /// It never gets an instance.
@@ -28,6 +23,10 @@ impl Forks {
     fn estimate_bytes(&self) -> u64 {
         self.template.estimate_instance_bytes() * self.idle.len() as u64
     }
+
+    pub fn measure_bytes(&self) -> u64 {
+        self.idle.iter().map(|(_, fork)| fork.measure_instance_bytes()).sum()
+    }
 }
 
 /// The forks of all loaded modules, while workers run.
@@ -39,13 +38,15 @@ pub struct SharedForks {
 }
 
 impl SharedForks {
-    pub fn new(runtime: Runtime, modules: impl Iterator<Item = (u64, Box<Forks>)>) -> Self {
+    /// No worker runs a module beyond a total [`Module::estimate_instance_bytes`] of `max_bytes`. The idle forks keep at most
+    /// three quarters of that, so that other modules can get some.
+    pub fn new(runtime: Runtime, modules: impl Iterator<Item = (u64, Box<Forks>)>, max_bytes: u64) -> Self {
         let mut modules = Vec::from_iter(modules.map(|(id, forks)| (id, Mutex::new(forks))));
         modules.sort_unstable_by_key(|(id, _)| *id);
         loop {
             let idle_bytes: u64 = modules.iter_mut().map(|(_, forks)| forks.get_mut().estimate_bytes()).sum();
-            if idle_bytes <= MAX_IDLE_FORK_BYTES {
-                return Self { runtime, modules, free_bytes: AtomicU64::new(MAX_FORK_BYTES - idle_bytes) };
+            if idle_bytes <= max_bytes / 4 * 3 {
+                return Self { runtime, modules, free_bytes: AtomicU64::new(max_bytes - idle_bytes) };
             }
             for (_, forks) in &mut modules {
                 let idle = &mut forks.get_mut().idle;

@@ -1,10 +1,12 @@
 //! The bounded cache of compiled modules, and the replicated model of it by which loads are charged.
 //!
 //! The cache survives rollbacks, and affects neither results nor fuel. [`ResidentModules`] orders modules by their last use.
-//! The newest [`MAX_RESIDENT_BYTES`] are *resident*: every replica keeps their instances, and they run without a charge. Older
+//! The newest [`MAX_RESIDENT_BYTES`] are *resident*: every replica keeps their code, and they run without a charge. Older
 //! ones are *stored*, as far as the [`CodeCache`] holds them at the disk space and the code size that the members have reported, and their use costs a
 //! read of their code. Any other one costs a compilation. So a load exceeds its charge only after a restart, a rollback or a loss
 //! of files. A replica with more memory keeps more modules, saves those reads, and reports that.
+//!
+//! **Invariant:** after a block, the code, the instances and the [forks](super::forks) together fit the memory of the cache.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,7 +22,7 @@ use crate::guest::schema_query::{SchemaQueryResult, query_schema};
 use crate::state::keys::{Table, decode_record, read_required};
 
 /// The total [`ssc_runtime::LoadCost::memory_bytes`] of the resident modules. It is part of the protocol.
-const MAX_RESIDENT_BYTES: u64 = 512 << 20;
+pub const MAX_RESIDENT_BYTES: u64 = 512 << 20;
 /// The same total for the stored modules. It bounds their list, which every block rewrites.
 const MAX_STORED_BYTES: u64 = 16 << 30;
 /// A stored module that the members have in memory costs the fuel of a read divided by this. That pays for an instance, and
@@ -29,6 +31,9 @@ const LOADED_FUEL_DIVISOR: u64 = 4;
 /// The highest memory of the cache. It bounds the address space and the memory mappings of the instances.
 const MAX_CACHE_BYTES: u64 = 4 << 30;
 
+/// The forks get the unused memory of the cache up to the first value, and at least its memory divided by the second.
+const MAX_FORK_BYTES: u64 = 512 << 20;
+const MIN_FORK_SHARE_DIVISOR: u64 = 4;
 /// A module loses its forks once other modules have been used this many times since its last use.
 const MAX_FORK_IDLE_USE_COUNT: u64 = 1 << 20;
 /// The code of a module counts as at least one part in this many of the cache. That bounds the number of memory mappings.
@@ -37,7 +42,7 @@ const MAX_MODULE_COUNT: u64 = 4096;
 /// What a replica spends on compiled modules. It affects no result.
 #[derive(Clone, Debug, Default)]
 pub struct ModuleSettings {
-    /// The memory for code and instances. It counts as 512 MiB to 4 GiB.
+    /// The memory for code and instances, also those of workers. It counts as 512 MiB to 4 GiB.
     pub memory_bytes: u64,
     /// Without it, a module that has left the memory is compiled again.
     pub code_cache: Option<Arc<CodeCache>>,
@@ -173,6 +178,9 @@ pub struct ModuleCache {
     /// Modules without an instance, most recently evicted first.
     evicted_modules: VecDeque<(Digest, Box<Module>, ModuleSizes)>,
     memory_bytes: u64,
+    /// The part of it that the modules take without their forks, and the part of the forks.
+    module_bytes: u64,
+    fork_bytes: u64,
     use_count: u64,
     /// Its value at the end of the last block.
     block_use_count: u64,
@@ -190,6 +198,8 @@ impl ModuleCache {
             modules: Vec::new(),
             evicted_modules: VecDeque::new(),
             memory_bytes: MAX_RESIDENT_BYTES,
+            module_bytes: 0,
+            fork_bytes: 0,
             use_count: 0,
             block_use_count: 0,
             code_size_percent: 100,
@@ -271,7 +281,9 @@ impl ModuleCache {
             }
             Some(((*id)?, forks.take().unwrap_or_else(|| Forks::new(module))))
         });
-        SharedForks::new(self.runtime.clone(), modules)
+        let unused_bytes = self.memory_bytes.saturating_sub(self.module_bytes).min(MAX_FORK_BYTES);
+        let min_bytes = (self.memory_bytes / MIN_FORK_SHARE_DIVISOR).min(MAX_FORK_BYTES);
+        SharedForks::new(self.runtime.clone(), modules, unused_bytes.max(min_bytes))
     }
 
     pub(crate) fn return_forks(&mut self, forks: SharedForks) {
@@ -279,10 +291,12 @@ impl ModuleCache {
         for cached in &mut self.modules {
             cached.forks = cached.id.and_then(|id| forks.remove(&id)).or(cached.forks.take());
         }
+        self.fork_bytes = self.modules.iter().flat_map(|cached| &cached.forks).map(|forks| forks.measure_bytes()).sum();
     }
 
     pub(crate) fn drop_forks(&mut self) {
         self.modules.iter_mut().for_each(|cached| cached.forks = None);
+        self.fork_bytes = 0;
     }
 
     pub(crate) fn clear_ids(&mut self) {
@@ -345,7 +359,7 @@ impl ModuleCache {
         Ok(0)
     }
 
-    /// Spends the memory on the resident modules, then on the code of others, and then on their instances.
+    /// Spends the memory on the forks, the code of the resident modules, their instances, the code of others, and their instances.
     /// Afterwards `modules` starts with the most recently used one.
     fn evict_modules(&mut self) {
         self.modules.sort_by_key(|cached| std::cmp::Reverse(cached.last_use));
@@ -368,18 +382,27 @@ impl ModuleCache {
         }
         self.code_size_percent =
             if estimated_bytes > MAX_RESIDENT_BYTES { (100 * code_bytes).div_ceil(estimated_bytes) } else { 100 };
-        while total_bytes > self.memory_bytes && self.modules.len() > resident_count {
+        let max_bytes = self.memory_bytes.saturating_sub(self.fork_bytes);
+        while total_bytes > max_bytes && self.modules.len() > resident_count {
             let CachedModule { digest, mut module, sizes, .. } = self.modules.pop().expect("a module is not resident");
             total_bytes -= sizes.instance_bytes;
             module.drop_instance();
             self.evicted_modules.push_front((digest, module, sizes));
         }
-        while total_bytes > self.memory_bytes
+        while total_bytes > max_bytes
             && let Some((.., sizes)) = self.evicted_modules.pop_back()
         {
             total_bytes -= count_code(&sizes);
             estimated_bytes -= sizes.estimated_bytes;
         }
+        for CachedModule { module, sizes, .. } in self.modules.iter_mut().skip(1).rev() {
+            if total_bytes <= max_bytes {
+                break;
+            }
+            total_bytes -= std::mem::take(&mut sizes.instance_bytes);
+            module.drop_instance();
+        }
+        self.module_bytes = total_bytes;
         self.loaded_bytes = if estimated_bytes > MAX_RESIDENT_BYTES { estimated_bytes } else { 0 };
     }
 }
@@ -415,6 +438,35 @@ mod tests {
         };
         assert_eq!(count_cached_modules(MAX_MODULE_COUNT + 4, &build_module(0)) as u64, MAX_MODULE_COUNT);
         assert_eq!(count_cached_modules(40, &build_module(16_000_000)), 33);
+    }
+
+    #[test]
+    fn instances_of_workers_count_against_the_memory_of_the_cache() {
+        let text = r#"(module (memory (export "memory") 18)
+            (func (export "ssc_query___schema") (drop (memory.grow (i32.const 32))) unreachable))"#;
+        let (mut cache, mut state) = (ModuleCache::new().unwrap(), MemoryState::default());
+        for id in 0..200u8 {
+            state.put(&Table::ModuleDigest.build_key(&[id.into()]), codec::encode(&Digest([id; 32])));
+            state.put(&Table::ModuleCode.build_key(&[id.into()]), wat::parse_str(text).unwrap().into());
+        }
+        for block_index in 0..3 {
+            (0..200).for_each(|id| _ = cache.take_schema(&state, id, false).unwrap());
+            let forks = cache.take_forks();
+            let mut worker = crate::guest::forks::WorkerModules::new(&forks, 0);
+            let mut run_fork = |id| worker.find_module(id).map(|(runtime, fork)| query_schema(runtime, fork).unwrap());
+            let fork_count = (0..200).filter_map(&mut run_fork).count();
+            drop(worker);
+            cache.return_forks(forks);
+            cache.finish_block();
+            let measure_module = |cached: &CachedModule| {
+                cached.module.measure_instance_bytes() + cached.forks.as_ref().map_or(0, |forks| forks.measure_bytes())
+            };
+            let bytes: u64 = cache.modules.iter().map(measure_module).sum();
+            assert!(
+                bytes <= MAX_RESIDENT_BYTES && fork_count >= 32,
+                "block {block_index}: {bytes} bytes, {fork_count} forks"
+            );
+        }
     }
 
     #[test]
