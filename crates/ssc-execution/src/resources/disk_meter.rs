@@ -5,6 +5,9 @@
 //!
 //! A read from memory says nothing about the disk, so time alone does not lower the measurement. Two rules keep it from outlasting its cause:
 //! it covers the reads of a few full blocks at most, and while reads are few, a job samples the disk.
+//!
+//! A measurement follows the blocks that have caused it, which is too late for a sudden flood. So the read fuel has a *floor*.
+//! **Invariant:** a block has room for no more reads than the sampled disk serves in time, or a multiple of what recent blocks have read.
 
 use std::time::Duration;
 
@@ -27,6 +30,13 @@ const WINDOW_BLOCK_COUNT: u64 = 2;
 /// The disk is sampled after each such interval of timer time with less than a window of reads.
 const SAMPLE_INTERVAL_MS: u64 = 1_000;
 
+/// Smaller tables have no floor, because all their blocks are read in a fraction of a second.
+const MIN_SAMPLED_TABLE_BYTES: u64 = 16 << 20;
+/// The sample of larger ones ends after this wait.
+const MAX_SAMPLE_WAIT: Duration = Duration::from_millis(250);
+/// The floor leaves a block room for this multiple of the most reads that a recent block has had.
+const READ_GROWTH_FACTOR: u64 = 4;
+
 /// What overlapping the reads costs per block and per transaction. It is done while the recent waits exceed that.
 const OVERLAP_BLOCK_COST_NS: u64 = 500_000;
 const OVERLAP_TRANSACTION_COST_NS: u64 = 3_000;
@@ -46,11 +56,28 @@ pub struct DiskMeter {
     /// The timer time divided by [`SAMPLE_INTERVAL_MS`], and the reads since that has changed.
     interval_index: u64,
     interval_read_count: u64,
+    /// Whether the previous interval had less than a window of reads.
+    has_few_reads: bool,
+    /// The most reads of a block in the previous interval and in this one.
+    peak_read_counts: [u64; 2],
+    /// The mean wait of a read at a random offset of the tables.
+    sampled_wait_ns: u64,
+    /// The read fuel at which a block has room for the peak times [`READ_GROWTH_FACTOR`].
+    max_floor_fuel: u64,
+}
+
+/// Returns the time that one more read with `wait_ns` adds to a block that keeps all threads waiting.
+fn convert_wait_to_fuel(wait_ns: u64) -> u64 {
+    wait_ns / CONCURRENT_READ_COUNT as u64 * FUEL_PER_NS
 }
 
 /// Returns what a block with `limits` is charged per read at a reported `read_fuel`. It has room for all reads in flight.
 pub fn limit_read_fuel(read_fuel: u64, limits: &Limits) -> u64 {
     read_fuel.min(limits.max_block_fuel / CONCURRENT_READ_COUNT as u64)
+}
+
+fn has_large_tables(tree: &StateTree) -> bool {
+    tree.get_statistics().table_bytes >= MIN_SAMPLED_TABLE_BYTES
 }
 
 impl DiskMeter {
@@ -78,6 +105,9 @@ impl DiskMeter {
         self.recent_wait_ns = apply_decay(self.recent_wait_ns + wait_ns);
         self.recent_transaction_count = apply_decay(self.recent_transaction_count + transaction_count);
         self.interval_read_count += read_count;
+        self.peak_read_counts[1] = self.peak_read_counts[1].max(read_count);
+        let peak_count = self.peak_read_counts[0].max(self.peak_read_counts[1]);
+        self.max_floor_fuel = limits.max_block_fuel / (READ_GROWTH_FACTOR * peak_count).max(1);
         if read_count > 0 {
             let block_read_count = limits.max_block_fuel / limit_read_fuel(self.compute_read_fuel(), limits).max(1);
             let window_count = block_read_count.saturating_mul(WINDOW_BLOCK_COUNT).min(WINDOW_READ_COUNT);
@@ -90,23 +120,32 @@ impl DiskMeter {
     ///
     /// A read can queue behind all others in flight. So a sample replaces the measurement only if that many of its reads are faster together.
     pub fn sample_disk(&mut self, tree: &mut StateTree, timer_time: Timestamp) {
-        if let Some(wait_ns) = tree.take_read_sample().map(|wait| wait.as_nanos() as f64) {
-            self.read_wait_ns = self.read_wait_ns.min(wait_ns);
+        if let Some(wait_ns) = tree.take_read_sample().map(|wait| wait.as_nanos() as u64) {
+            if self.has_few_reads && wait_ns * (CONCURRENT_READ_COUNT as u64) < self.read_wait_ns as u64 {
+                self.read_wait_ns = wait_ns as f64;
+            }
+            self.sampled_wait_ns = if has_large_tables(tree) { wait_ns } else { 0 };
         }
         let interval_index = timer_time.0 / SAMPLE_INTERVAL_MS;
-        if std::mem::replace(&mut self.interval_index, interval_index) != interval_index
-            && std::mem::take(&mut self.interval_read_count) < WINDOW_READ_COUNT
-            && self.compute_read_fuel() > 0
-        {
-            let max_total_wait = Duration::from_nanos(self.read_wait_ns as u64);
-            tree.request_read_sample(ReadSampleRequest { entry_count: CONCURRENT_READ_COUNT, max_total_wait });
+        if std::mem::replace(&mut self.interval_index, interval_index) == interval_index {
+            return;
         }
+        self.has_few_reads = std::mem::take(&mut self.interval_read_count) < WINDOW_READ_COUNT;
+        self.peak_read_counts = [self.peak_read_counts[1], 0];
+        let max_total_wait = if has_large_tables(tree) {
+            MAX_SAMPLE_WAIT
+        } else if self.has_few_reads && self.compute_read_fuel() > 0 {
+            Duration::from_nanos(self.read_wait_ns as u64)
+        } else {
+            return;
+        };
+        tree.request_read_sample(ReadSampleRequest { entry_count: CONCURRENT_READ_COUNT, max_total_wait });
     }
 
-    /// Returns the read fuel to report: the time that one more read adds to a block that keeps all threads waiting. A
-    /// saturated disk or core lengthens each wait, so this also follows their throughput.
+    /// Returns the read fuel to report. A saturated disk or core lengthens each wait, so it also follows their throughput.
     pub fn compute_read_fuel(&self) -> u64 {
-        let fuel = self.read_wait_ns as u64 / CONCURRENT_READ_COUNT as u64 * FUEL_PER_NS;
+        let floor_fuel = convert_wait_to_fuel(self.sampled_wait_ns).min(self.max_floor_fuel);
+        let fuel = convert_wait_to_fuel(self.read_wait_ns as u64).max(floor_fuel);
         if fuel < MIN_READ_FUEL { 0 } else { fuel }
     }
 }
@@ -114,6 +153,18 @@ impl DiskMeter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn floor_yields_to_a_growing_number_of_cached_reads() {
+        let (mut meter, limits) = (DiskMeter { sampled_wait_ns: 500_000, ..DiskMeter::default() }, Limits::default());
+        let mut read_count = 1;
+        let read_counts = [(); 4].map(|()| {
+            meter.observe_block(0, 1, read_count, &limits);
+            read_count = limits.max_block_fuel.checked_div(meter.compute_read_fuel()).unwrap_or(u64::MAX);
+            read_count
+        });
+        assert_eq!(read_counts.map(|count| count.min(1_000_000) / 1000), [2, 8, 34, 1000]);
+    }
 
     #[test]
     fn few_cached_reads_do_not_erase_the_measurement() {

@@ -1,5 +1,7 @@
 //! Reads that wait for the disk overlap, change no header, and cost a block the reported read fuel.
 
+use std::time::Duration;
+
 use ssc_execution::Costs;
 use ssc_store::{MemoryFileSystem, count_disk_waits};
 use ssc_types::*;
@@ -269,4 +271,43 @@ fn long_queries_run_ahead_and_have_the_results_of_a_fast_disk() {
     assert_eq!(ids.map(|id| cluster.wait_for_reply::<u32>(id)), [0; 3]);
     assert!(compare_disk_bound_variants(&cluster).runahead_count <= 7);
     cluster.finish_test();
+}
+
+/// Returns a group with 20 MB of rows in its tables, and the names of their services.
+fn create_large_tables() -> (Cluster, Vec<String>) {
+    let mut cluster = Cluster::new(1, build_limits());
+    let names = Vec::from_iter((0..10).map(|index| format!("dev/rows{index}")));
+    cluster.deploy_services(&names, wat::parse_str(ROWS_MODULE).unwrap().leak(), ());
+    for name in &names {
+        cluster.call_update::<u32>(name, "store", ());
+        (0..12).for_each(|_| cluster.run_block(0, Some(Default::default())));
+    }
+    (cluster, names)
+}
+
+/// Runs 3 s of blocks without reads on a disk with `read_duration`, and applies the read fuel that the replica then measures.
+fn report_idle_measurement(cluster: &mut Cluster, read_duration: Option<Duration>) -> u64 {
+    cluster.groups[0].replica.file_system.set_read_duration(read_duration);
+    for _ in 0..3 {
+        cluster.time = cluster.time.add_ms(1000);
+        cluster.run_block(0, Some(Default::default()));
+    }
+    let read_fuel = cluster.groups[0].replica.executor.build_status().measured_costs.read_fuel;
+    cluster.set_read_fuel(0, read_fuel);
+    read_fuel
+}
+
+#[test]
+fn first_block_of_a_flood_has_the_budget_of_the_sampled_disk() {
+    let (mut cluster, names) = create_large_tables();
+    // The flood has 20,000 gets, which would take 1.25 s with 32 in flight.
+    for (read_duration, expected_counts) in
+        [(None, 200..201), (Some(Duration::from_millis(2)), 1..20), (None, 200..201)]
+    {
+        let read_fuel = report_idle_measurement(&mut cluster, read_duration);
+        let ids = Vec::from_iter((0..200).map(|index| cluster.submit_query(&names[index % 10], "read", (index,))));
+        let outcomes = ids.into_iter().map(|id| cluster.wait_for_outcome(id));
+        let reply_count = outcomes.filter(|outcome| matches!(outcome, RequestOutcome::Completed(_))).count();
+        assert!(expected_counts.contains(&reply_count), "{reply_count} replies at a read fuel of {read_fuel}");
+    }
 }

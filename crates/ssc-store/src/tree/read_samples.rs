@@ -14,7 +14,7 @@ use crate::table::{TableReader, get_thread_disk_wait, hash_key};
 pub struct ReadSampleRequest {
     /// The number of entries to read.
     pub entry_count: usize,
-    /// The sample is abandoned once its reads have waited this long together.
+    /// The sample ends once its reads have waited this long together.
     pub max_total_wait: Duration,
 }
 
@@ -43,13 +43,13 @@ impl StateTree {
         self.read_sampler.request = Some(request).filter(|_| !self.read_sampler.is_job_in_flight);
     }
 
-    /// Returns the mean wait per entry of the last such job once, unless it has been abandoned.
+    /// Returns the mean wait per entry of the last such job once, unless it has failed.
     pub fn take_read_sample(&mut self) -> Option<Duration> {
         self.read_sampler.mean_wait.take()
     }
 }
 
-/// Returns `None` also after a read error, which the lookup that needs that block reports.
+/// Returns `None` after a cancellation, and after a read error, which the lookup that needs that block reports.
 pub(super) fn sample_reads(
     directory: &Directory,
     manifest: &Manifest,
@@ -65,8 +65,12 @@ pub(super) fn sample_reads(
             .iter_tables()
             .find(|table| offset.checked_sub(table.get_length()).map(|remainder| offset = remainder).is_none())?;
         reader.open_table(table).read_entry_at(offset).ok()?;
-        if token.is_cancelled() || get_thread_disk_wait() - start_wait >= request.max_total_wait {
+        if token.is_cancelled() {
             return None;
+        }
+        let total_wait = get_thread_disk_wait() - start_wait;
+        if total_wait >= request.max_total_wait {
+            return Some(total_wait / (index as u32 + 1));
         }
     }
     (get_thread_disk_wait() - start_wait).checked_div(request.entry_count as u32)
