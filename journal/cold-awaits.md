@@ -66,3 +66,18 @@ None of them was built.
 - A neighbour waits about three blocks, which take 50 to 70 ms each while one core is saturated. That misses the objective of 250 ms at the p99.
 - Services that start together have no debt, so a neighbour's updates first wait for one task of each. The last row above includes that round, which takes about 4 s there.
 - A neighbour whose own reads miss gets an equal share of the disk. A backlog of requests or calls in 64 services still shrinks the admission window for all.
+
+## Services that start together
+
+Measured again on version 5, with 667 services and reads of 2 ms, once at a load average of about 100. The neighbour's updates had these p50 / p99:
+258 / 494 ms beside one row per await, 273 / 579 ms beside one per timer, and 575 / 1,673 ms beside 20 rows per await. Beside 64 timers of about 80 ms of CPU time each, they had 2,386 / 5,326 ms.
+
+So only the first round exceeds 1 s. Its length is the sum of one task of each service, and the scheduler knows the cost of none before it has run. None of these was built:
+
+| Option | What stands in the way |
+|---|---|
+| A part of each block for the newest queues | A request that arrives in the same block as the flood stays behind it, and so do the later ones of its service |
+| Ordering by the cost of each service's last task | A write per task, and a first task has no history |
+| A first pass with little fuel, as for queries | Each longer transaction would run twice, and its timer, hook and logs would have to be undone |
+
+`neighbour_does_not_wait_for_one_task_of_each_service_that_has_started_before_it` is the expected failure.

@@ -17,6 +17,7 @@ use crate::{BlockStatistics, LogLine};
 
 pub struct BlockContext<'a> {
     pub registry: &'a Registry,
+    /// Those of `registry`, with [`BlockOutput::budget_fuel`] as `max_block_fuel`.
     pub limits: &'a Limits,
     pub group: GroupId,
     /// The block time, which can decrease. Timers and retention use the other times in `state.clock`.
@@ -59,6 +60,11 @@ pub struct BlockOutput {
     pub leaving_service_ids: std::collections::BTreeSet<u64>,
     /// The slots of the invocations that a completion or a resumption of this block may have loaded.
     pub loaded_slot_count: u64,
+    /// What the [reported costs](crate::resources::reported_costs) leave of `max_block_fuel`.
+    pub budget_fuel: u64,
+    /// The least read fuel of the running phase.
+    pub min_read_fuel: u64,
+    pub query_read_count: u64,
     pub speculation_counts: crate::SpeculationCounts,
     /// See [`crate::Executor::set_block_checks`].
     pub is_reuse_checked: bool,
@@ -74,7 +80,8 @@ impl BlockContext<'_> {
     /// reads that are in flight at once, because fewer would take as long.
     #[inline]
     pub fn compute_read_fuel(&self, read_count: u64) -> u64 {
-        read_count * limit_read_fuel(self.state.costs.get_group_costs().read_fuel, self.limits)
+        read_count
+            * limit_read_fuel(self.state.costs.get_group_costs().read_fuel.max(self.output.min_read_fuel), self.limits)
     }
 
     /// Charges the `cost` of a run in a task of `service`, whose reads have waited `wait_count` times on this thread.

@@ -145,6 +145,7 @@ pub fn answer_reads(
     speculator: &mut Speculator,
     mut plan: ReadPlan,
 ) -> Result<(), ExecutionError> {
+    context.output.min_read_fuel = context.state.costs.get_group_costs().min_query_read_fuel;
     plan.group_by_service();
     plan.link_identical_queries();
     let query_count = plan.reads.iter().filter(|read| read.service_index.is_some() && !read.is_repetition).count();
@@ -191,6 +192,7 @@ pub fn answer_reads(
             context.answer_overloaded(&remaining[index].origin);
         }
     }
+    context.output.min_read_fuel = 0;
     Ok(context.state.service_states.flush_writes(context.tree)?)
 }
 
@@ -363,6 +365,7 @@ fn evaluate_query(
     let data_fuel = call.argument.len() as u64 * DATA_BYTE_FUEL + outcome_bytes * OUTCOME_BYTE_FUEL;
     let fuel = cost.compute_total_fuel(context.compute_read_fuel(1)) + TASK_FUEL + data_fuel;
     context.output.statistics.query_fuel_used += fuel;
+    context.output.query_read_count += cost.read_count;
     context.output.load_sample.observe_entry(context.time, &call.service, fuel);
     usage.fuel += fuel;
     usage.reply_bytes += outcome_bytes;

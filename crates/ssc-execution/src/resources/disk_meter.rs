@@ -7,7 +7,7 @@
 //! it covers the reads of a few full blocks at most, and while reads are few, a job samples the disk.
 //!
 //! A measurement follows the blocks that have caused it, which is too late for a sudden flood. So the read fuel has a *floor*.
-//! **Invariant:** a block has room for no more reads than the sampled disk serves in time, or a multiple of what recent blocks have read.
+//! **Invariant:** a block has room for no more reads than the sampled disk serves in time, or a multiple of what recent blocks have read without waits.
 
 use std::time::Duration;
 
@@ -58,12 +58,41 @@ pub struct DiskMeter {
     interval_read_count: u64,
     /// Whether the previous interval had less than a window of reads.
     has_few_reads: bool,
-    /// The most reads of a block in the previous interval and in this one.
-    peak_read_counts: [u64; 2],
     /// The mean wait of a read at a random offset of the tables.
     sampled_wait_ns: u64,
-    /// The read fuel at which a block has room for the peak times [`READ_GROWTH_FACTOR`].
-    max_floor_fuel: u64,
+    /// What a read of the last block has cost.
+    block_read_fuel: u64,
+    floor: ReadFuelFloor,
+    /// The reads of a bulk load must not make room for queries.
+    query_floor: ReadFuelFloor,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct ReadFuelFloor {
+    /// For the previous interval and this one, the most reads of a block, and what each of them has cost.
+    peaks: [(u64, u64); 2],
+    /// The read fuel at which a block has room for those reads times [`READ_GROWTH_FACTOR`], unless they have cost more.
+    max_fuel: u64,
+}
+
+impl ReadFuelFloor {
+    fn observe_block(&mut self, read_count: u64, read_fuel: u64, limits: &Limits) {
+        self.peaks[1] = self.peaks[1].max((read_count, read_fuel));
+        let (peak_count, peak_fuel) = self.peaks[0].max(self.peaks[1]);
+        self.max_fuel = peak_fuel.max(limits.max_block_fuel / (READ_GROWTH_FACTOR * peak_count).max(1));
+    }
+
+    fn begin_interval(&mut self) {
+        self.peaks = [self.peaks[1], (0, 0)];
+    }
+
+    fn compute_fuel(&self, sampled_wait_ns: u64) -> u64 {
+        convert_wait_to_fuel(sampled_wait_ns).min(self.max_fuel)
+    }
+}
+
+fn ignore_small_fuel(fuel: u64) -> u64 {
+    if fuel < MIN_READ_FUEL { 0 } else { fuel }
 }
 
 /// Returns the time that one more read with `wait_ns` adds to a block that keeps all threads waiting.
@@ -105,15 +134,19 @@ impl DiskMeter {
         self.recent_wait_ns = apply_decay(self.recent_wait_ns + wait_ns);
         self.recent_transaction_count = apply_decay(self.recent_transaction_count + transaction_count);
         self.interval_read_count += read_count;
-        self.peak_read_counts[1] = self.peak_read_counts[1].max(read_count);
-        let peak_count = self.peak_read_counts[0].max(self.peak_read_counts[1]);
-        self.max_floor_fuel = limits.max_block_fuel / (READ_GROWTH_FACTOR * peak_count).max(1);
+        self.block_read_fuel = convert_wait_to_fuel(wait_ns / read_count.max(1));
+        self.floor.observe_block(read_count, self.block_read_fuel, limits);
         if read_count > 0 {
             let block_read_count = limits.max_block_fuel / limit_read_fuel(self.compute_read_fuel(), limits).max(1);
             let window_count = block_read_count.saturating_mul(WINDOW_BLOCK_COUNT).min(WINDOW_READ_COUNT);
             let window_wait_ns = self.read_wait_ns * window_count as f64 + wait_ns as f64;
             self.read_wait_ns = (window_wait_ns / (window_count + read_count) as f64).min(MAX_READ_WAIT_NS as f64);
         }
+    }
+
+    /// Records the reads of the queries of the last block.
+    pub fn observe_query_reads(&mut self, read_count: u64, limits: &Limits) {
+        self.query_floor.observe_block(read_count, self.block_read_fuel, limits);
     }
 
     /// Applies the newest sample of `tree`, and requests the next one if it is due after a block at `timer_time`.
@@ -131,7 +164,8 @@ impl DiskMeter {
             return;
         }
         self.has_few_reads = std::mem::take(&mut self.interval_read_count) < WINDOW_READ_COUNT;
-        self.peak_read_counts = [self.peak_read_counts[1], 0];
+        self.floor.begin_interval();
+        self.query_floor.begin_interval();
         let max_total_wait = if has_large_tables(tree) {
             MAX_SAMPLE_WAIT
         } else if self.has_few_reads && self.compute_read_fuel() > 0 {
@@ -144,9 +178,14 @@ impl DiskMeter {
 
     /// Returns the read fuel to report. A saturated disk or core lengthens each wait, so it also follows their throughput.
     pub fn compute_read_fuel(&self) -> u64 {
-        let floor_fuel = convert_wait_to_fuel(self.sampled_wait_ns).min(self.max_floor_fuel);
-        let fuel = convert_wait_to_fuel(self.read_wait_ns as u64).max(floor_fuel);
-        if fuel < MIN_READ_FUEL { 0 } else { fuel }
+        ignore_small_fuel(
+            convert_wait_to_fuel(self.read_wait_ns as u64).max(self.floor.compute_fuel(self.sampled_wait_ns)),
+        )
+    }
+
+    /// Returns the floor of the read fuel for queries.
+    pub fn compute_min_query_read_fuel(&self) -> u64 {
+        ignore_small_fuel(self.query_floor.compute_fuel(self.sampled_wait_ns))
     }
 }
 
@@ -164,6 +203,16 @@ mod tests {
             read_count
         });
         assert_eq!(read_counts.map(|count| count.min(1_000_000) / 1000), [2, 8, 34, 1000]);
+    }
+
+    #[test]
+    fn floor_of_the_queries_yields_neither_to_a_bulk_load_nor_to_reads_that_wait() {
+        let (mut meter, limits) = (DiskMeter { sampled_wait_ns: 480_000, ..DiskMeter::default() }, Limits::default());
+        for (total_wait_ns, read_count, query_read_count) in [(0, 50_000, 0), (2000 * 480_000, 2000, 2000)] {
+            meter.observe_block(total_wait_ns, 1, read_count, &limits);
+            meter.observe_query_reads(query_read_count, &limits);
+            assert_eq!(meter.compute_min_query_read_fuel(), 45_000, "after {query_read_count} reads of queries");
+        }
     }
 
     #[test]

@@ -285,29 +285,64 @@ fn create_large_tables() -> (Cluster, Vec<String>) {
     (cluster, names)
 }
 
-/// Runs 3 s of blocks without reads on a disk with `read_duration`, and applies the read fuel that the replica then measures.
-fn report_idle_measurement(cluster: &mut Cluster, read_duration: Option<Duration>) -> u64 {
+/// Runs 3 s of blocks with 5,000 writes each on a disk with `read_duration`, and reports the floor that the replica then has for queries.
+fn report_query_floor(cluster: &mut Cluster, writer: &str, read_duration: Option<Duration>) -> u64 {
     cluster.groups[0].replica.file_system.set_read_duration(read_duration);
     for _ in 0..3 {
         cluster.time = cluster.time.add_ms(1000);
-        cluster.run_block(0, Some(Default::default()));
+        cluster.call_update::<()>(writer, "set_numbers", (Vec::from_iter(0..5000), 1));
     }
-    let read_fuel = cluster.groups[0].replica.executor.build_status().measured_costs.read_fuel;
-    cluster.set_read_fuel(0, read_fuel);
-    read_fuel
+    let min_query_read_fuel = cluster.groups[0].replica.executor.build_status().measured_costs.min_query_read_fuel;
+    cluster.set_costs(0, Costs { min_query_read_fuel, ..Costs::default() });
+    min_query_read_fuel
 }
 
 #[test]
 fn first_block_of_a_flood_has_the_budget_of_the_sampled_disk() {
     let (mut cluster, names) = create_large_tables();
+    cluster.deploy_services(&["dev/writer".into()], TEST_SERVICE, ());
     // The flood has 20,000 gets, which would take 1.25 s with 32 in flight.
-    for (read_duration, expected_counts) in
-        [(None, 200..201), (Some(Duration::from_millis(2)), 1..20), (None, 200..201)]
-    {
-        let read_fuel = report_idle_measurement(&mut cluster, read_duration);
+    for (read_duration, expected_counts) in [(Some(Duration::from_millis(2)), 1..20), (None, 200..201)] {
+        let read_fuel = report_query_floor(&mut cluster, "dev/writer", read_duration);
         let ids = Vec::from_iter((0..200).map(|index| cluster.submit_query(&names[index % 10], "read", (index,))));
         let outcomes = ids.into_iter().map(|id| cluster.wait_for_outcome(id));
         let reply_count = outcomes.filter(|outcome| matches!(outcome, RequestOutcome::Completed(_))).count();
         assert!(expected_counts.contains(&reply_count), "{reply_count} replies at a read fuel of {read_fuel}");
     }
+}
+
+/// The expected failure of cold-queries.
+#[test]
+#[should_panic(expected = "serial reads")]
+fn block_waits_for_less_than_a_second_of_dependent_reads() {
+    const READ_DURATION_MS: u64 = 20;
+    let (mut cluster, names) = create_large_tables();
+    cluster.set_read_fuel(0, 2_000_000);
+    let payloads = [0, 1].map(|index| {
+        cluster.submit_query(&names[index], "follow", ());
+        std::mem::take(&mut cluster.groups[0].payload)
+    });
+    let (serial_count, overlapped_count) = count_reads(&cluster, &payloads);
+    let read_count = serial_count + overlapped_count;
+    assert!(read_count * READ_DURATION_MS < 1000, "one query has {read_count} serial reads");
+}
+
+/// The expected failure of cold-awaits.
+#[test]
+#[should_panic(expected = "the neighbour waits for")]
+fn neighbour_does_not_wait_for_one_task_of_each_service_that_has_started_before_it() {
+    let (mut cluster, names) = create_services(SERVICE_COUNT);
+    cluster.set_read_fuel(0, 200_000);
+    let ids = Vec::from_iter(names.iter().enumerate().map(|(index, name)| {
+        cluster.submit_update(
+            name,
+            "set_numbers",
+            (Vec::from_iter(0..if index + 1 < SERVICE_COUNT { 20 } else { 1 }), 1),
+        )
+    }));
+    let block_count = (1..100).find(|_| {
+        cluster.run_rounds(1);
+        cluster.outcomes.contains_key(&ids[SERVICE_COUNT - 1])
+    });
+    assert!(block_count.is_some_and(|count| count <= 3), "the neighbour waits for {block_count:?} blocks");
 }

@@ -128,3 +128,24 @@ fn replay_that_skips_public_queries_keeps_the_order_of_resident_modules() {
     assert_eq!(cluster.call_query::<u64>(&service, "get_line_count", ()), 1);
     cluster.finish_test();
 }
+
+/// The expected failure of known-21. The case of 10 modules is its control.
+#[test]
+#[should_panic(expected = "a cycle of 20 modules")]
+fn cycle_of_modules_beyond_the_memory_leaves_blocks_short() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let names = deploy_large_modules(&mut cluster);
+    for module_count in [10, MODULE_COUNT] {
+        let [_, fuel] = [(); 2].map(|()| {
+            let ids = Vec::from_iter(names[..module_count].iter().map(|name| cluster.submit_update(name, "run", ())));
+            cluster.run_rounds(1);
+            let fuel = cluster.groups[0].statistics.fuel_used;
+            ids.into_iter().for_each(|id| cluster.wait_for_reply(id));
+            fuel
+        });
+        assert!(
+            fuel < build_limits().max_block_fuel / 4,
+            "a cycle of {module_count} modules has a block of {fuel} fuel"
+        );
+    }
+}

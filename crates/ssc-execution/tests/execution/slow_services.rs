@@ -1,5 +1,8 @@
 //! Services that the members have reported as slow get less fuel, and wait after a long task.
 
+use std::cell::Cell;
+use std::time::Duration;
+
 use ssc_execution::{Costs, Slowdown};
 use ssc_types::*;
 
@@ -126,5 +129,47 @@ fn slow_service_stops_waiting_for_cooldowns_after_its_long_tasks_have_ended() {
     }
     assert!(!cluster.outcomes.contains_key(&last_long_id));
     cluster.drain_work();
+    cluster.finish_test();
+}
+
+thread_local! {
+    static CPU_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// A block of queries reads it at its start and at its end, and so takes 700 ms.
+fn read_slow_clock() -> Duration {
+    CPU_TIME.replace(CPU_TIME.get() + Duration::from_millis(700))
+}
+
+#[test]
+fn slow_blocks_of_many_services_get_less_fuel_until_their_cause_ends() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let names = Vec::from_iter((0..40).map(|index| format!("dev/slow/{index}")));
+    let source = r#"(module (memory (export "memory") 1) (func $spin (local $count i32)
+        (loop (br_if 0 (i32.lt_u (local.tee $count (i32.add (local.get $count) (i32.const 1))) (i32.const 300000))))
+        unreachable) (export "ssc_query_read" (func $spin)) (export "ssc_update_write" (func $spin)))"#;
+    cluster.deploy_services(&names, wat::parse_str(source).unwrap().leak(), ());
+    let report_slowdown = |cluster: &mut Cluster| {
+        let block_slowdown = cluster.groups[0].replica.executor.build_status().measured_costs.block_slowdown;
+        cluster.set_costs(0, Costs { block_slowdown, ..Costs::default() });
+        block_slowdown
+    };
+    let run_queries = |cluster: &mut Cluster| {
+        (0..200).for_each(|index| _ = cluster.submit_query(&names[index % 40], "read", (index,)));
+        cluster.run_rounds(1);
+        cluster.groups[0].statistics.query_fuel_used
+    };
+    cluster.groups[0].replica.executor.set_cpu_clock(Some(read_slow_clock));
+    assert!(run_queries(&mut cluster) >= 100_000_000);
+    assert_eq!(report_slowdown(&mut cluster), 13);
+    assert!((7_000_000..15_000_000).contains(&run_queries(&mut cluster)));
+    names.iter().for_each(|name| _ = cluster.submit_update(name, "write", ()));
+    cluster.run_rounds(1);
+    assert!((7_000_000..15_000_000).contains(&cluster.groups[0].statistics.fuel_used));
+    cluster.drain_work();
+    cluster.time = cluster.time.add_ms(2000);
+    cluster.run_block(0, Some(Default::default()));
+    assert_eq!(report_slowdown(&mut cluster), 1);
+    compare_variants(&cluster);
     cluster.finish_test();
 }
