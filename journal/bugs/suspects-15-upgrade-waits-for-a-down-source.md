@@ -22,5 +22,8 @@ complete key has waited for 10 s, and names the groups that do not answer.
 
 **Cost.** In the last case two registry updates, and in version 4 draws wait for those 10 s.
 
-**Open.** The destination cannot upgrade before its source returns. The released binary freezes no state with an incoming batch, and only a message of the source ends one. Discarding it would be wrong in any version, because the handoff may be in
-the stream. The last step of `no_upgrade_stays_pending_during_a_move` asserts that refusal.
+**From version 5 on,** a source marks the end of its copy, and hands off only after the receipt of that mark. The mark travels with the last page, so it adds no round trip. A destination with a pending upgrade discards each batch without it, whether
+or not the source answers. `pending_upgrade_of_the_destination_discards_a_copy_only_if_no_handoff_can_follow` tries each block of a move. A move that starts just before such an upgrade now fails instead of delaying it.
+
+**Open.** A destination of version 4 cannot upgrade before its source returns: the released binary freezes no state with an incoming batch, and only a message of the source ends one. No version can discard a batch after the mark, because
+the handoff may be in the stream.

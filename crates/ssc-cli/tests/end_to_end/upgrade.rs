@@ -392,6 +392,8 @@ fn start_upgradable_groups() -> Cluster {
 #[test]
 fn no_upgrade_stays_pending_during_a_move() {
     let cluster = start_upgradable_groups();
+    let options = "--group 0 --propose upgrade.json --operator-key .ssc/operator.key";
+    cluster.run_line(&format!("cluster upgrade {NEXT_VERSION} {options}")).parse_json(0);
     start_slow_move(&cluster, "mover");
     let (client, runtime) = (cluster.create_client(), tokio::runtime::Runtime::new().unwrap());
     let run_upgrade = |options: &str| cluster.run_line(&format!("cluster upgrade {NEXT_VERSION} {options}"));
@@ -400,9 +402,17 @@ fn no_upgrade_stays_pending_during_a_move() {
             .assert_error(1, "from group 0 to group 1 is unfinished after 1s");
     }
     assert_eq!(cluster.show_registry()["registry"]["version"], 1);
+
+    // The submission of a proposal does not wait for moves.
+    let _submission = Process::spawn(cluster.build_command().args(["registry", "submit", "upgrade.json"]));
+    let is_pending = || runtime.block_on(client.fetch_registry()).groups[0].next_release.is_some();
+    wait_until("the upgrade is pending", is_pending);
+    run_upgrade("--group 0").assert_error(1, "is withdrawn; repeat the command after the end of move");
+    assert!(!is_pending());
+
     cluster.kill_replicas(0..1);
-    run_upgrade("--group 1").assert_error(1, "after the end of an unfinished move from group 0, which is down");
-    assert!(runtime.block_on(client.fetch_registry()).groups[1].next_release.is_none());
+    let output = run_upgrade("--group 1");
+    assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
 }
 
 #[test]
@@ -424,15 +434,15 @@ fn upgrade_cancels_a_long_move_that_starts_after_it() {
     let cluster = start_upgradable_groups();
     let (name, log_path) = (start_slow_move(&cluster, "earlier"), cluster.get_path("upgrade.log"));
     let mut command = cluster.build_command();
-    command.args(["cluster", "upgrade", &NEXT_VERSION.to_string(), "--group=1", "--timeout-s=60"]);
+    command.args(["cluster", "upgrade", &NEXT_VERSION.to_string(), "--group=0", "--timeout-s=60"]);
     let _upgrade = Process::spawn(command.stderr(fs::File::create(&log_path).unwrap()));
     let has_logged = |text| fs::read_to_string(&log_path).unwrap().contains(text);
     wait_until("the command waits", || has_logged("waiting: move"));
     start_slow_move(&cluster, "later");
     cluster.run_line(&format!("service move {name} --group 0")).parse_json(0);
     let (client, runtime) = (cluster.create_client(), tokio::runtime::Runtime::new().unwrap());
-    wait_until("group 1 is upgraded", || {
-        runtime.block_on(client.fetch_registry()).get_group_version(GroupId(1)) == NEXT_VERSION
+    wait_until("group 0 is upgraded", || {
+        runtime.block_on(client.fetch_registry()).get_group_version(GroupId(0)) == NEXT_VERSION
     });
     assert!(has_logged("cancelling move"));
 }

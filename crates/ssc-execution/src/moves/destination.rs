@@ -1,6 +1,6 @@
 //! A batch in its destination before the handoff. Entries are *staged* under new service IDs to which no name refers.
 //!
-//! Only the source decides. So after accepting an offer, the destination stores what arrives even if it has asked
+//! Only the source decides, except that an upgrade discards a copy whose end has not arrived. So after accepting an offer, the destination stores what arrives even if it has asked
 //! for an abort, until so much is unconfirmed that the source cannot hand the batch off. That bounds its excess.
 
 use std::collections::BTreeMap;
@@ -119,6 +119,11 @@ impl IncomingBatch {
         Table::IncomingConditions.build_key(&[self.source.0.into(), self.id])
     }
 
+    /// Returns the key that exists once [`SourceMessage::CopyEnd`] has arrived.
+    fn build_copy_end_key(&self) -> Key {
+        Table::IncomingConditions.build_key(&[self.source.0.into(), self.id, 0])
+    }
+
     pub fn is_accepted(&self) -> bool {
         self.confirmed_bytes > 0
     }
@@ -211,6 +216,7 @@ pub(super) fn handle_source_message(
         SourceMessage::EndedCalls(calls) => install_ended_calls(context, &batch.offer.names, calls),
         SourceMessage::AmbiguousIndices(records) => context.install_ambiguous_indices(&batch.offer.names, &records),
         SourceMessage::CallFences(fences) => install_call_fences(context, (source, &batch.offer.names), fences)?,
+        SourceMessage::CopyEnd => context.tree.put_record(&batch.build_copy_end_key(), &(), false),
         SourceMessage::FormerStates(states) => install_former_states(context, &batch, states)?,
         SourceMessage::Handoff { services, last_service_id, last_sequence, block_time, timer_time } => {
             // Subscribers compare service IDs, and exports compare the sequence numbers in idempotency keys.
@@ -422,6 +428,7 @@ fn stage_entries(context: &mut BlockContext, batch: &IncomingBatch, entries: &[C
 fn close_batch(context: &mut BlockContext, batch: IncomingBatch) -> Result<(), StateError> {
     context.tree.delete(&batch.build_key());
     context.tree.delete(&batch.build_conditions_key());
+    context.tree.delete(&batch.build_copy_end_key());
     request_moved_fences(context, (batch.source, &batch.offer.names));
     super::settlement::refresh_requested_routes(context, &batch.offer.names);
     for (key, staged) in read_records(context.tree, Table::StagedService, &[batch.source.0.into(), batch.id])? {
@@ -437,4 +444,19 @@ pub(super) fn discard_batches(
 ) -> Result<(), StateError> {
     let batches = Vec::from_iter(context.state.moves.incoming.extract_if(.., |_, batch| is_selected(batch)));
     batches.into_iter().try_for_each(|(_, batch)| close_batch(context, batch))
+}
+
+/// Refuses and removes the batches that no handoff can follow, if this group has a pending upgrade. Their sources may be down.
+pub(super) fn discard_incomplete_copies(context: &mut BlockContext) -> Result<(), StateError> {
+    if context.registry.groups[context.group.to_index()].next_release.is_none() {
+        return Ok(());
+    }
+    for key in Vec::from_iter(context.state.moves.incoming.keys().copied()) {
+        if context.tree.get(&context.state.moves.incoming[&key].build_copy_end_key())?.is_none() {
+            let mut batch = context.state.moves.incoming.remove(&key).expect("no batch ends another one");
+            refuse_batch(context, &mut batch, "it is being upgraded; repeat the move afterwards".into());
+            close_batch(context, batch)?;
+        }
+    }
+    Ok(())
 }

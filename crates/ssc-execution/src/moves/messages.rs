@@ -105,6 +105,8 @@ pub enum SourceMessage {
     AmbiguousIndices(Vec<(u64, AmbiguousIndices)>),
     /// Precedes the handoff, with the fences of its names that unavailable groups have yet to confirm.
     CallFences(Vec<CallFence>),
+    /// Follows the last page. The handoff waits for the receipt of this message, before which the destination may discard the batch.
+    CopyEnd,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

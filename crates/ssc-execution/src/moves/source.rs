@@ -7,7 +7,7 @@ use ssc_types::{
     GroupId, HashRange, HashRanges, MovePhase, MoveStatus, ServiceName, StateError, StateWrite, Timestamp,
 };
 
-use super::destination::{Offer, Receipt};
+use super::destination::{Offer, Receipt, discard_incomplete_copies};
 use super::messages::{DestinationMessage, MoveMessage, SourceMessage, send_encoding};
 use super::orders::RETENTION_MS;
 
@@ -31,7 +31,7 @@ use crate::block::context::BlockContext;
 use crate::lifecycle::{list_pinned_modules, read_moved_records};
 use crate::requests::idempotency::{KeyStore, open_key_store};
 use crate::state::clock::MAX_BLOCK_INTERVAL_MS;
-use crate::state::keys::{Key, Table, build_record_error, decode_record, scan_records};
+use crate::state::keys::{Key, Table, build_record_error, decode_record, read_record, scan_records};
 use crate::state::services::Service;
 
 /// The services with which a batch starts. Those that are created in its range join it.
@@ -134,6 +134,7 @@ pub fn parse_service_key(key: &[u8]) -> Result<ServiceName, StateError> {
 pub fn advance_moves(context: &mut BlockContext) -> Result<(), StateError> {
     repeat_fences(context);
     request_upgraded_confirmations(context);
+    discard_incomplete_copies(context)?;
     advance_closures(context)?;
 
     let mut scan_budget = MAX_SCANNED_SERVICE_COUNT;
@@ -182,6 +183,7 @@ pub(super) fn store_move(context: &mut BlockContext, outgoing: OutgoingMove) {
         context.tree.delete(&build_conditions_key(id));
         context.tree.delete(&build_acceptance_key(id));
         context.tree.delete(&build_throttle_key(id));
+        context.tree.delete(&build_copy_end_key(id));
         let expiry = context.state.clock.served_time.add_ms(RETENTION_MS);
         let status = ssc_types::codec::encode(&outgoing.status);
         return context.tree.put_expiring(&Table::EndedMove.build_key(&[id]), status, expiry);
@@ -325,6 +327,11 @@ pub(super) fn restart_batch(context: &mut BlockContext, outgoing: &mut OutgoingM
     Ok(())
 }
 
+/// Returns the key of the ID of the last batch of a move that has sent [`SourceMessage::CopyEnd`].
+fn build_copy_end_key(move_id: u64) -> Key {
+    Table::MoveMembers.build_key(&[move_id, 4])
+}
+
 fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> StepResult {
     let (destination, time) = (outgoing.status.destination, context.state.clock.timer_time);
     let unserved_ms = context.state.clock.compute_unserved_ms();
@@ -350,6 +357,12 @@ fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Step
     }
     outgoing.status.phase = MovePhase::Copying;
     let is_complete = copy_page(context, outgoing)?;
+    let end_key = build_copy_end_key(outgoing.status.id);
+    if is_complete && read_record(context.tree, &end_key)? != Some(outgoing.batch.id) {
+        context.tree.put_record(&end_key, &outgoing.batch.id, false);
+        send_to_destination(context, outgoing, SourceMessage::CopyEnd);
+        outgoing.batch.required_bytes = None;
+    }
     let (batch, MoveStatus { copied_bytes, total_bytes, .. }) = (&mut outgoing.batch, &outgoing.status);
     let required_bytes = *batch.required_bytes.get_or_insert(batch.sent_bytes);
     if !is_complete && *copied_bytes > MAX_GROWTH_FACTOR * total_bytes + MAX_UNCONFIRMED_BYTES {

@@ -4,6 +4,8 @@ use serde::de::IgnoredAny;
 use ssc_types::*;
 
 use super::*;
+
+const INCOMING_TABLE: u8 = 0x4b;
 use crate::registry::{build_payload, sign_change};
 
 #[test]
@@ -169,4 +171,39 @@ fn added_group_that_never_starts_delays_no_move() {
         let outcome = cluster.run_as_operator(GroupId(0), Action::Inspect(Inspection::HasReceivedFrom(GroupId(peer))));
         assert_eq!(decode_reply::<bool>(&outcome), expected, "group {peer}");
     }
+}
+
+#[test]
+fn pending_upgrade_of_the_destination_discards_a_copy_only_if_no_handoff_can_follow() {
+    let (group, release) = (GroupId(1), Release { protocol_version: PROTOCOL_VERSION + 1, fingerprint: "0".into() });
+    let mut finished_count = 0;
+    for round_count in 0..30 {
+        let (mut cluster, [service, _]) = Cluster::with_services(Limits::default(), [0, 1]);
+        let lines = vec!["x".repeat(200_000); 4];
+        lines.iter().for_each(|line| _ = cluster.call_update::<u64>(&service, "append", (line,)));
+        let status = cluster.start_move(GroupId(0), build_order(build_scope(&service), 1));
+        cluster.run_rounds(round_count);
+        // The source goes as far as its receipts allow, and the destination sees none of that before its upgrade.
+        cluster.stalled_stream = Some((GroupId(0), group));
+        cluster.run_rounds(20);
+        let changes = vec![
+            RegistryChange::ChangeMembers(MemberChange::new(group, 0)),
+            RegistryChange::UpgradeGroup { group, epoch: 0, release: release.clone() },
+        ];
+        let record =
+            ssc_crypto::sign_changes(&cluster.registry, changes, &[ssc_crypto::SigningKey::from_seed(OPERATOR_SEED)]);
+        cluster.run_block(1, Some(crate::registry::build_payload(&[&record])));
+        let is_handed_off = cluster.find_host(&service) != Some(GroupId(0));
+        assert!(
+            is_handed_off || cluster.count_keys(1, INCOMING_TABLE..INCOMING_TABLE + 1) == 0,
+            "round_count = {round_count}"
+        );
+        cluster.stalled_stream = None;
+        match cluster.wait_for_move(&status, MoveStatus::has_ended).phase {
+            MovePhase::Finished => finished_count += 1,
+            phase => assert!(format!("{phase:?}").contains("being upgraded"), "{phase:?}"),
+        }
+        assert_eq!(cluster.call_update::<u64>(&service, "append", ("last",)), 5, "round_count = {round_count}");
+    }
+    assert!((2..28).contains(&finished_count), "{finished_count} moves have finished");
 }
