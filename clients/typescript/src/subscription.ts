@@ -34,6 +34,8 @@ const RETRY_DELAY_MS = 500;
 const [MIN_POLL_DELAY_MS, MAX_POLL_DELAY_MS] = [100, 8000];
 /** A reserved lease is replaced after this time, because a gateway retains its first batches no longer. */
 const MAX_RESERVATION_AGE_MS = 10_000;
+/** A request for a backlog may take this long beyond two round trips, before the reserved lease gives up its connection. */
+const RESERVATION_MARGIN_MS = 1000;
 
 export interface SubscribeOptions {
   /** The index of the first event. By default it is the next one that the service emits. */
@@ -188,6 +190,9 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
   private lease: Lease | undefined;
   /** The lease that a lagging subscriber takes at the newest event, so that its backlogs only need to reach a fixed index. */
   private reservedLease: Lease | undefined;
+  private reservationTimeoutMs = 0;
+  /** The time of `performance.now` before which no lease is reserved. */
+  private nextReservationMs = 0;
   private index: number | undefined;
   private knownServiceId: number | undefined;
   private readonly forwardAbort = () => this.close();
@@ -321,7 +326,7 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
     for (;;) {
       if (hasFailed) await waitForDelay(RETRY_DELAY_MS * (0.5 + Math.random()), signal);
       if (signal.aborted) return undefined;
-      const response = await this.requestGrant(this.index, signal, this.isIndexUnbound).catch((error: unknown) => {
+      const response = await this.requestBacklog().catch((error: unknown) => {
         if (!isTemporaryFailure(error)) throw error;
       });
       const lease = response && (await this.acceptGrant(response));
@@ -329,6 +334,18 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
       this.dropReservedLease();
       hasFailed = !response;
     }
+  }
+
+  /** The reserved lease may hold the last connection that a browser or a gateway allows, so it ends if this is slow. */
+  private requestBacklog(): Promise<GrantResponse> {
+    const suspendReservations = () => {
+      this.dropReservedLease();
+      this.nextReservationMs = performance.now() + MAX_RESERVATION_AGE_MS;
+    };
+    const timer = this.reservedLease && setTimeout(suspendReservations, this.reservationTimeoutMs);
+    return this.requestGrant(this.index, this.controller.signal, this.isIndexUnbound).finally(() =>
+      clearTimeout(timer),
+    );
   }
 
   /** Returns the reserved lease, unless it is too old. */
@@ -344,10 +361,12 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
   }
 
   private async reserveLease(): Promise<void> {
-    if (this.getReservedLease() || this.controller.signal.aborted) return;
+    const startMs = performance.now();
+    if (this.getReservedLease() || startMs < this.nextReservationMs || this.controller.signal.aborted) return;
     // The request for the next backlog reports a lasting error.
     const response = await this.requestGrant(undefined, this.controller.signal, false).catch(() => undefined);
     this.reservedLease = response && openLease(response);
+    this.reservationTimeoutMs = 2 * (performance.now() - startMs) + RESERVATION_MARGIN_MS;
   }
 
   /** Returns the reserved lease with the backlog of `lease` if that reaches it, and otherwise `lease`. */

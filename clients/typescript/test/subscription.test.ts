@@ -57,6 +57,24 @@ test("a subscriber gets a lease although the service emits more than a backlog p
   assert.deepEqual(values, [...Array(Math.max(leaseIndex, 0)).keys()]);
 });
 
+test("a reserved lease gives up the only connection to a backlog", { timeout: 30_000 }, async () => {
+  let [freeConnection, reservationCount] = [Promise.resolve(), 0];
+  const requestGrant = async (index?: number) => {
+    await freeConnection;
+    if (index !== undefined) return buildGrant(index);
+    const exchange = new Exchange(undefined);
+    const close = exchange.close.bind(exchange);
+    freeConnection = new Promise((resolve) => (exchange.close = () => resolve(close())));
+    reservationCount++;
+    const value = joinBytes([[1], encodeUint(60_000), [1, 0], encodeUint(1000), [0]]);
+    return { group: 0, timeMs: 0, value, exchange, reportFault: assert.fail };
+  };
+  const values = [];
+  for await (const { value } of await startSubscription(requestGrant, { startIndex: 0 }))
+    if (values.push(value) === 30) break;
+  assert.deepEqual([values, reservationCount], [[...Array(30).keys()], 1]);
+});
+
 test("an event that does not decode is named, and stays the next event", async () => {
   const subscription = await startSubscription(() => buildGrant(256), {}, ssc.codec.u8);
   await assert.rejects(subscription[Symbol.asyncIterator]().next(), { name: "DecodeError", message: /^event 256 / });
