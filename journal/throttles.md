@@ -23,7 +23,7 @@ only a rate of work that also corrects it within that time. "Read" means that th
 | Interval between executions | With the pending checkpoint. Its write rate is kept between checkpoints, and corrected by the bytes of the next one | Read |
 | Admission window | Self-clocked: each full batch can double it, so four restore it | `execution_backlog_shrinks_the_window_until_it_ends` |
 | Base delay; overload; lost time | With one fast batch; 500 ms; a half-life of 2 s, and it only extends waits | Tests of `admission.rs` |
-| Pause after a certificate | Self-clocked: it is at most 100 ms, and halves each 500 ms | Read |
+| Pause after a certificate | Self-clocked: it is at most 100 ms, and halves each 500 ms. **It [stayed](bugs/seed-7001589-pause-after-full-blocks.md) after blocks at a small size limit** | Tests of `pacer.rs` |
 | Cost limit of a block | Self-clocked: an eighth per block, and only at a prepare latency below 40 ms | Read |
 | Idle time for a returning member | 500 ms after its last report of a lag, or 5 s without a gain | Read |
 | Send window of paced batches | Self-clocked: up to twice or four times per round trip | Tests of `slow_links.rs` |

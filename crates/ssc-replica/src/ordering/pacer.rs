@@ -68,6 +68,8 @@ pub(crate) struct Pacer {
     guest_cost: MovingAverage,
     /// The same for its transactions alone, which `max_block_fuel` limits.
     transaction_cost: MovingAverage,
+    /// The cost that blocks count for the pause because their size is near its limit.
+    full_block_cost: MovingAverage,
     cpu_contention: f64,
     pause: Duration,
     /// The newest proposal that an own batch has directly preceded.
@@ -142,6 +144,11 @@ impl Pacer {
 
     pub fn observe_block_cost(&mut self, cost_us: u64) {
         self.block_cost.add_sample(Duration::from_micros(cost_us));
+    }
+
+    /// Records whether a certified block has at least half the size limit. A pause cannot enlarge such blocks, and only reduces the throughput.
+    pub fn observe_block_size(&mut self, is_full: bool) {
+        self.full_block_cost.add_sample(2 * UNPAUSED_BLOCK_COST * u32::from(is_full));
     }
 
     pub fn get_block_cost(&self) -> Duration {
@@ -238,7 +245,7 @@ impl Pacer {
 
     /// Moves the pause of the leader halfway to its target.
     pub fn update_pause(&mut self) {
-        let cost = self.get_block_cost();
+        let cost = self.get_block_cost().max(self.full_block_cost.get_mean());
         let size_factor = (2.0 - 2.0 * cost.div_duration_f64(UNPAUSED_BLOCK_COST)).clamp(0.0, 1.0);
         let contention = (self.cpu_contention - MAX_UNPAUSED_CONTENTION).max(0.0) / (1.0 - MAX_UNPAUSED_CONTENTION);
         self.set_pause((self.pause + self.commit_latency.get_mean().mul_f64(contention * size_factor)) / 2);
@@ -325,6 +332,19 @@ mod tests {
                 pacer.observe_commit(height * START + 20 * MILLISECOND + MILLISECOND / 2, height.into());
                 pacer.observe_block_cost(cost_us);
                 pacer.observe_execution(fuel, has_backlog);
+                pacer.update_pause();
+            }
+            assert_eq!(pacer.get_pause().as_millis(), expected_ms);
+        }
+    }
+
+    #[test]
+    fn blocks_at_a_small_size_limit_get_no_pause() {
+        let commit_latency = MovingAverage::new(20 * MILLISECOND);
+        let mut pacer = Pacer { commit_latency, cpu_contention: 1.0, ..Pacer::default() };
+        for (is_full, expected_ms) in [(false, 19), (true, 0), (false, 19)] {
+            for _ in 0..30 {
+                pacer.observe_block_size(is_full);
                 pacer.update_pause();
             }
             assert_eq!(pacer.get_pause().as_millis(), expected_ms);

@@ -213,9 +213,10 @@ impl Replica {
             let batches = entry.into_iter().flat_map(WindowBlock::iter_batches);
             self.pacer.observe_block_cost(cost_us);
             self.leader_streams.observe_slices(batches.map(|batch| batch.slice_bytes).sum());
-            let has_capacity = self.write_throttle.find_max_block_bytes().is_none()
-                && 2 * cost_us < MAX_BLOCK_COST_US
-                && 2 * list.compute_size() < self.write_throttle.compute_full_block_bytes();
+            let is_full = 2 * list.compute_size() >= self.write_throttle.compute_full_block_bytes();
+            self.pacer.observe_block_size(is_full);
+            let has_capacity =
+                self.write_throttle.find_max_block_bytes().is_none() && 2 * cost_us < MAX_BLOCK_COST_US && !is_full;
             self.leader_monitor.observe_commit(now.monotonic, has_capacity, &arrivals);
         }
         // Forks of certified blocks are obsolete. While the replica lags, the log holds the certified ones.
