@@ -6,7 +6,7 @@
 
 **Cause.** Since [connectors-7](connectors-7-signed-query-always-replayed.md), the `Replayed` of a copy was ignored while any attempt was open.
 
-**Fix.** An open attempt counts only if a byte has arrived from its member within the attempt timeout. A slow link keeps delivering bytes, and a
+**Fix.** An open attempt counts only if a byte has arrived from its member within the timeout for a silent member. A slow link keeps delivering bytes, and a
 paused member does not. The TypeScript client then signs a new query.
 
 **Test.** `replayed_copy_ends_a_relayed_read_whose_first_member_is_silent`. The test of connectors-7 modelled its slow link as a member that is silent

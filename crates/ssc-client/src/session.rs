@@ -28,7 +28,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use self::events::{EventLease, EventStreams};
 use self::member::Member;
-use self::pacing::{LatencyEstimate, RetryBudget};
+use self::pacing::{LatencyEstimate, MedianEstimate, RetryBudget};
 use self::sequence_map::SequenceMap;
 use crate::group_health::HealthTable;
 use crate::responder::{Responder, WakeOnDrop};
@@ -115,6 +115,8 @@ struct Operation {
     phase: Phase,
     /// The time of the one entry in `Session::timers` that is not stale.
     timer: Instant,
+    /// When the newest attempt times out even if its member delivers other replies.
+    attempt_deadline: Instant,
     attempt_count: u32,
     open_attempt_count: u32,
     timeout_count: u32,
@@ -166,6 +168,8 @@ pub(crate) struct Session {
     retry_queue: VecDeque<OperationId>,
     events: EventStreams,
     latency: LatencyEstimate,
+    /// Of updates and of reads.
+    median_latencies: [MedianEstimate; 2],
     budget: RetryBudget,
     restart: restart::Restart,
     /// Statements whose signature was verified, indexed by height modulo the length.
@@ -204,6 +208,7 @@ impl Session {
             retry_queue: VecDeque::new(),
             events: EventStreams::default(),
             latency: LatencyEstimate::default(),
+            median_latencies: Default::default(),
             budget: RetryBudget::new(now),
             restart: Default::default(),
             verified_statements: vec![None; CERTIFICATE_CACHE_SIZE],
@@ -303,6 +308,7 @@ impl Session {
             start_time: now,
             phase: Phase::Queued,
             timer: now,
+            attempt_deadline: now,
             attempt_count: 0,
             open_attempt_count: 0,
             timeout_count: 0,

@@ -632,3 +632,26 @@ async fn burst_of_large_requests_fails_no_request_of_any_flow() {
     let small_index = fixture.take_attempts().iter().position(is_small).unwrap();
     assert!(small_index <= 2, "{small_index} large requests were sent before the small one");
 }
+
+#[tokio::test]
+async fn updates_that_await_do_not_delay_the_resend_after_a_silent_member() {
+    for is_read in [false, true] {
+        let fixture = Fixture::new(1, ClientSettings::default());
+        let send_request = async || {
+            let action = if is_read { Action::Query(build_echo(1)) } else { Action::Update(build_echo(1)) };
+            fixture.client.submit(fixture.client.prepare_request(Some(&fixture.key), GroupId(0), action)).await.unwrap()
+        };
+        for _ in 0..100 {
+            send_request().await;
+        }
+        // They raise the timeout from the mean and the deviation above 3 s.
+        fixture.group.lock_script().next_behaviours = vec![Behaviour::Delay(Duration::from_secs(2)); 20];
+        fixture.group.lock_script().behaviours.fill(Behaviour::Stall);
+        fixture.spawn_updates(20).join_all().await;
+        fixture.group.lock_script().behaviours.fill(Behaviour::Echo);
+        fixture.group.lock_script().next_behaviours.push(Behaviour::Delay(Duration::from_secs(3)));
+        fixture.take_attempts();
+        send_request().await;
+        assert!(fixture.take_attempts().len() >= 2, "is_read = {is_read}");
+    }
+}

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Caps samples, so that a few invocations that await for a long time do not disable the timeout.
 const MAX_LATENCY_SAMPLE: Duration = Duration::from_secs(2);
+const MIN_MEDIAN_STEP: Duration = Duration::from_millis(1);
 
 const MAX_RETRY_TOKENS: f64 = 256.0;
 const RETRY_TOKENS_PER_SECOND: f64 = 50.0;
@@ -32,6 +33,24 @@ impl LatencyEstimate {
 
     pub(super) fn compute_timeout(&self) -> Duration {
         self.mean.map_or(INITIAL_ATTEMPT_TIMEOUT, |mean| 2 * mean + 4 * self.deviation)
+    }
+}
+
+/// A running estimate of the median latency. Unlike the mean, it ignores a minority of invocations that await.
+#[derive(Default)]
+pub(super) struct MedianEstimate(Option<Duration>);
+
+impl MedianEstimate {
+    pub(super) fn record_sample(&mut self, latency: Duration) {
+        let latency = latency.min(MAX_LATENCY_SAMPLE);
+        let median = self.0.unwrap_or(latency);
+        let step = MIN_MEDIAN_STEP.max(median / 16);
+        self.0 = Some(latency.clamp(median.saturating_sub(step), median + step));
+    }
+
+    /// Returns for how long a working member may deliver no reply while it holds a request.
+    pub(super) fn compute_silence_timeout(&self) -> Option<Duration> {
+        self.0.map(|median| 4 * median)
     }
 }
 

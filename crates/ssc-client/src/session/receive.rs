@@ -175,6 +175,8 @@ impl Session {
                 }
                 outcome => {
                     self.latency.record_sample(now - attempt.send_time);
+                    let is_read = self.operations[&id].submission.request.is_read_only();
+                    self.median_latencies[usize::from(is_read)].record_sample(now - attempt.send_time);
                     self.budget.record_completion();
                     if let Some(responder) = self.get_operation(id).submission.responders.proof.take() {
                         let _ = responder.send(CertifiedReplies {
@@ -230,10 +232,10 @@ impl Session {
                 && (self.operations[&id].submission.signer.is_some() || self.has_live_attempt(now, endpoint, id))
     }
 
-    /// Returns whether operation `id` has an open attempt at a member from which a byte has arrived within the attempt timeout.
+    /// Returns whether operation `id` has an open attempt at a member from which a byte has arrived within the silence timeout.
     fn has_live_attempt(&mut self, now: Instant, endpoint: &Endpoint, id: OperationId) -> bool {
         let (timeout, mut live_count) =
-            (self.compute_timeout_parts().0, self.operations[&id].open_attempt_count as usize);
+            (self.compute_silence_timeout(id), self.operations[&id].open_attempt_count as usize);
         for member in &mut self.members {
             if live_count > 0 && now >= member.update_receive_time(now, endpoint) + timeout {
                 live_count -= member.attempts.iter().filter(|(_, attempt)| attempt.operation == id).count();

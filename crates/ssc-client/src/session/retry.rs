@@ -193,11 +193,18 @@ impl Session {
     }
 
     /// Returns the timeout of a small attempt, and the most that a transfer adds to it.
-    pub(super) fn compute_timeout_parts(&self) -> (Duration, Duration) {
+    fn compute_timeout_parts(&self) -> (Duration, Duration) {
         // After f silent members, the request must still reach an honest one in time.
         let max_transfer_duration =
             self.settings.request_lifetime.min(self.settings.timeout) / self.get_witness_count();
         (self.latency.compute_timeout().max(self.settings.min_attempt_timeout), max_transfer_duration)
+    }
+
+    /// Returns the timeout of a small attempt of operation `id` at a member that delivers no reply at all.
+    pub(super) fn compute_silence_timeout(&self, id: OperationId) -> Duration {
+        let median = &self.median_latencies[usize::from(self.operations[&id].submission.request.is_read_only())];
+        let timeout = self.latency.compute_timeout().min(median.compute_silence_timeout().unwrap_or(Duration::MAX));
+        timeout.max(self.settings.min_attempt_timeout)
     }
 
     /// Returns until when the only open `attempt` at `member` waits because its request or its reply is in transfer. A copy
@@ -213,11 +220,15 @@ impl Session {
 
     fn set_attempt_timer(&mut self, now: Instant, id: OperationId) {
         let (base_timeout, max_upload_duration) = self.compute_timeout_parts();
+        let silence_timeout = self.compute_silence_timeout(id);
         let operation = self.get_operation(id);
         let upload_duration = TIMEOUT_PER_BYTE * operation.submission.request.get_payload_bytes() as u32;
         let timeout = base_timeout + upload_duration.min(max_upload_duration);
         let backed_off_timeout = timeout.saturating_mul(1 << operation.timeout_count.min(8)).min(MAX_ATTEMPT_TIMEOUT);
-        self.set_timer(now, id, backed_off_timeout.max(timeout));
+        let full_timeout = backed_off_timeout.max(timeout);
+        operation.attempt_deadline = now + full_timeout;
+        let delay = if operation.timeout_count == 0 { timeout - base_timeout + silence_timeout } else { full_timeout };
+        self.set_timer(now, id, delay);
     }
 
     pub(super) fn enqueue_operation(&mut self, now: Instant, id: OperationId) {
@@ -281,7 +292,7 @@ impl Session {
                 let attempt = &self.members[member].attempts[&tag];
                 match self.compute_transfer_deadline(endpoint, member, attempt).filter(|deadline| *deadline > now) {
                     Some(deadline) => self.set_timer(now, id, deadline - now),
-                    None => self.handle_attempt_timeout(now, endpoint, id, member, attempt.send_time),
+                    None => self.check_attempt(now, endpoint, id, member, attempt.send_time),
                 }
             }
             Phase::BackingOff => self.enqueue_operation(now, id),
@@ -291,6 +302,30 @@ impl Session {
                 }
                 self.set_timer(now, id, QUEUED_CHECK_INTERVAL);
             }
+        }
+    }
+
+    /// Times out the attempt of operation `id` at its deadline, or earlier if `member` is silent.
+    fn check_attempt(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        id: OperationId,
+        member: usize,
+        send_time: Instant,
+    ) {
+        let remaining_duration = self.operations[&id].attempt_deadline.saturating_duration_since(now);
+        if remaining_duration.is_zero() {
+            return self.handle_attempt_timeout(now, endpoint, id, member, send_time);
+        }
+        // A member may stop just after a reply to another request. Only a later request shows that.
+        let (silence_timeout, state) = (self.compute_silence_timeout(id), &self.members[member]);
+        let recent_time = now.checked_sub(silence_timeout).filter(|_| state.is_suspected());
+        let start_time = recent_time.unwrap_or(send_time).max(send_time);
+        if state.last_reply_time > Some(start_time) {
+            self.set_timer(now, id, silence_timeout.min(remaining_duration));
+        } else {
+            self.handle_attempt_timeout(now, endpoint, id, member, start_time);
         }
     }
 
