@@ -20,12 +20,12 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | Map keys that differ only in an absent and a null field may escape the check for colliding keys | Confirmed and fixed: [shapes-2](bugs/shapes-2-converted-keys-collide.md) |
 | On disks of 60 and 84 MB, an invocation that awaits 24 calls in turn failed with `StorageFull` halfway | Seen in 2 of 4 runs. Each suspension counts in full against the [allowance](../docs/disks.md), after which further ones failed. They now [wait](bugs/space-1-started-invocation-fails.md) |
 | With a fast clock and a rejected second request, `ssc call` may print only the second reference | Confirmed and [fixed](bugs/relay-12-call-prints-second-reference.md) |
-| An export failed with "snapshot has expired" during moves, and `ssc migrate` ran out of space with 130 MiB free | Seen once each |
+| An export failed with "snapshot has expired" during moves, and `ssc migrate` ran out of space with 130 MiB free | A move ends a snapshot, which the error now says. The other was seen once |
 | `ssc sim --seeds 300465` times out with 22 unanswered operations | Confirmed and fixed: [seed-2](bugs/seed-2-lagging-members-cover-stream-links.md) |
 | `ssc sim --seeds 302565` refuses a page of an import: "its index is 3; expected 0" | The simulator's client was wrong: [seed-3](bugs/seed-3-simulated-import-continues-after-rejection.md) |
 | Since sequel-4, each unpin by the owner of a namespace stores a record for 24 hours, which no limit seems to count | Confirmed and fixed: without its module, that record now needs space for growth (`unpins_of_missing_modules_need_space_for_growth`). An unpin that races with a growth may also miss the new group |
 | Correcting a backward clock step of about 50 s may count as a forward step; round trips above 800 ms between groups | Not tested |
-| After a power loss of all hosts at 10x, `ssc bench` counted one update of 73 million operations as unanswered | Seen in 1 of 3 runs. The client returned an error other than `Expired` or `Unavailable`, which the history does not record |
+| After a power loss of all hosts at 10x, `ssc bench` counted one update of 73 million operations as unanswered | Seen in 1 of 3 runs. The client returned an error other than `Expired` or `Unavailable`, which the history does not record. The report now [names it](bugs/lead-bench-omits-errors.md); not reproduced |
 | A large transfer from a member does not end its mark as silent | Confirmed and [fixed](bugs/transfer-does-not-end-silence.md) |
 | Skipped queries are missing from the balancer's samples | Only read |
 | An imported timer can round `f64` to `f32` | Confirmed and [fixed](bugs/lead-imported-timer-is-rounded.md) |
