@@ -84,6 +84,9 @@ A group sheds its own requests first, and with them their responses. That suffic
 the sources refuse them after 3 s. A source cannot tell at its ingress which requests will call that group. Slowing all of them would tie the cluster to its slowest group, and an earlier
 refusal of the calls would hit the backlog of a stall.
 
+`calls_to_a_group_that_cannot_keep_up_wait_for_at_most_a_second` is the expected failure. At half of the needed speed, a call had waited for 5.0 s after 10 s: the refusals start when the oldest one has waited for 3 s,
+and the calls that were accepted by then need twice that. A rule that bounds the wait at 1 s must refuse after 1 s of such a slowdown. Until then it sees the same as in a [slow period](#slow-periods) of 1 to 3 s, which must refuse nothing.
+
 ## Other workloads
 
 Three alternating runs, with and without the changes to admission, on a host with much steal time. They preceded the fix for slow disks. The hot group had 7 cores and 11 sources.

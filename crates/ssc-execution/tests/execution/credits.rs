@@ -29,6 +29,26 @@ fn excess_calls_are_refused_at_the_sender() {
     cluster.finish_test();
 }
 
+/// The expected failure of slow-destination. The destination that takes all calls is the control.
+#[test]
+#[should_panic(expected = "at half of the speed")]
+fn calls_to_a_group_that_cannot_keep_up_wait_for_at_most_a_second() {
+    for is_slow in [false, true] {
+        let (mut cluster, [caller, callee]) = Cluster::with_services(build_limits(), [0, 1]);
+        cluster.max_slice_bytes = if is_slow { 1 } else { usize::MAX };
+        let mut max_lag_ms = 0;
+        for round in 0..10_000 / BLOCK_INTERVAL_MS {
+            cluster.groups[1].is_down = is_slow && round % 2 == 1;
+            cluster.submit_update(&caller, "append_to_all", ([&callee], 1));
+            cluster.run_rounds(1);
+            let streams = cluster.groups[0].replica.executor.list_streams(cluster.time);
+            max_lag_ms = streams.iter().map(|stream| stream.lag_ms).fold(max_lag_ms, u64::max);
+        }
+        let speed = if is_slow { "half of the speed" } else { "full speed" };
+        assert!(max_lag_ms <= 1000, "at {speed}, a call waits for {max_lag_ms} ms");
+    }
+}
+
 #[test]
 fn dropped_refused_calls_count_as_one_way_failures_but_dropped_refused_sleeps_do_not() {
     let (mut cluster, [caller, callee]) = Cluster::with_services(build_limits(), [0, 1]);
