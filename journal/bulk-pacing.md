@@ -8,13 +8,14 @@ At 5 Mbit/s in both directions, a burst of large updates stopped a group for up 
 ## Design
 
 A replica has a budget of bytes per direction. When half of it is spent, it sends a probe to its peers, which passes the same queues. Their answers refill it. It doubles while that
-round is short, and halves at a queue of 45 ms. The first 8 KiB of each message are free. Clients wait for credit out of the inbound budget, if both sides name that in their hellos.
+round is short, and halves at a queue of 45 ms. The first 8 KiB of each message are free. Clients and other groups wait for credit out of the inbound budget, if both sides name that in their hellos.
+A batch of 128 KiB of slices is [paced](paced-batches.md) like one of large requests.
 
 | Option | Verdict |
 |---|---|
 | Each client paces itself by its own delay | Not built. It cannot tell the queue of other clients from jitter, and jitter would hold it at its smallest window |
 | A small TCP receive window | Not built. The first 64 KiB are advertised before the connection is accepted, and a clamp on the listener fixes the window scale for good |
-| Credit between groups too | Not built. A grant can wait behind a message that itself waits for credit, on both sides |
+| Credit between groups too | Built last. A grant can wait behind a message that itself waits for credit, on both sides, so such a message is exempt |
 | **The round trip within the group as the only signal** | It is the delay that matters, and no slow or distant client can throttle another one |
 
 ## What failed
@@ -24,6 +25,8 @@ round is short, and halves at a queue of 45 ms. The first 8 KiB of each message 
 | Jitter is the third late round at the smallest budget. The budget quadruples, and grows after two late rounds that TCP has not seen | 3.0, 4.0; 10, 12. Members took each other's queues for jitter, and TCP's smoothed time trails a new queue |
 | Jitter is a median of many rounds. The budget doubles, and only with slack or after four such rounds | 2.5; 1.5. But the replies took 21 s instead of 11: clients timed out and fetched 3.6 times the bytes |
 | **Also, a client's only attempt at a member does not time out during its transfer** | 2.7; 0.5 |
+
+With 4 calls of 500 KB from a second group, budgets alone left small updates at 25 s, and paced batches of slices at 17 s. The sender does not see the queue before its recipient, so that took credit.
 
 The median first needed consecutive rounds at the smallest budget. Under jitter, lucky rounds kept interrupting them, and 4 MB took 69 round trips in the model of `bulk_budget.rs`.
 
@@ -47,5 +50,6 @@ The median first needed consecutive rounds at the smallest budget. Under jitter,
 
 - Many requests below 8 KiB are not paced. `many_requests_below_the_paced_size_on_slow_links_do_not_hold_up_small_ones` is the expected failure. Their batches are the main path, where
   an acknowledgement per batch and peer would add packets to every block.
-- Clients of version 4 ignore credit. A fast group is not paced by the link to a slow one.
+- Batches of less than 128 KiB of slices are not paced either, and a slow stream is [taken over](../crates/ssc-messaging/src/streams.md#limits), so the links carry it four to six times.
+- Clients and groups of version 4 ignore credit.
 - A burst that takes longer than the lifetime of its requests still expires in part, and clients still send copies.

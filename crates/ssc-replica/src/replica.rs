@@ -100,7 +100,7 @@ pub struct Replica {
     pacer: Pacer,
     write_throttle: WriteThrottle,
     load_balancer: LoadBalancer,
-    paced_batches: PacedBatches<(Arc<Batch>, BatchedRequests)>,
+    paced_batches: PacedBatches<(Arc<Batch>, Option<BatchedRequests>)>,
     leader_streams: LeaderStreams,
     leader_monitor: LeaderMonitor,
 

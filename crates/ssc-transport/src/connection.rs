@@ -145,11 +145,11 @@ pub(crate) struct Connection {
     pub(crate) is_waiting_for_budget: bool,
     /// The probes that the remote member has not answered.
     pub(crate) open_probe_count: u32,
-    /// Set at a client whose replica grants credit: the paced bytes that it may send.
+    /// Set if the remote side grants credit: the paced bytes that it has allowed.
     pub(crate) credit_bytes: Option<usize>,
-    /// At a client, when credit or paced bytes last arrived.
+    /// Beside `credit_bytes`, when credit or paced bytes last arrived.
     pub(crate) transfer_time: Option<std::time::Instant>,
-    /// Set at a replica if the remote side supports credit.
+    /// Set if the remote side waits for credit.
     pub(crate) granted_credit: Option<UploadCredit>,
 }
 
@@ -309,9 +309,9 @@ impl Connection {
                 (Some(Frame::Message(hello)), None) => {
                     let registry = context.history.get_registry();
                     let hello = decode_hello(registry.cluster, context.rules.0, &hello)?;
-                    match context.identity {
-                        None => self.credit_bytes = hello.supports_credit().then_some(0),
-                        Some(_) => self.granted_credit = hello.supports_credit().then(UploadCredit::default),
+                    if hello.supports_credit() && !context.is_member(hello.replica.map(|(id, _)| Remote::Replica(id))) {
+                        self.credit_bytes = hello.replica.map(|_| 0);
+                        self.granted_credit = context.identity.map(|_| UploadCredit::default());
                     }
                     let Hello { replica, mut position, version, .. } = hello;
                     let (replica, fingerprint) = replica.unzip();
@@ -414,8 +414,11 @@ impl Connection {
 
     /// See [`UploadCredit::poll_demand`].
     pub(crate) fn poll_credit_demand(&mut self, max_window_bytes: Option<usize>) -> bool {
-        let (received_bytes, is_uploading) =
-            (self.decoder.paced_bytes, self.decoder.get_buffered_bytes() > UNPACED_BYTES);
+        let received_bytes = self.decoder.paced_bytes;
+        // Another group gets credit ahead of its next large message. A client may send no further one.
+        let is_uploading = self.decoder.get_buffered_bytes() > UNPACED_BYTES
+            || (self.remote != Some(Remote::Client)
+                && self.granted_credit.as_ref().is_some_and(|credit| credit.received_bytes < received_bytes));
         self.granted_credit
             .as_mut()
             .is_some_and(|credit| credit.poll_demand(received_bytes, is_uploading, max_window_bytes))

@@ -435,11 +435,14 @@ impl Endpoint {
         self.write_connection_within(id, if is_first { self.pacing.budgets.outbound.remaining_bytes } else { 0 });
     }
 
-    /// A replica spends up to `budget_bytes` of its outbound budget, and a client its credit.
+    /// Spends the credit of the connection and, at a replica, up to `budget_bytes` of the outbound budget.
     fn write_connection_within(&mut self, id: ConnectionId, budget_bytes: usize) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        let is_replica = self.local_replica.is_some();
-        let allowed_bytes = if is_replica { budget_bytes } else { connection.credit_bytes.unwrap_or(usize::MAX) };
+        let budget_bytes = if self.local_replica.is_some() { budget_bytes } else { usize::MAX };
+        // A message that holds up a grant needs no credit, because the remote side may hold up its own grant in the same way.
+        let exempt_bytes = if connection.queue.has_queued_credit() { connection.queue.get_paced_bytes() } else { 0 };
+        let allowed_bytes =
+            connection.credit_bytes.map_or(budget_bytes, |bytes| budget_bytes.min(bytes.max(exempt_bytes)));
         let mut allowance = Allowance::new(allowed_bytes, self.context.is_member(connection.remote));
         if !connection.is_write_blocked
             && !self.partition.cuts_remote(connection.remote)
@@ -447,13 +450,14 @@ impl Endpoint {
         {
             return self.fail_connection(id, error);
         }
-        if is_replica {
-            self.pacing.budgets.outbound.remaining_bytes -= allowed_bytes - allowance.bytes;
-            if allowance.is_exceeded && !std::mem::replace(&mut connection.is_waiting_for_budget, true) {
+        let spent_bytes = allowed_bytes - allowance.bytes;
+        connection.credit_bytes = connection.credit_bytes.map(|bytes| bytes.saturating_sub(spent_bytes));
+        if self.local_replica.is_some() {
+            self.pacing.budgets.outbound.remaining_bytes -= spent_bytes;
+            let lacks_budget = allowance.is_exceeded && spent_bytes == budget_bytes;
+            if lacks_budget && !std::mem::replace(&mut connection.is_waiting_for_budget, true) {
                 self.pacing.waiting_writers.push_back(id);
             }
-        } else if let Some(credit_bytes) = &mut connection.credit_bytes {
-            *credit_bytes = allowance.bytes;
         }
         self.account_buffers(id);
     }

@@ -18,14 +18,14 @@ pub(crate) const CLIENT_LIMIT_CODE: u32 = FIRST_CONTROL_CODE + 4;
 /// Between members: starts a round of the [budgets](crate::bulk_budget), and answers that.
 pub(crate) const PROBE_CODE: u32 = FIRST_CONTROL_CODE + 5;
 pub(crate) const PROBE_ANSWER_CODE: u32 = FIRST_CONTROL_CODE + 6;
-/// To a client: the first grants [`CREDIT_UNIT_BYTES`], and each further one twice as much as its predecessor.
+/// To a client or another group: the first grants [`CREDIT_UNIT_BYTES`], and each further one twice as much as its predecessor.
 const CREDIT_CODES: std::ops::Range<u32> = FIRST_CONTROL_CODE + 0x10..FIRST_CONTROL_CODE + 0x20;
 pub(crate) const CREDIT_UNIT_BYTES: usize = 1 << 10;
 /// The bytes at the start of each message that need neither budget nor credit. The others are *paced*.
 pub(crate) const UNPACED_BYTES: usize = 8 << 10;
 
 /// Yields the codes that together grant `credit_bytes`.
-pub(crate) fn iter_credit_codes(credit_bytes: usize) -> impl Iterator<Item = u32> {
+fn iter_credit_codes(credit_bytes: usize) -> impl Iterator<Item = u32> {
     CREDIT_CODES.filter(move |code| decode_credit_bytes(*code).is_some_and(|bytes| credit_bytes & bytes != 0))
 }
 
@@ -170,6 +170,20 @@ impl SendQueue {
             Priority::High => self.high.push_back(frame),
             Priority::Bulk => self.bulk.push_back(frame),
         }
+    }
+
+    /// Queues a grant of `credit_bytes` before all other frames.
+    pub(crate) fn push_credit(&mut self, credit_bytes: usize) {
+        iter_credit_codes(credit_bytes).for_each(|code| self.high.push_front(Frame::Control(code)));
+    }
+
+    pub(crate) fn has_queued_credit(&self) -> bool {
+        matches!(self.high.front(), Some(Frame::Control(code)) if CREDIT_CODES.contains(code))
+    }
+
+    /// Returns the paced bytes of the message whose transmission has started.
+    pub(crate) fn get_paced_bytes(&self) -> usize {
+        self.paced_bytes
     }
 
     /// Moves the next bytes of the stream to `output` until it holds about `limit` bytes. Between two frames,

@@ -16,7 +16,7 @@ pub const OLDEST_PEER_VERSION: u16 = 4;
 pub(crate) const MAX_HELLO_BYTES: usize = 1024 + 7 * MAX_GROUP_COUNT;
 
 const MAGIC: &[u8; 3] = b"ssc";
-/// If both sides set it, a replica grants credit to its client, which waits for that.
+/// If both sides set it, a replica grants credit to a client or to a replica of another group, which waits for that.
 const CREDIT_FLAG: u8 = 1;
 
 /// The execution rules of a replica: its protocol version and its execution fingerprint.

@@ -1,4 +1,4 @@
-//! The broadcast of batches of large requests, which must not delay the votes on a slow link.
+//! The broadcast of batches of large requests or slices, which must not delay the votes on a slow link.
 //!
 //! The origin sends such a batch in *parts*, under a [window](super::send_window) per peer. So no queue in the kernel or the
 //! network grows long, and other messages pass between the parts.
@@ -141,6 +141,11 @@ impl<T> PacedBatches<T> {
 
     pub fn is_sending(&self) -> bool {
         !self.queue.is_empty()
+    }
+
+    /// Iterates over the contexts of the own batches that have yet to leave.
+    pub fn iter_contexts(&self) -> impl Iterator<Item = &T> {
+        self.queue.iter().map(|(_, context)| context)
     }
 
     /// Returns whether `peer` sends or has just sent a batch in several parts, which explains a delay of its messages.

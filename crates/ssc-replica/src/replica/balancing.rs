@@ -179,7 +179,10 @@ impl Replica {
         let leader_carrier = (status.leader, self.leader_streams.get_pair_count().into());
         self.exchange.set_preferred_carriers(&[leader_carrier, previous_carrier.unwrap_or_default()]);
         let max_block_interval = MIN_STALL_DURATION + STALL_PREPARE_LATENCY_COUNT * self.pacer.get_prepare_latency();
-        if self.is_execution_delayed() || now.monotonic > self.availability.last_progress_time + max_block_interval {
+        if self.is_execution_delayed()
+            || self.is_sending_slices()
+            || now.monotonic > self.availability.last_progress_time + max_block_interval
+        {
             self.exchange.observe_stall(now);
         }
     }

@@ -21,7 +21,7 @@ use crate::ingress::own_batch::{CheckedRequest, OwnBatchJob, OwnBatchResult};
 use crate::ingress::request_queue::{FlowId, QueuedRequest};
 use crate::ingress::waiters::Waiter;
 
-/// The size of the uncertified own slices up to which slices share a batch with requests.
+/// The size of the uncertified own slices up to which slices share a batch with requests. A batch of slices of this size is paced.
 const MAX_SHARED_SLICE_BYTES: usize = 128 << 10;
 /// The size above which the transfer of a request may stall a group with slow links.
 const LARGE_REQUEST_BYTES: usize = 128 << 10;
@@ -174,7 +174,8 @@ impl Replica {
         }
         self.update_admission(now);
         let batch_cost_us = self.clients.admission.get_batch_cost_us();
-        let has_slices = self.exchange.has_slices() && self.pool.has_own_slice_capacity();
+        // A slice that overtook a paced one of its stream would leave a gap.
+        let has_slices = self.exchange.has_slices() && self.pool.has_own_slice_capacity() && !self.is_sending_slices();
         let (queue, has_capacity) = (&self.clients.request_queue, self.clients.admission.has_batch_capacity());
         let has_requests = has_capacity && queue.has_unpaced_request();
         let has_paced_requests = has_capacity && !self.paced_batches.is_sending() && queue.has_paced_request();
@@ -263,8 +264,8 @@ impl Replica {
         }
         result.invalid_slices.iter().for_each(|slice| self.exchange.handle_invalid_slice(now, slice));
         if let Some(batch) = result.batch {
-            if is_paced && let Some(requests) = result.batched_requests {
-                self.paced_batches.push_batch(now.monotonic, batch.encoded.clone(), (batch, requests));
+            if is_paced || (result.batched_requests.is_none() && batch.encoded.len() >= MAX_SHARED_SLICE_BYTES) {
+                self.paced_batches.push_batch(now.monotonic, batch.encoded.clone(), (batch, result.batched_requests));
                 return self.send_batch_parts(now);
             }
             self.broadcast_batch(now, batch);

@@ -31,11 +31,17 @@ impl Replica {
                 self.outbox.track_sent_batch(peer, &batch.digest, batch.encoded.len());
             }
             self.pool.insert(now.monotonic, self.config.id.member, batch);
-            self.clients.admission.insert_batch(now.monotonic, requests);
+            if let Some(requests) = requests {
+                self.clients.admission.insert_batch(now.monotonic, requests);
+            }
         }
         if let Some(deadline) = self.paced_batches.get_deadline() {
             self.wake_at(deadline);
         }
+    }
+
+    pub(super) fn is_sending_slices(&self) -> bool {
+        self.paced_batches.iter_contexts().any(|(_, requests)| requests.is_none())
     }
 
     /// Drops the queued large requests that the certified block `key` contains. Their clients have timed out at another member.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | To a client or to another group, beyond the first [`UNPACED_BYTES`](crate::frame::UNPACED_BYTES) of a message | The outbound budget |
 //! | A larger [`Priority::Bulk`] message to a member. It is never interrupted, because votes wait for its end | The outbound budget |
-//! | From a client, beyond the first bytes of a message | Credit, which the replica grants out of the inbound budget |
+//! | From a client or another group, beyond the first bytes of a message | Credit, which the replica grants out of the inbound budget |
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -13,7 +13,7 @@ use ssc_types::JOINING_MEMBER_OFFSET;
 
 use super::Endpoint;
 use crate::bulk_budget::{BulkBudgets, RoundTripTimes};
-use crate::frame::{CREDIT_UNIT_BYTES, Frame, PROBE_CODE, iter_credit_codes};
+use crate::frame::{CREDIT_UNIT_BYTES, Frame, PROBE_CODE};
 use crate::loss_meter::read_round_trip_times;
 use crate::{ConnectionId, Priority, Remote};
 
@@ -28,7 +28,7 @@ pub(super) struct BulkPacing {
     pub(super) peers: Vec<ConnectionId>,
     /// The connections that wait for the outbound budget.
     pub(super) waiting_writers: VecDeque<ConnectionId>,
-    /// The clients that wait for credit.
+    /// The connections whose remote sides wait for credit.
     pub(super) waiting_uploaders: VecDeque<ConnectionId>,
     /// Whether a round has met a queue since the last round without one.
     has_queue: bool,
@@ -64,13 +64,13 @@ impl Endpoint {
                 }
                 self.finish_due_round();
             }
-            Some(Remote::Client) => {
+            Some(_) => {
                 let max_window_bytes = self.pacing.has_queue.then(|| self.pacing.budgets.inbound.get_size());
                 if connection.poll_credit_demand(max_window_bytes) {
                     self.pacing.waiting_uploaders.push_back(id);
                 }
             }
-            _ => {}
+            None => {}
         }
     }
 
@@ -132,8 +132,7 @@ impl Endpoint {
         let Some(credit) = &mut connection.granted_credit else { return };
         let granted_bytes = credit.grant_bytes(*remaining_bytes);
         *remaining_bytes -= granted_bytes;
-        iter_credit_codes(granted_bytes)
-            .for_each(|code| connection.queue.push_frame(Frame::Control(code), Priority::High));
+        connection.queue.push_credit(granted_bytes);
         self.write_connection_within(id, 0);
     }
 }

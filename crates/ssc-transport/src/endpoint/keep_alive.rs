@@ -33,7 +33,8 @@ impl Endpoint {
         let (mut idle_connections, mut silent_dials, mut failures) = (Vec::new(), Vec::new(), Vec::new());
         for (&id, connection) in &mut self.connections {
             connection.idle_ticks += 1;
-            // A client cannot send a keep-alive within a message.
+            connection.granted_credit.iter_mut().for_each(|credit| credit.shrink_window());
+            // The remote side cannot send a keep-alive within a message.
             connection.silent_ticks +=
                 u32::from(connection.granted_credit.as_ref().is_none_or(|credit| !credit.is_waiting));
             if connection.remote.is_none() {

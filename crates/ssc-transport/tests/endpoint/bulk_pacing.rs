@@ -77,3 +77,35 @@ fn concurrent_messages_of_random_sizes_arrive_intact_also_after_the_loss_of_the_
         }
     }
 }
+
+#[test]
+fn two_groups_exchange_large_messages_under_the_credit_of_their_recipients() {
+    let (mut registry, keys) = deal_cluster(&[4, 1], |_| String::new(), [1; 32]);
+    let mut server = Side::new(&registry, Some((SERVER, &keys[0][0].identity)), EndpointSettings::default());
+    let address = server.endpoint.listen(([127, 0, 0, 1], 0).into()).unwrap();
+    registry.groups[0].members[0].address = address.to_string();
+    let other_id = ReplicaId { group: GroupId(1), member: 0 };
+    let mut other = Side::new(&registry, Some((other_id, &keys[1][0].identity)), EndpointSettings::default());
+    let mut fixture = Fixture { registry, keys: keys[0].clone(), address, server };
+    let mut peer = fixture.create_peer(EndpointSettings::default());
+    fixture.connect(&mut peer);
+    let (other_id, server_id) = fixture.connect(&mut other);
+    let message = Bytes::from(vec![7; MESSAGE_BYTES]);
+    other.endpoint.send(other_id, message.clone(), Priority::High);
+    // The sender has no peers, and so no budget. The peer of the recipient does not run.
+    let mut round_count = 0;
+    fixture.run_until(&mut other, |_, server| {
+        round_count += usize::from(server.endpoint.get_received_bytes(server_id) > 20_000);
+        round_count == 50
+    });
+    assert!(fixture.server.endpoint.get_received_bytes(server_id) < MESSAGE_BYTES as u64 / 4);
+    for _ in 0..5 {
+        other.endpoint.send(other_id, message.clone(), Priority::High);
+        fixture.server.endpoint.send(server_id, message.clone(), Priority::High);
+    }
+    fixture.run_until(&mut other, |other, server| {
+        peer.run_round();
+        other.list_messages() == [&message; 5] && server.list_messages() == [&message; 6]
+    });
+    assert!(other.find_error().is_none() && fixture.server.find_error().is_none());
+}

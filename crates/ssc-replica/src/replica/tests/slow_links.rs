@@ -278,6 +278,25 @@ fn only_the_batches_of_certified_blocks_are_served_with_bulk_priority() {
     }
 }
 
+#[test]
+fn a_large_batch_without_requests_is_paced_and_holds_back_further_slices() {
+    for (argument_bytes, is_paced) in [(100_000, false), (1 << 20, true)] {
+        let mut group = Group::start();
+        let (now, request) = (group.get_now(), group.build_query(argument_bytes));
+        // Only the absence of waiting requests marks a batch of slices.
+        let requests = vec![(request.compute_id(group.replicas[1].config.registry.cluster, GroupId(0)), request)];
+        let batch = Some(Arc::new(Batch::encode(0, Payload { requests, ..Payload::default() })));
+        let (requests, invalid_slices) = (Vec::new(), Vec::new());
+        let result =
+            crate::ingress::own_batch::OwnBatchResult { batch, batched_requests: None, requests, invalid_slices };
+        group.replicas[1].clients.batch_job_count += 1;
+        group.replicas[1].handle_own_batch(now, result);
+        assert_eq!(group.replicas[1].is_sending_slices(), is_paced);
+        assert!(group.run_until(SECOND, |group| (0..4).all(|member| group.get_height(member) == 1)));
+        assert!(!group.replicas[1].is_sending_slices());
+    }
+}
+
 /// The expected failure of the remainder of slow-links. The requests of 10,000 bytes above are the control.
 #[test]
 #[should_panic(expected = "argument_bytes: 7500")]
