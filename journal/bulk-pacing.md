@@ -34,11 +34,18 @@ The median first needed consecutive rounds at the smallest budget. Under jitter,
 
 `experiments/slow-links --both-ways`, on 32 cores with a load average of 60 to 170. The new build had the `dev` profile, and the old one was optimized. Each entry is one burst.
 
-| Burst | Before: slowest small update; view changes; failed large ones | After |
+| Burst | Before: slowest small update in s; view changes; failed large ones | After |
 |---|---|---|
-| 30 updates of 100 KB | 6.7, 15 s; 3, 3; 19, 24 | 2.7 s; 1; 2 |
-| 9 updates of 512 KiB | 14, 30 s; 3, 6; 4, 9 | 1.9 s; 0; 3 |
-| 12 replies of 900 KB | 9.8 s; 5; 0 | 0.5 s; 0; 0 |
+| 30 updates of 100 KB | 6.7, 15; 3, 3; 19, 24 | 2.7, 1.9, 3.3; 1, 1, 1; 2, 0, 6 |
+| 9 updates of 512 KiB | 14, 30; 3, 6; 4, 9 | 1.9, 1.9, 4.5; 0, 1, 4; 3, 3, 6 |
+| 12 replies of 900 KB | 9.8; 5; 0 | 0.5, 0.7, 1.3; 0, 1, 0; 0 |
+| 4 calls of 500 KB from a second group | 30; 8; 0 | 2.9, 12, 4.1; 1, 2, 0; 0 |
+| 40 calls of 50 KB | Not run | 6.2, 8.0; 2, 2; 0 |
+
+No small update failed afterwards. **The target of 1 s is still missed.** The large replies took 10 to 15 s instead of 11. With only the sending side limited, three bursts had no view change and at most 0.94 s, as before.
+
+**Fast links.** Two groups of 4 ran in three alternating pairs, with and without pacing in the same build. In `large_arguments.toml` at 0.4 times its rate, the p50 / p99 of `chat` were 91 / 405, 51 / 176 and 43 / 130 ms
+without, and 96 / 367, 46 / 309 and 40 / 123 ms with it. `room_flood.toml` at 26,000 calls/s had no refusal either way. The noise of the machine would hide a small cost, and no run was saturated.
 
 ## Cost
 
