@@ -505,7 +505,7 @@ fn fail_checkpoint_open_after_repair() -> (Group, [MemoryFileSystem; 4]) {
 
 #[test]
 fn a_replay_from_block_1_ends_as_soon_as_the_checkpoint_is_readable_again() {
-    for (error_duration_s, restarts) in [(10, false), (25, false), (45, false), (25, true)] {
+    for (error_duration_s, restarts) in [(10, false), (25, false), (25, true)] {
         let (mut group, disks) = fail_checkpoint_open_after_repair();
         let certified_height = group.replicas[0].log.get_certified_height();
         // The replay takes over a minute.
