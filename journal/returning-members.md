@@ -31,13 +31,13 @@ executes for less than two thirds of its time loses no throughput.
 
 ## Other limits than fuel
 
-`experiments/returning-member` ran real processes on a crowded machine, once per cell. Cells are the time until the member serves after 30 s away.
+`experiments/returning-member` ran real processes on a crowded machine, once per figure. They are the time until the member serves after 30 s away.
 
 | Blocks are limited by | Before | After | Cause and change |
 |---|---|---|---|
-| Log bytes | 9 s | Not run | The log is trimmed, so the member syncs |
-| State bytes | 74 s | 10 s | The replay waited for checkpoints, which its meter left out, so it never tried a sync. Those waits now count |
-| Disk reads | 82 s | 35 s | Cold caches raised the lag for over 5 s after the sync, which ended the credit for good. That timeout now starts after the missed execution time, up to 25 s |
+| Log bytes | 9 s | 17 s | It syncs 24 MB before and 53 MB after, at 10 MB/s. One pair does not show whether that is chance |
+| State bytes | 74 s | 10, 12 s | The replay waited for checkpoints, which its meter left out, so it never tried a sync. Those waits now count |
+| Disk reads | 82 s | 35, 25 s | Cold caches raised the lag for over 5 s after the sync, which ended the credit for good. That timeout now starts after the missed execution time, up to 25 s |
 
 With equal disks that limit the group, the member then kept the lag of one checkpoint in `a_member_catches_up_with_a_group_whose_blocks_wait_for_checkpoints`. Waits for the disk now earn idle time too, which
 is spent only while the disk has no work. At any other time it would only replace a wait.
