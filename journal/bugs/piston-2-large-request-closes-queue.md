@@ -8,6 +8,9 @@
 
 **Fix.** A flow that would be admitted if no other flow held more than it does is refused only at the limit without an overload, which still bounds the queue.
 
+The tester "sextant" showed that this share was only 10 signed requests at the smallest window, which a client with 20 updates/s exceeded on a starved host (sextant-4).
+So while a large request is queued, the flows share at least the cost of the largest one, for admission and for expiry.
+
 **Test.** `requests_above_the_limit_of_an_overload_leave_a_light_flow_its_share`.
 
 **Cost.** During an overload, each of many flows can queue one request, which may then expire instead of being refused at once.

@@ -129,8 +129,9 @@ struct PollBackoff {
 }
 
 impl PollBackoff {
-    fn record_grant(&mut self, now: Instant, generation: EventGeneration) {
-        if std::mem::replace(&mut self.generation, generation) != generation {
+    fn record_grant(&mut self, now: Instant, generation: EventGeneration, has_lease: bool) {
+        // The reserved lease of a lagging subscriber also ends at once if its first batch is evicted.
+        if std::mem::replace(&mut self.generation, generation) != generation || !has_lease {
             self.short_lease_count = 0;
         }
         (self.grant_time, self.retry_time) = (Some(now), None);
@@ -243,7 +244,7 @@ impl Subscription {
         self.is_lagging = lease.is_none() && grant.lease_end.is_none() && !is_ambiguous;
         self.reservation.take_if(|_| !self.is_lagging);
         let EventBatch { generation, first_index, events } = grant.backlog;
-        self.backoff.record_grant(Instant::now(), generation);
+        self.backoff.record_grant(Instant::now(), generation, grant.lease_end.is_some());
         let expected_index = start_index.unwrap_or(first_index);
         if self.service_id.replace(generation.service_id).is_some_and(|id| id != generation.service_id) || is_ambiguous
         {
@@ -309,12 +310,12 @@ mod tests {
     use super::*;
 
     /// Returns the number of grants in one minute, if each takes 10 ms and its lease lasts `lease_ms`.
-    fn count_grants(lease_ms: u64, is_revoked: bool) -> u32 {
+    fn count_grants(lease_ms: u64, is_revoked: bool, has_lease: bool) -> u32 {
         let (mut backoff, start_time) = (PollBackoff::default(), Instant::now());
         let (mut now, mut grant_count, mut generation) = (start_time, 0, EventGeneration::default());
         while now < start_time + Duration::from_secs(60) {
             now += Duration::from_millis(10);
-            backoff.record_grant(now, generation);
+            backoff.record_grant(now, generation, has_lease);
             now += Duration::from_millis(lease_ms);
             backoff.record_lease_end(now);
             (now, grant_count) = (backoff.retry_time.unwrap_or(now), grant_count + 1);
@@ -327,8 +328,9 @@ mod tests {
 
     #[test]
     fn only_leases_that_end_at_once_without_a_revocation_delay_the_next_grant() {
-        assert!((10..30).contains(&count_grants(0, false)));
-        assert_eq!(count_grants(0, true), 6000);
-        assert_eq!(count_grants(990, false), 60);
+        assert!((10..30).contains(&count_grants(0, false, true)));
+        assert_eq!(count_grants(0, true, true), 6000);
+        assert_eq!(count_grants(0, false, false), 6000, "reserved leases delay a lagging subscriber");
+        assert_eq!(count_grants(990, false, true), 60);
     }
 }

@@ -8,7 +8,9 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use ssc_types::{FlowIndex, MIN_PACED_REQUEST_BYTES, MonotonicTime, Request, RequestId, ServiceName};
+use ssc_types::{
+    FlowIndex, MAX_PAYLOAD_BYTES, MIN_PACED_REQUEST_BYTES, MonotonicTime, Request, RequestId, ServiceName,
+};
 
 use crate::dissemination::batch::estimate_cost_us;
 use crate::ingress::client_sink::ClientId;
@@ -119,9 +121,14 @@ impl RequestQueue {
     pub fn admits_request(&self, id: FlowId, max_flow_cost_us: u64, full_flow_cost_us: u64) -> bool {
         let is_within_share = || {
             let flow_cost_us = self.flows.get(&id).map_or(0, |flow| flow.cost_us);
-            (self.flows.len() as u64 + 1) * flow_cost_us < max_flow_cost_us.saturating_mul(2)
+            (self.flows.len() as u64 + 1) * flow_cost_us < self.raise_shared_cost_us(max_flow_cost_us.saturating_mul(2))
         };
         self.has_capacity(id, max_flow_cost_us) || is_within_share() && self.has_capacity(id, full_flow_cost_us)
+    }
+
+    /// Returns the cost that the flows share. One large request may exceed `cost_us`, so beside one they share the cost of the largest.
+    fn raise_shared_cost_us(&self, cost_us: u64) -> u64 {
+        if self.has_paced_request() { cost_us.max(estimate_cost_us(1, MAX_PAYLOAD_BYTES)) } else { cost_us }
     }
 
     pub fn push_request(&mut self, id: FlowId, queued: QueuedRequest) {
@@ -153,7 +160,7 @@ impl RequestQueue {
         if time <= self.min_admission_time {
             return expired;
         }
-        let share_us = batch_cost_us / self.turns.len().max(1) as u64;
+        let share_us = self.raise_shared_cost_us(batch_cost_us) / self.turns.len().max(1) as u64;
         self.turns.retain(|id| {
             let flow = self.flows.get_mut(id).expect("each turn has a flow");
             if flow.cost_us <= share_us {
@@ -338,7 +345,7 @@ mod tests {
         const OVERLOAD_COST_US: u64 = 350;
         let build_id =
             |client| FlowId { client: ClientId(client), index: 0, is_for_dominant_service: false, is_large: false };
-        for (heavy_count, expected_light_count) in [(1, 47), (3, 28), (11, 0)] {
+        for (heavy_count, expected_light_count) in [(1, 275), (3, 165), (11, 0)] {
             let mut queue = RequestQueue::default();
             (1..=heavy_count).for_each(|client| assert_eq!(offer_queries(&mut queue, 0, client, 1, 500_000), 1));
             let mut light_count = 0;
@@ -347,6 +354,8 @@ mod tests {
             }
             assert_eq!(light_count, expected_light_count);
             assert!(!queue.admits_request(build_id(1), OVERLOAD_COST_US, MAX_FLOW_COST_US));
+            let expired = queue.remove_expired(Duration::MAX, true, OVERLOAD_COST_US);
+            assert!(expired.iter().all(|(flow, _)| *flow != build_id(0)));
         }
     }
 
