@@ -15,11 +15,18 @@
 | **Insert candidates, and take the one that is omitted again** | Chosen. It needs nothing but decoding and encoding |
 
 **Fix.** The schema query returns each item with its omitted values. The candidates are null, the booleans, -1 to 23, the empty strings and collections, and the unit variants. They are tried once per field and query, on a copy of the item
-with one element per collection. One more decoding confirms all insertions. An item with any other omitted value needs `--unchecked-field`. So does an omitted struct: the first version took `{}` for its value, which hid its own defaults.
+with one element per collection. An item with any other omitted value needs `--unchecked-field`. So does an omitted struct: the first version took `{}` for its value, which hid its own defaults.
+
+The tester "trowel" found three faults in the first version:
+
+- **trowel-1.** It cached values by the names of the struct and the field, and confirmed only those that were not null. Two variants of a tagged enum shared a value. The key now covers the enclosing type, the tag and all field names.
+- **trowel-2.** It tried null first, which some fields read as their default, and saw no omitted element of a tuple. Null is now last, and a tuple that is encoded too short counts as unknown.
+- **trowel-3.** Its searches by name and its confirming decode made 3,000 small rows exceed the fuel. The key is now a hash of addresses, and nothing is decoded twice.
 
 **Tests.** `omitted_fields.rs` in `ssc-sdk`, whose first test was the expected failure, and `encoded_item_needs_a_confirmation_if_either_module_omits_an_unknown_value`.
 
-**Cost.** An item with an omitted value other than null is decoded twice in the scan. A type that omits a default such as `"EUR"` needs the option in each upgrade, until it stores that field. The first rebuild of a module of the SDK of version 4
+**Cost.** A type that omits a default such as `"EUR"` needs the option in each upgrade, until it stores that field. The first rebuild of a module of the SDK of version 4
 needs it for an omitted empty list too, as for any other default (dowel-6).
 
 **What remains.** In or beside a flattened field, serde reports no omission to the serializer and no field names to the deserializer. Refusing each flattened value would refuse every upgrade of such a type. `schema_query_shows_the_change_of_an_omitted_default_in_a_flattened_struct` is the expected failure.
+[The manual](../../docs/services.md#encoded-values) lists three rarer places that the check misses.

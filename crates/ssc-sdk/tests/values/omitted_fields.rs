@@ -44,15 +44,74 @@ fn query_empty_map<T: Serialize + DeserializeOwned>() -> Result<Value, String> {
 fn schema_query_shows_the_change_of_a_default_that_both_modules_omit() {
     assert_eq!(query_empty_map::<Order<19>>(), Ok(json!({"tax": 19})));
     assert_eq!(query_empty_map::<Order<0>>(), Ok(json!({"tax": 0})));
-    assert!(
-        query_empty_map::<Order<200>>().unwrap_err().starts_with(&format!("{UNKNOWN_OMISSION_PREFIX} `Order.tax`"))
-    );
+    assert!(query_empty_map::<Order<200>>().unwrap_err().starts_with(&format!("{UNKNOWN_OMISSION_PREFIX} `tax`")));
 }
 
 #[test]
-fn structs_of_one_name_do_not_share_an_omitted_value() {
-    let error = reencode_item::<(Order<19>, Order<0>)>(&json!([{}, {}])).unwrap_err();
-    assert!(error.starts_with(UNKNOWN_OMISSION_PREFIX), "{error}");
+fn fields_of_one_name_do_not_share_an_omitted_value() {
+    macro_rules! define_sale {
+        ($name:ident, $($attribute:tt)*) => {
+            #[derive(Serialize, Deserialize)]
+            #[serde($($attribute)*)]
+            enum $name {
+                Gift {
+                    #[serde(default, skip_serializing_if = "Option::is_none")]
+                    tax: Option<u8>,
+                    donor: u8,
+                },
+                Sale {
+                    #[serde(default = "get_tax::<19>", skip_serializing_if = "is_tax::<19>")]
+                    tax: u8,
+                    buyer: u8,
+                },
+            }
+        };
+    }
+    define_sale!(Untagged, untagged);
+    define_sale!(Adjacent, tag = "t", content = "c");
+    let (gift, sale, complete_sale) = (json!({"donor": 1}), json!({"buyer": 1}), json!({"buyer": 1, "tax": 19}));
+    assert_eq!(reencode_item::<Vec<Untagged>>(&json!([gift, sale, gift])), Ok(json!([gift, complete_sale, gift])));
+    let build_pair = |sale| json!([{"t": "Gift", "c": gift}, {"t": "Sale", "c": sale}]);
+    assert_eq!(reencode_item::<Vec<Adjacent>>(&build_pair(sale)), Ok(build_pair(complete_sale)));
+    assert_eq!(reencode_item::<(Order<19>, Option<Order<0>>)>(&json!([{}, {}])), Ok(json!([{"tax": 19}, {"tax": 0}])));
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Tagged {
+        Gift {
+            #[serde(default, skip_serializing_if = "Option::is_none")]
+            tax: Option<u8>,
+        },
+        Sale {
+            #[serde(default = "get_tax::<19>", skip_serializing_if = "is_tax::<19>")]
+            tax: u8,
+        },
+        Old(Order<7>),
+        New(Order<8>),
+    }
+    let stored = json!([{"type": "Gift"}, {"type": "Sale"}, {"type": "Gift"}, {"type": "Old"}, {"type": "New"}]);
+    let taxes = reencode_item::<Vec<Tagged>>(&stored).unwrap();
+    assert_eq!([0, 1, 2, 3, 4].map(|index| taxes[index]["tax"].as_u64()), [None, Some(19), None, Some(7), Some(8)]);
+}
+
+#[test]
+fn default_is_shown_although_null_reads_as_it_and_is_unknown_in_a_tuple() {
+    fn read_tax<'a, D: serde::Deserializer<'a>>(deserializer: D) -> Result<u8, D::Error> {
+        Option::deserialize(deserializer).map(|tax| tax.unwrap_or(19))
+    }
+    #[derive(Serialize, Deserialize)]
+    struct LenientOrder {
+        #[serde(default = "get_tax::<19>", skip_serializing_if = "is_tax::<19>", deserialize_with = "read_tax")]
+        tax: u8,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct OmittingTuple(u8, #[serde(default = "get_tax::<19>", skip_serializing_if = "is_tax::<19>")] u8);
+    #[derive(Serialize, Deserialize)]
+    struct ExtendedTuple(u8, #[serde(default = "get_tax::<19>")] u8);
+    assert_eq!(query_empty_map::<LenientOrder>(), Ok(json!({"tax": 19})));
+    assert!(reencode_item::<OmittingTuple>(&json!([1])).unwrap_err().starts_with(UNKNOWN_OMISSION_PREFIX));
+    assert_eq!(reencode_item::<OmittingTuple>(&json!([1, 7])), Ok(json!([1, 7])));
+    assert_eq!(reencode_item::<ExtendedTuple>(&json!([1])), Ok(json!([1, 19])));
 }
 
 #[test]
@@ -165,7 +224,7 @@ fn random_items_are_reencoded_with_all_omitted_values() {
 }
 
 #[test]
-fn long_collection_is_decoded_twice_however_many_candidates_are_tried() {
+fn long_collection_is_decoded_once_however_many_candidates_are_tried() {
     thread_local!(static DECODED_COUNT: Cell<usize> = const { Cell::new(0) });
     #[derive(Serialize)]
     struct Sample(u8);
@@ -177,5 +236,5 @@ fn long_collection_is_decoded_twice_however_many_candidates_are_tried() {
     }
     let item = json!([vec![1; 1000], vec![json!([1, {}]); 1000]]);
     reencode_item::<(Vec<Sample>, Vec<(Sample, Order<19>)>)>(&item).unwrap();
-    assert!(DECODED_COUNT.get() < 2 * 2000 + 100, "{} samples were decoded", DECODED_COUNT.get());
+    assert!(DECODED_COUNT.get() < 2000 + 100, "{} samples were decoded", DECODED_COUNT.get());
 }

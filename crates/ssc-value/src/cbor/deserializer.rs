@@ -302,8 +302,10 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
         self.visit_container(count, false, |elements| visitor.visit_seq(elements))
     }
 
-    fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value, Error> {
-        self.deserialize_seq(visitor)
+    fn deserialize_tuple<V: Visitor<'de>>(self, element_count: usize, visitor: V) -> Result<V::Value, Error> {
+        let count = self.read_count(ARRAY, &visitor)?;
+        self.has_short_tuple |= count.is_some_and(|count| count < element_count);
+        self.visit_container(count, false, |elements| visitor.visit_seq(elements))
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(

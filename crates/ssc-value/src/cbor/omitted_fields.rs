@@ -3,63 +3,121 @@
 //! Serde passes only the name of such a field. Its value is the *candidate* that is omitted again after it has been inserted and
 //! decoded. A type that omits two values of one field already loses one of them in a write.
 //!
-//! **Invariant:** the result has the value of each omitted field that serde reports, or it is an error.
+//! **Invariant:** the result has the value of each omitted field that serde reports, or it is an error. An omitted element of a tuple
+//! is an error.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::serializer::Serializer;
 use super::{ARRAY, BREAK, BYTES, Error, FALSE, Head, MAP, NEGATIVE, NULL, Reader, TEXT, encode};
 
 /// Starts the error for an omitted field whose value is none of the candidates.
 pub const UNKNOWN_OMISSION_PREFIX: &str = "omits an unknown value of the field";
-/// A lenient type matches several, so the more common one comes first. These are followed by the integers from 1 to 23, and by the unit variants of an enum.
-const COMMON_CANDIDATES: [u8; 9] = [NULL[0], 0, FALSE, FALSE + 1, TEXT, MAP, ARRAY, BYTES, NEGATIVE];
+/// A lenient type matches several, so the more common one comes first. Further integers, unit variants and null follow.
+const COMMON_CANDIDATES: [u8; 7] = [0, FALSE, FALSE + 1, TEXT, MAP, ARRAY, BYTES];
+/// The search for a value omits the content of longer strings.
+const MAX_COPIED_STRING_BYTES: usize = 256;
 
-/// The names of a struct and of its field.
-pub(super) type FieldId = (&'static str, &'static str);
+pub(super) struct Omission {
+    /// Where the field would start.
+    pub offset: usize,
+    pub name: &'static str,
+    /// Identifies the field among all of the type. It is 0 until its struct has ended.
+    pub field_id: u64,
+}
 
-/// An encoding in which exactly the structs and the sequences have an indefinite length.
+/// What a serializer records beside an encoding in which exactly the structs and the sequences have an indefinite length.
+#[derive(Default)]
+pub(super) struct Trace {
+    /// In ascending order of their offsets.
+    pub omissions: Vec<Omission>,
+    /// That of the innermost field, element or content of a variant.
+    pub type_name: &'static str,
+    /// For each open struct: the hash of its type, tag and field names, and the number of earlier omissions.
+    open_structs: Vec<(u64, usize)>,
+}
+
+/// Mixes the address of the constant `name` into `hash`, which takes less fuel than its content.
+fn add_name(hash: u64, name: &str) -> u64 {
+    (hash.rotate_left(29) ^ name.as_ptr().addr() as u64 ^ (name.len() as u64) << 48).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+impl Trace {
+    /// Instances of a generic struct share its `name`, but not the name of their type.
+    pub fn start_struct(&mut self, name: &'static str) {
+        self.open_structs.push((add_name(add_name(0, self.type_name), name), self.omissions.len()));
+    }
+
+    /// The variants of a tagged enum differ in their tags, and those of an untagged one in the names of their fields.
+    pub fn add_field_name(&mut self, name: &'static str) {
+        self.open_structs.last_mut().into_iter().for_each(|(hash, _)| *hash = add_name(*hash, name));
+    }
+
+    pub fn add_tag(&mut self, encoding: &[u8]) {
+        if let Some((hash, _)) = self.open_structs.last_mut() {
+            *hash = encoding.iter().fold(*hash, |hash, byte| add_name(hash ^ u64::from(*byte), ""));
+        }
+    }
+
+    pub fn end_struct(&mut self) {
+        let Some((hash, earlier_count)) = self.open_structs.pop() else { return };
+        for omission in self.omissions[earlier_count..].iter_mut().filter(|omission| omission.field_id == 0) {
+            omission.field_id = add_name(hash, omission.name) | 1;
+        }
+    }
+}
+
 pub(super) struct TracedItem {
-    pub(super) bytes: Vec<u8>,
-    /// The offset at which each omitted field would start, in ascending order.
-    pub(super) omissions: Vec<(usize, FieldId)>,
+    pub bytes: Vec<u8>,
+    pub omissions: Vec<Omission>,
+    /// Whether the decoded item had an array with fewer elements than its tuple.
+    pub has_short_tuple: bool,
 }
 
 /// Decodes an item as a serde type, and traces the result.
 type TraceItem = fn(&[u8]) -> Result<TracedItem, Error>;
 
-/// The values of the omitted fields of one type. Each is searched for once per query.
+fn trace_decoded_item<T: Serialize + DeserializeOwned>(item: &[u8]) -> Result<TracedItem, Error> {
+    let mut reader = Reader::new(item);
+    let value: T = reader.read_value()?;
+    reader.check_end()?;
+    let (bytes, omissions) = Serializer::trace_value(&value)?;
+    Ok(TracedItem { bytes, omissions, has_short_tuple: reader.has_short_tuple })
+}
+
+/// The encoded name and value of each omitted field of one type, or nothing for a null one. It is sorted by [`Omission::field_id`].
 #[derive(Default)]
-pub struct OmittedValues(Vec<(FieldId, Vec<u8>)>);
+pub struct OmittedValues(Vec<(u64, Vec<u8>)>);
 
 impl OmittedValues {
     /// Decodes `item` as `T`, and encodes the result with its omitted fields, except the null ones.
-    pub fn reencode_item<T: serde::Serialize + serde::de::DeserializeOwned>(
-        &mut self,
-        item: &[u8],
-    ) -> Result<Vec<u8>, Error> {
-        self.insert_values(item, |item| Serializer::trace_value(&super::decode::<T>(item)?))
+    pub fn reencode_item<T: Serialize + DeserializeOwned>(&mut self, item: &[u8]) -> Result<Vec<u8>, Error> {
+        self.insert_values(item, trace_decoded_item::<T>)
     }
 
     fn insert_values(&mut self, item: &[u8], trace_item: TraceItem) -> Result<Vec<u8>, Error> {
         let traced = trace_item(item)?;
-        let (mut output, mut copied_bytes, mut last_field) = (Vec::new(), 0, None);
-        for &(offset, field) in &traced.omissions {
-            if self.0.iter().all(|(other, _)| *other != field) {
-                let value = find_omitted_value(&traced.bytes, (offset, field.1), trace_item);
-                self.0.push((field, value.ok_or_else(|| describe_unknown_omission(field))?));
+        // Serde reports no omitted element, but the encoding is then too short again.
+        if traced.has_short_tuple && trace_item(&traced.bytes)?.has_short_tuple {
+            return Err(describe_unknown_omission("at the end of a tuple"));
+        }
+        let (mut output, mut copied_bytes) = (Vec::new(), 0);
+        for &Omission { offset, name, field_id } in &traced.omissions {
+            let index = self.0.partition_point(|(id, _)| *id < field_id);
+            if self.0.get(index).is_none_or(|(id, _)| *id != field_id) {
+                let value = find_omitted_value(&traced.bytes, (offset, name), trace_item);
+                let value = value.ok_or_else(|| describe_unknown_omission(&["`", name, "`"].concat()))?;
+                self.0
+                    .insert(index, (field_id, if value == NULL { Vec::new() } else { [encode(name), value].concat() }));
             }
-            if let Some((_, value)) = self.0.iter().find(|(other, value)| *other == field && value != NULL) {
-                output.extend_from_slice(&traced.bytes[copied_bytes..offset]);
-                output.extend(encode(field.1).iter().chain(value));
-                (copied_bytes, last_field) = (offset, Some(field));
+            if let entry @ [_, ..] = &self.0[index].1[..] {
+                output.extend_from_slice(&traced.bytes[std::mem::replace(&mut copied_bytes, offset)..offset]);
+                output.extend_from_slice(entry);
             }
         }
-        let Some(field) = last_field else { return Ok(traced.bytes) };
         output.extend_from_slice(&traced.bytes[copied_bytes..]);
-        // Instances of a generic struct share their name, and so do the variants of a tagged enum.
-        match trace_item(&output) {
-            Ok(other) if other.has_same_size(&traced) => Ok(output),
-            _ => Err(describe_unknown_omission(field)),
-        }
+        Ok(output)
     }
 }
 
@@ -70,20 +128,20 @@ impl TracedItem {
     }
 }
 
-fn describe_unknown_omission((struct_name, field_name): FieldId) -> Error {
-    Error::new(format_args!("{UNKNOWN_OMISSION_PREFIX} `{struct_name}.{field_name}`; remove its `skip_serializing_if`"))
+fn describe_unknown_omission(field: &str) -> Error {
+    Error::new(format_args!("{UNKNOWN_OMISSION_PREFIX} {field}; remove its `skip_serializing_if`"))
 }
 
 /// Returns the encoding of the field `name` that `traced` omits at `offset`.
 fn find_omitted_value(traced: &[u8], (offset, name): (usize, &str), trace_item: TraceItem) -> Option<Vec<u8>> {
     let mut pruner = Pruner { input: traced, offset, output: Vec::new(), output_offset: 0 };
     pruner.copy_item(&mut Reader::new(traced)).ok()?;
-    // A type that validates the length of a collection may refuse the pruned item.
+    // A type that validates a string or a collection may refuse the pruned item.
     let (item, offset, expected) = match trace_item(&pruner.output) {
         Ok(expected) => (&pruner.output[..], pruner.output_offset, expected),
         Err(_) => (traced, offset, trace_item(traced).ok()?),
     };
-    let mut candidates = Vec::from_iter(COMMON_CANDIDATES.into_iter().chain(1..24).map(|byte| vec![byte]));
+    let mut candidates = Vec::from_iter(COMMON_CANDIDATES.map(|byte| vec![byte]));
     let (key, mut index) = (encode(name), 0);
     let insert_candidate = |value: &[u8]| trace_item(&[&item[..offset], &key, value, &item[offset..]].concat());
     // An empty map does not show the defaults of a struct, which ignores or refuses a further name.
@@ -96,13 +154,15 @@ fn find_omitted_value(traced: &[u8], (offset, name): (usize, &str), trace_item: 
             Ok(other) if other.has_same_size(&expected) => {
                 return Some(candidate.clone()).filter(|_| *candidate != [MAP] || !is_struct());
             }
+            Ok(_) if *candidate == [0] => candidates.extend((1..24).chain([NEGATIVE]).map(|byte| vec![byte])),
             // The error for an unknown variant quotes the known ones.
             Err(error) if *candidate == [TEXT] => candidates.extend(error.0.split('`').skip(1).step_by(2).map(encode)),
             _ => {}
         }
         index += 1;
     }
-    None
+    // A type may read null as any default, so this candidate is the last.
+    insert_candidate(NULL).is_ok_and(|other| other.has_same_size(&expected)).then(|| NULL.to_vec())
 }
 
 /// Copies a traced item with one element of each collection, so that the cost of a candidate does not grow with their lengths.
@@ -126,6 +186,10 @@ impl Pruner<'_> {
         let (mut remaining_count, item_count, is_collection) = match head {
             Head::Array(count) => (count, 1, count.is_none()),
             Head::Map(count) => (count, 2, count.is_some_and(|count| count > 1)),
+            Head::Text(content) | Head::Bytes(content) if content.len() > MAX_COPIED_STRING_BYTES => {
+                self.output.extend([if let Head::Text(_) = head { TEXT | 1 } else { BYTES | 1 }, b'0']);
+                return Ok(());
+            }
             _ => (Some(0), 0, false),
         };
         let is_indefinite = remaining_count.is_none();

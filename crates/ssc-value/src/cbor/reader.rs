@@ -40,6 +40,8 @@ pub struct Reader<'a> {
     pub(super) flat_option_types: Vec<&'static str>,
     /// The types of the items that it has decoded, if it checks a round trip.
     pub(super) variant_hashers: Option<Vec<VariantHasher>>,
+    /// Whether it has decoded a tuple from an array with fewer elements.
+    pub(super) has_short_tuple: bool,
 }
 
 #[cold]
@@ -103,7 +105,7 @@ impl<'a> Reader<'a> {
     /// Starts at the first byte of `input`.
     #[inline]
     pub fn new(input: &'a [u8]) -> Self {
-        Self { input, depth: 0, flat_option_types: Vec::new(), variant_hashers: None }
+        Self { input, depth: 0, flat_option_types: Vec::new(), variant_hashers: None, has_short_tuple: false }
     }
 
     /// Returns whether all input is consumed.

@@ -1,8 +1,10 @@
 //! The serde interface of [`Encoder`].
 
+use std::any::type_name;
+
 use serde::ser::{self, Serialize};
 
-use super::omitted_fields::{FieldId, TracedItem};
+use super::omitted_fields::{Omission, Trace};
 use super::{
     ARRAY, BREAK, Error, MAP, MAX_DEPTH, NULL, RAW_ITEM_NAME, SOME_HEAD, decode, describe_excess_depth, try_encode,
 };
@@ -17,8 +19,7 @@ type Status = Result<(), Error>;
 pub(super) struct Serializer {
     encoder: Encoder,
     remaining_depth: u32,
-    /// It is set while it builds a [`TracedItem`].
-    omissions: Option<Vec<(usize, FieldId)>>,
+    trace: Option<Trace>,
 }
 
 /// An array or a map that has not ended.
@@ -27,19 +28,37 @@ pub(super) struct Container<'a> {
     is_indefinite: bool,
     /// Whether it is the content of an enum variant, whose map ends with it.
     is_variant: bool,
-    /// That of a struct or its variant.
-    name: &'static str,
 }
 
 impl Serializer {
     pub fn new() -> Self {
-        Self { encoder: Encoder::new(Destination::Argument), remaining_depth: MAX_DEPTH, omissions: None }
+        Self { encoder: Encoder::new(Destination::Argument), remaining_depth: MAX_DEPTH, trace: None }
     }
 
-    pub fn trace_value<T: Serialize>(value: &T) -> Result<TracedItem, Error> {
-        let mut serializer = Self { omissions: Some(Vec::new()), ..Self::new() };
-        value.serialize(&mut serializer)?;
-        Ok(TracedItem { omissions: serializer.omissions.take().unwrap_or_default(), bytes: serializer.into_bytes() })
+    pub fn trace_value<T: Serialize>(value: &T) -> Result<(Vec<u8>, Vec<Omission>), Error> {
+        let mut serializer = Self { trace: Some(Trace::default()), ..Self::new() };
+        serializer.write_item(value)?;
+        let omissions = serializer.trace.take().unwrap_or_default().omissions;
+        Ok((serializer.into_bytes(), omissions))
+    }
+
+    /// Writes a field, an element or the content of a variant.
+    #[inline(always)]
+    fn write_item<T: Serialize + ?Sized>(&mut self, item: &T) -> Status {
+        self.trace.iter_mut().for_each(|trace| trace.type_name = type_name::<T>());
+        let start = self.encoder.get_length();
+        let result = item.serialize(&mut *self);
+        // No field has this unsized type, as which serde passes the tag of an enum.
+        if let Some(trace) = self.trace.as_mut().filter(|_| type_name::<T>() == "str") {
+            trace.add_tag(&self.encoder.get_output()[start..]);
+        }
+        result
+    }
+
+    #[inline]
+    fn start_struct(&mut self, name: &'static str, count: usize) -> Result<Container<'_>, Error> {
+        self.trace.iter_mut().for_each(|trace| trace.start_struct(name));
+        self.start_traced_container(MAP, Some(count))
     }
 
     pub fn into_bytes(mut self) -> Vec<u8> {
@@ -65,13 +84,13 @@ impl Serializer {
             Some(count) => self.encoder.write_head(major_type, count as u64),
             None => self.encoder.write_raw(&[major_type | INDEFINITE_LENGTH]),
         }
-        Ok(Container { serializer: self, is_indefinite: count.is_none(), is_variant: false, name: "" })
+        Ok(Container { serializer: self, is_indefinite: count.is_none(), is_variant: false })
     }
 
     /// Starts a struct or a sequence.
     #[inline]
     fn start_traced_container(&mut self, major_type: u8, count: Option<usize>) -> Result<Container<'_>, Error> {
-        self.start_container(major_type, count.filter(|_| self.omissions.is_none()))
+        self.start_container(major_type, count.filter(|_| self.trace.is_none()))
     }
 
     fn start_variant(&mut self, variant: &str) -> Status {
@@ -153,7 +172,7 @@ impl<'a> ser::Serializer for &'a mut Serializer {
 
     fn serialize_newtype_variant<T: Serialize + ?Sized>(self, _: &str, _: u32, variant: &str, content: &T) -> Status {
         self.start_variant(variant)?;
-        content.serialize(&mut *self).map(|()| self.remaining_depth += 1)
+        self.write_item(content).map(|()| self.remaining_depth += 1)
     }
 
     fn serialize_seq(self, count: Option<usize>) -> Result<Container<'a>, Error> {
@@ -178,7 +197,7 @@ impl<'a> ser::Serializer for &'a mut Serializer {
     }
 
     fn serialize_struct(self, name: &'static str, count: usize) -> Result<Container<'a>, Error> {
-        Ok(Container { name, ..self.start_traced_container(MAP, Some(count))? })
+        self.start_struct(name, count)
     }
 
     fn serialize_struct_variant(
@@ -189,7 +208,7 @@ impl<'a> ser::Serializer for &'a mut Serializer {
         count: usize,
     ) -> Result<Container<'a>, Error> {
         self.start_variant(variant)?;
-        Ok(Container { is_variant: true, name: variant, ..self.start_traced_container(MAP, Some(count))? })
+        Ok(Container { is_variant: true, ..self.start_struct(variant, count)? })
     }
 
     fn is_human_readable(&self) -> bool {
@@ -206,20 +225,25 @@ macro_rules! implement_container {
 
             $(#[inline]
             fn $method<T: Serialize + ?Sized>(&mut self, $($field_name: &'static str,)? item: &T) -> Status {
-                $(self.serializer.write_scalar($field_name)?;)?
-                item.serialize(&mut *self.serializer)
+                $(self.serializer.write_scalar($field_name)?;
+                self.serializer.trace.iter_mut().for_each(|trace| trace.add_field_name($field_name));)?
+                self.serializer.write_item(item)
             }
 
             $(#[inline]
             fn skip_field(&mut self, $field_name: &'static str) -> Status {
-                if let Some(omissions) = &mut self.serializer.omissions {
-                    omissions.push((self.serializer.encoder.get_length(), (self.name, $field_name)));
+                if let Some(trace) = &mut self.serializer.trace {
+                    trace.add_field_name($field_name);
+                    trace.omissions.push(Omission { offset: self.serializer.encoder.get_length(), name: $field_name, field_id: 0 });
                 }
                 Ok(())
             })?)*
 
             #[inline]
             fn end(self) -> Status {
+                if matches!(stringify!($name), "SerializeStruct" | "SerializeStructVariant") {
+                    self.serializer.trace.iter_mut().for_each(Trace::end_struct);
+                }
                 if self.is_indefinite {
                     self.serializer.encoder.write_raw(&[BREAK]);
                 }
