@@ -20,6 +20,8 @@ behind the writes" in 7 of 7 runs. Now a backlog of 8 MiB, or one of 2 MiB that 
 | Pause all services of the batch | One writer would delay up to 1,023 neighbours |
 | **Credit from receipts; pause the larger writers of a block that exceeds it** | Chosen. No service waits for over 1 s after the last receipt |
 
+The tester "trowel" found that the writes during an outage of the destination then counted as a debt, which stopped a light writer for 16.5 s (trowel-4). The limit now follows the backlog while no receipt comes.
+
 **Tests.** `move_of_a_service_that_writes_over_two_mib_per_round_trip_finishes` was the expected failure. Also `random_writers_that_outpace_the_destination_move_and_delay_no_light_neighbour`, `throttled_writer_resumes_once_the_receipts_have_stopped`
 and `move_of_a_service_that_grows_faster_than_its_copy_fails`.
 

@@ -83,6 +83,10 @@ pub(super) fn update_throttle(context: &mut BlockContext, outgoing: &mut Outgoin
             context.tree.delete(&build_throttle_key(outgoing.status.id));
         }
         Some(throttle) => {
+            // What was written without receipts is no debt.
+            if time > throttle.receipt_time.add_ms(RECEIPT_TIMEOUT_MS) {
+                throttle.max_unconfirmed_bytes = unconfirmed_bytes + INITIAL_CREDIT_BYTES;
+            }
             if let Some(bytes @ 1..) = batch.confirmed_bytes.checked_sub(throttle.confirmed_bytes) {
                 throttle.max_unconfirmed_bytes = throttle.max_unconfirmed_bytes.saturating_sub(bytes / 2);
                 (throttle.confirmed_bytes, throttle.receipt_time) = (batch.confirmed_bytes, time);

@@ -220,7 +220,13 @@ fn throttled_writer_resumes_once_the_receipts_have_stopped() {
     }));
     let delays = Vec::from_iter(round_counts.into_iter().filter(|count| *count > 2));
     assert!(matches!(delays[..], [count] if count <= 1000 / BLOCK_INTERVAL_MS + 2), "{delays:?}");
-    cluster.groups[1].is_down = false;
+    // The writer now takes a tenth of the link.
+    (cluster.groups[1].is_down, cluster.max_slice_bytes) = (false, 300_000);
+    for index in 0..40 {
+        let id = cluster.submit_blob(&writer, index, 30_000);
+        cluster.run_rounds(1);
+        assert!(cluster.outcomes.contains_key(&id), "update {index} waits for the backlog of the outage");
+    }
     assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
 }
 
