@@ -295,15 +295,20 @@ fn mirror_entries(context: &mut BlockContext, outgoing: &mut OutgoingMove, mut k
     Ok(Ok(()))
 }
 
-/// Returns whether the stream to `destination` has space for `added_bytes`. A full group can still move its services away, so
-/// all its streams together have an allowance.
-fn has_mirror_space(context: &BlockContext, destination: GroupId, added_bytes: u64) -> bool {
+/// Returns what the streams of this group may still take of the allowance with which a full group can move its services away.
+pub(super) fn compute_stream_allowance(context: &BlockContext) -> u64 {
     let streams = &context.state.streams;
     let stream_sizes = context
         .registry
         .iter_groups()
         .map(|(group, _)| streams.get_unacknowledged_bytes(group) - streams.get_unacknowledged_response_bytes(group));
-    context.state.disk.has_stream_space(context.limits, streams.get_unacknowledged_bytes(destination), added_bytes)
-        || streams.get_unacknowledged_bytes(destination) < WINDOW_BYTES
-        || stream_sizes.sum::<u64>() < context.state.disk.compute_allowance_bytes()
+    context.state.disk.compute_allowance_bytes().saturating_sub(stream_sizes.sum())
+}
+
+/// Returns whether the stream to `destination` has space for `added_bytes`.
+fn has_mirror_space(context: &BlockContext, destination: GroupId, added_bytes: u64) -> bool {
+    let stored_bytes = context.state.streams.get_unacknowledged_bytes(destination);
+    context.state.disk.has_stream_space(context.limits, stored_bytes, added_bytes)
+        || stored_bytes < WINDOW_BYTES
+        || compute_stream_allowance(context) > 0
 }

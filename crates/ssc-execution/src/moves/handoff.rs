@@ -9,6 +9,7 @@ use ssc_types::{
 };
 
 use super::conditions::request_conditions;
+use super::copy::compute_stream_allowance;
 use super::ended_calls::hand_off_ended_calls;
 use super::former_states::{hand_off_former_states, prepare_former_states};
 use super::messages::SourceMessage;
@@ -113,7 +114,7 @@ pub(super) fn hand_off_batch(context: &mut BlockContext, outgoing: &mut Outgoing
         )));
     }
     // The stream gets a copy of all of it, all but the calls are also retained, and the originals take space until their merge.
-    if bytes > SMALL_STEP_BYTES
+    if bytes > SMALL_STEP_BYTES.max(compute_stream_allowance(context) / 2)
         && let Err(cause) = context.check_disk_space(DiskLevel::Files, 2 * bytes - call_bytes)
     {
         return Ok(Err(format!(

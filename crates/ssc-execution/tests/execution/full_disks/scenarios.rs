@@ -477,3 +477,20 @@ fn calls_that_a_moved_caller_holds_during_an_outage_leave_space_for_their_releas
     assert!((value_count..=70).all(|key| cluster.write_value(&store, key)));
     cluster.finish_test();
 }
+
+#[test]
+fn service_leaves_full_disks_with_its_waiting_invocations() {
+    let (mut cluster, [store, service, _]) = start_cluster([0, 0, 1], &[0]);
+    let ids = Vec::from_iter((0..200).map(|key| {
+        let parameters = Parameters { key, value_bytes: 15_000, caller_delay_ms: 50_000, ..Default::default() };
+        cluster.submit_guest_update(&service, "write_later", parameters)
+    }));
+    cluster.fill_storage(&store);
+    // Another program takes the reserve.
+    cluster.set_group_capacity(0, CAPACITY_BYTES * 3 / 4);
+    cluster.run_rounds(50_000 / BLOCK_INTERVAL_MS);
+    let waiting_count = ids.iter().filter(|id| !cluster.outcomes.contains_key(id)).count();
+    assert!(waiting_count > 150, "{waiting_count} invocations wait");
+    cluster.move_service(&service, 1);
+    ids.into_iter().for_each(|id| assert!(is_replied(&cluster.wait_for_outcome(id))));
+}
