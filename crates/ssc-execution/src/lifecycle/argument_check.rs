@@ -13,13 +13,16 @@ use std::collections::BTreeSet;
 use ssc_types::{CallOutcome, Caller, MethodName, RejectionReason, ServiceName, StateError};
 use ssc_value::schema::{StepBudget, find_rounded_float, find_withdrawn_member};
 
-use super::schema::InterfaceHistory;
+use super::access::read_metadata;
+use super::schema::{InterfaceHistory, StorageFormats};
 use super::type_cache::{load_cached_schema, load_interface_history};
 use super::withdrawn_modules::select_own_module;
+use super::write_metadata;
 use crate::block::context::BlockContext;
 use crate::moves::reject_earlier_argument;
 use crate::resources::cost::SCHEMA_STEP_FUEL;
 use crate::scheduler::task::Origin;
+use crate::state::keys::{Table, build_record_error};
 use crate::state::outcomes::build_rejection;
 use crate::state::services::Service;
 
@@ -36,12 +39,14 @@ pub fn check_task_argument(
         return Ok(selection);
     }
     let (history, accepted_time) = (&load_interface_history(context, service)?, context.output.request_accepted_time);
-    if let (Origin::Request(_), Some((time, methods))) = (origin, &history.last_reinterpretation)
+    if let (Origin::Request(_), Some((time, methods))) = (origin, &history.last_reinterpretation) {
         // After a backward step of the block time, later requests have earlier times too.
-        && (accepted_time <= *time && !(accepted_time..*time).contains(&context.time))
-        && methods.contains(method.as_str())
-    {
-        return Ok(Err(reject_earlier_argument(name, method)));
+        if context.state.scheduler.get_service_request_bytes(name) == 0 {
+            remove_reinterpretation(context, service)?;
+        }
+        if accepted_time <= *time && methods.contains(method.as_str()) {
+            return Ok(Err(reject_earlier_argument(name, method)));
+        }
     }
     // An upgrade checks own work against the type of its writer. The history joins all earlier types, so it would reject more.
     let is_unchecked_own = is_own && history.unchecked_methods.contains(method.as_str());
@@ -66,6 +71,20 @@ pub fn check_task_argument(
     Ok(Err(build_rejection(RejectionReason::InvalidRequest, message)))
 }
 
+/// Removes the record of [`record_queued_requests`], whose requests have all started.
+fn remove_reinterpretation(context: &mut BlockContext, service: &Service) -> Result<(), StateError> {
+    let mut metadata = read_metadata(context.tree, service.id)?;
+    let previous_bytes = metadata.measure_records();
+    context.charge_fuel(previous_bytes as u64 * SCHEMA_STEP_FUEL);
+    let formats = StorageFormats::decode(&metadata.formats).and_then(|mut formats| {
+        formats.interface.last_reinterpretation = None;
+        formats.encode()
+    });
+    metadata.formats = formats.map_err(|cause| build_record_error(&Table::Metadata.build_key(&[service.id]), cause))?;
+    write_metadata(context, service, &metadata, previous_bytes);
+    Ok(())
+}
+
 /// Records in `history` that the queued requests of `name` precede a reinterpretation of `methods`. `previous` is the history before it.
 pub(super) fn record_queued_requests(
     context: &BlockContext,
@@ -76,7 +95,8 @@ pub(super) fn record_queued_requests(
     let mut record = previous.last_reinterpretation.clone();
     if !methods.is_empty() {
         let earlier_methods = record.map(|(_, methods)| methods).unwrap_or_default();
-        record = Some((context.time, methods | &earlier_methods));
+        // No earlier block time exceeds the timer time.
+        record = Some((context.state.clock.timer_time, methods | &earlier_methods));
     }
     history.last_reinterpretation = record.filter(|_| context.state.scheduler.get_service_request_bytes(name) > 0);
 }

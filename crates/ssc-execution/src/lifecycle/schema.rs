@@ -70,7 +70,7 @@ pub struct InterfaceHistory {
     pub parameters: TypeHistory,
     /// The types of retained events, by name.
     pub events: TypeHistory,
-    /// The block time of an upgrade at which requests were queued, and the methods that it has reinterpreted.
+    /// The timer time of an upgrade at which requests were queued, and the methods that it has reinterpreted.
     pub last_reinterpretation: Option<(Timestamp, BTreeSet<String>)>,
     /// An export has none.
     pub withdrawn_modules: Vec<WithdrawnModule>,

@@ -581,18 +581,33 @@ fn no_call_runs_with_reordered_parameters_beside_random_moves_and_stalls() {
 
 #[test]
 fn request_that_was_queued_before_its_parameters_were_reordered_is_rejected() {
-    let mut fixture = Fixture::new("act_async(amount: u8, fee: u8): unit");
-    let upgrade = allow_break(fixture.upload_version("act_async(fee: u8, amount: u8): unit"));
-    let (service, request) = (fixture.service.clone(), Invocation("act_async", encode_cbor(&(10, 3))));
-    fixture.submit_script([Sleep(500)]);
-    let upgrade_id = fixture.start_upgrade(&upgrade);
-    let (held_id, other_id) = (fixture.submit_invocation(&service, request.clone()), fixture.submit_script([Sleep(1)]));
-    fixture.cluster.wait_for_reply::<()>(upgrade_id);
-    assert_conflict(fixture.cluster.wait_for_outcome(held_id), "after this was sent");
-    fixture.cluster.wait_for_reply::<()>(other_id);
-    let later_id = fixture.submit_invocation(&service, request);
-    fixture.cluster.wait_for_reply::<()>(later_id);
-    fixture.finish_test();
+    for backward_step_ms in [0, 600_000] {
+        let mut fixture = Fixture::new("act_async(amount: u8, fee: u8): unit");
+        let upgrade = allow_break(fixture.upload_version("act_async(fee: u8, amount: u8): unit"));
+        let (service, request) = (fixture.service.clone(), Invocation("act_async", encode_cbor(&(10, 3))));
+        // Only a gap that is not yet confirmed can be taken back.
+        fixture.cluster.groups[0].replica.time_quality = ssc_execution::TimeQuality::Plausible;
+        fixture.cluster.time = fixture.cluster.time.add_ms(backward_step_ms);
+        fixture.submit_script([Sleep(500)]);
+        let upgrade_id = fixture.start_upgrade(&upgrade);
+        let (held_id, other_id) =
+            (fixture.submit_invocation(&service, request.clone()), fixture.submit_script([Sleep(1)]));
+        fixture.cluster.run_rounds(2);
+        fixture.cluster.time.0 -= backward_step_ms;
+        // The harness compares the time of announced work with its clock, which is now behind.
+        for _ in 0..100 {
+            fixture.cluster.start_round();
+            fixture.cluster.run_block(0, Some(Default::default()));
+        }
+        fixture.cluster.wait_for_reply::<()>(upgrade_id);
+        assert_conflict(fixture.cluster.wait_for_outcome(held_id), "after this was sent");
+        fixture.cluster.wait_for_reply::<()>(other_id);
+        let lead_ms = fixture.cluster.groups[0].replica.executor.get_header().time.get_ms_since(fixture.cluster.time);
+        assert!(lead_ms <= backward_step_ms / 2, "the block time is still {lead_ms} ms ahead");
+        let later_id = fixture.submit_invocation(&service, request);
+        fixture.cluster.wait_for_reply::<()>(later_id);
+        fixture.finish_test();
+    }
 }
 
 #[test]
