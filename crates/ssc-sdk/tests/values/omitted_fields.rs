@@ -115,6 +115,23 @@ fn default_is_shown_although_null_reads_as_it_and_is_unknown_in_a_tuple() {
 }
 
 #[test]
+fn omitted_variant_is_found_in_an_enum_that_accepts_any_name() {
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    enum Color {
+        #[default]
+        Red,
+        #[serde(other)]
+        Unknown,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Label {
+        #[serde(default, skip_serializing_if = "is_default")]
+        color: Color,
+    }
+    assert_eq!(query_empty_map::<Label>(), Ok(json!({"color": "Red"})));
+}
+
+#[test]
 fn omitted_struct_is_unknown_because_an_empty_map_hides_its_defaults() {
     #[derive(Default, PartialEq, Serialize, Deserialize)]
     #[serde(default)]

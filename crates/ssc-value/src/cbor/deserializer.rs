@@ -335,11 +335,14 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     fn deserialize_enum<V: Visitor<'de>>(
         self,
         _: &'static str,
-        _: &'static [&'static str],
+        variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
         if self.input.first().is_some_and(|byte| byte & 0xe0 == TEXT) {
             let name = self.read_string(TEXT, &visitor)?;
+            if name.is_empty() {
+                self.probed_variants = variants;
+            }
             return visitor.visit_enum(BorrowedStrDeserializer::new(validate_text(name)?));
         }
         if !self.skip_byte(MAP | 1) && self.read_count(MAP, &visitor)? != Some(1) {

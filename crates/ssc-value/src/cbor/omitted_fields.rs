@@ -73,6 +73,8 @@ pub(super) struct TracedItem {
     pub omissions: Vec<Omission>,
     /// Whether the decoded item had an array with fewer elements than its tuple.
     pub has_short_tuple: bool,
+    /// The variants of an enum that has accepted an empty name.
+    pub probed_variants: &'static [&'static str],
 }
 
 /// Decodes an item as a serde type, and traces the result.
@@ -83,7 +85,12 @@ fn trace_decoded_item<T: Serialize + DeserializeOwned>(item: &[u8]) -> Result<Tr
     let value: T = reader.read_value()?;
     reader.check_end()?;
     let (bytes, omissions) = Serializer::trace_value(&value)?;
-    Ok(TracedItem { bytes, omissions, has_short_tuple: reader.has_short_tuple })
+    Ok(TracedItem {
+        bytes,
+        omissions,
+        has_short_tuple: reader.has_short_tuple,
+        probed_variants: reader.probed_variants,
+    })
 }
 
 /// The encoded name and value of each omitted field of one type, or nothing for a null one. It is sorted by [`Omission::field_id`].
@@ -155,6 +162,7 @@ fn find_omitted_value(traced: &[u8], (offset, name): (usize, &str), trace_item: 
                 return Some(candidate.clone()).filter(|_| *candidate != [MAP] || !is_struct());
             }
             Ok(_) if *candidate == [0] => candidates.extend((1..24).chain([NEGATIVE]).map(|byte| vec![byte])),
+            Ok(other) if *candidate == [TEXT] => candidates.extend(other.probed_variants.iter().copied().map(encode)),
             // The error for an unknown variant quotes the known ones.
             Err(error) if *candidate == [TEXT] => candidates.extend(error.0.split('`').skip(1).step_by(2).map(encode)),
             _ => {}

@@ -42,6 +42,8 @@ pub struct Reader<'a> {
     pub(super) variant_hashers: Option<Vec<VariantHasher>>,
     /// Whether it has decoded a tuple from an array with fewer elements.
     pub(super) has_short_tuple: bool,
+    /// Those of the last enum that it has decoded from an empty name.
+    pub(super) probed_variants: &'static [&'static str],
 }
 
 #[cold]
@@ -105,7 +107,14 @@ impl<'a> Reader<'a> {
     /// Starts at the first byte of `input`.
     #[inline]
     pub fn new(input: &'a [u8]) -> Self {
-        Self { input, depth: 0, flat_option_types: Vec::new(), variant_hashers: None, has_short_tuple: false }
+        Self {
+            input,
+            depth: 0,
+            flat_option_types: Vec::new(),
+            variant_hashers: None,
+            has_short_tuple: false,
+            probed_variants: &[],
+        }
     }
 
     /// Returns whether all input is consumed.
