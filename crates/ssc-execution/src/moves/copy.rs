@@ -30,7 +30,7 @@ use crate::state::keys::{
 /// While this much of all moves to a destination has no receipt, a page waits for the receipts of all earlier pages. Calls
 /// share that stream. Mirrored writes can fill the window for ever.
 const WINDOW_BYTES: u64 = 512 << 10;
-const MAX_PAGE_BYTES: u64 = 224 << 10;
+pub(super) const MAX_PAGE_BYTES: u64 = 224 << 10;
 /// What an entry counts against the page and the rate, beside its size.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
 /// The least interval between two pages, unless the rate allows a full one sooner.
@@ -95,7 +95,7 @@ pub(super) fn copy_page(context: &mut BlockContext, outgoing: &mut OutgoingMove)
     let has_unconfirmed_page =
         sharing_moves.map(|other| &other.batch).any(|batch| batch.required_bytes > Some(batch.confirmed_bytes));
     let is_complete = is_copy_complete(context, outgoing)?;
-    if is_complete || (unconfirmed_bytes >= WINDOW_BYTES && has_unconfirmed_page) {
+    if is_complete || (unconfirmed_bytes >= WINDOW_BYTES && has_unconfirmed_page && !outgoing.batch.has_page_credit()) {
         return Ok(is_complete);
     }
     let interval_ms = PAGE_INTERVAL_MS.min((MAX_PAGE_BYTES * 1000).div_ceil(rate));
@@ -104,6 +104,7 @@ pub(super) fn copy_page(context: &mut BlockContext, outgoing: &mut OutgoingMove)
     let budget_bytes = context.compute_write_budget_bytes();
     if time >= rate_time.add_ms(interval_ms) && budget_bytes > 0 {
         let max_bytes = MAX_PAGE_BYTES.min(time.get_ms_since(rate_time) * rate / 1000);
+        let start_bytes = outgoing.batch.sent_bytes;
         let used_bytes = match outgoing.batch.unsent_modules.pop_first() {
             Some(module_id) => send_module(context, outgoing, module_id)?,
             None if outgoing.batch.copied_count < outgoing.batch.members.len() => {
@@ -111,6 +112,8 @@ pub(super) fn copy_page(context: &mut BlockContext, outgoing: &mut OutgoingMove)
             }
             None => send_unassigned_keys(context, outgoing, max_bytes)?,
         };
+        let page_bytes = outgoing.batch.sent_bytes - start_bytes;
+        outgoing.batch.throttle.iter_mut().for_each(|throttle| throttle.add_page(page_bytes));
         context.charge_fuel(2 * used_bytes * DATA_BYTE_FUEL);
         context.add_write_debt(used_bytes, budget_bytes);
         outgoing.batch.rate_time = rate_time.add_ms((used_bytes * 1000).div_ceil(rate));

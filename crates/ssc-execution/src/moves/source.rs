@@ -351,11 +351,11 @@ fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Step
         return Ok(Err(format!("group {destination} is over {MAX_UNCONFIRMED_BYTES} bytes behind the writes")));
     }
     update_throttle(context, outgoing);
-    if context.state.counters.unavailable_groups.contains(&destination) {
-        outgoing.status.phase = MovePhase::Waiting(destination);
+    let is_available = !context.state.counters.unavailable_groups.contains(&destination);
+    outgoing.status.phase = if is_available { MovePhase::Copying } else { MovePhase::Waiting(destination) };
+    if !is_available && !outgoing.batch.has_page_credit() {
         return Ok(Ok(()));
     }
-    outgoing.status.phase = MovePhase::Copying;
     let is_complete = copy_page(context, outgoing)?;
     let end_key = build_copy_end_key(outgoing.status.id);
     if is_complete && read_record(context.tree, &end_key)? != Some(outgoing.batch.id) {
@@ -370,7 +370,9 @@ fn advance_copy(context: &mut BlockContext, outgoing: &mut OutgoingMove) -> Step
             "{copied_bytes} bytes were copied for a state of {total_bytes}, which grows faster than the copy; raise its rate"
         )));
     }
-    let Some(catch_up_bytes) = batch.confirmed_bytes.checked_sub(required_bytes).filter(|_| is_complete) else {
+    let Some(catch_up_bytes) =
+        batch.confirmed_bytes.checked_sub(required_bytes).filter(|_| is_complete && is_available)
+    else {
         return Ok(Ok(()));
     };
     let is_early = time < batch.min_handoff_time;

@@ -1,6 +1,6 @@
 //! Slows the services of a batch whose writes keep it from its handoff.
 //!
-//! **Invariant:** while a batch has a throttle, its services may send half as much as the destination confirms. So the backlog shrinks
+//! **Invariant:** while a batch has a throttle, its services may send half as much as the destination confirms, and its copy a third. So the backlog shrinks
 //! until the handoff can travel, and a service that writes less than that never waits. Neither does any once the receipts have stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +10,8 @@ use ssc_store::StateTree;
 use ssc_types::{ServiceName, StateError, StateWrite, Timestamp};
 
 use super::Moves;
-use super::source::{MAX_BYTES_BEFORE_HANDOFF, OutgoingMove};
+use super::copy::MAX_PAGE_BYTES;
+use super::source::{Batch, MAX_BYTES_BEFORE_HANDOFF, OutgoingMove};
 use crate::block::context::BlockContext;
 use crate::state::keys::{Key, Table, read_record};
 
@@ -18,8 +19,10 @@ use crate::state::keys::{Key, Table, read_record};
 const MAX_COPY_BACKLOG_BYTES: u64 = 8 << 20;
 /// By how much the backlog may grow at the start of a throttle.
 const INITIAL_CREDIT_BYTES: u64 = 512 << 10;
-/// No service waits for longer than this after the last receipt.
-const RECEIPT_TIMEOUT_MS: u64 = 1000;
+/// After the last receipt, services wait for twice the longest interval of the receipts, within these bounds.
+const MIN_RECEIPT_TIMEOUT_MS: u64 = 1000;
+const MAX_RECEIPT_TIMEOUT_MS: u64 = 10_000;
+const MAX_PAGE_CREDIT_BYTES: u64 = 4 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct WriteThrottle {
@@ -29,6 +32,9 @@ pub struct WriteThrottle {
     /// That of the last receipt, and its timer time.
     confirmed_bytes: u64,
     receipt_time: Timestamp,
+    receipt_timeout_ms: u64,
+    /// What the pages may send beyond their window.
+    page_credit_bytes: u64,
     /// What each member has written since the start of the throttle, by ID.
     written_sizes: BTreeMap<u64, u64>,
     /// They run no task.
@@ -42,7 +48,19 @@ impl WriteThrottle {
     }
 
     fn is_exceeded(&self, unconfirmed_bytes: u64, time: Timestamp) -> bool {
-        unconfirmed_bytes > self.max_unconfirmed_bytes && time <= self.receipt_time.add_ms(RECEIPT_TIMEOUT_MS)
+        unconfirmed_bytes > self.max_unconfirmed_bytes && time <= self.receipt_time.add_ms(self.receipt_timeout_ms)
+    }
+
+    /// Counts a page of `bytes`, which takes nothing from the writers.
+    pub(super) fn add_page(&mut self, bytes: u64) {
+        self.page_credit_bytes = self.page_credit_bytes.saturating_sub(bytes);
+        self.max_unconfirmed_bytes += bytes;
+    }
+}
+
+impl Batch {
+    pub(super) fn has_page_credit(&self) -> bool {
+        self.throttle.as_ref().is_some_and(|throttle| throttle.page_credit_bytes >= MAX_PAGE_BYTES)
     }
 }
 
@@ -65,6 +83,8 @@ pub(super) fn start_throttle(context: &BlockContext, OutgoingMove { batch, .. }:
         max_unconfirmed_bytes: batch.get_unconfirmed_bytes() + INITIAL_CREDIT_BYTES,
         confirmed_bytes: batch.confirmed_bytes,
         receipt_time: context.state.clock.timer_time,
+        receipt_timeout_ms: MIN_RECEIPT_TIMEOUT_MS,
+        page_credit_bytes: 0,
         written_sizes: BTreeMap::new(),
         paused_services: BTreeSet::new(),
     };
@@ -75,20 +95,27 @@ pub(super) fn start_throttle(context: &BlockContext, OutgoingMove { batch, .. }:
 pub(super) fn update_throttle(context: &mut BlockContext, outgoing: &mut OutgoingMove) {
     let (batch, time) = (&mut outgoing.batch, context.state.clock.timer_time);
     let unconfirmed_bytes = batch.get_unconfirmed_bytes();
+    // On a slow link, the age of the backlog makes the destination count as unavailable, which prevents the handoff too.
+    let is_available = !context.state.counters.unavailable_groups.contains(&outgoing.status.destination);
     match &mut batch.throttle {
         None if unconfirmed_bytes > MAX_COPY_BACKLOG_BYTES => start_throttle(context, outgoing),
         None => {}
-        Some(_) if unconfirmed_bytes <= MAX_BYTES_BEFORE_HANDOFF => {
+        Some(_) if unconfirmed_bytes <= MAX_BYTES_BEFORE_HANDOFF && is_available => {
             batch.throttle = None;
             context.tree.delete(&build_throttle_key(outgoing.status.id));
         }
         Some(throttle) => {
             // What was written without receipts is no debt.
-            if time > throttle.receipt_time.add_ms(RECEIPT_TIMEOUT_MS) {
+            if time > throttle.receipt_time.add_ms(throttle.receipt_timeout_ms) {
                 throttle.max_unconfirmed_bytes = unconfirmed_bytes + INITIAL_CREDIT_BYTES;
             }
             if let Some(bytes @ 1..) = batch.confirmed_bytes.checked_sub(throttle.confirmed_bytes) {
                 throttle.max_unconfirmed_bytes = throttle.max_unconfirmed_bytes.saturating_sub(bytes / 2);
+                throttle.page_credit_bytes = (throttle.page_credit_bytes + bytes / 3).min(MAX_PAGE_CREDIT_BYTES);
+                // A longer interval is an outage.
+                if let timeout_ms @ ..=MAX_RECEIPT_TIMEOUT_MS = 2 * time.get_ms_since(throttle.receipt_time) {
+                    throttle.receipt_timeout_ms = throttle.receipt_timeout_ms.max(timeout_ms);
+                }
                 (throttle.confirmed_bytes, throttle.receipt_time) = (batch.confirmed_bytes, time);
             }
             if !throttle.is_exceeded(unconfirmed_bytes, time) {

@@ -210,6 +210,31 @@ fn random_writers_that_outpace_the_destination_move_and_delay_no_light_neighbour
 }
 
 #[test]
+fn writer_moves_over_a_slow_link_of_which_the_copy_gets_a_share() {
+    // The link carries one slice in each interval.
+    for interval_round_count in [1, 64] {
+        let (mut cluster, [writer], mut status) = start_long_copy();
+        cluster.max_slice_bytes = 300_000;
+        let mut slice_count = 0;
+        for (round, fill_byte) in (0..40_000).zip((0..=u8::MAX).cycle()) {
+            let is_open = round % interval_round_count == 0;
+            cluster.stalled_stream = (!is_open).then_some((GroupId(0), GroupId(1)));
+            slice_count += u32::from(is_open && status.copied_bytes < 3_000_000);
+            if round % interval_round_count.min(4) == 0 {
+                cluster.submit_blob(&writer, fill_byte, 900_000);
+            }
+            status = cluster.describe_move(&status);
+            cluster.outcomes.clear();
+            if status.phase == MovePhase::Installing || status.has_ended() {
+                break;
+            }
+        }
+        assert_eq!(status.phase, MovePhase::Installing, "interval_round_count = {interval_round_count}");
+        assert!(slice_count < 90, "the copy of 3 MB has taken {slice_count} slices");
+    }
+}
+
+#[test]
 fn throttled_writer_resumes_once_the_receipts_have_stopped() {
     let (mut cluster, [writer], status) = start_long_copy();
     cluster.groups[1].is_down = true;
