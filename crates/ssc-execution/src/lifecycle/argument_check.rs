@@ -16,7 +16,7 @@ use ssc_value::schema::{StepBudget, find_rounded_float, find_withdrawn_member};
 use super::access::read_metadata;
 use super::schema::{InterfaceHistory, StorageFormats};
 use super::type_cache::{load_cached_schema, load_interface_history};
-use super::withdrawn_modules::select_own_module;
+use super::withdrawn_modules::{hash_argument, select_own_module};
 use super::write_metadata;
 use crate::block::context::BlockContext;
 use crate::moves::reject_earlier_argument;
@@ -49,7 +49,11 @@ pub fn check_task_argument(
         }
     }
     // An upgrade checks own work against the type of its writer. The history joins all earlier types, so it would reject more.
-    let is_unchecked_own = is_own && history.unchecked_methods.contains(method.as_str());
+    let is_unchecked_own = origin == Origin::Timer
+        && !history.unchecked_methods.is_empty()
+        && [None, Some(hash_argument(argument))]
+            .into_iter()
+            .any(|hash| history.unchecked_methods.contains(&(method.as_str().to_owned(), hash)));
     let (mut budget, mut mismatch) = (StepBudget::default(), None);
     if let Some(parameters) = history.parameters.find_type(method.as_str()).filter(|_| !is_own || is_unchecked_own) {
         mismatch = find_withdrawn_member(parameters, argument, &mut budget).unwrap_or_else(Some);

@@ -74,8 +74,9 @@ pub struct InterfaceHistory {
     pub last_reinterpretation: Option<(Timestamp, BTreeSet<String>)>,
     /// An export has none.
     pub withdrawn_modules: Vec<WithdrawnModule>,
-    /// The methods of the withdrawn modules that an export has omitted although a timer needed one.
-    pub unchecked_methods: BTreeSet<String>,
+    /// The methods of the timers that needed a withdrawn module which an export has omitted. Each has the hash of its argument, or
+    /// `None` for any.
+    pub unchecked_methods: BTreeSet<(String, Option<u64>)>,
 }
 
 /// A [withdrawn module](super::withdrawn_modules), to which its service holds a reference.

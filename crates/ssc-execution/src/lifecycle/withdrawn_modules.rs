@@ -7,10 +7,10 @@
 //! **Invariant:** a withdrawn module is compatible with the storage of the deployed one, like a suspended one. An upgrade keeps it
 //! only if it is still suspended, and first checks that the new module reads all pending own work whole.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ssc_types::{CallOutcome, FieldFormat, MethodName, RejectionReason, StateError};
+use ssc_types::{CallOutcome, Digest, Domain, FieldFormat, MethodName, RejectionReason, StateError};
 use ssc_value::schema::{Mismatch, Schema, StepBudget, ValueSource, check_argument};
 
 use super::access::read_metadata;
@@ -24,6 +24,14 @@ use crate::scheduler::timers::MethodTimer;
 use crate::state::keys::{Table, build_record_error, scan_records};
 use crate::state::outcomes::build_rejection;
 use crate::state::services::Service;
+
+/// From this count on, an export marks whole methods instead of the arguments of timers.
+const MAX_UNCHECKED_TIMER_COUNT: usize = 256;
+
+/// Returns the hash in [`InterfaceHistory::unchecked_methods`](super::schema::InterfaceHistory::unchecked_methods).
+pub(super) fn hash_argument(argument: &[u8]) -> u64 {
+    u64::from_le_bytes(*Digest::hash_parts(Domain::Module, &[argument]).0.first_chunk().expect("a digest has 32 bytes"))
+}
 
 /// Returns `formats` with the ID that `module_ids` has for each of their withdrawn modules.
 pub(super) fn renumber_withdrawn_modules(
@@ -47,8 +55,12 @@ pub(super) fn read_exported_formats(
     let build_error = |cause| build_record_error(&Table::Metadata.build_key(&[service.id]), cause);
     let mut formats = StorageFormats::decode(&stored).map_err(build_error)?;
     let modules = std::mem::take(&mut formats.interface.withdrawn_modules);
-    if find_withdrawn_timer(context, service)?.is_some() {
-        formats.interface.unchecked_methods.extend(modules.into_iter().flat_map(|module| module.methods));
+    let timers = list_withdrawn_timers(context, service, MAX_UNCHECKED_TIMER_COUNT)?;
+    let unchecked = &mut formats.interface.unchecked_methods;
+    if unchecked.len() + timers.len() < MAX_UNCHECKED_TIMER_COUNT {
+        unchecked.extend(timers.into_iter().map(|(method, hash)| (method.as_str().to_owned(), Some(hash))));
+    } else if !timers.is_empty() {
+        unchecked.extend(modules.into_iter().flat_map(|module| module.methods).map(|method| (method, None)));
     }
     formats.encode().map_err(build_error)
 }
@@ -168,14 +180,23 @@ pub(super) fn find_withdrawn_timer(
     context: &mut BlockContext,
     service: &Service,
 ) -> Result<Option<MethodName>, StateError> {
+    Ok(list_withdrawn_timers(context, service, 1)?.pop_first().map(|(method, _)| method))
+}
+
+/// Returns the methods and the argument hashes of up to `max_count` different timers that run on a withdrawn module.
+fn list_withdrawn_timers(
+    context: &mut BlockContext,
+    service: &Service,
+    max_count: usize,
+) -> Result<BTreeSet<(MethodName, u64)>, StateError> {
     let modules = &load_interface_history(context, service)?.withdrawn_modules;
     if modules.is_empty() {
-        return Ok(None);
+        return Ok(BTreeSet::new());
     }
     let (deployed, withdrawn) =
         (load_cached_schema(context, service.module_id)?, load_withdrawn_schemas(context, service)?);
-    let ([start, end], mut fuel, mut method) =
-        ([0, 1].map(|offset| Table::MethodTimer.build_key(&[service.id + offset])), 0, None);
+    let ([start, end], mut fuel, mut timers) =
+        ([0, 1].map(|offset| Table::MethodTimer.build_key(&[service.id + offset])), 0, BTreeSet::new());
     // One budget bounds the work for all timers.
     let mut budget = StepBudget::default();
     scan_records(context.tree, &start, &end, |key, value| {
@@ -183,9 +204,9 @@ pub(super) fn find_withdrawn_timer(
         fuel += STATE_ENTRY_FUEL + value.len() as u64;
         let is_withdrawn = modules.iter().any(|module| module.methods.contains(timer.method.as_str()))
             && select_withdrawn_module(&deployed, &withdrawn, (&timer.method, &timer.argument), &mut budget).is_some();
-        method = is_withdrawn.then_some(timer.method);
-        Ok(!is_withdrawn)
+        timers.extend(is_withdrawn.then(|| (timer.method, hash_argument(&timer.argument))));
+        Ok(timers.len() < max_count)
     })?;
     context.charge_fuel(fuel + budget.get_step_count() * SCHEMA_STEP_FUEL);
-    Ok(method)
+    Ok(timers)
 }

@@ -102,6 +102,10 @@ fn imported_timer_of_an_undone_module_is_not_rounded() {
         assert_eq!(fixture.read_trace(), expected_trace);
         let errors = fixture.cluster.describe_service(&fixture.service).errors;
         assert_eq!(errors.failed_timer_count, 2 - expected_trace.len() as u64);
+        // A later timer is not among the imported ones.
+        fixture.run_script([SetTimer(build_trace(json!([2, {"rates": [0.1]}])), 0)]);
+        fixture.cluster.drain_work();
+        assert_eq!(fixture.read_trace().last().map(|(id, _)| *id), Some(2));
     }
 }
 
