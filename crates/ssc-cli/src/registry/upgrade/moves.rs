@@ -62,9 +62,11 @@ impl MoveList {
 
     /// Returns the sources of the moves that involve `groups` and can be cancelled. A move does not show its names, so a source
     /// cancels all its moves, and only if each is stalled or is not among `earlier_moves`.
-    fn list_cancellable_sources(&self, groups: &[GroupId], earlier_moves: &[MoveStatus]) -> BTreeSet<GroupId> {
+    fn list_cancellable_sources(&self, groups: &[GroupId], earlier_moves: &Self) -> BTreeSet<GroupId> {
         let is_protected = |status: &MoveStatus| {
-            !self.is_stalled(status) && earlier_moves.iter().any(|other| status.is_same_move(other))
+            let may_be_earlier = earlier_moves.silent_groups.contains(&status.source)
+                || earlier_moves.moves.iter().any(|other| status.is_same_move(other));
+            may_be_earlier && !self.is_stalled(status)
         };
         let moves = self.iter_moves(groups).filter(|status| status.phase != MovePhase::Installing);
         let sources = moves.map(|status| status.source);
@@ -81,12 +83,12 @@ pub struct MoveWaiter<'a> {
     /// That of an operator. Without it, no move is cancelled.
     key: Option<SigningKey>,
     /// Those that were unfinished at the start.
-    earlier_moves: Vec<MoveStatus>,
+    earlier_moves: MoveList,
 }
 
 impl<'a> MoveWaiter<'a> {
     pub async fn start(client: &'a Client, groups: &'a [GroupId], key: Option<SigningKey>) -> Self {
-        Self { client, groups, key, earlier_moves: MoveList::fetch(client).await.moves }
+        Self { client, groups, key, earlier_moves: MoveList::fetch(client).await }
     }
 
     /// Returns once the upgrade of `unsigned_groups` may be signed.
@@ -260,6 +262,9 @@ mod tests {
         let later_moves = [build_status(4, 1, 0), build_status(5, 2, 0), build_status(6, 4, 0), build_status(7, 7, 1)];
         let moves = [&earlier_moves[..], &[handed_off_move], &later_moves].concat();
         let list = MoveList { moves, silent_groups: vec![GroupId(5)] };
+        let mut earlier_moves = MoveList { moves: earlier_moves, silent_groups: Vec::new() };
         assert_eq!(list.list_cancellable_sources(&[GroupId(0)], &earlier_moves), [GroupId(1), GroupId(4)].into());
+        earlier_moves.silent_groups.push(GroupId(1));
+        assert_eq!(list.list_cancellable_sources(&[GroupId(0)], &earlier_moves), [GroupId(4)].into());
     }
 }
