@@ -1491,6 +1491,7 @@ var LEASE_MARGIN_MS = 2e3;
 var RETRY_DELAY_MS = 500;
 var [MIN_POLL_DELAY_MS, MAX_POLL_DELAY_MS] = [100, 8e3];
 var MAX_RESERVATION_AGE_MS = 1e4;
+var RESERVATION_MARGIN_MS = 1e3;
 function openLease(response) {
   const [{ leaseEndMs, backlog }, startMs] = [decodeGrant(response.value), performance.now()];
   const durationMs = Math.max((leaseEndMs ?? 0) - response.timeMs, 0);
@@ -1576,6 +1577,9 @@ var Subscription = class {
   lease;
   /** The lease that a lagging subscriber takes at the newest event, so that its backlogs only need to reach a fixed index. */
   reservedLease;
+  reservationTimeoutMs = 0;
+  /** The time of `performance.now` before which no lease is reserved. */
+  nextReservationMs = 0;
   index;
   knownServiceId;
   forwardAbort = () => this.close();
@@ -1684,7 +1688,7 @@ var Subscription = class {
     for (; ; ) {
       if (hasFailed) await waitForDelay(RETRY_DELAY_MS * (0.5 + Math.random()), signal);
       if (signal.aborted) return void 0;
-      const response = await this.requestGrant(this.index, signal, this.isIndexUnbound).catch((error) => {
+      const response = await this.requestBacklog().catch((error) => {
         if (!isTemporaryFailure(error)) throw error;
       });
       const lease = response && await this.acceptGrant(response);
@@ -1692,6 +1696,17 @@ var Subscription = class {
       this.dropReservedLease();
       hasFailed = !response;
     }
+  }
+  /** The reserved lease may hold the last connection that a browser or a gateway allows, so it ends if this is slow. */
+  requestBacklog() {
+    const suspendReservations = () => {
+      this.dropReservedLease();
+      this.nextReservationMs = performance.now() + MAX_RESERVATION_AGE_MS;
+    };
+    const timer = this.reservedLease && setTimeout(suspendReservations, this.reservationTimeoutMs);
+    return this.requestGrant(this.index, this.controller.signal, this.isIndexUnbound).finally(
+      () => clearTimeout(timer)
+    );
   }
   /** Returns the reserved lease, unless it is too old. */
   getReservedLease() {
@@ -1704,9 +1719,11 @@ var Subscription = class {
     this.reservedLease = void 0;
   }
   async reserveLease() {
-    if (this.getReservedLease() || this.controller.signal.aborted) return;
+    const startMs = performance.now();
+    if (this.getReservedLease() || startMs < this.nextReservationMs || this.controller.signal.aborted) return;
     const response = await this.requestGrant(void 0, this.controller.signal, false).catch(() => void 0);
     this.reservedLease = response && openLease(response);
+    this.reservationTimeoutMs = 2 * (performance.now() - startMs) + RESERVATION_MARGIN_MS;
   }
   /** Returns the reserved lease with the backlog of `lease` if that reaches it, and otherwise `lease`. */
   joinReservedLease(lease) {
