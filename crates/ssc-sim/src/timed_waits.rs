@@ -164,6 +164,12 @@ impl Simulation {
                 WorkerCommand::Lease { max_count, duration_ms }
             }
             (WaitIntent::Work(WorkerCommand::WaitForCalls(_)), _) => WorkerCommand::WaitForCalls(3000),
+            // Like a worker of version 4, this one lets such leases expire.
+            (WaitIntent::Work(WorkerCommand::Lease { .. }), Some(reply))
+                if ssc_value::cbor::decode::<ssc_types::MovedLeases>(reply).is_ok() =>
+            {
+                WorkerCommand::WaitForCalls(3000)
+            }
             (WaitIntent::Work(WorkerCommand::Lease { .. }), reply) => {
                 let calls: Vec<LeasedCall> = reply.map(|reply| decode_cbor(reply)).unwrap_or_default();
                 calls.into_iter().for_each(|call| self.send_leased_call(step.service, call));

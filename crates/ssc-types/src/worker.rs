@@ -49,7 +49,7 @@ pub enum WorkerCommand {
     /// Stays pending until a call can be leased, and replies with `true`. It replies with `false` after this many
     /// milliseconds, or once the service has left the group. It leases nothing, because its sender may have stopped.
     WaitForCalls(u64),
-    /// Replies with [`LeasedCall`]s, those that have been available for the longest first.
+    /// Replies with [`LeasedCall`]s, those that have been available for the longest first. A repetition may get [`MovedLeases`].
     Lease {
         /// The maximum number of calls. The reply also has at most [`MAX_PAYLOAD_BYTES`].
         max_count: u32,
@@ -90,6 +90,24 @@ pub struct LeasedCall {
     pub remaining_ms: u64,
     /// The CBOR request, which the group has not parsed.
     pub request: Bytes,
+}
+
+/// The reply to a repeated [`WorkerCommand::Lease`] whose service has left the group with the requests of its calls. A worker
+/// that has not got the first reply ends these leases with [`AttemptResult::Retry`], which follows the service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MovedLeases {
+    /// The ID and the lease number of each call.
+    pub leases: Vec<(ExternalCallId, u32)>,
+}
+
+impl MovedLeases {
+    /// Returns the attempts that make the calls available at once.
+    pub fn into_attempts(self) -> impl Iterator<Item = Attempt> {
+        self.leases.into_iter().map(|(id, lease_number)| {
+            let cause = "the service moved before the worker got the request".into();
+            Attempt { id, lease_number, result: AttemptResult::Retry { delay_ms: 0, cause } }
+        })
+    }
 }
 
 /// What a worker has done under one lease.

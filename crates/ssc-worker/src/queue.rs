@@ -6,11 +6,10 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use serde::de::DeserializeOwned;
-use ssc_client::{Client, ManagementError, SigningKey};
+use ssc_client::{CertifiedOutcome, Client, ManagementError, ReplyError, SigningKey};
 use ssc_types::{
     Attempt, AttemptResult, LeasedCall, MAX_ATTEMPT_CAUSE_BYTES, MAX_PAYLOAD_BYTES, MAX_WORKER_BATCH_LENGTH,
-    ServiceName, WorkerCommand, WorkerRequest, codec,
+    MovedLeases, ServiceName, WorkerCommand, WorkerRequest, codec,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
@@ -48,6 +47,14 @@ pub struct CallQueue {
 
 type FinishedAttempt = (Attempt, OwnedSemaphorePermit);
 
+/// Returns the calls of a lease, and the attempts to report for those whose requests have moved with their service.
+fn decode_lease(outcome: &CertifiedOutcome) -> Result<(Vec<LeasedCall>, Vec<Attempt>), ReplyError> {
+    match outcome.decode_reply::<MovedLeases>() {
+        Ok(leases) => Ok((Vec::new(), leases.into_attempts().collect())),
+        Err(_) => Ok((outcome.decode_reply()?, Vec::new())),
+    }
+}
+
 impl CallQueue {
     pub fn new(connection: Arc<Connection>, endpoint: Arc<Endpoint>, service: ServiceName) -> Self {
         let metrics = connection.metrics.add_endpoint(&endpoint.name);
@@ -83,8 +90,13 @@ impl CallQueue {
             permits
                 .merge(semaphore.clone().try_acquire_many_owned(extra_count).expect("only this loop acquires permits"));
             let (max_count, duration_ms) = (1 + extra_count, self.endpoint.get_lease_duration().as_millis() as u64);
-            let lease = self.run_command(&self.connection.client, WorkerCommand::Lease { max_count, duration_ms });
-            let calls: Vec<LeasedCall> = lease.await.unwrap_or_default();
+            let command = WorkerCommand::Lease { max_count, duration_ms };
+            let (calls, unsent_attempts) =
+                self.run_command(&self.connection.client, command, decode_lease).await.unwrap_or_default();
+            for attempt in unsent_attempts.into_iter().zip(std::iter::from_fn(|| permits.split(1))) {
+                self.metrics.leased_call_count.inc();
+                _ = attempts.send(attempt);
+            }
             expects_calls = calls.len() >= max_count.min(2) as usize;
             for (call, permit) in calls.into_iter().zip(std::iter::from_fn(|| permits.split(1))) {
                 self.metrics.leased_call_count.inc();
@@ -97,7 +109,10 @@ impl CallQueue {
     /// Returns once a call is available, or after an error, because a lease may still succeed.
     async fn wait_for_calls(&self) {
         let command = WorkerCommand::WaitForCalls(WAIT_DURATION.as_millis() as u64);
-        while let Ok(false) = self.run_command(&self.connection.waiting_client, command.clone()).await {}
+        while let Ok(false) =
+            self.run_command(&self.connection.waiting_client, command.clone(), |outcome| outcome.decode_reply()).await
+        {
+        }
     }
 
     async fn run_attempt(&self, call: LeasedCall) -> Attempt {
@@ -127,7 +142,11 @@ impl CallQueue {
             let attempts = Vec::from_iter(attempts.cloned());
             let attempt_count = attempts.len();
             // A report can be repeated, and a rejected one would be rejected again.
-            let result = self.run_command::<()>(&self.connection.client, WorkerCommand::Report(attempts)).await;
+            let result = self
+                .run_command::<()>(&self.connection.client, WorkerCommand::Report(attempts), |outcome| {
+                    outcome.decode_reply()
+                })
+                .await;
             if !matches!(result, Err(ManagementError::Client(_))) {
                 pending.drain(..attempt_count);
                 self.metrics.leased_call_count.dec_by(attempt_count as i64);
@@ -136,14 +155,15 @@ impl CallQueue {
     }
 
     /// Returns the reply to `command`, or its error after a warning and a delay.
-    async fn run_command<T: DeserializeOwned>(
+    async fn run_command<T>(
         &self,
         client: &Client,
         command: WorkerCommand,
+        decode_reply: fn(&CertifiedOutcome) -> Result<T, ReplyError>,
     ) -> Result<T, ManagementError> {
         let request = WorkerRequest { service: self.service.clone(), endpoint: self.endpoint.name.clone(), command };
         let result =
-            async { Ok(client.run_worker_request(&self.connection.key, request).await?.decode_reply()?) }.await;
+            async { Ok(decode_reply(&client.run_worker_request(&self.connection.key, request).await?)?) }.await;
         if let Err(error) = &result {
             self.metrics.cluster_error_count.inc();
             self.print_warning(WarningKind::Cluster, format_args!("{error}"));
@@ -158,5 +178,32 @@ impl CallQueue {
             *last_time = Some(Instant::now());
             (self.connection.print_warning)(&format!("endpoint {} of {}: {message}", self.endpoint.name, self.service));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ssc_types::{Bytes, CallOutcome, ExternalCallId, GroupId, Timestamp};
+
+    use super::*;
+
+    fn decode_value(value: &impl serde::Serialize) -> (Vec<LeasedCall>, Vec<Attempt>) {
+        let outcome = CallOutcome::Replied(ssc_client::encode_cbor(value).unwrap());
+        decode_lease(&CertifiedOutcome { outcome, group: GroupId(0), height: 1, time: Timestamp(0) }).unwrap()
+    }
+
+    #[test]
+    fn moved_leases_are_reported_and_other_leases_are_sent() {
+        let id = ExternalCallId([1; 16]);
+        for call_count in 0..3 {
+            let calls = vec![LeasedCall { id, lease_number: 2, remaining_ms: 9, request: Bytes::new() }; call_count];
+            assert_eq!(decode_value(&calls), (calls, Vec::new()));
+        }
+        let (calls, attempts) = decode_value(&MovedLeases { leases: vec![(id, 2)] });
+        assert!(calls.is_empty());
+        assert!(matches!(
+            attempts[..],
+            [Attempt { lease_number: 2, result: AttemptResult::Retry { delay_ms: 0, .. }, .. }]
+        ));
     }
 }

@@ -2,10 +2,12 @@
 //!
 //! Such a reply has a copy of each request, and each attempt needs another one. So a large reply is not retained. Its request records
 //! [`WITHHELD_OUTCOME`], and a small *receipt* lets a repetition of that request get that reply with the calls that are still open.
+//! After a move, the receipt stays behind without the requests, so the repetition gets [`MovedLeases`].
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{
-    CallOutcome, ExternalCallId, LeasedCall, RequestOutcome, StateError, StateWrite, UnknownReason, codec,
+    Action, CallOutcome, ExternalCallId, LeasedCall, MovedLeases, RequestOutcome, StateError, StateWrite,
+    UnknownReason, codec,
 };
 
 use crate::block::context::BlockContext;
@@ -68,14 +70,22 @@ impl BlockContext<'_> {
     pub fn restore_lease_reply(
         &mut self,
         origin: &RequestOrigin,
+        action: &Action,
         outcome: RequestOutcome,
     ) -> Result<RequestOutcome, StateError> {
+        let Action::Worker(request) = action else { return Ok(outcome) };
         if outcome != RequestOutcome::Unknown(UnknownReason::OutcomeWithheld) {
             return Ok(outcome);
         }
         let key = Table::LeaseReceipt.build_request_key(origin.expiry, &origin.id);
         let Some(LeaseReceipt { service_id, calls }) = read_record(self.tree, &key)? else { return Ok(outcome) };
         self.output.statistics.query_fuel_used += calls.len() as u64 * STATE_ENTRY_FUEL;
+        if self.state.services.find_same_service(self.tree, &request.service, service_id)?.is_none() {
+            let leases = calls.into_iter().map(|(id, lease_number, _)| (id, lease_number)).collect();
+            let reply = build_reply(&MovedLeases { leases });
+            self.output.statistics.query_fuel_used += compute_reply_fuel(&reply);
+            return Ok(RequestOutcome::Completed(reply));
+        }
         let open_calls =
             calls.into_iter().filter_map(|call| Some((call, self.state.timed_waits.find_call(service_id, &call.0)?)));
         let calls = open_calls.map(|((id, lease_number, remaining_ms), address)| {

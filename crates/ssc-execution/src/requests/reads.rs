@@ -289,7 +289,7 @@ fn answer_read(context: &mut BlockContext, read: &mut Read, pass: &mut QueryPass
         _ => {
             let outcome = context.state.requests.look_up_request(context.tree, origin.expiry, &origin.id)?;
             let outcome = qualify_expiry(context, request, outcome)?;
-            let outcome = context.restore_lease_reply(origin, outcome)?;
+            let outcome = context.restore_lease_reply(origin, &request.action, outcome)?;
             context.output.replies.push_reply(origin, outcome);
             return Ok(true);
         }

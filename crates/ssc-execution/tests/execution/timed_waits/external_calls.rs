@@ -275,6 +275,28 @@ fn repeated_lease_gets_its_open_calls_after_others_have_ended() {
 }
 
 #[test]
+fn repeated_lease_gets_its_calls_or_can_end_them_in_each_phase_of_a_move() {
+    let (mut cluster, service) = create_cluster(build_limits());
+    let update = start_update(&mut cluster, &service, "call", &"a".repeat(1500));
+    let command = WorkerCommand::Lease { max_count: 1, duration_ms: TIMEOUT_MS };
+    let request = WorkerRequest { service: service.parse().unwrap(), endpoint: "cards".parse().unwrap(), command };
+    let request = cluster.build_request(Some(OWNER), Action::Worker(Box::new(request)));
+    let first_outcome = cluster.run_request(GroupId(0), &request);
+    let status = cluster.start_move(GroupId(0), crate::moves::build_order(crate::moves::build_scope(&service), 1));
+    let mut outcomes = (0..1000).map(|_| cluster.run_request(GroupId(0), &request));
+    let leases: MovedLeases = decode_reply(&outcomes.find(|outcome| *outcome != first_outcome).unwrap());
+    cluster.wait_for_move(&status, MoveStatus::has_ended);
+    assert_eq!(lease_calls(&mut cluster, &service), []);
+    let report = submit_command(&mut cluster, &service, WorkerCommand::Report(leases.into_attempts().collect()));
+    cluster.wait_for_reply::<()>(report);
+    let call = lease_call(&mut cluster, &service);
+    assert_eq!(call.lease_number, 2);
+    report_result(&mut cluster, &service, &call, build_response("done"));
+    assert_eq!(wait_for_result(&mut cluster, update), CallResult::Response("done".into()));
+    finish_test(cluster);
+}
+
+#[test]
 fn requests_leases_and_reports_are_bounded() {
     let (mut cluster, service) =
         create_cluster(Limits { group_credit_count: 8, callee_credit_count: 8, ..build_limits() });
