@@ -42,18 +42,15 @@ pub fn check_task_argument(
     if let (Origin::Request(_), Some((time, methods))) = (origin, &history.last_reinterpretation) {
         // After a backward step of the block time, later requests have earlier times too.
         if context.state.scheduler.get_service_request_bytes(name) == 0 {
-            remove_reinterpretation(context, service)?;
+            change_history(context, service, |history| history.last_reinterpretation = None)?;
         }
         if accepted_time <= *time && methods.contains(method.as_str()) {
             return Ok(Err(reject_earlier_argument(name, method)));
         }
     }
     // An upgrade checks own work against the type of its writer. The history joins all earlier types, so it would reject more.
-    let is_unchecked_own = origin == Origin::Timer
-        && !history.unchecked_methods.is_empty()
-        && [None, Some(hash_argument(argument))]
-            .into_iter()
-            .any(|hash| history.unchecked_methods.contains(&(method.as_str().to_owned(), hash)));
+    let is_unchecked_own =
+        origin == Origin::Timer && take_unchecked_timer(context, (service, history), (method, argument))?;
     let (mut budget, mut mismatch) = (StepBudget::default(), None);
     if let Some(parameters) = history.parameters.find_type(method.as_str()).filter(|_| !is_own || is_unchecked_own) {
         mismatch = find_withdrawn_member(parameters, argument, &mut budget).unwrap_or_else(Some);
@@ -75,13 +72,37 @@ pub fn check_task_argument(
     Ok(Err(build_rejection(RejectionReason::InvalidRequest, message)))
 }
 
-/// Removes the record of [`record_queued_requests`], whose requests have all started.
-fn remove_reinterpretation(context: &mut BlockContext, service: &Service) -> Result<(), StateError> {
+/// Returns whether the starting timer is among [`InterfaceHistory::unchecked_methods`], and removes it there unless it repeats.
+fn take_unchecked_timer(
+    context: &mut BlockContext,
+    (service, history): (&Service, &InterfaceHistory),
+    (method, argument): (&MethodName, &[u8]),
+) -> Result<bool, StateError> {
+    let counts = &history.unchecked_methods;
+    if counts.is_empty() {
+        return Ok(false);
+    }
+    let key = (method.as_str().to_owned(), Some(hash_argument(argument)));
+    let Some(&count) = counts.get(&key) else { return Ok(counts.contains_key(&(key.0, None))) };
+    if context.output.started_timer_run.is_none() {
+        change_history(context, service, |history| match count {
+            ..=1 => _ = history.unchecked_methods.remove(&key),
+            _ => _ = history.unchecked_methods.insert(key, count - 1),
+        })?;
+    }
+    Ok(true)
+}
+
+fn change_history(
+    context: &mut BlockContext,
+    service: &Service,
+    apply_change: impl FnOnce(&mut InterfaceHistory),
+) -> Result<(), StateError> {
     let mut metadata = read_metadata(context.tree, service.id)?;
     let previous_bytes = metadata.measure_records();
     context.charge_fuel(previous_bytes as u64 * SCHEMA_STEP_FUEL);
     let formats = StorageFormats::decode(&metadata.formats).and_then(|mut formats| {
-        formats.interface.last_reinterpretation = None;
+        apply_change(&mut formats.interface);
         formats.encode()
     });
     metadata.formats = formats.map_err(|cause| build_record_error(&Table::Metadata.build_key(&[service.id]), cause))?;

@@ -75,8 +75,8 @@ pub struct InterfaceHistory {
     /// An export has none.
     pub withdrawn_modules: Vec<WithdrawnModule>,
     /// The methods of the timers that needed a withdrawn module which an export has omitted. Each has the hash of its argument, or
-    /// `None` for any.
-    pub unchecked_methods: BTreeSet<(String, Option<u64>)>,
+    /// `None` for any, and the number of those timers that remain.
+    pub unchecked_methods: BTreeMap<(String, Option<u64>), u64>,
 }
 
 /// A [withdrawn module](super::withdrawn_modules), to which its service holds a reference.

@@ -88,7 +88,9 @@ impl PreparedUpgrade {
     ) -> CommandResult<Self> {
         record_queued_requests(context, name, (previous, &mut formats.interface), &reinterpreted_methods);
         formats.interface.withdrawn_modules = withdrawn_modules;
-        formats.interface.unchecked_methods.extend(previous.unchecked_methods.clone());
+        for (timer, count) in &previous.unchecked_methods {
+            formats.interface.unchecked_methods.entry(timer.clone()).or_insert(*count);
+        }
         let checks_arguments = formats.interface.restricts_arguments();
         Ok(Self { formats: formats.encode().map_err(refuse_schema)?, reinterpreted_methods, checks_arguments })
     }

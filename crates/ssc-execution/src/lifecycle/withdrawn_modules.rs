@@ -7,7 +7,7 @@
 //! **Invariant:** a withdrawn module is compatible with the storage of the deployed one, like a suspended one. An upgrade keeps it
 //! only if it is still suspended, and first checks that the new module reads all pending own work whole.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ssc_types::{CallOutcome, Digest, Domain, FieldFormat, MethodName, RejectionReason, StateError};
@@ -58,9 +58,11 @@ pub(super) fn read_exported_formats(
     let timers = list_withdrawn_timers(context, service, MAX_UNCHECKED_TIMER_COUNT)?;
     let unchecked = &mut formats.interface.unchecked_methods;
     if unchecked.len() + timers.len() < MAX_UNCHECKED_TIMER_COUNT {
-        unchecked.extend(timers.into_iter().map(|(method, hash)| (method.as_str().to_owned(), Some(hash))));
+        for ((method, hash), count) in timers {
+            *unchecked.entry((method.as_str().to_owned(), Some(hash))).or_default() += count;
+        }
     } else if !timers.is_empty() {
-        unchecked.extend(modules.into_iter().flat_map(|module| module.methods).map(|method| (method, None)));
+        unchecked.extend(modules.into_iter().flat_map(|module| module.methods).map(|method| ((method, None), 1)));
     }
     formats.encode().map_err(build_error)
 }
@@ -180,23 +182,23 @@ pub(super) fn find_withdrawn_timer(
     context: &mut BlockContext,
     service: &Service,
 ) -> Result<Option<MethodName>, StateError> {
-    Ok(list_withdrawn_timers(context, service, 1)?.pop_first().map(|(method, _)| method))
+    Ok(list_withdrawn_timers(context, service, 1)?.pop_first().map(|((method, _), _)| method))
 }
 
-/// Returns the methods and the argument hashes of up to `max_count` different timers that run on a withdrawn module.
+/// Counts the timers that run on a withdrawn module by method and argument hash, until `max_count` differ.
 fn list_withdrawn_timers(
     context: &mut BlockContext,
     service: &Service,
     max_count: usize,
-) -> Result<BTreeSet<(MethodName, u64)>, StateError> {
+) -> Result<BTreeMap<(MethodName, u64), u64>, StateError> {
     let modules = &load_interface_history(context, service)?.withdrawn_modules;
     if modules.is_empty() {
-        return Ok(BTreeSet::new());
+        return Ok(BTreeMap::new());
     }
     let (deployed, withdrawn) =
         (load_cached_schema(context, service.module_id)?, load_withdrawn_schemas(context, service)?);
     let ([start, end], mut fuel, mut timers) =
-        ([0, 1].map(|offset| Table::MethodTimer.build_key(&[service.id + offset])), 0, BTreeSet::new());
+        ([0, 1].map(|offset| Table::MethodTimer.build_key(&[service.id + offset])), 0, BTreeMap::new());
     // One budget bounds the work for all timers.
     let mut budget = StepBudget::default();
     scan_records(context.tree, &start, &end, |key, value| {
@@ -204,7 +206,9 @@ fn list_withdrawn_timers(
         fuel += STATE_ENTRY_FUEL + value.len() as u64;
         let is_withdrawn = modules.iter().any(|module| module.methods.contains(timer.method.as_str()))
             && select_withdrawn_module(&deployed, &withdrawn, (&timer.method, &timer.argument), &mut budget).is_some();
-        timers.extend(is_withdrawn.then(|| (timer.method, hash_argument(&timer.argument))));
+        if is_withdrawn {
+            *timers.entry((timer.method, hash_argument(&timer.argument))).or_default() += 1;
+        }
         Ok(timers.len() < max_count)
     })?;
     context.charge_fuel(fuel + budget.get_step_count() * SCHEMA_STEP_FUEL);

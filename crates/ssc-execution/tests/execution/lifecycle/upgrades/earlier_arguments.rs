@@ -102,10 +102,11 @@ fn imported_timer_of_an_undone_module_is_not_rounded() {
         assert_eq!(fixture.read_trace(), expected_trace);
         let errors = fixture.cluster.describe_service(&fixture.service).errors;
         assert_eq!(errors.failed_timer_count, 2 - expected_trace.len() as u64);
-        // A later timer is not among the imported ones.
-        fixture.run_script([SetTimer(build_trace(json!([2, {"rates": [0.1]}])), 0)]);
+        // A later timer is not among the imported ones, although it has the argument of one.
+        fixture.run_script([timers[1].clone()]);
+        fixture.skip_hour();
         fixture.cluster.drain_work();
-        assert_eq!(fixture.read_trace().last().map(|(id, _)| *id), Some(2));
+        assert_eq!(fixture.read_trace().len(), expected_trace.len() + 1);
     }
 }
 
