@@ -116,6 +116,8 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [guest-counters](guest-counters.md) | Counters in Wasm globals, and a codec with fewer copies |
 | [cold-awaits](cold-awaits.md) | Warm services, debts and overlapped garbage samples, which protect a neighbour from cold tasks |
 | [cold-state](cold-state.md) | Overlapping and budgeting the reads that wait for the disk |
+| [block-slowdown](block-slowdown.md) | A reported divisor of the block fuel, for slow queries and many slow services |
+| [throttles](throttles.md) | Every throttle, and how it ends after its cause |
 | [slow-services](slow-services.md) | Members report the services that take longer than their fuel |
 | [code-cache](code-cache.md) | Compiled code on disk, and many modules |
 | [timer-backlog](timer-backlog.md) | Timers overtake the backlog of other services |
@@ -123,6 +125,7 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [steal-time](steal-time.md) | The tail is in groups whose leader loses its CPU time; such a leader resigns |
 | [gray-failures](gray-failures.md) | Link delays find slow members; view changes are a symptom |
 | [paced-batches](paced-batches.md) | Large requests travel in acknowledged parts, under a window that follows the queue delay |
+| [bulk-pacing](bulk-pacing.md) | Uploads, replies, slices and catch-up are paced by the round trip within the group |
 | [client-overload](client-overload.md) | Bounded route checks in Rust, paced accepts in the gateway, and cheaper requests in TypeScript |
 | [listeners](listeners.md) | A gateway encodes events once, joins its writes, and streams without hyper |
 | [baseline](baseline.md) | The first measured commit |
