@@ -235,7 +235,7 @@ impl Replica {
             leader_monitor: LeaderMonitor::default(),
             consensus,
             window: BlockWindow::default(),
-            catch_up: CatchUp::default(),
+            catch_up: CatchUp::new(certified_height),
             idle_time: IdleTime::default(),
             log,
             log_writer: LogWriter::default(),

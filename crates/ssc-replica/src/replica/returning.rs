@@ -42,14 +42,15 @@ impl Replica {
 
     /// Starts the trial of a sync to `target`, if that should be faster than the replay of the blocks that lead to it.
     ///
-    /// A replica whose log has all those blocks replays them: after a restart of all members, only that writes the files of `target` again.
+    /// A replica whose log had all those blocks at its start replays them: after a restart of all members, only that writes the files of `target` again.
     pub(super) fn start_sync_if_faster(&mut self, now: Now, target: CheckpointId) {
         let pipeline = self.state.get_pipeline().filter(|pipeline| !pipeline.executor.is_executing());
         let Some((pipeline, meter)) = pipeline.zip(self.catch_up.replay_meter.as_ref()) else { return };
         let (applied_height, status) =
             (pipeline.get_applied_header().height, pipeline.executor.get_background_status());
         if let Some(timeout) = meter.plan_trial(target.height.saturating_sub(applied_height), status.table_bytes)
-            && !self.log.can_replay_blocks(applied_height + 1..=target.height)
+            && (target.height > self.catch_up.start_height
+                || !self.log.can_replay_blocks(applied_height + 1..=target.height))
         {
             self.start_sync(now, target, Some(now.monotonic + timeout));
             self.catch_up.replay_meter = Some(ReplayMeter::after_trial(timeout));

@@ -77,9 +77,15 @@ pub(crate) struct CatchUp {
     pub next_report_time: MonotonicTime,
     /// When the sync gives way to a replay, if it is a [trial](replay_meter).
     pub trial_deadline: Option<MonotonicTime>,
+    /// The certified height with which the replica has started.
+    pub start_height: Height,
 }
 
 impl CatchUp {
+    pub fn new(start_height: Height) -> Self {
+        Self { start_height, ..Self::default() }
+    }
+
     /// Records the latency of an answer of `peer` with blocks, even if its request has timed out.
     pub fn observe_blocks(&mut self, now: MonotonicTime, peer: MemberIndex, fault_tolerance: usize) {
         self.timeout_count = 0;

@@ -77,6 +77,15 @@ fn a_member_that_is_only_slower_gets_no_idle_time() {
 }
 
 #[test]
+fn a_member_that_has_logged_many_more_blocks_than_it_can_execute_syncs() {
+    let mut group = Group::start_with_limits(Limits { flush_log_bytes: 32 << 10, ..Limits::default() });
+    group.execution_durations = [BLOCK_DURATION, BLOCK_DURATION, BLOCK_DURATION, 4 * BLOCK_DURATION];
+    group.run_load(30 * SECOND);
+    let has_caught_up = group.run_until(15 * SECOND, |group| group.get_height(LAGGING_MEMBER) >= group.get_height(0));
+    assert!(has_caught_up, "heights {:?}", [LAGGING_MEMBER, 0].map(|index| group.get_height(index)));
+}
+
+#[test]
 fn a_sync_that_does_not_end_gives_way_to_the_replay() {
     let mut group = Group::start_with_limits(Limits { flush_log_bytes: 32 << 10, ..Limits::default() });
     group.replicas[LAGGING_MEMBER].config.settings.sync.max_duplicate_bytes = 0;
