@@ -12,6 +12,7 @@ only a rate of work that also corrects it within that time. "Read" means that th
 |---|---|---|
 | Read fuel | A sample of the disk each second while blocks execute, or 25 full blocks | Simulator, for each group |
 | Slowdown of a service | 7 s after its last slow block. It was 10 s plus the report | Simulator, for each group |
+| Slowdown of blocks; floor of the read fuel | 2 s after the last full block; with the next sample of the disk | Read |
 | Cooldown | 3 s at most | `slow_services.rs` |
 | Waiting for the cooldowns of others | At a short task 5 s after the last long one. **It lasted as long as the slowdown** | [slow-cooldowns](bugs/slow-cooldowns-read-fuel-is-multiplied.md) |
 | Write debt | With the merges that it waits for; waiting tasks keep blocks running. **It stopped all services** | [write-debt](bugs/write-debt-stops-all-tasks.md) |
@@ -51,3 +52,23 @@ The last four rows exceed 10 s, and stay. Each retry of a penalty or backoff giv
 
 The debt of a service in the scheduler is no measurement. It is the lead over its fair share, limits it only while others fill the blocks, and ends when the group has no backlog.
 The paced reserve of idempotency keys is a quota.
+
+## Cost
+
+`scripts/compare_executors.py --groups 60 --cases peak:25` on `quick` builds of `afee68ad` and `c9fa0e38`, at a load average of about 50: the new build saves 2.2, -0.9 and 1.5% of the CPU time per block.
+`known-bugs/pointer_chase_delays_neighbour.py` passed once and failed once with each of `96d01a47` and `7eddb4f4`. In the failing runs, the neighbour's p90 was 178 and 333 ms.
+
+## New seeds
+
+Each seed ran once, with the row workload also under slow reads, and within the unchanged timeout.
+
+| Code | Seeds | Failures | Slowest recovery |
+|---|---|---|---|
+| `96d01a47`, without those rows | 7000000..7000060 | [7000041](bugs/slow-cooldowns-read-fuel-is-multiplied.md) | 45 s |
+| `96d01a47` with the fixes up to `c9fa0e38` | 7000000..7001400 | None | 83 s |
+| `9d0d7e5c` with the fix of the standby | 7001400..7002200 | None | [106 s](bugs/seed-7001589-pause-after-full-blocks.md) |
+| `2afbae4f` with the fix of the pause | 7002200..7002600 | None | 81 s |
+| `cb6700e0` | 7002600..7004400 | None | 106 s |
+| `7eddb4f4` | 7004400..7005200 | [7004706](bugs/seed-7004706-slow-member-never-syncs.md) | 49 s |
+
+Seed 7003887 has the 106 s of `cb6700e0`. Its groups make blocks throughout, and its streams have windows of 637 bytes and delays of 29 ms. It was not traced further.
