@@ -54,7 +54,7 @@ pub struct SyncSettings {
     /// Once this many bytes are stored, the sync deletes the files of the local checkpoint that the target lacks. It
     /// also does so once the disk has less than twice `max_buffered_bytes` available. [`StateSync::set_replayable_height`] has the exception.
     pub max_duplicate_bytes: u64,
-    /// After this delay, a peer with nothing else to send is asked for a part that another peer owes.
+    /// After this delay plus its own latency, a peer with nothing else to send is asked for a part that another peer owes.
     pub hedging_delay: Duration,
     /// After this time a request counts as lost, and the peer gets fewer requests.
     pub request_timeout: Duration,
@@ -285,14 +285,20 @@ impl StateSync {
         }
         let awaited_table = self.target.as_ref().and_then(|target| target.awaited_table);
         let is_overdue = |time: MonotonicTime| now >= time + self.settings.hedging_delay;
+        let latency = state.last_latency;
+        // Only the credit of `max_bytes_per_s` can be saved for the urgent parts. Unused capacity of a link is lost.
+        let is_saving_credit =
+            self.convergence.has_waited && self.next_request_time > now.saturating_sub(MAX_BURST_DURATION);
         let (_, (part, request_time)) = self.downloads[..active_count]
             .iter_mut()
             .enumerate()
             .filter(|(_, download)| download.lacking_peers.get(&peer).is_none_or(|time| is_overdue(*time)))
             .flat_map(|(index, download)| download.missing_parts.iter_mut().map(move |part| (index, part)))
-            .filter(|(_, (part, request_time))| request_time.is_none_or(is_overdue) && !state.has_request(part))
+            .filter(|(_, (part, request_time))| {
+                request_time.is_none_or(|time| is_overdue(time + latency)) && !state.has_request(part)
+            })
             .filter(|(index, (part, _))| {
-                !self.convergence.has_waited
+                !is_saving_credit
                     || *index < urgent_count
                     || Some(part.get_blob()) == awaited_table
                     || matches!(part, BlobPart::ChunkList(_))
@@ -503,6 +509,7 @@ impl StateSync {
     fn abandon_unneeded_blobs(&mut self) -> BTreeSet<Digest> {
         let mut needed = self.target.as_ref().map(Target::collect_needed_blobs).unwrap_or_default();
         needed.extend(self.candidate.map(|candidate| candidate.root));
+        needed.extend(self.list_next_manifests());
         self.complete_blobs.retain(|digest| needed.contains(digest));
         self.tasks.retain(|task| match task {
             Task::Inspect { digest, .. } | Task::Verify(digest) | Task::Install { digest, .. } => {

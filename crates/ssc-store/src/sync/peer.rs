@@ -1,6 +1,7 @@
 //! Flow control towards one peer: fast peers get many requests, and slow, silent or faulty ones get few.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ssc_types::MonotonicTime;
 
@@ -14,6 +15,10 @@ pub(super) struct Peer {
     requests: BTreeMap<BlobPart, MonotonicTime>,
     /// The number of open requests that are allowed beyond the first.
     extra_window: usize,
+    /// The least latency of a valid response on this connection. Only the latency beyond it indicates a queue.
+    min_latency: Option<Duration>,
+    /// The latency of the last valid response, up to `request_timeout`.
+    pub last_latency: Duration,
     failure_count: u32,
     backoff_end: MonotonicTime,
 }
@@ -29,7 +34,7 @@ impl Peer {
         self.requests.len() <= self.extra_window && now >= self.backoff_end
     }
 
-    /// Returns whether the recent responses took less than half the hedging delay.
+    /// Returns whether the recent responses met no long queue.
     pub fn is_fast(&self) -> bool {
         self.extra_window > 0
     }
@@ -51,10 +56,15 @@ impl Peer {
         self.requests.into_keys()
     }
 
-    /// Keeps the latency below half the hedging delay, so that sync builds no long queue in front of consensus.
+    /// Keeps the queueing delay below half the hedging delay or the time of one response, so that sync builds no long
+    /// queue in front of consensus.
     pub fn record_response(&mut self, latency: MonotonicTime, settings: &SyncSettings) {
         self.failure_count = self.failure_count.saturating_sub(1);
-        self.extra_window = if latency <= settings.hedging_delay / 2 {
+        self.last_latency = latency.min(settings.request_timeout);
+        let min_latency = self.min_latency.unwrap_or(Duration::MAX).min(self.last_latency);
+        self.min_latency = Some(min_latency);
+        let max_queueing_delay = (settings.hedging_delay / 2).max(min_latency / (self.extra_window as u32 + 1));
+        self.extra_window = if latency <= min_latency + max_queueing_delay {
             (self.extra_window + 1).min(settings.max_requests_per_peer.saturating_sub(1))
         } else {
             self.extra_window.saturating_sub(1)

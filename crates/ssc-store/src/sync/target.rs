@@ -44,7 +44,8 @@ pub(super) struct Convergence {
     min_missing_bytes: Option<u64>,
     /// The number of checkpoints since that minimum.
     stalled_count: usize,
-    /// Set from a wait for a table until the sync has reached the newest checkpoint again. Meanwhile it starts no other table.
+    /// Set from a wait for a table until the sync has reached the newest checkpoint again. Meanwhile other tables get only
+    /// the bandwidth that would otherwise be lost.
     pub has_waited: bool,
 }
 
@@ -146,6 +147,7 @@ impl StateSync {
                 {
                     self.load_candidate(next, false);
                 }
+                self.list_next_manifests().into_iter().for_each(|digest| self.start_download(digest));
                 if let Some(successor) = successor
                     && (self.newer_checkpoints.len() >= lag_limit || !self.await_partial_table(&successor))
                 {
@@ -159,6 +161,13 @@ impl StateSync {
             Mode::Holding if !self.is_unavailable(|digest| target.tables.contains_key(digest)) => {}
             Mode::Holding | Mode::Following { has_kept_up: true } => self.load_candidate(self.newest, true),
         }
+    }
+
+    /// Returns the manifests that are fetched in parallel, because each takes two round trips.
+    pub(super) fn list_next_manifests(&self) -> Vec<Digest> {
+        let is_following = !(self.candidate.is_some() && self.is_jumping)
+            && self.target.as_ref().is_some_and(|target| target.mode != Mode::Holding);
+        self.newer_checkpoints.iter().take(MAX_SUCCESSOR_COUNT).filter(|_| is_following).map(|id| id.root).collect()
     }
 
     /// Returns whether the merge steps wait for the first incomplete table, whose fetched part is lost if `successor` lacks it.

@@ -36,6 +36,9 @@ pub struct Network {
     pub received_bytes: u64,
     /// The file system of the requester and its write rate in bytes per second, if that is limited.
     pub disk: Option<(MemoryFileSystem, u64)>,
+    /// The round trip and the rate in bytes per second of the link that all peers share, if it is modeled.
+    pub link: Option<(Duration, u64)>,
+    link_idle_time: MonotonicTime,
     /// The results of the running jobs, with the times at which they end.
     job_results: Vec<(MonotonicTime, SyncJobResult)>,
     disk_idle_time: MonotonicTime,
@@ -52,6 +55,8 @@ impl Network {
             responses_per_tick: usize::MAX,
             received_bytes: 0,
             disk: None,
+            link: None,
+            link_idle_time: Duration::ZERO,
             job_results: Vec::new(),
             disk_idle_time: Duration::ZERO,
             behaviors,
@@ -106,6 +111,12 @@ impl Network {
             }
             (Behavior::Misaddressing, BlobPart::Chunk { offset, length, .. }, _) => *offset += u64::from(*length),
             _ => {}
+        }
+        if let Some((round_trip, bytes_per_s)) = self.link {
+            let byte_count = response.data.as_ref().map_or(0, |data| data.len() as u64);
+            self.link_idle_time =
+                self.link_idle_time.max(self.now) + Duration::from_micros(1_000_000 * byte_count / bytes_per_s);
+            delay += self.link_idle_time - self.now + round_trip;
         }
         self.in_flight.push((self.now + delay, peer, response));
     }

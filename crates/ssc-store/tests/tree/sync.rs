@@ -573,3 +573,96 @@ fn measure_sync_durations_of_small_states() {
         }
     }
 }
+
+/// A sync over a modeled link. The flushes and manifests have at least 2.5 kB/s times `write_count`.
+#[derive(Clone, Copy, Debug)]
+struct LinkCase {
+    seed: u64,
+    key_count: u64,
+    /// The overwrites per 100 ms, at least 4.
+    write_count: u64,
+    round_trip_ms: u64,
+    bytes_per_s: u64,
+    max_requests_per_peer: usize,
+}
+
+impl LinkCase {
+    /// Returns the duration of the sync, or `None` if it exceeds 130 s.
+    fn measure_duration_s(self) -> Option<u64> {
+        let Self { seed, key_count, write_count, round_trip_ms, bytes_per_s, max_requests_per_peer } = self;
+        let (mut source, file_system) = (create_bounded_source(key_count), MemoryFileSystem::new());
+        overwrite_keys(&mut source, key_count, 400 + 137 * (seed % 8));
+        let settings = SyncSettings { max_requests_per_peer, max_duplicate_bytes: LEASE_BYTES, ..Default::default() };
+        let target = source.tree.get_durable_checkpoint();
+        let mut sync = StateSync::new(Arc::new(file_system.clone()), target, settings, &source.limits);
+        let mut network = Network::new(&HONEST_PEERS, seed);
+        network.link = Some((Duration::from_millis(round_trip_ms), bytes_per_s));
+        while !sync.is_complete() {
+            if network.now.as_secs() >= 130 {
+                return None;
+            }
+            overwrite_keys(&mut source, key_count, write_count - 4);
+            run_with_overwrites(&mut network, &mut sync, &mut source, key_count);
+        }
+        assert_eq!(scan_all(&open_replica(&file_system).tree).unwrap().len(), key_count as usize);
+        Some(network.now.as_secs())
+    }
+}
+
+#[test]
+fn sync_finishes_over_random_round_trips_rates_and_sizes() {
+    for seed in 0..48 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let write_count = [4, 8][random.random_range(0..2)];
+        // The bottleneck is the rate of the link, the round trip, or a window of one request.
+        let (round_trip_ms, bytes_per_s, max_requests_per_peer) = match seed % 3 {
+            0 => (random.random_range(0..=1200 / write_count), write_count * random.random_range(7000..10_000), 8),
+            1 => (random.random_range(100..=300), 10_000_000, 8),
+            _ => (random.random_range(600..=800) / write_count, 10_000_000, 1),
+        };
+        let key_count = random.random_range(200..1500);
+        let case = LinkCase { seed, key_count, write_count, round_trip_ms, bytes_per_s, max_requests_per_peer };
+        assert!(case.measure_duration_s().is_some(), "the sync is incomplete: {case:?}");
+    }
+}
+
+#[test]
+fn sync_follows_checkpoints_whose_interval_is_shorter_than_the_transfer_of_a_manifest() {
+    for (round_trip_ms, bytes_per_s) in [(100, 40_000), (200, 60_000)] {
+        let case =
+            LinkCase { seed: 1, key_count: 800, write_count: 8, round_trip_ms, bytes_per_s, max_requests_per_peer: 8 };
+        assert!(case.measure_duration_s().is_some(), "the sync is incomplete: {case:?}");
+    }
+}
+
+/// The expected failure of the remainder of auger-2. The shorter round trip is the control.
+#[test]
+#[should_panic(expected = "the sync over 300 ms is incomplete")]
+fn sync_finishes_over_a_distant_link_that_is_barely_faster_than_the_flushes() {
+    for round_trip_ms in [60, 300] {
+        let case = LinkCase {
+            seed: 1,
+            key_count: 800,
+            write_count: 8,
+            round_trip_ms,
+            bytes_per_s: 40_000,
+            max_requests_per_peer: 8,
+        };
+        assert!(case.measure_duration_s().is_some(), "the sync over {round_trip_ms} ms is incomplete");
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_sync_durations_over_links() {
+    for (write_count, bytes_per_s) in [(8, 10_000_000), (4, 14_000), (4, 20_000), (4, 30_000), (8, 40_000), (8, 60_000)]
+    {
+        for round_trip_ms in [0, 60, 100, 200, 300] {
+            let durations_s = [400, 800, 2000].map(|key_count| {
+                LinkCase { seed: 1, key_count, write_count, round_trip_ms, bytes_per_s, max_requests_per_peer: 8 }
+                    .measure_duration_s()
+            });
+            println!("{write_count} writes, {bytes_per_s} B/s, {round_trip_ms} ms: {durations_s:?} s");
+        }
+    }
+}
