@@ -33,3 +33,22 @@ The lead model, which wrote none of these, has compared each with its earlier fo
 | The history of messages no longer requires that an own argument has no withdrawn member | As strict. Execution no longer applies that check to a timer that an upgrade has checked, and the history still requires that each argument arrives whole |
 | A leader with packet loss resigns | Weaker for idle followers: with one or two packets per report, it needs 10% loss instead of 5%. That is the cost of [gimlet-2](bugs/gimlet-2-equal-loss-rotates-leaders.md), whose rule needs a significant difference |
 | `slow_disks_extend_the_wait_only_for_few_or_large_requests` | Removed with its mechanism by gimlet-1. Its successor requires that a light flow does not expire |
+
+## Changes since `96d01a47`
+
+A model that wrote none of these has compared each with its form in that commit.
+
+| Test | Verdict |
+|---|---|
+| The expected failure of logbook-1 | Confirmed. It now allows the replay to start, which no timeout can avoid. But the replay must end within 2 s of the errors, publish no older checkpoint, and serve within 7 s instead of 10 s |
+| The five clock tests that hide their offsets | Restored. They covered only members that correct no clock, and no longer the product as it runs. Each now runs in both ways, with the same bounds |
+| pressure-2 | Confirmed for the loads: none is allowed, and the test of reports shows that the counter counts. The bound on the charge is lost by design. The invocations now stay suspended, so a response that resumes one is not counted |
+| pressure-4 | Weaker by design: it bounds the fuel that a block runs, and not its charge. Its third case shows that a block without the result of the job still runs the query |
+| recorded-31 | Confirmed. Its downloads need 8 blocks where the old ones needed 2, and it checks the bodies on real processes |
+| `replayed_copy_does_not_end_…` | Weaker by need. A member that is silent for 3 s cannot be told from a paused one, for which a new test requires the opposite result. The assertions are unchanged |
+| `no_upgrade_stays_pending_during_a_move` | Stricter, since both refusals are now successes and the withdrawal has a case. Restored the first refusal for a move that cannot be cancelled, as `wait_fails_if_the_destination_of_a_handoff_is_down`. The message for a source that is down has no test |
+| `move_of_services_that_write_fast_finishes` | Stricter, but no test was left in which a move fails behind the writes. Restored as `move_fails_and_its_writer_continues_if_no_receipt_arrives` |
+| `first_rebuild_refuses_an_encoded_item_…` | Stricter. It also refuses with the confirmation of the defaults, and passes only with that of the size |
+| `retries_of_large_calls_…` | Restored. The empty list is exact, and the test again requires `OutcomeWithheld`, once the receipt has expired |
+| The simulator's audit | Restored. It waited only for its own reads, in every scenario. Only the check after a timeout now leaves operations unanswered |
+| The simulator's other checks | Stricter: rows run under slow reads too, the read fuel is checked in each group, slow services are checked, and a timeout still fails its seed. The worker accepts `MovedLeases` without checking that a move has happened, which only a test of execution covers |

@@ -308,8 +308,14 @@ impl Simulation {
         })
     }
 
-    /// Reads all journals, and returns them with the records of the clients.
+    /// Waits for all operations, reads all journals, and returns them with the records of the clients.
     pub fn collect_history(&mut self) -> Result<History, Violation> {
+        self.wait_for_operations("the audit")?;
+        self.collect_unfinished_history()
+    }
+
+    /// Like [`Self::collect_history`], but other operations may stay unanswered.
+    pub fn collect_unfinished_history(&mut self) -> Result<History, Violation> {
         let first_audit = self.clients.records.len();
         for service in 0..self.scenario.permanent_service_count {
             self.schedule_operation(Duration::ZERO, Operation::ListJournal(service));

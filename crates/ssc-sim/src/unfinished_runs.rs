@@ -22,7 +22,7 @@ impl Simulation {
         match self.wait_for_operations("the repaired run").and_then(|()| self.wait_for_convergence()) {
             Ok(()) => check_history(&self.collect_history()?).map(|()| true),
             Err(violation) if self.is_handling_event => Err(violation),
-            Err(_) => check_unfinished_history(&self.collect_history()?).map(|()| false),
+            Err(_) => check_unfinished_history(&self.collect_unfinished_history()?).map(|()| false),
         }
     }
 }

@@ -360,15 +360,17 @@ fn survivor_of_a_halted_group_executes_its_lock_after_it_has_timed_out() {
 
 #[test]
 fn skewed_leaders_are_replaced_and_block_time_follows_the_honest_clocks() {
-    let mut cluster = start_honest_cluster(7);
-    cluster.hides_clock_offsets = true;
-    cluster.run_for(8 * SECOND);
-    cluster.nodes[0].clock_offset_ms = 3_600_000;
-    cluster.nodes[1].clock_offset_ms = -3_600_000;
-    commit_blocks(&mut cluster, 3, 3 * SECOND);
-    let header = cluster.checker.committed_headers.values().last().unwrap();
-    assert_eq!(header.view, 2);
-    assert!(header.time.0.abs_diff(START_TIME_MS as u64 + cluster.time.as_millis() as u64) < 100);
+    for hides_clock_offsets in [true, false] {
+        let mut cluster = start_honest_cluster(7);
+        cluster.hides_clock_offsets = hides_clock_offsets;
+        cluster.run_for(8 * SECOND);
+        cluster.nodes[0].clock_offset_ms = 3_600_000;
+        cluster.nodes[1].clock_offset_ms = -3_600_000;
+        commit_blocks(&mut cluster, 3, 3 * SECOND);
+        let header = cluster.checker.committed_headers.values().last().unwrap();
+        assert_eq!(header.view, 2);
+        assert!(header.time.0.abs_diff(START_TIME_MS as u64 + cluster.time.as_millis() as u64) < 100);
+    }
 }
 
 #[test]
@@ -446,86 +448,95 @@ fn one_wrong_clock_does_not_slow_the_time_of_blocks() {
 
 #[test]
 fn one_wrong_clock_does_not_stop_the_time_of_blocks() {
-    for (offset_ms, member) in (-11_000..=6000).step_by(500).flat_map(|offset_ms| [(offset_ms, 0), (offset_ms, 1)]) {
-        let mut cluster = start_honest_cluster(4);
-        cluster.hides_clock_offsets = true;
-        cluster.nodes[member].clock_offset_ms = offset_ms;
-        // Member 0 leads first, and then member 1.
-        for _ in 0..2 {
-            let stall = measure_time_stall(&mut cluster, 14 * SECOND);
-            assert!(
-                stall < 5 * SECOND / 2,
-                "member {member} has {offset_ms} ms, and the time stands still for {stall:?}"
-            );
-            let now = cluster.get_now(0);
-            cluster.nodes[0].process.as_mut().unwrap().consensus.set_draining(now, true);
+    for hides_clock_offsets in [true, false] {
+        for (offset_ms, member) in (-11_000..=6000).step_by(500).flat_map(|offset_ms| [(offset_ms, 0), (offset_ms, 1)])
+        {
+            let mut cluster = start_honest_cluster(4);
+            cluster.hides_clock_offsets = hides_clock_offsets;
+            cluster.nodes[member].clock_offset_ms = offset_ms;
+            // Member 0 leads first, and then member 1.
+            for _ in 0..2 {
+                let stall = measure_time_stall(&mut cluster, 14 * SECOND);
+                assert!(
+                    stall < 5 * SECOND / 2,
+                    "member {member} has {offset_ms} ms, and the time stands still for {stall:?}"
+                );
+                let now = cluster.get_now(0);
+                cluster.nodes[0].process.as_mut().unwrap().consensus.set_draining(now, true);
+            }
         }
     }
 }
 
 #[test]
 fn slow_clock_of_a_leader_stops_the_time_for_at_most_one_view_change() {
-    for (offset_ms, failed_view_count) in
-        (-19_000..=0).step_by(500).flat_map(|offset_ms| [(offset_ms, 0), (offset_ms, 5)])
-    {
-        let mut cluster = start_honest_cluster(4);
-        cluster.hides_clock_offsets = true;
-        // Views without a quorum of votes raise the view timeout.
-        if failed_view_count > 0 {
-            cluster.nodes[..2].iter_mut().for_each(|node| node.clock_offset_ms = -60_000);
-            cluster.submit_work(1);
-            assert!(cluster.run_until(120 * SECOND, |cluster| get_view(cluster, 3) >= failed_view_count));
-            cluster.nodes.iter_mut().for_each(|node| node.clock_offset_ms = 0);
-            let height = cluster.get_committed_height();
-            assert!(cluster.run_until(60 * SECOND, |cluster| cluster.get_committed_height() > height));
-        }
-        let leader = usize::from(cluster.get_status(3).unwrap().leader);
-        cluster.nodes[leader].clock_offset_ms = offset_ms;
-        let max_stall = if offset_ms >= -5500 { SECOND / 4 } else { 3 * SECOND / 2 };
-        let stall = measure_time_stall(&mut cluster, 14 * SECOND);
-        assert!(
-            stall < max_stall,
-            "at {offset_ms} ms after {failed_view_count} views, the time stands still for {stall:?}"
-        );
-    }
-}
-
-#[test]
-fn clocks_that_agree_commit_at_once_after_the_crash_of_a_leader_with_a_fast_clock() {
-    for (fast_offset_ms, slow_offset_ms) in
-        [1000, 3000, 4800].into_iter().flat_map(|fast| [-1500, -4000, -4900].map(|slow| (fast, slow)))
-    {
-        for (slow_member, idle_duration) in
-            (1..4).flat_map(|member| [Duration::ZERO, SECOND].map(|idle| (member, idle)))
+    for hides_clock_offsets in [true, false] {
+        for (offset_ms, failed_view_count) in
+            (-19_000..=0).step_by(500).flat_map(|offset_ms| [(offset_ms, 0), (offset_ms, 5)])
         {
             let mut cluster = start_honest_cluster(4);
-            cluster.hides_clock_offsets = true;
-            cluster.nodes[0].clock_offset_ms = fast_offset_ms;
-            cluster.nodes[slow_member].clock_offset_ms = slow_offset_ms;
-            commit_blocks(&mut cluster, 5, SECOND);
-            cluster.run_for(idle_duration);
-            cluster.crash_node(0);
+            cluster.hides_clock_offsets = hides_clock_offsets;
+            // Views without a quorum of votes raise the view timeout.
+            if failed_view_count > 0 {
+                cluster.nodes[..2].iter_mut().for_each(|node| node.clock_offset_ms = -60_000);
+                cluster.submit_work(1);
+                assert!(cluster.run_until(120 * SECOND, |cluster| get_view(cluster, 3) >= failed_view_count));
+                cluster.nodes.iter_mut().for_each(|node| node.clock_offset_ms = 0);
+                let height = cluster.get_committed_height();
+                assert!(cluster.run_until(60 * SECOND, |cluster| cluster.get_committed_height() > height));
+            }
+            let leader = usize::from(cluster.get_status(3).unwrap().leader);
+            cluster.nodes[leader].clock_offset_ms = offset_ms;
+            let max_stall = if offset_ms >= -5500 { SECOND / 4 } else { 3 * SECOND / 2 };
             let stall = measure_time_stall(&mut cluster, 14 * SECOND);
             assert!(
-                stall < SECOND / 2 && get_view(&cluster, 1) == 1,
-                "member 0 has {fast_offset_ms} ms and member {slow_member} has {slow_offset_ms} ms: {stall:?}\n{}",
-                cluster.describe_nodes()
+                stall < max_stall,
+                "at {offset_ms} ms after {failed_view_count} views, the time stands still for {stall:?}"
             );
         }
     }
 }
 
 #[test]
+fn clocks_that_agree_commit_at_once_after_the_crash_of_a_leader_with_a_fast_clock() {
+    for hides_clock_offsets in [true, false] {
+        for (fast_offset_ms, slow_offset_ms) in
+            [1000, 3000, 4800].into_iter().flat_map(|fast| [-1500, -4000, -4900].map(|slow| (fast, slow)))
+        {
+            for (slow_member, idle_duration) in
+                (1..4).flat_map(|member| [Duration::ZERO, SECOND].map(|idle| (member, idle)))
+            {
+                let mut cluster = start_honest_cluster(4);
+                cluster.hides_clock_offsets = hides_clock_offsets;
+                cluster.nodes[0].clock_offset_ms = fast_offset_ms;
+                cluster.nodes[slow_member].clock_offset_ms = slow_offset_ms;
+                commit_blocks(&mut cluster, 5, SECOND);
+                cluster.run_for(idle_duration);
+                cluster.crash_node(0);
+                let stall = measure_time_stall(&mut cluster, 14 * SECOND);
+                assert!(
+                    stall < SECOND / 2 && get_view(&cluster, 1) == 1,
+                    "member 0 has {fast_offset_ms} ms and member {slow_member} has {slow_offset_ms} ms: {stall:?}\n{}",
+                    cluster.describe_nodes()
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn leader_cannot_increase_the_lead_of_its_blocks_in_small_steps() {
-    for step_ms in [10, 100] {
-        let mut cluster = start_honest_cluster(4);
-        cluster.hides_clock_offsets = true;
-        for offset_ms in (4000..8000).step_by(step_ms) {
-            cluster.nodes[0].clock_offset_ms = offset_ms;
-            commit_blocks(&mut cluster, 1, 10 * SECOND);
-            let block_time = cluster.checker.committed_headers.values().map(|header| header.time).max().unwrap();
-            let lead_ms = block_time.get_ms_since(cluster.get_now(1).wall);
-            assert!(lead_ms <= 5000, "the blocks lead by {lead_ms} ms at an offset of {offset_ms} ms");
+    for hides_clock_offsets in [true, false] {
+        for step_ms in [10, 100] {
+            let mut cluster = start_honest_cluster(4);
+            cluster.hides_clock_offsets = hides_clock_offsets;
+            for offset_ms in (4000..8000).step_by(step_ms) {
+                cluster.nodes[0].clock_offset_ms = offset_ms;
+                commit_blocks(&mut cluster, 1, 10 * SECOND);
+                let block_time = cluster.checker.committed_headers.values().map(|header| header.time).max().unwrap();
+                let lead_ms = block_time.get_ms_since(cluster.get_now(1).wall);
+                assert!(lead_ms <= 5000, "the blocks lead by {lead_ms} ms at an offset of {offset_ms} ms");
+            }
         }
     }
 }

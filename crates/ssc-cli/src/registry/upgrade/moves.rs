@@ -254,6 +254,16 @@ mod tests {
         assert!(wait_beside_moves(u64::MAX, 3000).await.is_err());
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn wait_fails_if_the_destination_of_a_handoff_is_down() {
+        let fetch_list = || {
+            let moves = vec![MoveStatus { phase: MovePhase::Installing, ..build_status(1, 0, 1) }];
+            std::future::ready(Ok(MoveList { moves, silent_groups: vec![GroupId(1)] }))
+        };
+        let error = wait_for_listed_moves(fetch_list, &[GroupId(0)], Duration::from_secs(600), true).await.unwrap_err();
+        assert!(error.to_string().contains("cannot end while group 1 is down"), "{error}");
+    }
+
     #[test]
     fn no_earlier_move_that_can_progress_is_cancelled() {
         let earlier_moves =

@@ -235,6 +235,17 @@ fn writer_moves_over_a_slow_link_of_which_the_copy_gets_a_share() {
 }
 
 #[test]
+fn move_fails_and_its_writer_continues_if_no_receipt_arrives() {
+    let (mut cluster, [writer], status) = start_long_copy();
+    cluster.stalled_stream = Some((GroupId(1), GroupId(0)));
+    for fill_byte in 0..200 {
+        let id = cluster.submit_blob(&writer, fill_byte, 400_000);
+        cluster.wait_for_reply::<IgnoredAny>(id);
+    }
+    expect_failed_move(&mut cluster, &status, "behind the writes");
+}
+
+#[test]
 fn throttled_writer_resumes_once_the_receipts_have_stopped() {
     let (mut cluster, [writer], status) = start_long_copy();
     cluster.groups[1].is_down = true;

@@ -255,6 +255,10 @@ fn retries_of_large_calls_use_no_retained_outcomes_and_a_repeated_lease_gets_its
     report_result(&mut cluster, &service, &call, build_response("done"));
     assert_eq!(wait_for_result(&mut cluster, update), CallResult::Response("done".into()));
     assert_eq!(decode_reply::<Vec<LeasedCall>>(&cluster.run_request(GroupId(0), &request)), []);
+    // The receipt expires.
+    cluster.time = cluster.time.add_ms(30_000);
+    cluster.run_rounds(1);
+    assert_eq!(cluster.run_request(GroupId(0), &request), RequestOutcome::Unknown(UnknownReason::OutcomeWithheld));
     assert_eq!(cluster.sum_statistic(|statistics| statistics.external_lease_count), 16);
     finish_test(cluster);
 }
