@@ -16,6 +16,6 @@ the order of the requests alone prefers the urgent parts. [auger-2](auger-2-dist
 | Never withhold | With `max_bytes_per_s` at 11 kB/s, the 400 keys of storage-7 take over 400 s instead of 66 to 130 s |
 | Also withhold from a peer whose responses are queued | No gain, and one case of the measurement no longer finished |
 
-**Test.** `sync_finishes_over_random_round_trips_rates_and_sizes` fails in seed 29 with only this change undone.
+**Test.** `sync_finishes_over_random_round_trips_rates_and_sizes` fails in seed 29 with only this change undone. The member of the script serves after 8 s, with both fixes.
 
 **Cost.** On a saturated short link, a sync may fetch chunks of a table that the next merge replaces.

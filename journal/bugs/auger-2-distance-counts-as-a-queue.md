@@ -11,6 +11,7 @@ another, in two round trips each.
 the hedging delay plus its own last latency. The next three manifests are fetched in parallel.
 
 **Tests.** `sync_finishes_over_random_round_trips_rates_and_sizes`, and `sync_follows_checkpoints_whose_interval_is_shorter_than_the_transfer_of_a_manifest`.
+The member of the script serves after 12 s.
 
 `measure_sync_durations_over_links` prints these durations in simulated seconds, for 800 keys and one history. A dash is over 130 s. The flushes and manifests have about 11 kB/s
 at 40 writes per second. Each column adds to the one before it.
