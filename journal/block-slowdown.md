@@ -1,11 +1,11 @@
 # Block slowdown: slow queries, and many slow services
 
+**Status.** Built in `1c5fea3c`, and [removed](#why-it-was-removed).
+
 **Problem.** The reports of [slow services](slow-services.md) cover neither queries, nor more than 16 services, nor those below 10 ms per block. Their blocks use all fuel at 3 to 10 ns per unit.
 
-**Decision.** Members report the duration per fuel of their last full block, and the group divides `max_block_fuel` by it in every rule. So the scheduler behaves as with a lower configured limit,
+**Design.** Members report the duration per fuel of their last full block, and the group divides `max_block_fuel` by it in every rule. The wrong guess was that the scheduler then behaves as with a lower configured limit,
 and displaces no neighbour. The leader then keeps two blocks in flight, as for slow reads. Waits for the disk do not count, because a chain of reads would shrink the budget and not the block.
-
-The report and the floor for queries use the upper halves of two fields, because the log of version 4 must remain readable.
 
 ## Measurements
 
@@ -24,10 +24,20 @@ A first version left blocks 100 to 200 ms and all blocks in flight. At a load of
 
 **Cost.** The flooding queries ran at 62 and 69% of their former rate. The rates of the timers changed by -24 to +28%.
 
-**Test.** `slow_blocks_of_many_services_get_less_fuel_until_their_cause_ends`. The simulator does not measure this cost, and the random workloads of the execution tests report it.
-
 ## Limits
 
 - The first blocks precede the report, which is the p99 above.
 - Below 2 ns per fuel nothing changes, and a request waits for about four blocks of up to 200 ms.
 - An update waits for one task of each service whose virtual time equals its own, which is [cold-awaits](cold-awaits.md#services-that-start-together).
+
+## Why it was removed
+
+It [got the queries of a neighbour refused](bugs/plumb-1-block-slowdown-refuses-queries.md), also long after its cause. That is worse than the delay that it shortened.
+Its gain was small: of the eight medians of updates above, three fell to less than half, and five changed by -13 to +38%. Their p99 stayed above a second. Only the queries beside 64 timers gained more.
+
+| Repair, not built | What stands in the way |
+|---|---|
+| Dividing `max_query_fuel` too | A query that succeeds alone would fail beside a slow neighbour |
+| Leaving the queries their whole budget | Slow queries had the only consistent gain for a neighbour's updates |
+| A divided budget with one full query per service | Four slow services fill a block as before, and a light service still has a share of one query |
+| Ending it unless the demand fills an undivided block | It repairs only plumb-2, and the fuel of a refused query is unknown |

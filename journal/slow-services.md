@@ -34,4 +34,4 @@ At a load of 34, one run had a median of 58 ms and a p90 of 102 ms.
 **Cost.** A service whose single tasks take over 50 ms, at 2 ns per fuel or more, gets a third of the time, also in an idle group. Its short tasks wait for the cooldown too.
 
 **Limits.** The cooldown follows CPU time, so it protects nothing where a replica gets a third of a core. At a load of 105, blocks took 2.5 to 3 times the CPU time of their process, and the neighbour's p99 was 535 to 3,649 ms.
-At loads of 48 to 86, six runs of the script had medians of 34 to 473 ms and a p90 of 211 to 847 ms. The [block slowdown](block-slowdown.md) covers the following in part. Queries are not timed. A member reports 16 services, each with at least 10 ms in a block, so many services that each stay below that are not limited.
+At loads of 48 to 86, six runs of the script had medians of 34 to 473 ms and a p90 of 211 to 847 ms. Queries are not timed. A member reports 16 services, each with at least 10 ms in a block, so many services that each stay below that are not limited. A [block slowdown](block-slowdown.md) for both was built and removed.

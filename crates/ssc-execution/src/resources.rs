@@ -2,7 +2,6 @@
 //!
 #![doc = include_str!("resources/shares.md")]
 
-pub(crate) mod block_meter;
 pub(crate) mod cost;
 pub(crate) mod disk_meter;
 pub(crate) mod disk_report;

@@ -17,7 +17,6 @@ use crate::{BlockStatistics, LogLine};
 
 pub struct BlockContext<'a> {
     pub registry: &'a Registry,
-    /// Those of `registry`, with [`BlockOutput::budget_fuel`] as `max_block_fuel`.
     pub limits: &'a Limits,
     pub group: GroupId,
     /// The block time, which can decrease. Timers and retention use the other times in `state.clock`.
@@ -60,8 +59,6 @@ pub struct BlockOutput {
     pub leaving_service_ids: std::collections::BTreeSet<u64>,
     /// The slots of the invocations that a completion or a resumption of this block may have loaded.
     pub loaded_slot_count: u64,
-    /// What the [reported costs](crate::resources::reported_costs) leave of `max_block_fuel`.
-    pub budget_fuel: u64,
     /// The least read fuel of the running phase.
     pub min_read_fuel: u64,
     pub query_read_count: u64,

@@ -13,8 +13,7 @@ use ssc_crypto::{Genesis, MerkleTree, RegistryHistory};
 use ssc_messaging::StreamSnapshot;
 use ssc_store::{BlockInfo, StateTree};
 use ssc_types::{
-    Digest, Domain, FROZEN_REPLY_ROOT, GroupId, Header, Limits, MIN_CLOCK_STEP_MS, Registry, ServiceName, Timestamp,
-    codec,
+    Digest, Domain, FROZEN_REPLY_ROOT, GroupId, Header, MIN_CLOCK_STEP_MS, Registry, ServiceName, Timestamp, codec,
 };
 
 pub use self::status::ExecutorStatus;
@@ -23,7 +22,6 @@ use crate::block::context::{BlockContext, BlockOutput};
 use crate::block::group_state::{GroupState, OpenCalls};
 use crate::block::speculation::{SpeculationCounts, Speculator};
 use crate::guest::modules::ModuleCache;
-use crate::resources::block_meter::BlockMeter;
 use crate::resources::service_load::LoadTable;
 use crate::resources::service_meter::{CpuClock, ServiceMeter, TurnTimer};
 use crate::resources::warm_meter::WarmMeter;
@@ -62,7 +60,6 @@ pub struct Executor {
     modules: ModuleCache,
     speculator: Speculator,
     service_meter: ServiceMeter,
-    block_meter: BlockMeter,
     warm_meter: WarmMeter,
     header: Header,
     /// `None` after a rollback that could not read the state. The next block tries again.
@@ -111,7 +108,6 @@ impl Executor {
             modules: ModuleCache::new()?,
             speculator,
             service_meter: ServiceMeter::default(),
-            block_meter: BlockMeter::default(),
             warm_meter: WarmMeter::default(),
             header,
             state: Some(state),
@@ -247,7 +243,6 @@ impl Executor {
             is_reuse_checked: self.has_block_checks,
             ..BlockOutput::default()
         };
-        let start_wait_ns = self.tree.get_disk_wait_ns();
         let (start_time, timer) = (Instant::now(), self.service_meter.clock.map(TurnTimer::start));
         if !executes_nothing && let Err(error) = self.apply_block(input, clock, reply_root.is_none(), &mut output) {
             // The first error is the cause. If the reload fails too, the next block repeats it.
@@ -280,9 +275,7 @@ impl Executor {
         self.speculator.disk_meter.observe_query_reads(output.query_read_count, &previous_registry.limits);
         self.speculator.disk_meter.sample_disk(&mut self.tree, self.clock.timer_time);
         self.speculator.finish_block(self.clock.timer_time, &output, &mut self.modules);
-        let BlockOutput {
-            replies, mut events, statistics, logs, load_sample, turn_times, warm_meter, budget_fuel, ..
-        } = output;
+        let BlockOutput { replies, mut events, statistics, logs, load_sample, turn_times, warm_meter, .. } = output;
         self.warm_meter = warm_meter;
         self.warm_meter.finish_block(self.clock.timer_time, |service| {
             self.state.as_ref().is_some_and(|state| state.scheduler.has_runnable_work(service))
@@ -296,15 +289,6 @@ impl Executor {
             }
             _ => start_time.elapsed(),
         };
-        if !executes_nothing && timer.is_some() && self.speculator.pool.shuffle_seed.is_none() {
-            let wait_ns = self.tree.get_disk_wait_ns().saturating_sub(start_wait_ns);
-            let usage = (
-                statistics.fuel_used,
-                statistics.query_fuel_used,
-                (duration.as_nanos() as u64).saturating_sub(wait_ns),
-            );
-            self.block_meter.observe_block(clock.timer_time, usage, budget_fuel, &previous_registry.limits);
-        }
         self.service_meter.finish_block(
             clock.timer_time,
             duration,
@@ -487,9 +471,8 @@ impl Executor {
         let registry = &state.history.get_registry().clone();
         #[cfg(feature = "test-release")]
         let registry = &crate::block::test_release::adapt_limits(state.protocol_version, registry);
-        output.budget_fuel = state.costs.get_group_costs().compute_block_fuel(&registry.limits);
-        let limits = &Limits { max_block_fuel: output.budget_fuel, ..registry.limits };
-        let mut context = BlockContext { registry, limits, group, time, tree, state, modules, output };
+        let mut context =
+            BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, output };
         #[cfg(feature = "test-release")]
         crate::block::test_release::send_greetings(&mut context)?;
         crate::block::phases::execute_payloads(&mut context, speculator, input, needs_replies)?;

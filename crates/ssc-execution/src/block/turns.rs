@@ -133,7 +133,7 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
                 &service,
                 timer_time,
                 duration_ns,
-                context.registry.limits.max_block_fuel,
+                context.limits.max_block_fuel,
             );
             // The share of a service is one of time.
             fuel = fuel.max(slowdown.estimate_duration_ns(task.fuel, task.read_count));

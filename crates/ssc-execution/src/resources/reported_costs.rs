@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{Group, Limits, PublicKey, ServiceName, StateError, StateRead, StateWrite, Timestamp};
+use ssc_types::{Group, PublicKey, ServiceName, StateError, StateRead, StateWrite, Timestamp};
 
 use crate::resources::cost::COOLDOWN_TASK_DIVISOR;
 use crate::state::description::{DescribeState, StateDescription, describe_fields};
@@ -27,7 +27,6 @@ pub const MAX_SLOW_SERVICE_COUNT: usize = 16;
 pub const MAX_WARM_SERVICE_COUNT: usize = 256;
 /// A higher slowdown counts as this, and a longer wait per read as this multiple of [`MAX_READ_FUEL`].
 pub const MAX_SLOWDOWN: u64 = 32;
-pub const MAX_BLOCK_SLOWDOWN: u64 = 20;
 /// After the start of a long task, all slow services with such tasks wait for this multiple of its duration, up to
 /// [`MAX_COOLDOWN_MS`]. The next block has been proposed before the task ran, so a multiple of 2 would leave the others at most one more.
 const COOLDOWN_MULTIPLE: u64 = 3;
@@ -93,8 +92,6 @@ pub struct Costs {
     pub read_fuel: u64,
     /// What a read of a query costs at least.
     pub min_query_read_fuel: u64,
-    /// A block has `max_block_fuel` divided by this.
-    pub block_slowdown: u64,
     /// The sorted IDs of the *warm* services, whose read fuel counts only against the block and not against their shares.
     pub warm_service_ids: Vec<u64>,
     /// The *slow* services in the order of their names, each with its *slowdown*.
@@ -105,15 +102,14 @@ pub struct Costs {
     pub loaded_module_bytes: u64,
 }
 
-/// The layout of protocol version 4, whose log must remain readable. The upper halves of two fields have the later costs.
+/// The layout of protocol version 4, whose log must remain readable.
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Costs")]
 struct EncodedCosts {
-    /// With [`Costs::min_query_read_fuel`].
+    /// Its upper half is [`Costs::min_query_read_fuel`].
     read_fuel: u64,
     warm_service_ids: Vec<u64>,
     slow_services: Vec<(ServiceName, Slowdown)>,
-    /// With [`Costs::block_slowdown`] minus 1.
     code_size_percent: u64,
     loaded_module_bytes: u64,
 }
@@ -124,10 +120,9 @@ impl From<EncodedCosts> for Costs {
         Self {
             read_fuel: (read_fuel as u32).into(),
             min_query_read_fuel: read_fuel >> u32::BITS,
-            block_slowdown: (code_size_percent >> u32::BITS) + 1,
             warm_service_ids,
             slow_services,
-            code_size_percent: (code_size_percent as u32).into(),
+            code_size_percent,
             loaded_module_bytes,
         }
     }
@@ -140,7 +135,7 @@ impl From<Costs> for EncodedCosts {
             read_fuel: join_halves(costs.min_query_read_fuel, costs.read_fuel),
             warm_service_ids: costs.warm_service_ids,
             slow_services: costs.slow_services,
-            code_size_percent: join_halves(costs.block_slowdown.saturating_sub(1), costs.code_size_percent),
+            code_size_percent: costs.code_size_percent,
             loaded_module_bytes: costs.loaded_module_bytes,
         }
     }
@@ -151,7 +146,6 @@ impl Default for Costs {
         Self {
             read_fuel: 0,
             min_query_read_fuel: 0,
-            block_slowdown: 1,
             warm_service_ids: Vec::new(),
             slow_services: Vec::new(),
             code_size_percent: 100,
@@ -167,11 +161,6 @@ impl Costs {
         self.slow_services.iter().find(|(name, _)| name == service).map_or_else(Slowdown::default, |entry| entry.1)
     }
 
-    /// Returns the fuel of a block for its tasks, and for its queries.
-    pub(crate) fn compute_block_fuel(&self, limits: &Limits) -> u64 {
-        limits.max_block_fuel.div_ceil(self.block_slowdown)
-    }
-
     #[inline]
     pub(crate) fn is_warm(&self, service_id: u64) -> bool {
         self.warm_service_ids.binary_search(&service_id).is_ok()
@@ -184,7 +173,6 @@ impl Costs {
         Self {
             read_fuel: self.read_fuel.min(MAX_READ_FUEL),
             min_query_read_fuel: self.min_query_read_fuel.min(MAX_READ_FUEL),
-            block_slowdown: self.block_slowdown.clamp(1, MAX_BLOCK_SLOWDOWN),
             warm_service_ids,
             loaded_module_bytes: self.loaded_module_bytes,
             code_size_percent: self.code_size_percent.clamp(MIN_CODE_SIZE_PERCENT, 100),
@@ -205,7 +193,6 @@ impl Costs {
         };
         has_changed(self.read_fuel, measured.read_fuel)
             || has_changed(self.min_query_read_fuel, measured.min_query_read_fuel)
-            || self.block_slowdown != measured.block_slowdown
             || self.warm_service_ids != measured.warm_service_ids
             || self.slow_services != measured.slow_services
             || self.loaded_module_bytes.abs_diff(measured.loaded_module_bytes)
@@ -301,7 +288,6 @@ impl ReportedCosts {
         self.group_costs = Costs {
             read_fuel: select_cost(&|report| report.read_fuel),
             min_query_read_fuel: select_cost(&|report| report.min_query_read_fuel),
-            block_slowdown: select_cost(&|report| report.block_slowdown),
             warm_service_ids,
             slow_services,
             code_size_percent: select_cost(&|report| report.code_size_percent),
@@ -377,7 +363,6 @@ mod tests {
                 let report = Costs {
                     read_fuel: value,
                     min_query_read_fuel: value,
-                    block_slowdown: value,
                     warm_service_ids: Vec::from_iter((value.min(20)..20).rev()),
                     slow_services: vec![(name.clone(), Slowdown::from(value.saturating_mul(1 << 32 | 1))); 100],
                     code_size_percent: value.saturating_mul(10),
@@ -391,7 +376,6 @@ mod tests {
             let slowdown = Slowdown::new(slowdown, if read_fuel < MAX_READ_FUEL { read_fuel } else { u64::MAX });
             assert_eq!((costs.group_costs.read_fuel, costs.group_costs.get_slowdown(&name)), (read_fuel, slowdown));
             assert_eq!(costs.group_costs.min_query_read_fuel, read_fuel);
-            assert_eq!(costs.group_costs.block_slowdown, read_fuel.clamp(1, MAX_BLOCK_SLOWDOWN));
             assert_eq!(costs.group_costs.warm_service_ids, Vec::from_iter(read_fuel..20));
             assert_eq!(costs.group_costs.code_size_percent, (10 * read_fuel).clamp(MIN_CODE_SIZE_PERCENT, 100));
             assert_eq!(costs.group_costs.loaded_module_bytes, 100u64.saturating_sub(read_fuel));

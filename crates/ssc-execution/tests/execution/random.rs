@@ -364,13 +364,12 @@ pub fn run_seed(seed: u64, module: &'static [u8]) -> Cluster {
                 let slow_services =
                     vec![(names[round / 30].parse().unwrap(), ssc_execution::Slowdown::new(32, read_fuel))];
                 let warm_service_ids = Vec::from_iter((round as u64 / 30 % 2..20).step_by(2));
-                let (block_slowdown, min_query_read_fuel) = [(1, 50_000), (5, 0), (1, 0)][round / 30 % 3];
+                let min_query_read_fuel = [50_000, 0, 0][round / 30 % 3];
                 cluster.set_costs(
                     index,
                     ssc_execution::Costs {
                         read_fuel,
                         min_query_read_fuel,
-                        block_slowdown,
                         warm_service_ids,
                         slow_services,
                         ..Default::default()

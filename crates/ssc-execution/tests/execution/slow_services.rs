@@ -141,35 +141,48 @@ fn read_slow_clock() -> Duration {
     CPU_TIME.replace(CPU_TIME.get() + Duration::from_millis(700))
 }
 
-#[test]
-fn slow_blocks_of_many_services_get_less_fuel_until_their_cause_ends() {
+/// Runs blocks with two queries of about 24 million fuel for each of `heavy_service_count` services, and then six of about 1.3 million for
+/// a neighbour. All members report what the replica measures. Returns the number of the neighbour's queries that are refused.
+fn count_displaced_queries(heavy_service_count: usize) -> usize {
     let mut cluster = Cluster::new(1, build_limits());
-    let names = Vec::from_iter((0..40).map(|index| format!("dev/slow/{index}")));
-    let source = r#"(module (memory (export "memory") 1) (func $spin (local $count i32)
-        (loop (br_if 0 (i32.lt_u (local.tee $count (i32.add (local.get $count) (i32.const 1))) (i32.const 300000))))
-        unreachable) (export "ssc_query_read" (func $spin)) (export "ssc_update_write" (func $spin)))"#;
+    let names = Vec::from_iter((0..=heavy_service_count).map(|index| format!("dev/slow/{index}")));
+    let source = r#"(module (import "ssc" "reply" (func $reply (param i32 i32 i32))) (memory (export "memory") 1) (data (i32.const 0) "\f6")
+        (func $spin (param $count i32) (loop (br_if 0 (local.tee $count (i32.sub (local.get $count) (i32.const 1)))))
+            (call $reply (i32.const 0) (i32.const 1) (i32.const 0)))
+        (func (export "ssc_query_heavy") (call $spin (i32.const 3900000)))
+        (func (export "ssc_query_light") (call $spin (i32.const 200000))))"#;
     cluster.deploy_services(&names, wat::parse_str(source).unwrap().leak(), ());
-    let report_slowdown = |cluster: &mut Cluster| {
-        let block_slowdown = cluster.groups[0].replica.executor.build_status().measured_costs.block_slowdown;
-        cluster.set_costs(0, Costs { block_slowdown, ..Costs::default() });
-        block_slowdown
-    };
-    let run_queries = |cluster: &mut Cluster| {
-        (0..200).for_each(|index| _ = cluster.submit_query(&names[index % 40], "read", (index,)));
-        cluster.run_rounds(1);
-        cluster.groups[0].statistics.query_fuel_used
-    };
     cluster.groups[0].replica.executor.set_cpu_clock(Some(read_slow_clock));
-    assert!(run_queries(&mut cluster) >= 100_000_000);
-    assert_eq!(report_slowdown(&mut cluster), 13);
-    assert!((7_000_000..15_000_000).contains(&run_queries(&mut cluster)));
-    names.iter().for_each(|name| _ = cluster.submit_update(name, "write", ()));
-    cluster.run_rounds(1);
-    assert!((7_000_000..15_000_000).contains(&cluster.groups[0].statistics.fuel_used));
-    cluster.drain_work();
-    cluster.time = cluster.time.add_ms(2000);
-    cluster.run_block(0, Some(Default::default()));
-    assert_eq!(report_slowdown(&mut cluster), 1);
-    compare_variants(&cluster);
-    cluster.finish_test();
+    let (neighbour, heavy_services) = names.split_last().unwrap();
+    let mut refused_count = 0;
+    for round in 0..3 {
+        for name in heavy_services {
+            (0..2).for_each(|index| _ = cluster.submit_query(name, "heavy", (round, index)));
+        }
+        let ids = Vec::from_iter((0..6).map(|index| cluster.submit_query(neighbour, "light", (round, index))));
+        for id in ids {
+            match cluster.wait_for_outcome(id) {
+                RequestOutcome::Unknown(UnknownReason::Overloaded) => refused_count += 1,
+                outcome => {
+                    assert!(matches!(outcome, RequestOutcome::Completed(CallOutcome::Replied(_))), "{outcome:?}")
+                }
+            }
+        }
+        let costs = cluster.groups[0].replica.executor.build_status().measured_costs;
+        cluster.set_costs(0, costs);
+    }
+    refused_count
+}
+
+#[test]
+fn slow_queries_of_three_services_displace_no_query_of_a_neighbour() {
+    assert_eq!(count_displaced_queries(3), 0);
+}
+
+/// The expected failure of query-shares.
+#[test]
+#[should_panic(expected = "queries of the neighbour are refused")]
+fn long_queries_of_four_services_displace_no_query_of_a_neighbour() {
+    let refused_count = count_displaced_queries(4);
+    assert!(refused_count == 0, "{refused_count} queries of the neighbour are refused");
 }

@@ -229,15 +229,12 @@ impl Replica {
         Ok(())
     }
 
-    /// Returns whether a child of the block at `parent_height` would only queue behind blocks that are slow or wait for the disks. Its
+    /// Returns whether a child of the block at `parent_height` would only queue behind blocks that wait for the disks. Its
     /// requests then join a later block, whose budget refuses the excess.
     fn is_execution_saturated(&self, parent_height: Height) -> bool {
         parent_height >= self.log.get_certified_height() + MAX_COLD_BLOCK_COUNT
             && self.pacer.get_prepare_latency() < MAX_COLD_PREPARE_LATENCY
-            && self.state.get_executor_status().is_some_and(|status| {
-                let costs = status.get_group_costs();
-                costs.read_fuel > 0 || costs.block_slowdown > 1
-            })
+            && self.state.get_executor_status().is_some_and(|status| status.get_group_costs().read_fuel > 0)
     }
 
     /// Returns the batches of the uncertified ancestors of the next proposal.

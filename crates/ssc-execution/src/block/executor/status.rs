@@ -93,7 +93,6 @@ impl Executor {
             measured_costs: Costs {
                 read_fuel: self.speculator.disk_meter.compute_read_fuel(),
                 min_query_read_fuel: self.speculator.disk_meter.compute_min_query_read_fuel(),
-                block_slowdown: self.block_meter.get_slowdown(),
                 warm_service_ids: self.warm_meter.get_warm_service_ids().to_vec(),
                 slow_services: self.service_meter.list_slow_services(),
                 code_size_percent: self.modules.get_code_size_percent(),

@@ -1,0 +1,26 @@
+# plumb-1 and plumb-2: the block slowdown gets the queries of a neighbour refused
+
+**Found by** a model, as the tester "plumb". Both were regressions of the unreleased [block slowdown](../block-slowdown.md).
+
+**Symptom.** Beside slow queries at two services, half to two thirds of a neighbour's queries of 1.3 million fuel were refused as overloaded (plumb-1).
+After a burst, one slow query every 0.8 s kept the slowdown, and a third to a half of them were refused in a nearly idle group (plumb-2).
+
+**Cause.** The slowdown divided `max_block_fuel`, but not `max_query_fuel`. From a divisor of 4, one query used up the budget of both passes, and from 10, a service's share held one query of the neighbour.
+A block counted as full relative to the divided budget, so a load that could not start a slowdown renewed it.
+
+**Fix.** The slowdown is removed. A block again has `max_block_fuel` at any speed.
+
+**Test.** `slow_queries_of_three_services_displace_no_query_of_a_neighbour` applies all costs that the replica measures. With the slowdown, 12 of 18 queries were refused.
+
+**Cost.** Slow queries and many slow services again lengthen blocks, as in version 4 (known-27).
+
+## query-shares: open
+
+The budget of a block holds four queries of `max_query_fuel`. So four services with such queries use up the second pass, as in version 4, and a neighbour that follows them in the order of the block is refused.
+`long_queries_of_four_services_displace_no_query_of_a_neighbour` is the expected failure. None of these was built:
+
+| Option | What stands in the way |
+|---|---|
+| Ordering the second pass by the recent usage of each service | A replay skips public queries, so their usage cannot enter the state |
+| A pass between the two, for one query per service | Only a run shows that a query is long. A quarter of the budget covers 8 runs of an eighth of `max_query_fuel`, so 8 services would still use it up |
+| Rotating the order by the height | A neighbour of n such services would be served in about 4 of n blocks |
