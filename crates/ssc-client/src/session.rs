@@ -105,6 +105,8 @@ enum Phase {
     Sent { member: usize, tag: RequestTag },
     /// Waiting for the end of a backoff.
     BackingOff,
+    /// A copy was answered with `Replayed`. That is the outcome, unless an open attempt gets another one before the timer.
+    HoldingReplayed,
 }
 
 struct Operation {
@@ -126,6 +128,8 @@ struct Operation {
     overloaded_members: MemberSet,
     /// Whether an attempt ended without a decline, so that the request may be running.
     has_lost_attempt: bool,
+    /// In [`Phase::HoldingReplayed`], the outcome and its proof.
+    held_reply: Option<Box<(CertifiedOutcome<RequestOutcome>, Option<CertifiedReplies>)>>,
 }
 
 impl Operation {
@@ -316,6 +320,7 @@ impl Session {
             tried_members: 0,
             overloaded_members: 0,
             has_lost_attempt: false,
+            held_reply: None,
         };
         self.operations.insert(id, operation);
         self.dial_members(now, endpoint);
@@ -429,6 +434,18 @@ impl Session {
             self.health[self.group.to_index()].record_result(result.is_ok(), has_failed);
             self.queue_wakers.extend(operation.submission.responder.send_result(result));
         }
+    }
+
+    fn finish_with_reply(
+        &mut self,
+        id: OperationId,
+        outcome: CertifiedOutcome<RequestOutcome>,
+        proof: Option<CertifiedReplies>,
+    ) {
+        if let Some((responder, proof)) = self.get_operation(id).submission.responders.proof.take().zip(proof) {
+            let _ = responder.send(proof);
+        }
+        self.finish_operation(id, Ok(outcome));
     }
 
     fn finish_as_unknown(&mut self, id: OperationId, cause: String) {

@@ -198,6 +198,22 @@ async fn replayed_copy_does_not_end_a_relayed_read_whose_first_attempt_is_open()
 }
 
 #[tokio::test]
+async fn replayed_copy_does_not_end_a_relayed_read_whose_first_member_finishes_a_slow_block_later() {
+    let (registry, groups) = start_cluster(&[4], BLOCK_INTERVAL);
+    groups[0].lock_script().behaviours.fill(Behaviour::Certify(RequestOutcome::Unknown(UnknownReason::Replayed)));
+    // A keep-alive of the first member can hide its silence in one round.
+    for _ in 0..3 {
+        // A new client sends the copy after 500 ms.
+        groups[0].lock_script().next_behaviours.push(Behaviour::Delay(Duration::from_millis(600)));
+        let client = create_client(&registry, ClientSettings { fail_fast: true, ..Default::default() });
+        let request =
+            client.prepare_request(Some(&SigningKey::from_seed([1; 32])), GroupId(0), Action::Query(build_echo()));
+        let outcome = client.relay(request).await.unwrap().replies.remove(0).outcome;
+        assert!(matches!(outcome, RequestOutcome::Completed(_)), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
 async fn replayed_copy_ends_a_relayed_read_whose_first_member_is_silent() {
     let (registry, groups) = start_cluster(&[4], BLOCK_INTERVAL);
     let replayed = RequestOutcome::Unknown(UnknownReason::Replayed);

@@ -178,15 +178,23 @@ impl Session {
                     let is_read = self.operations[&id].submission.request.is_read_only();
                     self.median_latencies[usize::from(is_read)].record_sample(now - attempt.send_time);
                     self.budget.record_completion();
-                    if let Some(responder) = self.get_operation(id).submission.responders.proof.take() {
-                        let _ = responder.send(CertifiedReplies {
-                            replies: vec![Reply { tag: 0, leaf_index: reply.leaf_index, outcome: outcome.clone() }],
-                            proof: single_proof.expect("the proof is split if an operation needs its part"),
-                            ..replies
-                        });
-                    }
+                    let proof = self.operations[&id].submission.responders.proof.is_some().then(|| CertifiedReplies {
+                        replies: vec![Reply { tag: 0, leaf_index: reply.leaf_index, outcome: outcome.clone() }],
+                        proof: single_proof.expect("the proof is split if an operation needs its part"),
+                        ..replies
+                    });
                     self.open_lease(now, member, id, &outcome, time);
-                    self.finish_operation(id, Ok(CertifiedOutcome { outcome, group: self.group, height, time }));
+                    let is_replayed = matches!(outcome, RequestOutcome::Unknown(UnknownReason::Replayed));
+                    let outcome = CertifiedOutcome { outcome, group: self.group, height, time };
+                    if !is_replayed || self.operations[&id].open_attempt_count == 0 {
+                        self.finish_with_reply(id, outcome, proof);
+                    } else if self.operations[&id].phase != Phase::HoldingReplayed {
+                        // All members are silent during a slow block, so the others get one more timeout to finish it.
+                        let operation = self.get_operation(id);
+                        (operation.phase, operation.held_reply) =
+                            (Phase::HoldingReplayed, Some(Box::new((outcome, proof))));
+                        self.set_timer(now, id, self.compute_silence_timeout(id));
+                    }
                 }
             }
         }

@@ -247,7 +247,7 @@ impl Session {
     pub(super) fn drain_queues(&mut self, now: Instant, endpoint: &mut Endpoint) {
         let needs_token = !self.restart.is_active(now);
         while let Some(&id) = self.retry_queue.front() {
-            if let Some(operation) = self.operations.get(&id) {
+            if let Some(operation) = self.operations.get(&id).filter(|operation| operation.phase == Phase::Queued) {
                 let member = self.find_best_member(now, endpoint, operation.tried_members);
                 let Some(member) = member.filter(|_| !needs_token || self.budget.has_token()) else { break };
                 if operation.tried_members & 1 << member != 0 {
@@ -277,7 +277,7 @@ impl Session {
             self.operations.remove(&id);
             return;
         }
-        if now >= operation.submission.deadline {
+        if now >= operation.submission.deadline && operation.phase != Phase::HoldingReplayed {
             if operation.attempt_count == 0 {
                 return self.finish_as_unavailable(id);
             }
@@ -294,6 +294,10 @@ impl Session {
                     Some(deadline) => self.set_timer(now, id, deadline - now),
                     None => self.check_attempt(now, endpoint, id, member, attempt.send_time),
                 }
+            }
+            Phase::HoldingReplayed => {
+                let (outcome, proof) = *self.get_operation(id).held_reply.take().expect("the phase has a reply");
+                self.finish_with_reply(id, outcome, proof);
             }
             Phase::BackingOff => self.enqueue_operation(now, id),
             Phase::Queued => {
