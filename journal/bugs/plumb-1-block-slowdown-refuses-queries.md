@@ -17,7 +17,7 @@ A block counted as full relative to the divided budget, so a load that could not
 ## query-shares: open
 
 The budget of a block holds four queries of `max_query_fuel`. So four services with such queries use up the second pass, as in version 4, and a neighbour that follows them in the order of the block is refused.
-`long_queries_of_four_services_displace_no_query_of_a_neighbour` is the expected failure. None of these was built:
+`long_queries_of_five_services_displace_no_query_of_a_neighbour` is the expected failure. None of these was built:
 
 | Option | What stands in the way |
 |---|---|

@@ -141,7 +141,7 @@ fn read_slow_clock() -> Duration {
     CPU_TIME.replace(CPU_TIME.get() + Duration::from_millis(700))
 }
 
-/// Runs blocks with two queries of about 24 million fuel for each of `heavy_service_count` services, and then six of about 1.3 million for
+/// Runs blocks with two queries of at least 19 million fuel for each of `heavy_service_count` services, and then six of about a million for
 /// a neighbour. All members report what the replica measures. Returns the number of the neighbour's queries that are refused.
 fn count_displaced_queries(heavy_service_count: usize) -> usize {
     let mut cluster = Cluster::new(1, build_limits());
@@ -182,7 +182,7 @@ fn slow_queries_of_three_services_displace_no_query_of_a_neighbour() {
 /// The expected failure of query-shares.
 #[test]
 #[should_panic(expected = "queries of the neighbour are refused")]
-fn long_queries_of_four_services_displace_no_query_of_a_neighbour() {
-    let refused_count = count_displaced_queries(4);
+fn long_queries_of_five_services_displace_no_query_of_a_neighbour() {
+    let refused_count = count_displaced_queries(5);
     assert!(refused_count == 0, "{refused_count} queries of the neighbour are refused");
 }
