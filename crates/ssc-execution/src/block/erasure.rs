@@ -5,16 +5,13 @@ use std::collections::BTreeSet;
 use ssc_types::{Event, ServiceName, StateError, StateRead, StateWrite};
 
 use crate::block::context::BlockContext;
-use crate::guest::storage::{StorageEffects, StorageView, compute_entry_bytes};
+use crate::guest::storage::{STEP_COST_BYTES, StorageEffects, StorageView, compute_entry_bytes};
 use crate::lifecycle::export::save_erased_preimages;
 use crate::lifecycle::reclaim::{ENTRY_COST_BYTES, STAGE_BUDGET_BYTES, read_page};
 use crate::state::erasure::{PurgedEvents, RESERVED_PREFIX};
 use crate::state::keys::{Key, Table, build_storage_prefix, decode_record, join_key, read_record, scan_records};
 use crate::state::ring_usage::RingUsage;
 use crate::state::services::Service;
-
-/// What the turn of a service and each of its tombstones count against the budget.
-const STEP_COST_BYTES: u64 = 8 * ENTRY_COST_BYTES;
 
 impl BlockContext<'_> {
     pub fn erase_dead_entries(&mut self) -> Result<(), StateError> {
@@ -120,15 +117,8 @@ impl BlockContext<'_> {
         budget_bytes: &mut u64,
     ) -> Result<bool, StateError> {
         let (has_tombstones, purged_events) = self.change_storage(&mut service, |storage| {
-            while *budget_bytes > 0 {
-                let limits = (budget_bytes.div_ceil(ENTRY_COST_BYTES) as usize, *budget_bytes as usize);
-                let Some(page) = storage.erase_dead_rows(limits)? else {
-                    return Ok((false, storage.read_purged_events()?));
-                };
-                let cost_bytes = STEP_COST_BYTES + page.bytes as u64 + page.keys.len() as u64 * ENTRY_COST_BYTES;
-                *budget_bytes = budget_bytes.saturating_sub(cost_bytes);
-            }
-            Ok((true, None))
+            let has_tombstones = storage.erase_dead_rows(budget_bytes)?;
+            Ok((has_tombstones, if has_tombstones { None } else { storage.read_purged_events()? }))
         })?;
         service.is_erasing = has_tombstones;
         if let Some(events) = purged_events {

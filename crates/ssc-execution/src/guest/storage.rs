@@ -5,6 +5,7 @@ mod erasure;
 use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 
+pub use erasure::STEP_COST_BYTES;
 use ssc_runtime::{HostError, StorageValue};
 use ssc_types::{Direction, FailureReason, ScanVisitor, StateError, StateRead, select_all};
 
@@ -230,6 +231,7 @@ mod tests {
 
     use super::*;
     use crate::guest::service_state::ServiceStates;
+    use crate::lifecycle::reclaim::ENTRY_COST_BYTES;
     use crate::state::keys::{build_storage_key, build_storage_prefix};
     use crate::state::services::Service;
 
@@ -237,8 +239,8 @@ mod tests {
 
     fn open_tree() -> StateTree {
         let settings = TreeSettings { cache_bytes: 1 << 20, ..TreeSettings::default() };
-        let mut tree =
-            StateTree::open(std::sync::Arc::new(MemoryFileSystem::new()), settings, &Limits::default()).unwrap();
+        let limits = Limits { flush_bytes: 1 << 20, ..Limits::default() };
+        let mut tree = StateTree::open(std::sync::Arc::new(MemoryFileSystem::new()), settings, &limits).unwrap();
         tree.begin_block(BlockInfo { height: 1, time: Timestamp(1), log_bytes: 0, executes_nothing: false });
         tree
     }
@@ -288,6 +290,81 @@ mod tests {
         }
     }
 
+    /// Commits `change` as a transaction. Returns the number of deleted entries that it has passed, in its log and in `tree`.
+    fn count_passed_deletions(
+        tree: &mut StateTree,
+        states: &mut ServiceStates,
+        change: impl FnOnce(&mut StorageView<StateTree>),
+    ) -> u64 {
+        let service = Service { id: 1, is_erasing: true, storage_bytes: 1 << 30, ..Service::default() };
+        states.activate_service(tree, service.id).unwrap();
+        let start_count = tree.get_statistics().skipped_entry_count;
+        let mut view = states.begin_transaction(&*tree, &service).unwrap();
+        change(&mut view);
+        let (effects, skipped_count) = (view.effects, view.skipped_count);
+        states.commit_writes(&effects);
+        states.flush_writes(tree).unwrap();
+        skipped_count + tree.get_statistics().skipped_entry_count - start_count
+    }
+
+    #[test]
+    fn erasure_and_accesses_pass_deletions_in_proportion_to_their_charge() {
+        const ROW_COUNT: u32 = 12_000;
+        const ACCESS_COUNT: u32 = 100;
+        for (cache_bytes, level_count, budget_bytes) in
+            [(0, 1, 1 << 30), (0, 3, 1 << 30), (0, 3, 8 << 20), (1 << 16, 3, 8 << 20), (1 << 30, 3, 8 << 20)]
+        {
+            let (tree, states) = (&mut open_tree(), &mut ServiceStates::new(cache_bytes));
+            let write_rows = |view: &mut StorageView<StateTree>, start: u32, distance: usize| {
+                (start..ROW_COUNT)
+                    .step_by(distance)
+                    .for_each(|key| _ = view.set_value(&key.to_be_bytes(), Some(b"")).unwrap())
+            };
+            count_passed_deletions(tree, states, |view| write_rows(view, 0, 1));
+            for level in 0..level_count {
+                count_passed_deletions(tree, states, |view| {
+                    view.delete_range_with_limit(&[], None, 100).unwrap();
+                    write_rows(view, level, 6);
+                });
+            }
+            // Only the deletion of an entry in a table leaves a marker.
+            for height in 1..20 {
+                tree.finish_block();
+                tree.commit_block(height, Bytes::new());
+                while let Some(job) = tree.poll_job() {
+                    tree.handle_job_result(job.run()).unwrap();
+                }
+                let height = height + 1;
+                tree.begin_block(BlockInfo { height, time: Timestamp(height), log_bytes: 0, executes_nothing: false });
+                tree.put(&build_storage_key(2, &[]), vec![0; 1 << 20].into());
+            }
+            let mut has_tombstones = true;
+            while has_tombstones {
+                let mut remaining_bytes = budget_bytes;
+                let erasure_count = count_passed_deletions(tree, states, |view| {
+                    has_tombstones = view.erase_dead_rows(&mut remaining_bytes).unwrap();
+                });
+                let charged_count = (budget_bytes - remaining_bytes) / ENTRY_COST_BYTES;
+                let access_count = count_passed_deletions(tree, states, |view| {
+                    for key in (0..ACCESS_COUNT).map(|index| (index * 7919 % ROW_COUNT).to_be_bytes()) {
+                        view.get_value(&key).unwrap();
+                        for direction in DIRECTIONS {
+                            let range = KeyRange { start: &[], end: Some(&key), direction };
+                            view.scan_values(range, u64::MAX, &mut |_, _| ControlFlow::Break(())).unwrap();
+                        }
+                    }
+                });
+                let case =
+                    format!("{cache_bytes} bytes of cache, {level_count} levels, {charged_count} charged entries");
+                assert!(erasure_count <= 2 * charged_count, "{case}: the erasure has passed {erasure_count} deletions");
+                // The state tree passes each new deletion once, and then at most 64 per search.
+                let max_count = charged_count + u64::from(3 * ACCESS_COUNT * level_count * 64);
+                assert!(access_count <= max_count, "{case}: the accesses have passed {access_count} deletions");
+            }
+            assert!(cache_bytes > 0 || tree.get_statistics().skipped_entry_count > 0, "no scan has passed a marker");
+        }
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(1000))]
 
@@ -314,7 +391,7 @@ mod tests {
                             view.set_value(start, None)?;
                             model.remove(start);
                         }
-                        8 => drop(view.erase_dead_rows((1, 1))?),
+                        8 => drop(view.erase_dead_rows(&mut [1, STEP_COST_BYTES + 1, 1 << 18][index % 3].to_owned())?),
                         _ => {
                             view.delete_range_with_limit(start, end, max_rewritten_count)?;
                             model.retain(|key, _| !is_in_range(key));

@@ -8,11 +8,14 @@ use ssc_runtime::HostError;
 use ssc_types::{Bytes, Direction, EventIndex, FailureReason, ScanVisitor, StateError, StateRead, codec};
 
 use super::StorageView;
+use crate::lifecycle::reclaim::ENTRY_COST_BYTES;
 use crate::resources::cost::ENTRY_OVERHEAD_BYTES;
 use crate::state::erasure::{LEVEL_COUNT, PurgedEvents, RESERVED_PREFIX, RangeTombstone, build_purge_key};
 use crate::state::keys::{Key, decode_record, join_key};
 use crate::state::row_cache::KeyRange;
 
+/// What the turn of a service and each of its tombstones count against the budget of an erasure.
+pub const STEP_COST_BYTES: u64 = 8 * ENTRY_COST_BYTES;
 /// A range deletion removes this many rows at once, or rows of this size. That frees more than its tombstone takes, so it
 /// succeeds at a full quota.
 const EAGER_ROW_COUNT: usize = 128;
@@ -236,24 +239,30 @@ impl<State: StateRead> StorageView<'_, State> {
         Ok(page)
     }
 
-    /// Deletes the first dead rows, and shortens or deletes their tombstone. Returns them, or `None` without a tombstone.
-    pub fn erase_dead_rows(&mut self, limits: (usize, usize)) -> Result<Option<RowPage>, StateError> {
+    /// Deletes the first dead rows and their tombstones until `budget_bytes` is 0. Returns whether a tombstone may remain.
+    ///
+    /// **Invariant:** it passes each of its own deletions at most once per level. No budget counts those, so a transaction calls it once.
+    pub fn erase_dead_rows(&mut self, budget_bytes: &mut u64) -> Result<bool, StateError> {
         // A higher level lets scans pass the many tombstones below it at once, so it ends last.
-        let levels = 0..=self.find_top_level()?;
-        let mut tombstones = levels.map(|level| {
-            let tombstone = self.find_tombstone(level, &RangeTombstone::build_key(level, &[]), Direction::Forward)?;
-            Ok(tombstone.map(|tombstone| (level, tombstone)))
-        });
-        let first: Option<Result<_, StateError>> = tombstones.find_map(Result::transpose);
-        let Some((level, RangeTombstone { start, end })) = first.transpose()? else { return Ok(None) };
-        let (mut page, range) =
-            (RowPage::default(), KeyRange { start: &start, end: Some(&end), direction: Direction::Forward });
-        if start < end {
-            self.scan_entries(range, &mut |key, value| page.visit_row(key, value, limits))?;
+        for level in 0..=self.find_top_level()? {
+            let mut key = RangeTombstone::build_key(level, &[]);
+            while *budget_bytes > 0
+                && let Some(RangeTombstone { start, end }) = self.find_tombstone(level, &key, Direction::Forward)?
+            {
+                let limits = (budget_bytes.div_ceil(ENTRY_COST_BYTES) as usize, *budget_bytes as usize);
+                let (mut page, range) =
+                    (RowPage::default(), KeyRange { start: &start, end: Some(&end), direction: Direction::Forward });
+                if start < end {
+                    self.scan_entries(range, &mut |key, value| page.visit_row(key, value, limits))?;
+                }
+                page.keys.iter().try_for_each(|key| self.set_entry(key, None).map(drop))?;
+                key = RangeTombstone::build_key(level, &end);
+                self.set_entry(&key, page.next_key.as_deref())?;
+                let cost_bytes = STEP_COST_BYTES + page.bytes as u64 + page.keys.len() as u64 * ENTRY_COST_BYTES;
+                *budget_bytes = budget_bytes.saturating_sub(cost_bytes);
+            }
         }
-        page.keys.iter().try_for_each(|key| self.set_entry(key, None).map(drop))?;
-        self.set_entry(&RangeTombstone::build_key(level, &end), page.next_key.as_deref())?;
-        Ok(Some(page))
+        Ok(*budget_bytes == 0)
     }
 
     pub fn read_purged_events(&mut self) -> Result<Option<PurgedEvents>, StateError> {
