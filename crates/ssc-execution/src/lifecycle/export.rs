@@ -150,11 +150,12 @@ pub fn save_preimages(
     let mut saved_bytes: u64 = read_record(context.tree, &usage_key)?.unwrap_or(0);
     for key in keys {
         context.charge_fuel(STATE_ENTRY_FUEL);
-        let preimage_key = build_preimage_key(service.snapshot_id, &key);
-        if context.tree.get(&preimage_key)?.is_some() {
+        if has_preimage(context, service, &key)? {
             continue;
         }
         let value = context.tree.get(&key)?;
+        let absence_key = build_absence_key(service, &key).filter(|_| value.is_none());
+        let preimage_key = absence_key.unwrap_or_else(|| build_preimage_key(service.snapshot_id, &key));
         let bytes = measure_entry(&key, value.as_ref()) as u64;
         context.charge_fuel(bytes * DATA_BYTE_FUEL);
         if snapshot.free_bytes < min_free_bytes + bytes
@@ -333,40 +334,58 @@ fn read_snapshot_value(context: &BlockContext, service: &Service, key: &[u8]) ->
     read_record(context.tree, &build_preimage_key(service.snapshot_id, key))?.map_or_else(|| context.tree.get(key), Ok)
 }
 
-/// Removes the `rows` that were dead at the time of the snapshot of `service`, and returns the number of visited tombstones.
-fn remove_dead_rows(context: &BlockContext, service: &Service, rows: &mut Entries) -> Result<usize, StateError> {
-    let upper_keys = RangeTombstone::build_upper_key_range();
-    let [start, end] = [upper_keys.start, upper_keys.end].map(|key| build_storage_key(service.id, &key));
-    let (upper_tombstones, _) = read_merged(context, service.snapshot_id, &start, &end)?;
-    let levels = 0..if upper_tombstones.is_empty() { 1 } else { LEVEL_COUNT };
-    Ok(upper_tombstones.len()
-        + levels.map(|level| apply_tombstones(context, service, level, rows)).sum::<Result<usize, _>>()?)
+/// Returns the key of the preimage which states that the range tombstone `key` is newer than the snapshot of `service`, or `None`
+/// if `key` is no tombstone. It is outside the preimages of the levels, so that no search of those passes it.
+fn build_absence_key(service: &Service, key: &[u8]) -> Option<Key> {
+    let prefix = build_storage_prefix(service.id);
+    let suffix = key.strip_prefix(&prefix[..])?.strip_prefix(&RESERVED_PREFIX[..])?;
+    let absent_key = join_key(&join_key(&prefix, &RangeTombstone::build_end_key(LEVEL_COUNT)), suffix);
+    (key[prefix.len()..] != build_purge_key()[..]).then(|| build_preimage_key(service.snapshot_id, &absent_key))
 }
 
-/// As [`remove_dead_rows`], for the tombstones of `level`.
+/// Returns whether `key` has been written since the snapshot of `service`.
+fn has_preimage(context: &BlockContext, service: &Service, key: &[u8]) -> Result<bool, StateError> {
+    let has_entry = |key: Key| context.tree.get(&key).map(|value| value.is_some());
+    Ok(has_entry(build_preimage_key(service.snapshot_id, key))?
+        || build_absence_key(service, key).map_or(Ok(false), has_entry)?)
+}
+
+/// Removes the `rows` that were dead at the time of the snapshot of `service`, and returns the number of visited tombstones.
+///
+/// **Invariant:** it visits at most one current tombstone and one preimage per row and level.
+fn remove_dead_rows(context: &BlockContext, service: &Service, rows: &mut Entries) -> Result<usize, StateError> {
+    let prefixes = [Key::new(), build_preimage_key(service.snapshot_id, &[])];
+    let sources = (0..LEVEL_COUNT).flat_map(|level| prefixes.iter().map(move |prefix| (level, &prefix[..])));
+    sources.map(|source| apply_tombstones(context, service, source, rows)).sum()
+}
+
+/// As [`remove_dead_rows`], for the tombstones of `level` after `prefix`: the current ones if it is empty, and else the preimages.
 fn apply_tombstones(
     context: &BlockContext,
     service: &Service,
-    level: u8,
+    (level, prefix): (u8, &[u8]),
     rows: &mut Entries,
 ) -> Result<usize, StateError> {
     let build_key = |key: &[u8]| build_storage_key(service.id, key);
-    let (prefix_length, end_key, mut visited_count) =
-        (build_key(&[]).len(), build_key(&RangeTombstone::build_end_key(level)), 0);
-    let mut cursor =
-        rows.keys().next().map(|key| build_key(&RangeTombstone::build_search_key(level, &key[prefix_length..])));
-    while let Some(start_key) = cursor {
-        let tombstones;
-        (tombstones, cursor) = read_merged(context, service.snapshot_id, &start_key, &end_key)?;
-        visited_count += tombstones.len();
-        for (key, value) in tombstones {
-            let Some(value) = value else { continue };
+    let (prefix_length, mut visited_count) = (build_key(&[]).len(), 0);
+    let end_key = join_key(prefix, &build_key(&RangeTombstone::build_end_key(level)));
+    let mut next_row_key = rows.keys().next().cloned();
+    while let Some(row_key) = next_row_key.take() {
+        let start_key = build_key(&RangeTombstone::build_search_key(level, &row_key[prefix_length..]));
+        scan_records(context.tree, &join_key(prefix, &start_key), &end_key, |full_key, value| {
+            visited_count += 1;
+            let key = &full_key[prefix.len()..];
+            let value =
+                if prefix.is_empty() { Some(Bytes::copy_from_slice(value)) } else { decode_record(full_key, value)? };
+            // Only version 4 has saved the absence of a tombstone here.
+            let Some(value) = value else { return Ok(true) };
             let RangeTombstone { start, end } = RangeTombstone::decode(&key[prefix_length..], &value);
-            rows.range_mut(build_key(&start)..build_key(&end)).for_each(|(_, value)| *value = None);
-            if rows.range(build_key(&end)..).next().is_none() {
-                return Ok(visited_count);
+            if !prefix.is_empty() || !has_preimage(context, service, key)? {
+                rows.range_mut(build_key(&start)..build_key(&end)).for_each(|(_, value)| *value = None);
             }
-        }
+            next_row_key = rows.range(build_key(&end)..).next().map(|(key, _)| key.clone());
+            Ok(false)
+        })?;
     }
     Ok(visited_count)
 }

@@ -291,6 +291,29 @@ fn range_can_be_removed_again_after_many_writes_among_its_dead_rows() {
 }
 
 #[test]
+fn export_visits_each_later_tombstone_at_most_once() {
+    let [base_fuel, fuel] = [false, true].map(|has_writes| {
+        let (mut cluster, [service]) = Cluster::with_module(Limits::default(), [0], JOB_SERVICE);
+        fill_rows(&mut cluster, &service, 200_000);
+        change_rows(&mut cluster, &service, &[Step::RemoveRange(100_000, u32::MAX)]);
+        let snapshot = start_export(&mut cluster, &service);
+        if has_writes {
+            for start in (188_000..200_000).step_by(6000) {
+                change_rows(&mut cluster, &service, &[Step::Fill(start, start + 6000, 2, 1)]);
+            }
+        } else {
+            cluster.run_rounds(2);
+        }
+        let start_fuel = cluster.sum_statistic(|statistics| statistics.query_fuel_used);
+        let rows = decode_rows(&read_pages(&mut cluster, &service, snapshot.id, |_| ()));
+        assert!(rows.into_iter().eq((0..100_000).map(|key| (key, 0))));
+        cluster.sum_statistic(|statistics| statistics.query_fuel_used) - start_fuel
+    });
+    // The export visits about 200,000 rows, and the writes add 6,000 tombstones.
+    assert!(base_fuel > 0 && fuel < base_fuel * 106 / 100, "the writes raise the fuel from {base_fuel} to {fuel}");
+}
+
+#[test]
 fn upgrade_ignores_dead_rows() {
     let (mut cluster, [service]) = Cluster::with_module(Limits::default(), [0], JOB_SERVICE);
     // This module has another name for the field, so it would lose the rows.
