@@ -29,6 +29,8 @@ const LOAD_COST_BYTES: i64 = 8 << 10;
 const FILLING_MISS_CREDIT_BYTES: i64 = 8 << 10;
 const FULL_MISS_CREDIT_BYTES: i64 = 128;
 const MAX_PREFETCHED_PAGE_COUNT: usize = 2;
+/// After this many consecutive empty pages a scan continues in the state tree, which skips any number of deletions at once.
+const MAX_EMPTY_PAGE_COUNT: usize = 8;
 /// A scan prefetches this many rows ahead.
 const SCAN_LOOKAHEAD_COUNT: usize = 6;
 
@@ -339,7 +341,7 @@ impl<'a, State: StateRead> RowReader<'a, State> {
         select: &mut KeySelector,
         visit: &mut ScanVisitor,
     ) -> Result<(), StateError> {
-        let mut position: Option<Key> = None;
+        let (mut position, mut empty_page_count) = (None::<Key>, 0);
         loop {
             let remainder = match (&position, range.direction) {
                 (None, _) => range,
@@ -352,6 +354,11 @@ impl<'a, State: StateRead> RowReader<'a, State> {
             let Some(page) = self.cache.find_or_load_page(self.budget, &self.space, remainder)? else {
                 return self.space.scan_tree(remainder, select, visit);
             };
+            empty_page_count = if page.get_row_count() == 0 { empty_page_count + 1 } else { 0 };
+            if empty_page_count > MAX_EMPTY_PAGE_COUNT {
+                self.budget.miss_count += 1;
+                return self.space.scan_tree(remainder, select, visit);
+            }
             match scan_page(&self.space, page, remainder, select, visit)? {
                 Some(bound) => position = Some(Key::from_slice(bound)),
                 None => return Ok(()),
@@ -434,6 +441,32 @@ mod tests {
             if entries.len() < max_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         });
         entries
+    }
+
+    #[test]
+    fn scan_visits_a_bounded_number_of_empty_pages() {
+        let (mut state, budget, cache) =
+            (MemoryState::default(), &mut CacheBudget::new(1 << 30), &mut RowCache::default());
+        let (service, keys) =
+            (Service { id: 1, ..Service::default() }, Vec::from_iter((0..1000).map(u16::to_be_bytes)));
+        keys.iter().for_each(|key| state.put(&build_storage_key(service.id, key), vec![1].into()));
+        for key in keys.iter().cycle().take(3 * keys.len()) {
+            RowReader::new(&state, &service, cache, budget).get_value(key).unwrap();
+        }
+        for key in keys.iter().filter(|key| **key != keys[500]) {
+            state.delete(&build_storage_key(service.id, key));
+            cache.set_value(budget, service.id, (key, RowHint::default()), None);
+        }
+        assert!(cache.pages.len() >= keys.len() / PAGE_ROW_COUNT);
+        for direction in [Direction::Forward, Direction::Reverse] {
+            cache.pages.iter_mut().for_each(|page| page.is_referenced = false);
+            let (mut reader, range) =
+                (RowReader::new(&state, &service, cache, budget), KeyRange { start: &[], end: None, direction });
+            let entries = collect_entries(2, |visit| reader.scan_values(range, &mut select_all, visit).unwrap());
+            assert_eq!(entries, [(keys[500].to_vec(), vec![1])]);
+            let visited_count = cache.pages.iter().filter(|page| page.is_referenced).count();
+            assert!(visited_count < 20, "a scan has visited {visited_count} pages, {direction:?}");
+        }
     }
 
     #[test]
