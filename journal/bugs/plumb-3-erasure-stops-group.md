@@ -23,3 +23,6 @@ ranges, which does not depend on the row cache. A restart or a rollback empties 
 the row cache. `export_visits_each_later_tombstone_at_most_once` counts the entries that the pages visit.
 
 **Cost.** A page of an export takes 16 seeks, and two more per tombstone among its rows. The first write of a tombstone during an export takes one more get.
+
+**Result.** With the fix of [plumb-5](plumb-5-searches-pass-empty-pages.md), the neighbour waits at most 1.2 s instead of 36 s, and 1.4 s instead of over 200 s (one run each, on an overloaded machine).
+Without that fix it waited 5.7 s.
