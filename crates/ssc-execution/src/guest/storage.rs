@@ -231,7 +231,7 @@ mod tests {
 
     use super::*;
     use crate::guest::service_state::ServiceStates;
-    use crate::lifecycle::reclaim::ENTRY_COST_BYTES;
+    use crate::resources::cost::ENTRY_COST_BYTES;
     use crate::state::keys::{build_storage_key, build_storage_prefix};
     use crate::state::services::Service;
 

@@ -10,6 +10,7 @@ use crate::block::abort::abort_invocation;
 use crate::block::context::BlockContext;
 use crate::guest::storage::compute_entry_bytes;
 use crate::requests::idempotency::erase_idempotency_keys;
+use crate::resources::cost::ENTRY_COST_BYTES;
 use crate::scheduler::task::InvocationKey;
 use crate::scheduler::timers::MethodTimer;
 use crate::scheduler::waits::TimerKey;
@@ -20,8 +21,6 @@ use crate::state::services::Service;
 
 /// The size of the entries that one block visits in each of the two stages.
 pub const STAGE_BUDGET_BYTES: u64 = 2 << 20;
-/// What visiting an entry counts beside its size.
-pub const ENTRY_COST_BYTES: u64 = 1 << 10;
 
 /// The entries that one step visits, with their sizes, and the key at which the next step starts.
 pub struct Page {

@@ -13,8 +13,9 @@ use ssc_types::{Bytes, StateError, StateRead, StateWrite, Timestamp};
 use super::source::Batch;
 use crate::block::context::BlockContext;
 use crate::block::disk_space::{DiskLevel, SMALL_STEP_BYTES};
-use crate::lifecycle::reclaim::{ENTRY_COST_BYTES, STAGE_BUDGET_BYTES, advance_cursor, list_cursors};
+use crate::lifecycle::reclaim::{STAGE_BUDGET_BYTES, advance_cursor, list_cursors};
 use crate::requests::idempotency::KeyStore;
+use crate::resources::cost::ENTRY_COST_BYTES;
 use crate::state::keys::{Key, Table, decode_record, read_key_number, scan_records};
 
 /// The expiry of a staged key is this time plus its remaining lifetime.

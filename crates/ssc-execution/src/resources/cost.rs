@@ -52,6 +52,8 @@ pub const TASK_OVERHEAD_BYTES: usize = 256;
 pub const SLOT_OVERHEAD_BYTES: u64 = 256;
 /// What a storage entry counts beside its key and value, against quotas.
 pub const ENTRY_OVERHEAD_BYTES: usize = 16;
+/// What visiting an entry counts beside its size, against the budget of a removal or an erasure.
+pub const ENTRY_COST_BYTES: u64 = 1 << 10;
 /// What the records of a service count beside its controllers and storage formats, against the capacity.
 pub const SERVICE_OVERHEAD_BYTES: u64 = 512;
 /// What a controller and its index entry count against the capacity.

@@ -8,8 +8,7 @@ use ssc_runtime::HostError;
 use ssc_types::{Bytes, Direction, EventIndex, FailureReason, ScanVisitor, StateError, StateRead, codec};
 
 use super::StorageView;
-use crate::lifecycle::reclaim::ENTRY_COST_BYTES;
-use crate::resources::cost::ENTRY_OVERHEAD_BYTES;
+use crate::resources::cost::{ENTRY_COST_BYTES, ENTRY_OVERHEAD_BYTES};
 use crate::state::erasure::{LEVEL_COUNT, PurgedEvents, RESERVED_PREFIX, RangeTombstone, build_purge_key};
 use crate::state::keys::{Key, decode_record, join_key};
 use crate::state::row_cache::KeyRange;
