@@ -20,9 +20,11 @@ with one element per collection. An item with any other omitted value needs `--u
 The tester "trowel" found four faults in the first version:
 
 - **trowel-1.** It cached values by the names of the struct and the field, and confirmed only those that were not null. Two variants of a tagged enum shared a value. The key now covers the enclosing type, the tag and all field names.
-- **trowel-2.** It tried null first, which some fields read as their default, and saw no omitted element of a tuple. Null is now last, and a tuple that is encoded too short counts as unknown.
+- **trowel-2.** It tried null first, which some fields read as their default, and saw no omitted element of a tuple. Null is now the last choice, and a tuple that is encoded too short counts as unknown.
 - **trowel-3.** Its searches by name and its confirming decode made 3,000 small rows exceed the fuel. The key is now a hash of addresses, and nothing is decoded twice.
 - **trowel-8.** It took the variants from an error, which an enum with `other` does not give. The decoder now records them too, except within a tagged or untagged enum.
+
+The tester "reamer" found [three more](reamer-1-candidate-means-the-default.md).
 
 **Tests.** `omitted_fields.rs` in `ssc-sdk`, whose first test was the expected failure, and `encoded_item_needs_a_confirmation_if_either_module_omits_an_unknown_value`.
 

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::num::NonZeroU8;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -114,20 +115,21 @@ fn default_is_shown_although_null_reads_as_it_and_is_unknown_in_a_tuple() {
     assert_eq!(reencode_item::<ExtendedTuple>(&json!([1])), Ok(json!([1, 19])));
 }
 
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+enum Color {
+    #[default]
+    Red,
+    #[serde(other)]
+    Unknown,
+}
+#[derive(Serialize, Deserialize)]
+struct Label {
+    #[serde(default, skip_serializing_if = "is_default")]
+    color: Color,
+}
+
 #[test]
 fn omitted_variant_is_found_in_an_enum_that_accepts_any_name() {
-    #[derive(Default, PartialEq, Serialize, Deserialize)]
-    enum Color {
-        #[default]
-        Red,
-        #[serde(other)]
-        Unknown,
-    }
-    #[derive(Serialize, Deserialize)]
-    struct Label {
-        #[serde(default, skip_serializing_if = "is_default")]
-        color: Color,
-    }
     assert_eq!(query_empty_map::<Label>(), Ok(json!({"color": "Red"})));
 }
 
@@ -154,7 +156,193 @@ fn omitted_struct_is_unknown_because_an_empty_map_hides_its_defaults() {
     assert_eq!(query_empty_map::<Invoice<BTreeMap<String, Option<u8>>>>(), Ok(json!({"rates": {}})));
 }
 
-/// The expected failure of flint-5. Serde reports no omission in or beside a flattened field.
+/// Omits the default of `T`.
+#[derive(Serialize, Deserialize)]
+struct Row<T: Default + PartialEq> {
+    #[serde(default, skip_serializing_if = "is_default")]
+    value: T,
+}
+
+/// Serde decodes the content from its buffer.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Buffered<T> {
+    Content(T),
+}
+
+#[track_caller]
+fn assert_unknown_omission<T: Serialize + DeserializeOwned>() {
+    let result = query_empty_map::<T>();
+    assert!(result.as_ref().is_err_and(|cause| cause.starts_with(UNKNOWN_OMISSION_PREFIX)), "{result:?}");
+}
+
+#[test]
+fn omitted_catch_all_variant_is_shown_by_its_name_or_is_unknown() {
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    enum Status {
+        Paid,
+        #[default]
+        #[serde(other)]
+        Open,
+    }
+    assert_eq!(query_empty_map::<Row<Status>>(), Ok(json!({"value": "Open"})));
+    assert_unknown_omission::<Buffered<Row<Status>>>();
+}
+
+#[test]
+fn zero_or_empty_candidate_is_no_value_of_a_field_with_a_decoding_function() {
+    fn read_tax<'a, D: serde::Deserializer<'a>, const TAX: u8>(deserializer: D) -> Result<u8, D::Error> {
+        u8::deserialize(deserializer).map(|tax| if tax == 0 { TAX } else { tax })
+    }
+    #[derive(Serialize, Deserialize)]
+    struct LenientOrder<const TAX: u8> {
+        #[serde(default = "get_tax::<TAX>", skip_serializing_if = "is_tax::<TAX>")]
+        #[serde(deserialize_with = "read_tax::<_, TAX>")]
+        tax: u8,
+    }
+    assert_eq!(query_empty_map::<LenientOrder<19>>(), Ok(json!({"tax": 19})));
+    assert_unknown_omission::<LenientOrder<200>>();
+}
+
+#[test]
+fn invalid_candidate_is_no_value_of_a_field_that_reads_it_as_the_default() {
+    fn read_tax<'a, D: serde::Deserializer<'a>, const TAX: u8>(deserializer: D) -> Result<u8, D::Error> {
+        let tax = Value::deserialize(deserializer).ok().and_then(|value| u8::deserialize(value).ok());
+        Ok(tax.filter(|tax| *tax >= 5).unwrap_or(TAX))
+    }
+    #[derive(Serialize, Deserialize)]
+    struct LenientOrder<const TAX: u8> {
+        #[serde(default = "get_tax::<TAX>", skip_serializing_if = "is_tax::<TAX>")]
+        #[serde(deserialize_with = "read_tax::<_, TAX>")]
+        tax: u8,
+    }
+    assert_unknown_omission::<LenientOrder<200>>();
+    assert_unknown_omission::<Buffered<LenientOrder<200>>>();
+}
+
+#[test]
+fn omitted_tuple_is_unknown_because_an_empty_array_hides_its_defaults() {
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    #[serde(default)]
+    struct Taxes(u8, u8);
+    assert_unknown_omission::<Row<Taxes>>();
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Rate<const RATE: u8>(NonZeroU8);
+
+impl<const RATE: u8> Default for Rate<RATE> {
+    fn default() -> Self {
+        Self(NonZeroU8::new(RATE).unwrap())
+    }
+}
+
+#[test]
+fn omitted_integer_is_found_although_zero_does_not_decode() {
+    assert_eq!(query_empty_map::<Row<Rate<19>>>(), Ok(json!({"value": 19})));
+}
+
+#[test]
+fn null_is_no_value_of_a_field_that_is_no_option() {
+    fn read_rate<'a, D: serde::Deserializer<'a>, const RATE: u8>(deserializer: D) -> Result<Rate<RATE>, D::Error> {
+        Option::deserialize(deserializer).map(Option::unwrap_or_default)
+    }
+    #[derive(Serialize, Deserialize)]
+    struct NullableRow<const RATE: u8> {
+        #[serde(default, skip_serializing_if = "is_default", deserialize_with = "read_rate")]
+        value: Rate<RATE>,
+    }
+    assert_eq!(query_empty_map::<NullableRow<19>>(), Ok(json!({"value": 19})));
+    assert_eq!(query_empty_map::<Buffered<NullableRow<19>>>(), Ok(json!({"value": 19})));
+    assert_unknown_omission::<NullableRow<200>>();
+    assert_unknown_omission::<Buffered<NullableRow<200>>>();
+}
+
+#[test]
+fn content_of_an_omitted_option_is_not_decoded() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(from = "u8")]
+    struct Side;
+    impl From<u8> for Side {
+        fn from(code: u8) -> Self {
+            panic!("the code {code} was never stored")
+        }
+    }
+    assert_eq!(query_empty_map::<Row<Option<Side>>>(), Ok(json!({})));
+}
+
+#[test]
+fn common_omitted_values_take_few_decodes() {
+    thread_local!(static DECODE_COUNT: Cell<usize> = const { Cell::new(0) });
+    #[derive(Serialize)]
+    struct Counted<T>(T);
+    impl<'a, T: Deserialize<'a>> Deserialize<'a> for Counted<T> {
+        fn deserialize<D: serde::Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+            DECODE_COUNT.set(DECODE_COUNT.get() + 1);
+            T::deserialize(deserializer).map(Self)
+        }
+    }
+    /// The counts exclude the decodes of the stored and the pruned item.
+    #[track_caller]
+    fn assert_candidate_counts<T: Default + PartialEq + Serialize + DeserializeOwned>(
+        expected: Value,
+        counts: [usize; 2],
+    ) {
+        assert_eq!(reencode_item::<Counted<Row<T>>>(&json!({})).as_ref(), Ok(&expected));
+        let direct_count = DECODE_COUNT.take() - 2;
+        assert_eq!(reencode_item::<Counted<Buffered<Row<T>>>>(&json!({})), Ok(expected));
+        assert_eq!([direct_count, DECODE_COUNT.take() - 2], counts);
+    }
+    assert_candidate_counts::<Option<u64>>(json!({}), [1, 2]);
+    assert_candidate_counts::<Value>(json!({}), [2, 2]);
+    assert_candidate_counts::<u64>(json!({"value": 0}), [2, 2]);
+    assert_candidate_counts::<bool>(json!({"value": false}), [3, 3]);
+    assert_candidate_counts::<String>(json!({"value": ""}), [6, 6]);
+}
+
+#[test]
+fn none_is_found_in_an_option_with_encoding_functions() {
+    #[derive(Serialize, Deserialize)]
+    struct Note {
+        #[serde(default, skip_serializing_if = "Option::is_none", with = "Option")]
+        text: Option<String>,
+    }
+    assert_eq!(query_empty_map::<Note>(), Ok(json!({})));
+    assert_eq!(query_empty_map::<Buffered<Note>>(), Ok(json!({})));
+}
+
+/// An expected failure of flint-5. The decoder cannot tell this zero from that of a newtype.
+#[test]
+#[should_panic(expected = "both defaults give the same result")]
+fn schema_query_shows_the_change_of_an_omitted_default_that_its_type_reads_from_zero() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(from = "u8")]
+    struct Tax<const TAX: u8>(u8);
+    impl<const TAX: u8> From<u8> for Tax<TAX> {
+        fn from(tax: u8) -> Self {
+            Self(if tax == 0 { TAX } else { tax })
+        }
+    }
+    impl<const TAX: u8> Default for Tax<TAX> {
+        fn default() -> Self {
+            Self(TAX)
+        }
+    }
+    assert_ne!(
+        query_empty_map::<Row<Tax<19>>>(),
+        query_empty_map::<Row<Tax<7>>>(),
+        "both defaults give the same result"
+    );
+}
+
+/// An expected failure of flint-5. Serde's buffer does not pass on the names of the variants.
+#[test]
+#[should_panic(expected = "omits an unknown value of the field `color`")]
+fn omitted_variant_is_found_in_a_buffered_enum_that_accepts_any_name() {
+    assert_eq!(query_empty_map::<Buffered<Label>>(), Ok(json!({"color": "Red"})));
+}
+
+/// An expected failure of flint-5. Serde reports no omission in or beside a flattened field.
 #[test]
 #[should_panic(expected = "both defaults give the same result")]
 fn schema_query_shows_the_change_of_an_omitted_default_in_a_flattened_struct() {

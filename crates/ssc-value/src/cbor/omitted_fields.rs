@@ -1,10 +1,13 @@
 //! Encodes a serde value with the fields that `skip_serializing_if` omits, so that an upgrade can compare them.
 //!
 //! Serde passes only the name of such a field. Its value is the *candidate* that is omitted again after it has been inserted and
-//! decoded. A type that omits two values of one field already loses one of them in a write.
+//! decoded. A type that omits two values of one field already loses one of them in a write. A candidate that the field may
+//! read as "the default" is no value, because it would match in both modules whatever their defaults are.
 //!
 //! **Invariant:** the result has the value of each omitted field that serde reports, or it is an error. An omitted element of a tuple
 //! is an error.
+
+use std::collections::VecDeque;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -14,7 +17,7 @@ use super::{ARRAY, BREAK, BYTES, Error, FALSE, Head, MAP, NEGATIVE, NULL, Reader
 
 /// Starts the error for an omitted field whose value is none of the candidates.
 pub const UNKNOWN_OMISSION_PREFIX: &str = "omits an unknown value of the field";
-/// A lenient type matches several, so the more common one comes first. Further integers, unit variants and null follow.
+/// A lenient type matches several, so the more common one comes first. Unit variants and further integers follow.
 const COMMON_CANDIDATES: [u8; 7] = [0, FALSE, FALSE + 1, TEXT, MAP, ARRAY, BYTES];
 /// The search for a value omits the content of longer strings.
 const MAX_COPIED_STRING_BYTES: usize = 256;
@@ -33,7 +36,10 @@ pub(super) struct Trace {
     /// In ascending order of their offsets.
     pub omissions: Vec<Omission>,
     /// That of the innermost field, element or content of a variant.
-    pub type_name: &'static str,
+    type_name: &'static str,
+    /// The offset of the item whose type is recorded as `probed_type`.
+    probed_offset: usize,
+    probed_type: &'static str,
     /// For each open struct: the hash of its type, tag and field names, and the number of earlier omissions.
     open_structs: Vec<(u64, usize)>,
 }
@@ -43,7 +49,24 @@ fn add_name(hash: u64, name: &str) -> u64 {
     (hash.rotate_left(29) ^ name.as_ptr().addr() as u64 ^ (name.len() as u64) << 48).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
+#[inline(always)]
+pub(super) fn is_option(type_name: &str) -> bool {
+    type_name.as_bytes().starts_with(b"core::option::Option<")
+}
+
 impl Trace {
+    pub fn new(probed_offset: usize) -> Self {
+        Self { probed_offset, ..Self::default() }
+    }
+
+    #[inline(never)]
+    pub fn start_item(&mut self, type_name: &'static str, offset: usize) {
+        self.type_name = type_name;
+        if offset == self.probed_offset {
+            self.probed_type = type_name;
+        }
+    }
+
     /// Instances of a generic struct share its `name`, but not the name of their type.
     pub fn start_struct(&mut self, name: &'static str) {
         self.open_structs.push((add_name(add_name(0, self.type_name), name), self.omissions.len()));
@@ -75,19 +98,26 @@ pub(super) struct TracedItem {
     pub has_short_tuple: bool,
     /// The variants of an enum that has accepted an empty name.
     pub probed_variants: &'static [&'static str],
+    /// The type as which the probed field was decoded. Within a tagged or untagged enum, that is serde's buffer.
+    pub decoded_type: &'static str,
+    /// The type as which it was encoded, or nothing if it was omitted.
+    pub encoded_type: &'static str,
 }
 
-/// Decodes an item as a serde type, and traces the result.
-type TraceItem = fn(&[u8]) -> Result<TracedItem, Error>;
+/// Decodes an item as a serde type, and traces the result. The value of the probed field starts at the offset, which is 0 without one.
+type TraceItem = fn(&[u8], usize) -> Result<TracedItem, Error>;
 
-fn trace_decoded_item<T: Serialize + DeserializeOwned>(item: &[u8]) -> Result<TracedItem, Error> {
+fn trace_decoded_item<T: Serialize + DeserializeOwned>(item: &[u8], probed_offset: usize) -> Result<TracedItem, Error> {
     let mut reader = Reader::new(item);
+    reader.probed_remaining_bytes = item.len() - probed_offset;
     let value: T = reader.read_value()?;
     reader.check_end()?;
-    let (bytes, omissions) = Serializer::trace_value(&value)?;
+    let (bytes, trace) = Serializer::trace_value(&value, probed_offset)?;
     Ok(TracedItem {
         bytes,
-        omissions,
+        omissions: trace.omissions,
+        decoded_type: reader.probed_type,
+        encoded_type: trace.probed_type,
         has_short_tuple: reader.has_short_tuple,
         probed_variants: reader.probed_variants,
     })
@@ -104,9 +134,9 @@ impl OmittedValues {
     }
 
     fn insert_values(&mut self, item: &[u8], trace_item: TraceItem) -> Result<Vec<u8>, Error> {
-        let traced = trace_item(item)?;
+        let traced = trace_item(item, 0)?;
         // Serde reports no omitted element, but the encoding is then too short again.
-        if traced.has_short_tuple && trace_item(&traced.bytes)?.has_short_tuple {
+        if traced.has_short_tuple && trace_item(&traced.bytes, 0)?.has_short_tuple {
             return Err(describe_unknown_omission("at the end of a tuple"));
         }
         let (mut output, mut copied_bytes) = (Vec::new(), 0);
@@ -133,6 +163,11 @@ impl TracedItem {
     fn has_same_size(&self, other: &Self) -> bool {
         (self.bytes.len(), self.omissions.len()) == (other.bytes.len(), other.omissions.len())
     }
+
+    /// Returns whether the probed field has `deserialize_with`, for which serde derives a type of this name.
+    fn has_decoding_function(&self) -> bool {
+        self.decoded_type.contains("__DeserializeWith")
+    }
 }
 
 fn describe_unknown_omission(field: &str) -> Error {
@@ -144,33 +179,72 @@ fn find_omitted_value(traced: &[u8], (offset, name): (usize, &str), trace_item: 
     let mut pruner = Pruner { input: traced, offset, output: Vec::new(), output_offset: 0 };
     pruner.copy_item(&mut Reader::new(traced)).ok()?;
     // A type that validates a string or a collection may refuse the pruned item.
-    let (item, offset, expected) = match trace_item(&pruner.output) {
+    let (item, offset, expected) = match trace_item(&pruner.output, 0) {
         Ok(expected) => (&pruner.output[..], pruner.output_offset, expected),
-        Err(_) => (traced, offset, trace_item(traced).ok()?),
+        Err(_) => (traced, offset, trace_item(traced, 0).ok()?),
     };
-    let mut candidates = Vec::from_iter(COMMON_CANDIDATES.map(|byte| vec![byte]));
-    let (key, mut index) = (encode(name), 0);
-    let insert_candidate = |value: &[u8]| trace_item(&[&item[..offset], &key, value, &item[offset..]].concat());
+    let key = encode(name);
+    let insert_candidate =
+        |value: &[u8]| trace_item(&[&item[..offset], &key, value, &item[offset..]].concat(), offset + key.len());
+    let is_omitted = |other: &TracedItem| other.has_same_size(&expected);
+    let null_match = insert_candidate(NULL).ok().filter(is_omitted);
+    if null_match.as_ref().is_some_and(|other| is_option(other.decoded_type)) {
+        return Some(NULL.to_vec());
+    }
+    let mut may_be_null = null_match.is_some();
+    // Returns `false` if the field may have read `candidate`, which is omitted again, as its default.
+    let is_value = |candidate: &[u8], other: &TracedItem| {
+        let is_lenient = null_match.is_some() || other.has_decoding_function();
+        let is_match = |neighbor: &[u8]| insert_candidate(neighbor).is_ok_and(|other| is_omitted(&other));
+        match *candidate {
+            [0 | NEGATIVE | TEXT | ARRAY | MAP] if other.has_decoding_function() => false,
+            [ARRAY] => !other.has_short_tuple,
+            // If a neighbor matches too, the field reads a range of items alike, as an enum with `other` does.
+            [TEXT] => !is_match(&[TEXT | 1, b'?']),
+            _ if !is_lenient => true,
+            [BYTES] => !is_match(&[BYTES | 1, 0]),
+            [boolean] if boolean & !1 == FALSE => !is_match(&[boolean ^ 1]),
+            [integer @ 0..24] => !is_match(&encode(&(integer + 1))) && !is_match(&encode(&integer.abs_diff(1))),
+            [NEGATIVE] => !is_match(&[NEGATIVE | 1]),
+            _ => true,
+        }
+    };
     // An empty map does not show the defaults of a struct, which ignores or refuses a further name.
     let is_struct = || match insert_candidate(&[MAP | 1, TEXT, NULL[0]]) {
-        Ok(other) => other.has_same_size(&expected),
+        Ok(other) => is_omitted(&other),
         Err(error) => error.0.starts_with("unknown field"),
     };
-    while let Some(candidate) = candidates.get(index) {
-        match insert_candidate(candidate) {
-            Ok(other) if other.has_same_size(&expected) => {
-                return Some(candidate.clone()).filter(|_| *candidate != [MAP] || !is_struct());
+    let mut candidates = VecDeque::from(COMMON_CANDIDATES.map(|byte| vec![byte]));
+    let mut integers = (1..24).chain([NEGATIVE]);
+    while let Some(candidate) = candidates.pop_front().or_else(|| integers.next().map(|byte| vec![byte])) {
+        let result = insert_candidate(&candidate);
+        match &result {
+            Ok(other) if is_omitted(other) => {
+                if candidate == [MAP] && is_struct() {
+                    return None;
+                } else if is_value(&candidate, other) {
+                    return Some(candidate);
+                }
             }
-            Ok(_) if *candidate == [0] => candidates.extend((1..24).chain([NEGATIVE]).map(|byte| vec![byte])),
-            Ok(other) if *candidate == [TEXT] => candidates.extend(other.probed_variants.iter().copied().map(encode)),
-            // The error for an unknown variant quotes the known ones.
-            Err(error) if *candidate == [TEXT] => candidates.extend(error.0.split('`').skip(1).step_by(2).map(encode)),
+            // The field was encoded, so its type shows whether null was `None`.
+            Ok(other) if may_be_null && !other.encoded_type.is_empty() => {
+                let is_nullable = is_option(other.encoded_type) || other.encoded_type.starts_with("serde_json::");
+                if is_nullable && !other.has_decoding_function() {
+                    return Some(NULL.to_vec());
+                }
+                // `serialize_with` hides the type.
+                may_be_null = is_nullable || other.encoded_type.contains("__SerializeWith");
+            }
             _ => {}
         }
-        index += 1;
+        match result {
+            _ if candidate != [TEXT] => {}
+            Ok(other) => candidates.extend(other.probed_variants.iter().copied().map(encode)),
+            // The error for an unknown variant quotes the known ones.
+            Err(error) => candidates.extend(error.0.split('`').skip(1).step_by(2).map(encode)),
+        }
     }
-    // A type may read null as any default, so this candidate is the last.
-    insert_candidate(NULL).is_ok_and(|other| other.has_same_size(&expected)).then(|| NULL.to_vec())
+    may_be_null.then(|| NULL.to_vec())
 }
 
 /// Copies a traced item with one element of each collection, so that the cost of a candidate does not grow with their lengths.

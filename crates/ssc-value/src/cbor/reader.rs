@@ -44,6 +44,10 @@ pub struct Reader<'a> {
     pub(super) has_short_tuple: bool,
     /// Those of the last enum that it has decoded from an empty name.
     pub(super) probed_variants: &'static [&'static str],
+    /// The length of the unread input at the start of the map value whose type it records.
+    pub(super) probed_remaining_bytes: usize,
+    /// That type, if it is an `Option` or no type of the standard library.
+    pub(super) probed_type: &'static str,
 }
 
 #[cold]
@@ -114,6 +118,8 @@ impl<'a> Reader<'a> {
             variant_hashers: None,
             has_short_tuple: false,
             probed_variants: &[],
+            probed_remaining_bytes: 0,
+            probed_type: "",
         }
     }
 

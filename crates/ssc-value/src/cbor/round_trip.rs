@@ -100,7 +100,7 @@ impl Reader<'_> {
 /// Returns `false` for tuples, primitives and the types of the standard library, or references to them. It compiles to a constant.
 /// That includes `Cow`, whose variant only tells whether it owns its content.
 #[inline(always)]
-fn may_hide_variant<T: ?Sized>() -> bool {
+pub(super) fn may_hide_variant<T: ?Sized>() -> bool {
     let name = type_name::<T>().as_bytes();
     let name = name.strip_prefix(b"&").unwrap_or(name);
     !(matches!(name, [b'(' | b'[', ..] | [b'u' | b'i' | b'f', b'0'..=b'9', _] | [b'u' | b'i', b'8'] | b"bool" | b"str")

@@ -35,18 +35,18 @@ impl Serializer {
         Self { encoder: Encoder::new(Destination::Argument), remaining_depth: MAX_DEPTH, trace: None }
     }
 
-    pub fn trace_value<T: Serialize>(value: &T) -> Result<(Vec<u8>, Vec<Omission>), Error> {
-        let mut serializer = Self { trace: Some(Trace::default()), ..Self::new() };
+    pub fn trace_value<T: Serialize>(value: &T, probed_offset: usize) -> Result<(Vec<u8>, Trace), Error> {
+        let mut serializer = Self { trace: Some(Trace::new(probed_offset)), ..Self::new() };
         serializer.write_item(value)?;
-        let omissions = serializer.trace.take().unwrap_or_default().omissions;
-        Ok((serializer.into_bytes(), omissions))
+        let trace = serializer.trace.take().unwrap_or_default();
+        Ok((serializer.into_bytes(), trace))
     }
 
     /// Writes a field, an element or the content of a variant.
     #[inline(always)]
     fn write_item<T: Serialize + ?Sized>(&mut self, item: &T) -> Status {
-        self.trace.iter_mut().for_each(|trace| trace.type_name = type_name::<T>());
         let start = self.encoder.get_length();
+        self.trace.iter_mut().for_each(|trace| trace.start_item(type_name::<T>(), start));
         let result = item.serialize(&mut *self);
         // No field has this unsized type, as which serde passes the tag of an enum.
         if let Some(trace) = self.trace.as_mut().filter(|_| type_name::<T>() == "str") {
