@@ -41,3 +41,14 @@ Its gain was small: of the eight medians of updates above, three fell to less th
 | Leaving the queries their whole budget | Slow queries had the only consistent gain for a neighbour's updates |
 | A divided budget with one full query per service | Four slow services fill a block as before, and a light service still has a share of one query |
 | Ending it unless the demand fills an undivided block | It repairs only plumb-2, and the fuel of a refused query is unknown |
+
+## Beryl's mix on one core
+
+A build without the slowdown logged the fuel, the duration and the read fuel of each block in four runs of `experiments/one-host/measure.py one_core`.
+
+| Load average | Goodput at 80,000/s | Blocks of 4 replicas | Full ones | Would start a slowdown | With a read fuel of the member | Of the group |
+|---|---|---|---|---|---|---|
+| About 100, twice | 5,000 and 5,300 | 2,844 | 0 | 0 | 0 | 0 |
+| 28, twice | 57,300 and 43,300 | 9,964 | 8, at up to 0.44 ns per fuel | 0 | 12, up to 9,945 | 0 |
+
+So neither the slowdown nor the floor of the read fuel limited that workload.
