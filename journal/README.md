@@ -116,7 +116,7 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [guest-counters](guest-counters.md) | Counters in Wasm globals, and a codec with fewer copies |
 | [cold-awaits](cold-awaits.md) | Warm services, debts and overlapped garbage samples, which protect a neighbour from cold tasks |
 | [cold-state](cold-state.md) | Overlapping and budgeting the reads that wait for the disk |
-| [block-slowdown](block-slowdown.md) | A reported divisor of the block fuel, for slow queries and many slow services |
+| [block-slowdown](block-slowdown.md) | A reported divisor of the block fuel, and why it was removed |
 | [throttles](throttles.md) | Every throttle, and how it ends after its cause |
 | [slow-services](slow-services.md) | Members report the services that take longer than their fuel |
 | [code-cache](code-cache.md) | Compiled code on disk, and many modules |
