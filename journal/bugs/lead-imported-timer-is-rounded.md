@@ -8,7 +8,7 @@
 
 **Fix.** It also fails if the deployed module would round one of its floats. It runs whole if a module that reads it is deployed first.
 
-The first version checked all later own work of the method too, so a new timer with the literal 0.1 failed (trowel-9, by the tester "trowel"). An export now marks up to 255 timers by the hashes of their arguments, and whole methods only beyond that. A mark ends with the run of its timer.
+The first version checked all later own work of the method too, so a new timer with the literal 0.1 failed (trowel-9, by the tester "trowel"). An export now marks up to 255 timers by the hashes of their arguments, and whole methods only beyond that. The import [moves each mark into the record of its timer](reamer-3-later-timer-takes-imported-mark.md).
 
 **Test.** `imported_timer_of_an_undone_module_is_not_rounded`, which failed without the fix.
 

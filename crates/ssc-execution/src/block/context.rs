@@ -47,6 +47,8 @@ pub struct BlockOutput {
     pub started_timer_bytes: u64,
     /// The sequence of the timer that has started last.
     pub started_timer_sequence: u64,
+    /// The `is_unchecked` of the timer that has started last.
+    pub is_started_timer_unchecked: bool,
     /// The block time at which the request that has started last was accepted.
     pub request_accepted_time: Timestamp,
     /// That of the running request or timer.

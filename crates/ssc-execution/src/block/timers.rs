@@ -48,6 +48,7 @@ impl BlockContext<'_> {
         let Some(record) = self.tree.get(&key)? else { return Ok(self.add_cancelled_tasks(service_id, -1)?) };
         let timer = MethodTimer::decode(&key, &record)?;
         self.output.task_lineage = timer.lineage;
+        self.output.is_started_timer_unchecked = timer.is_unchecked;
         let mut service = self.state.services.find_same_service(self.tree, name, service_id)?;
         if let Some(service) = service.filter(|_| timer.schedule.is_some()) {
             return self.start_timer_run(name, service, timer_key, timer);

@@ -16,7 +16,7 @@ use ssc_value::schema::{StepBudget, find_rounded_float, find_withdrawn_member};
 use super::access::read_metadata;
 use super::schema::{InterfaceHistory, StorageFormats};
 use super::type_cache::{load_cached_schema, load_interface_history};
-use super::withdrawn_modules::{hash_argument, select_own_module};
+use super::withdrawn_modules::select_own_module;
 use super::write_metadata;
 use crate::block::context::BlockContext;
 use crate::moves::reject_earlier_argument;
@@ -35,22 +35,24 @@ pub fn check_task_argument(
     (method, argument): (&MethodName, &[u8]),
 ) -> Result<Result<u64, CallOutcome>, StateError> {
     let is_own = matches!(caller, Caller::Service(caller) if caller == name);
-    if is_own && let Some(selection) = select_own_module(context, (service, origin), (method, argument))? {
+    // An upgrade checks own work against the type of its writer. The history joins all earlier types, so it would reject more.
+    let is_unchecked_own = origin == Origin::Timer && context.output.is_started_timer_unchecked;
+    if is_own
+        && let Some(selection) = select_own_module(context, (service, origin), (method, argument))?
+        && !(is_unchecked_own && matches!(selection, Ok(module_id) if module_id == service.module_id))
+    {
         return Ok(selection);
     }
     let (history, accepted_time) = (&load_interface_history(context, service)?, context.output.request_accepted_time);
     if let (Origin::Request(_), Some((time, methods))) = (origin, &history.last_reinterpretation) {
         // After a backward step of the block time, later requests have earlier times too.
         if context.state.scheduler.get_service_request_bytes(name) == 0 {
-            change_history(context, service, |history| history.last_reinterpretation = None)?;
+            remove_reinterpretation(context, service)?;
         }
         if accepted_time <= *time && methods.contains(method.as_str()) {
             return Ok(Err(reject_earlier_argument(name, method)));
         }
     }
-    // An upgrade checks own work against the type of its writer. The history joins all earlier types, so it would reject more.
-    let is_unchecked_own =
-        origin == Origin::Timer && take_unchecked_timer(context, (service, history), (method, argument))?;
     let (mut budget, mut mismatch) = (StepBudget::default(), None);
     if let Some(parameters) = history.parameters.find_type(method.as_str()).filter(|_| !is_own || is_unchecked_own) {
         mismatch = find_withdrawn_member(parameters, argument, &mut budget).unwrap_or_else(Some);
@@ -72,37 +74,13 @@ pub fn check_task_argument(
     Ok(Err(build_rejection(RejectionReason::InvalidRequest, message)))
 }
 
-/// Returns whether the starting timer is among [`InterfaceHistory::unchecked_methods`], and removes it there unless it repeats.
-fn take_unchecked_timer(
-    context: &mut BlockContext,
-    (service, history): (&Service, &InterfaceHistory),
-    (method, argument): (&MethodName, &[u8]),
-) -> Result<bool, StateError> {
-    let counts = &history.unchecked_methods;
-    if counts.is_empty() {
-        return Ok(false);
-    }
-    let key = (method.as_str().to_owned(), Some(hash_argument(argument)));
-    let Some(&count) = counts.get(&key) else { return Ok(counts.contains_key(&(key.0, None))) };
-    if context.output.started_timer_run.is_none() {
-        change_history(context, service, |history| match count {
-            ..=1 => _ = history.unchecked_methods.remove(&key),
-            _ => _ = history.unchecked_methods.insert(key, count - 1),
-        })?;
-    }
-    Ok(true)
-}
-
-fn change_history(
-    context: &mut BlockContext,
-    service: &Service,
-    apply_change: impl FnOnce(&mut InterfaceHistory),
-) -> Result<(), StateError> {
+/// Removes the record of [`record_queued_requests`], whose requests have all started.
+fn remove_reinterpretation(context: &mut BlockContext, service: &Service) -> Result<(), StateError> {
     let mut metadata = read_metadata(context.tree, service.id)?;
     let previous_bytes = metadata.measure_records();
     context.charge_fuel(previous_bytes as u64 * SCHEMA_STEP_FUEL);
     let formats = StorageFormats::decode(&metadata.formats).and_then(|mut formats| {
-        apply_change(&mut formats.interface);
+        formats.interface.last_reinterpretation = None;
         formats.encode()
     });
     metadata.formats = formats.map_err(|cause| build_record_error(&Table::Metadata.build_key(&[service.id]), cause))?;

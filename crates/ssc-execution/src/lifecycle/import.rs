@@ -16,6 +16,7 @@ use super::module_store::{acquire_module, release_module};
 use super::retention::{Retained, Retention, is_reclaim_due, schedule_reclaim};
 use super::schema::{StorageFormats, load_schema, read_service_type};
 use super::upgrade::{PreparedUpgrade, prepare_import};
+use super::withdrawn_modules::is_unchecked_timer;
 use super::workers::{read_workers, write_workers};
 use super::{
     CommandError, CommandResult, Metadata, SUCCESS, allocate_service, build_command_error, build_reply, delete_service,
@@ -134,8 +135,8 @@ pub(super) fn import_page(
     context.charge_fuel(entries.len() as u64 * STATE_ENTRY_FUEL);
     let (schema, formats) = (load_schema(context, import.service.module_id)?, &import.plan.formats);
     context.charge_fuel(measure_records(formats) as u64 * SCHEMA_STEP_FUEL);
-    let unfit_value =
-        find_unfit_value(context, (&schema, &StorageFormats::decode(formats).map_err(reject_page)?), &entries);
+    let formats = StorageFormats::decode(formats).map_err(reject_page)?;
+    let unfit_value = find_unfit_value(context, (&schema, &formats), &entries);
     let (mut writes, mut growth_bytes) = (Vec::new(), 0);
     let storage_prefix = build_storage_prefix(import.service.id);
     // The entries that are stored once the whole page is known to fit.
@@ -191,7 +192,15 @@ pub(super) fn import_page(
                 let due_time = context.state.clock.convert_to_timer_time(due_time);
                 let key = TimerKey { due_time, sequence: context.state.counters.allocate_sequence() };
                 import.timers.push(key);
-                let timer = MethodTimer { method, argument, name: timer_name, schedule, lineage: Default::default() };
+                let mut timer = MethodTimer {
+                    method,
+                    argument,
+                    name: timer_name,
+                    schedule,
+                    lineage: Default::default(),
+                    is_unchecked: false,
+                };
+                timer.is_unchecked = is_unchecked_timer(&formats.interface, &timer);
                 growth_bytes += timer.measure_size();
                 writes.push((key.build_method_key(import.service.id), timer.encode()));
                 if let Some((name_key, value)) = timer.build_name_record(import.service.id, key) {

@@ -74,9 +74,9 @@ pub struct InterfaceHistory {
     pub last_reinterpretation: Option<(Timestamp, BTreeSet<String>)>,
     /// An export has none.
     pub withdrawn_modules: Vec<WithdrawnModule>,
-    /// The methods of the timers that needed a withdrawn module which an export has omitted. Each has the hash of its argument, or
-    /// `None` for any, and the number of those timers that remain.
-    pub unchecked_methods: BTreeMap<(String, Option<u64>), u64>,
+    /// In an export, the methods of the timers that its import marks as unchecked, each with the hash of the timer, or `None` for any.
+    /// In a service, it is only nonempty if a timer may have that mark.
+    pub unchecked_methods: BTreeSet<(String, Option<u64>)>,
 }
 
 /// A [withdrawn module](super::withdrawn_modules), to which its service holds a reference.

@@ -88,8 +88,8 @@ impl PreparedUpgrade {
     ) -> CommandResult<Self> {
         record_queued_requests(context, name, (previous, &mut formats.interface), &reinterpreted_methods);
         formats.interface.withdrawn_modules = withdrawn_modules;
-        for (timer, count) in &previous.unchecked_methods {
-            formats.interface.unchecked_methods.entry(timer.clone()).or_insert(*count);
+        if formats.interface.unchecked_methods.is_empty() {
+            formats.interface.unchecked_methods.clone_from(&previous.unchecked_methods);
         }
         let checks_arguments = formats.interface.restricts_arguments();
         Ok(Self { formats: formats.encode().map_err(refuse_schema)?, reinterpreted_methods, checks_arguments })

@@ -7,14 +7,14 @@
 //! **Invariant:** a withdrawn module is compatible with the storage of the deployed one, like a suspended one. An upgrade keeps it
 //! only if it is still suspended, and first checks that the new module reads all pending own work whole.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ssc_types::{CallOutcome, Digest, Domain, FieldFormat, MethodName, RejectionReason, StateError};
 use ssc_value::schema::{Mismatch, Schema, StepBudget, ValueSource, check_argument};
 
 use super::access::read_metadata;
-use super::schema::{ModuleSchema, StorageFormats};
+use super::schema::{InterfaceHistory, ModuleSchema, StorageFormats};
 use super::type_cache::{load_cached_schema, load_interface_history};
 use super::upgrade::find_reply_change;
 use crate::block::context::BlockContext;
@@ -28,9 +28,16 @@ use crate::state::services::Service;
 /// From this count on, an export marks whole methods instead of the arguments of timers.
 const MAX_UNCHECKED_TIMER_COUNT: usize = 256;
 
-/// Returns the hash in [`InterfaceHistory::unchecked_methods`](super::schema::InterfaceHistory::unchecked_methods).
-pub(super) fn hash_argument(argument: &[u8]) -> u64 {
-    u64::from_le_bytes(*Digest::hash_parts(Domain::Module, &[argument]).0.first_chunk().expect("a digest has 32 bytes"))
+/// Returns the hash in [`InterfaceHistory::unchecked_methods`].
+fn hash_timer(timer: &MethodTimer) -> u64 {
+    let digest = Digest::hash_value(Domain::Module, &(&timer.name, &timer.argument));
+    u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+}
+
+/// Returns whether the `history` of an export lists its `timer` as unchecked.
+pub(super) fn is_unchecked_timer(history: &InterfaceHistory, timer: &MethodTimer) -> bool {
+    let contains_hash = |hash| history.unchecked_methods.contains(&(timer.method.as_str().to_owned(), hash));
+    !history.unchecked_methods.is_empty() && (contains_hash(None) || contains_hash(Some(hash_timer(timer))))
 }
 
 /// Returns `formats` with the ID that `module_ids` has for each of their withdrawn modules.
@@ -49,21 +56,24 @@ pub(super) fn read_exported_formats(
     service: &Service,
 ) -> Result<Vec<FieldFormat>, StateError> {
     let stored = read_metadata(context.tree, service.id)?.formats;
-    if load_interface_history(context, service)?.withdrawn_modules.is_empty() {
+    let history = load_interface_history(context, service)?;
+    if history.withdrawn_modules.is_empty() && history.unchecked_methods.is_empty() {
         return Ok(stored);
     }
     let build_error = |cause| build_record_error(&Table::Metadata.build_key(&[service.id]), cause);
     let mut formats = StorageFormats::decode(&stored).map_err(build_error)?;
-    let modules = std::mem::take(&mut formats.interface.withdrawn_modules);
-    let timers = list_withdrawn_timers(context, service, MAX_UNCHECKED_TIMER_COUNT)?;
-    let unchecked = &mut formats.interface.unchecked_methods;
-    if unchecked.len() + timers.len() < MAX_UNCHECKED_TIMER_COUNT {
-        for ((method, hash), count) in timers {
-            *unchecked.entry((method.as_str().to_owned(), Some(hash))).or_default() += count;
+    let mut unchecked = BTreeSet::new();
+    scan_timers(context, service, |timer, is_withdrawn| {
+        if is_withdrawn || timer.is_unchecked {
+            unchecked.insert((timer.method.as_str().to_owned(), Some(hash_timer(&timer))));
         }
-    } else if !timers.is_empty() {
-        unchecked.extend(modules.into_iter().flat_map(|module| module.methods).map(|method| ((method, None), 1)));
+        true
+    })?;
+    if unchecked.len() >= MAX_UNCHECKED_TIMER_COUNT {
+        unchecked = unchecked.into_iter().map(|(method, _)| (method, None)).collect();
     }
+    formats.interface.withdrawn_modules.clear();
+    formats.interface.unchecked_methods = unchecked;
     formats.encode().map_err(build_error)
 }
 
@@ -182,23 +192,26 @@ pub(super) fn find_withdrawn_timer(
     context: &mut BlockContext,
     service: &Service,
 ) -> Result<Option<MethodName>, StateError> {
-    Ok(list_withdrawn_timers(context, service, 1)?.pop_first().map(|((method, _), _)| method))
+    let mut method = None;
+    if !load_interface_history(context, service)?.withdrawn_modules.is_empty() {
+        scan_timers(context, service, |timer, is_withdrawn| {
+            method = is_withdrawn.then_some(timer.method);
+            !is_withdrawn
+        })?;
+    }
+    Ok(method)
 }
 
-/// Counts the timers that run on a withdrawn module by method and argument hash, until `max_count` differ.
-fn list_withdrawn_timers(
+/// Calls `visit_timer` with each timer of `service` and whether it runs on a withdrawn module, until it returns `false`.
+fn scan_timers(
     context: &mut BlockContext,
     service: &Service,
-    max_count: usize,
-) -> Result<BTreeMap<(MethodName, u64), u64>, StateError> {
+    mut visit_timer: impl FnMut(MethodTimer, bool) -> bool,
+) -> Result<(), StateError> {
     let modules = &load_interface_history(context, service)?.withdrawn_modules;
-    if modules.is_empty() {
-        return Ok(BTreeMap::new());
-    }
     let (deployed, withdrawn) =
         (load_cached_schema(context, service.module_id)?, load_withdrawn_schemas(context, service)?);
-    let ([start, end], mut fuel, mut timers) =
-        ([0, 1].map(|offset| Table::MethodTimer.build_key(&[service.id + offset])), 0, BTreeMap::new());
+    let ([start, end], mut fuel) = ([0, 1].map(|offset| Table::MethodTimer.build_key(&[service.id + offset])), 0);
     // One budget bounds the work for all timers.
     let mut budget = StepBudget::default();
     scan_records(context.tree, &start, &end, |key, value| {
@@ -206,11 +219,8 @@ fn list_withdrawn_timers(
         fuel += STATE_ENTRY_FUEL + value.len() as u64;
         let is_withdrawn = modules.iter().any(|module| module.methods.contains(timer.method.as_str()))
             && select_withdrawn_module(&deployed, &withdrawn, (&timer.method, &timer.argument), &mut budget).is_some();
-        if is_withdrawn {
-            *timers.entry((timer.method, hash_argument(&timer.argument))).or_default() += 1;
-        }
-        Ok(timers.len() < max_count)
+        Ok(visit_timer(timer, is_withdrawn))
     })?;
     context.charge_fuel(fuel + budget.get_step_count() * SCHEMA_STEP_FUEL);
-    Ok(timers)
+    Ok(())
 }

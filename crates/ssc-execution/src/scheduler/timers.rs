@@ -18,6 +18,7 @@ pub const TIMER_TASK_BYTES: u64 = 32;
 
 /// A schedule starts with the bytes 0 and 1 instead.
 const LINEAGE_PREFIX: [u8; 2] = [0, 2];
+const UNCHECKED_PREFIX: [u8; 2] = [0, 3];
 
 /// The call that a timer makes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,18 +31,22 @@ pub struct MethodTimer {
     pub schedule: Option<Box<Schedule>>,
     /// That of the transaction that has set it. An occurrence that is scheduled after a restore has that of its cluster.
     pub lineage: Lineage,
+    /// Whether it needed a withdrawn module that an export has omitted. Only an import sets it.
+    pub is_unchecked: bool,
 }
 
 impl MethodTimer {
     pub fn new(name: &[u8], method: MethodName, argument: &[u8]) -> Self {
         let [argument, name] = [argument, name].map(Bytes::copy_from_slice);
-        Self { method, argument, name, schedule: None, lineage: Lineage::default() }
+        Self { method, argument, name, schedule: None, lineage: Lineage::default(), is_unchecked: false }
     }
 
     /// Decodes a record of [`Table::MethodTimer`]: the method and the argument, followed by the bytes of the name. A schedule
-    /// precedes them after the byte 0, which is the length of no method name. A lineage precedes all after [`LINEAGE_PREFIX`].
+    /// precedes them after the byte 0, which is the length of no method name. A lineage precedes that after [`LINEAGE_PREFIX`].
+    /// [`UNCHECKED_PREFIX`] precedes all.
     pub fn decode(key: &[u8], value: &[u8]) -> Result<Self, StateError> {
         let build_error = |error| build_record_error(key, error);
+        let (is_unchecked, value) = value.strip_prefix(&UNCHECKED_PREFIX).map_or((false, value), |value| (true, value));
         let (lineage, value) = match value.strip_prefix(&LINEAGE_PREFIX) {
             Some(value) => postcard::take_from_bytes(value).map_err(build_error)?,
             None => (Lineage::default(), value),
@@ -51,11 +56,14 @@ impl MethodTimer {
             None => (None, value),
         };
         let ((method, argument), name) = postcard::take_from_bytes(value).map_err(build_error)?;
-        Ok(Self { method, argument, name: Bytes::copy_from_slice(name), schedule, lineage })
+        Ok(Self { method, argument, name: Bytes::copy_from_slice(name), schedule, lineage, is_unchecked })
     }
 
     pub fn encode(&self) -> Bytes {
         let mut value = Vec::with_capacity(self.method.as_str().len() + self.argument.len() + self.name.len() + 4);
+        if self.is_unchecked {
+            value.extend_from_slice(&UNCHECKED_PREFIX);
+        }
         if self.lineage != Lineage::default() {
             codec::encode_into(&(LINEAGE_PREFIX, self.lineage), &mut value);
         }
@@ -88,7 +96,7 @@ impl MethodTimer {
 
     /// Returns its entry in an export at the block time `time`. No export has invocations, so a current run counts as failed.
     pub fn export_entry(self, mut due_time: Timestamp, time: Timestamp) -> Option<StateEntry> {
-        let Self { method, argument, name, schedule, lineage: _ } = self;
+        let Self { method, argument, name, schedule, lineage: _, is_unchecked: _ } = self;
         Some(match schedule {
             None if name.is_empty() => StateEntry::Timer { due_time, method, argument },
             None => StateEntry::NamedTimer { due_time, method, argument, name },

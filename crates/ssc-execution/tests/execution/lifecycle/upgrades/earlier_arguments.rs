@@ -110,6 +110,69 @@ fn imported_timer_of_an_undone_module_is_not_rounded() {
     }
 }
 
+/// Returns an imported service that reads an `f32`, with `timer_count` timers of an undone module for an `f64`, due in an hour.
+fn import_wide_timers(declarations: &str, timer_count: u32) -> Fixture {
+    let [narrow, wide] = [32, 64].map(|bits| format!("trace(id: u8, rate: f{bits}): unit {declarations}"));
+    let timers = (0..timer_count).map(|index| SetTimer(build_trace(json!([1, f64::from(index) + 0.1])), HOUR_MS));
+    let mut fixture = undo_beside_sleeper(&narrow, &wide, |_| timers.collect());
+    reimport_after_sleeper(&mut fixture);
+    fixture
+}
+
+/// Returns the numbers of the runs of `trace` and of the failed timers.
+fn count_timer_outcomes(fixture: &mut Fixture) -> (usize, u64) {
+    fixture.cluster.run_rounds(10);
+    (fixture.read_trace().len(), fixture.cluster.describe_moved_service(&fixture.service).errors.failed_timer_count)
+}
+
+#[test]
+fn new_timer_runs_before_an_imported_one_with_its_argument_fails() {
+    for (timer_count, is_moved, is_exported_again) in
+        [(1, false, false), (1, true, false), (1, false, true), (256, false, false)]
+    {
+        let mut fixture = import_wide_timers("", timer_count);
+        if is_exported_again {
+            let snapshot: SnapshotDescription =
+                decode_reply(&fixture.run_command(Command::StartExport { allows_incomplete: false }));
+            let pages = export::read_pages(&mut fixture.cluster, &fixture.service, snapshot.id, |_| {});
+            decode_reply::<()>(&fixture.run_command(Command::ForceDelete));
+            decode_reply::<()>(&fixture.run_import(&(snapshot, pages)));
+        }
+        fixture.run_script([SetTimer(build_trace(json!([1, 0.1])), 0)]);
+        assert_eq!(count_timer_outcomes(&mut fixture), (1, 0));
+        if is_moved {
+            fixture.cluster.move_service(&fixture.service, 1);
+        }
+        fixture.skip_hour();
+        fixture.cluster.drain_work();
+        assert_eq!(count_timer_outcomes(&mut fixture), (1, timer_count.into()));
+    }
+}
+
+#[test]
+fn imported_schedule_fails_until_the_deployed_module_sets_it_again() {
+    let mut fixture = import_wide_timers("with_schedules", 1);
+    for failure_count in 1..=2 {
+        fixture.skip_hour();
+        assert_eq!(count_timer_outcomes(&mut fixture), (0, failure_count));
+    }
+    fixture.run_script([SetTimer(build_trace(json!([1, 0.1])), HOUR_MS)]);
+    for run_count in 1..=2 {
+        fixture.skip_hour();
+        assert_eq!(count_timer_outcomes(&mut fixture), (run_count, 2));
+    }
+}
+
+#[test]
+fn imported_timer_is_not_rounded_beside_a_later_undone_module() {
+    let mut fixture = import_wide_timers("", 1);
+    decode_reply::<()>(&fixture.run_upgrade("trace(id: u8, rate: f32, note: ?u8): unit"));
+    fixture.submit_script([Sleep(HOUR_MS)]);
+    decode_reply::<()>(&fixture.run_undo());
+    fixture.skip_hour();
+    assert_eq!(count_timer_outcomes(&mut fixture), (0, 1));
+}
+
 #[test]
 fn imported_timer_that_needs_an_undone_module_fails_unless_a_module_reads_it() {
     for is_extended_again in [false, true] {

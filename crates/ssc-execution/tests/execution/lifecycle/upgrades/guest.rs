@@ -152,7 +152,7 @@ fn escape_bytes(bytes: &[u8]) -> String {
 }
 
 /// Returns the module `version` with `declarations`. If those start with `undeclared`, it has the schema of an earlier SDK.
-/// If they contain `without_timers`, it imports no function that sets one.
+/// If they contain `without_timers`, it imports no function that sets one. With `with_schedules`, each timer is hourly, under one name.
 pub fn build_guest(declarations: &str, version: u32) -> &'static [u8] {
     wat::parse_str(build_guest_text(declarations, version)).unwrap().leak()
 }
@@ -161,7 +161,7 @@ fn build_guest_text(declarations: &str, version: u32) -> String {
     let methods = "run(script: bytes): unit, run_async(script: bytes): unit";
     let schema = parse_schema(&format!(
         "{methods} {}",
-        declarations.trim_start_matches("undeclared").replace("without_timers", "")
+        declarations.trim_start_matches("undeclared").replace("without_timers", "").replace("with_schedules", "")
     ));
     let encoded = match declarations.starts_with("undeclared") {
         false => schema.encode().into(),
@@ -186,6 +186,16 @@ fn build_guest_text(declarations: &str, version: u32) -> String {
             .replace(
                 "(func $read_number",
                 "(func $set_timer (param i32 i32 i32 i32 i64) (result i32) unreachable) (func $read_number",
+            ),
+        false if declarations.contains("with_schedules") => text
+            .replace(r#""set_timer" (func $set_timer (param"#, r#""set_scheduled_timer" (func $set_schedule (param i32 i32 i32 i32"#)
+            .replace(
+                "(func $read_number",
+                r#"(data (i32.const 64) "\01\00\00\00\00\00\00\00\80\ee\36")
+                (func $set_timer (param i32 i32 i32 i32 i64) (result i32)
+                  (call $set_schedule (i32.const 1) (i32.const 5) (local.get 0) (local.get 1) (local.get 2) (local.get 3)
+                    (i32.const 64) (i32.const 40) (local.get 4)))
+                (func $read_number"#,
             ),
         false => text,
     }
