@@ -123,7 +123,7 @@ fn trace_decoded_item<T: Serialize + DeserializeOwned>(item: &[u8], probed_offse
     })
 }
 
-/// The encoded name and value of each omitted field of one type, or nothing for a null one. It is sorted by [`Omission::field_id`].
+/// The encoded name and value of each omitted field of one type, or nothing for a null one. It is sorted by `Omission::field_id`.
 #[derive(Default)]
 pub struct OmittedValues(Vec<(u64, Vec<u8>)>);
 
