@@ -117,6 +117,7 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [cold-awaits](cold-awaits.md) | Warm services, debts and overlapped garbage samples, which protect a neighbour from cold tasks |
 | [cold-state](cold-state.md) | Overlapping and budgeting the reads that wait for the disk |
 | [block-slowdown](block-slowdown.md) | A reported divisor of the block fuel, and why it was removed |
+| [checks-of-the-limits](checks-of-the-limits.md) | The earlier scripts, the speed and the failures of CI beside the fixes of the limits |
 | [throttles](throttles.md) | Every throttle, and how it ends after its cause |
 | [slow-services](slow-services.md) | Members report the services that take longer than their fuel |
 | [code-cache](code-cache.md) | Compiled code on disk, and many modules |

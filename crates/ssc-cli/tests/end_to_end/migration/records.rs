@@ -15,6 +15,8 @@ struct RecordDecoder {
     /// The keys and values that no format has matched yet.
     entries: Vec<(Bytes, &'static [u8])>,
     matched_names: BTreeSet<String>,
+    /// The formats whose records have the layout of an earlier version.
+    unconverted_names: &'static [&'static str],
 }
 
 impl FormatVisitor for RecordDecoder {
@@ -26,6 +28,9 @@ impl FormatVisitor for RecordDecoder {
     ) {
         for (key, mut value) in self.entries.extract_if(.., |(key, _)| is_match(key)) {
             self.matched_names.insert(name.into());
+            if self.unconverted_names.contains(&name) {
+                continue;
+            }
             let description = format!("the record {name} at key {:02x?}", &key[..]);
             let skip_record = |bytes| postcard::take_from_bytes::<T>(bytes).expect(&description).1;
             match framing {
@@ -59,20 +64,24 @@ pub fn check_records(cluster: &mut Cluster) {
     cluster.stop_dev(Signal::TERM);
     for group in 0..2 {
         assert!(
-            decode_checkpoint(cluster, &format!(".ssc/data/{group}.0")).contains("Service"),
+            decode_checkpoint(cluster, &format!(".ssc/data/{group}.0"), &[]).contains("Service"),
             "group {group} is empty"
         );
     }
 }
 
-/// Returns the names of the formats of which the checkpoint at `data_path` has records.
-pub fn decode_checkpoint(cluster: &Cluster, data_path: &str) -> BTreeSet<String> {
+/// Returns the names of the formats of which the checkpoint at `data_path` has records. It decodes all but `unconverted_names`.
+pub fn decode_checkpoint(
+    cluster: &Cluster,
+    data_path: &str,
+    unconverted_names: &'static [&'static str],
+) -> BTreeSet<String> {
     let copy = tempfile::tempdir().unwrap();
     let file_system = Arc::new(ScratchFileSystem::create(&cluster.get_path(data_path), copy.path()).unwrap());
     let tree = StateTree::open(file_system, TreeSettings::default(), &cluster.load_registry().limits).unwrap();
     let entries = tree.read_entries(&[], &[0xff], usize::MAX).unwrap().into_iter();
     let entries = entries.map(|entry| (entry.key, &*entry.value.to_vec().leak())).collect();
-    let mut decoder = RecordDecoder { entries, matched_names: BTreeSet::new() };
+    let mut decoder = RecordDecoder { entries, matched_names: BTreeSet::new(), unconverted_names };
     ssc_execution::visit_record_formats(&mut decoder);
     let unknown_keys = Vec::from_iter(decoder.entries.iter().map(|(key, _)| &key[..]));
     assert!(unknown_keys.is_empty(), "visit_record_formats lacks the tables of the keys {unknown_keys:02x?}");

@@ -134,7 +134,8 @@ fn upgrade_group_with_state(old: &OldCluster, group: u16, release: Release, call
     let (member, report) = upgrade_group(old, group, release, calls, || erasures.stop_and_check(cluster));
     assert_eq!(report["outdated_groups"], if group == 0 { json!([1]) } else { json!([]) });
     let paths = run_shell(cluster, &format!("dirname handover/{group}.*/checkpoint"));
-    let mut states = paths.lines().map(|path| decode_checkpoint(cluster, path));
+    // The conversion removes the reported costs, which only a slow host has.
+    let mut states = paths.lines().map(|path| decode_checkpoint(cluster, path, &["ReportedCosts"]));
     let names = states.find(|names| names.contains("KeyGeneration.frozen")).expect("a member has the last checkpoint");
     let missing_names = BTreeSet::from_iter(EXPECTED_RECORDS.iter().filter(|name| !names.contains(**name)));
     assert!(missing_names.is_empty(), "group {group} had no records {missing_names:?}, only {names:?}");

@@ -1,0 +1,35 @@
+# Checks beside the fixes of the limits
+
+## The scripts of earlier bugs, on `96d01a47`
+
+That commit has all changes for speed, and none of these fixes. The machine had a load of about 90.
+
+| Scripts | Pass | The others |
+|---|---|---|
+| 130 of version 4 | 121 | suspects-3 is no bug, and suspects-7, -15 and -23 were open. releases-4 and suspects-26 need the command `migrate`. releases-1 to -3 lacked the test release, and passed with it on `26cb3f41` |
+| 165 of earlier versions | 144 | 16 [as on version 4](regression-scripts-version-4.md), and backup-4, whose [setup no longer occurs](bugs/warden-1-silent-member-fails-backups.md). known-27 is open. storage-6 needs a faster host. public-8 and -9 ran with the old SDK by mistake, and passed with the new one on `9d0d7e5c` |
+
+The record check on the same commit found no violation in 25 histories, and caught its 96 planted ones. Three more histories failed by their setup.
+
+## Speed
+
+`experiments/one-host/measure.py`, three alternating runs on a quiet machine. `e4891a4d` has most of the fixes, and still the [slowdown](block-slowdown.md).
+
+| Case | `96d01a47` | `e4891a4d` |
+|---|---|---|
+| `3_groups`, thousand operations/s | 91.7, 89.0, 86.7 | 93.7, 89.4, 91.9 |
+| `4_groups`, p99 in ms | 136, 145, 224 | 148, 184, 175 |
+| `one_core`, thousand operations/s | 51.1, 54.9, 33.9 | 44.6, 33.1, 41.9 |
+| `large_arguments`, p99 in ms | 90, 90, 146 | 104, 68, 104 |
+| `viral_room`, p99 in ms | 119, 83, 88 | 85, 98, 100 |
+
+The ranges overlap. The medians of `one_core` and `4_groups` are 18% and 21% worse, which three runs cannot tell from noise.
+
+## Failures of `.ci/run`
+
+| Commit | Test | Cause |
+|---|---|---|
+| `e656f7b9`, at a load of 120 | `released_version_upgrades_under_load_and_loses_nothing` | A replica of version 4 was silent for 5 s during the trial, so the command refused |
+| The same run | `a_shrunk_cluster_grows_rebalances_and_is_restored` | A deployment outlasted the lifetime of 8 s and the retention of 1 s of that test. The cause of the delay was not found |
+| The same run | "clients with the first keys find every service…" | An update outlasted its lifetime of 5 s. The cause of the delay was not found |
+| `6012b2ef` | `released_version_upgrades_under_load_and_loses_nothing` | The test was wrong. It decoded the last state of version 4 with the types of version 5, which fails for the record of reported costs that the conversion removes. It now skips that one format there, and still decodes it in the upgraded state |
