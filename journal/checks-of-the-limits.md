@@ -33,3 +33,6 @@ The ranges overlap. The medians of `one_core` and `4_groups` are 18% and 21% wor
 | The same run | `a_shrunk_cluster_grows_rebalances_and_is_restored` | A deployment outlasted the lifetime of 8 s and the retention of 1 s of that test. The cause of the delay was not found |
 | The same run | "clients with the first keys find every service…" | An update outlasted its lifetime of 5 s. The cause of the delay was not found |
 | `6012b2ef` | `released_version_upgrades_under_load_and_loses_nothing` | The test was wrong. It decoded the last state of version 4 with the types of version 5, which fails for the record of reported costs that the conversion removes. It now skips that one format there, and still decodes it in the upgraded state |
+
+A model that did not write that change has read it, and found it as strict. It also confirmed the adjusted planted faults and the test of slow-cooldowns. It found one gap:
+only a run on a slow host converts a state of version 4 that has reported costs.

@@ -12,3 +12,5 @@ during the pause, and version 4 would truncate arguments until then.
 **Test.** `only_an_export_with_restricted_arguments_needs_version_5_in_all_groups` tests the rule. Only the tester's scripts test its use by the command.
 
 **Limit.** The `ssc` of version 4 and `Client::import_service` make no such check. The next deployment of the service restores the flag, but not the marks of its timers.
+
+Both scripts now end at that refusal, which they count as a failed setup.
