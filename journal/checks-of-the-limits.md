@@ -35,4 +35,4 @@ The ranges overlap. The medians of `one_core` and `4_groups` are 18% and 21% wor
 | `6012b2ef` | `released_version_upgrades_under_load_and_loses_nothing` | The test was wrong. It decoded the last state of version 4 with the types of version 5, which fails for the record of reported costs that the conversion removes. It now skips that one format there, and still decodes it in the upgraded state |
 
 A model that did not write that change has read it, and found it as strict. It also confirmed the adjusted planted faults and the test of slow-cooldowns. It found one gap:
-only a run on a slow host converts a state of version 4 that has reported costs.
+only a run on a slow host converts a state of version 4 that has reported costs. The unit tests of `convert_state` now do that, and take each of its other branches.

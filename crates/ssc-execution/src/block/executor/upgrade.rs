@@ -126,3 +126,92 @@ impl Executor {
         handover
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ssc_store::{BlockInfo, MemoryFileSystem, TreeSettings};
+    use ssc_types::{Registry, StateRead, Timestamp};
+
+    use super::*;
+    use crate::block::group_state::Counters;
+    use crate::resources::reported_costs::Costs;
+    use crate::state::keys::Table;
+
+    const GROUP: GroupId = GroupId(0);
+
+    /// Returns the genesis of one group of 4, and its empty state with an open block.
+    fn open_state() -> (Arc<Registry>, StateTree) {
+        let registry = ssc_crypto::deal_cluster(&[4], |id| id.to_string(), [3; 32]).0;
+        let file_system = Arc::new(MemoryFileSystem::new());
+        let mut tree = StateTree::open(file_system, TreeSettings::default(), &registry.limits).unwrap();
+        tree.begin_block(BlockInfo { height: 1, time: Timestamp(1), log_bytes: 0, executes_nothing: false });
+        (registry.into(), tree)
+    }
+
+    fn write_counters(tree: &mut StateTree, version: u32) {
+        let counters = Counters { last_sequence: 77, ..Counters::default() };
+        tree.put_record(&Table::Counters.build_key(&[]), &(version, counters), false);
+    }
+
+    fn convert_and_load(registry: &Arc<Registry>, tree: &mut StateTree, version: u32) -> GroupState {
+        convert_state(tree, version).unwrap();
+        GroupState::load(&registry.clone().into(), (GROUP, version), tree, None).unwrap()
+    }
+
+    #[test]
+    fn reported_costs_of_version_4_are_removed_and_can_be_reported_again() {
+        let (registry, mut tree) = open_state();
+        let (group, key) = (&registry.groups[0], Table::ReportedCosts.build_key(&[]));
+        // The layout of version 4: the reports, the end of the cooldown, and the services with a long task.
+        let costs = (50_000u64, vec![1u64], vec![("a/slow", 8u64)], 100u64, 0u64);
+        let reports = Vec::from_iter(group.members.iter().map(|member| (member.key, &costs)));
+        tree.put_record(&key, &(reports, Timestamp(9000), vec!["a/slow"]), true);
+        write_counters(&mut tree, 4);
+        assert!(ReportedCosts::load(&tree, group).is_err(), "version 5 decodes the record without a conversion");
+
+        let mut state = convert_and_load(&registry, &mut tree, 5);
+        assert_eq!((tree.get(&key).unwrap(), state.costs.get_group_costs()), (None, &Costs::default()));
+        let report = Costs { read_fuel: 50_000, ..Costs::default() };
+        group.members.iter().for_each(|member| state.costs.set_report(&mut tree, group, member.key, &report));
+        assert_eq!(ReportedCosts::load(&tree, group).unwrap().get_group_costs(), &report);
+    }
+
+    #[test]
+    fn frozen_state_of_version_4_keeps_its_counters_and_executes_again() {
+        let (registry, mut tree) = open_state();
+        let frozen = FrozenState { key: registry.groups[0].key, members: registry.groups[0].members.clone() };
+        tree.put_record(&FrozenState::build_key(), &frozen, true);
+        write_counters(&mut tree, 4);
+        let state = convert_and_load(&registry, &mut tree, 5);
+        assert_eq!((state.counters.last_sequence, state.frozen.is_some()), (77, false));
+    }
+
+    #[test]
+    fn state_without_an_executed_block_is_converted() {
+        let (registry, mut tree) = open_state();
+        assert_eq!(convert_and_load(&registry, &mut tree, 5).counters.last_sequence, 0);
+    }
+
+    #[test]
+    fn only_the_state_of_the_preceding_version_is_converted() {
+        for version in [3, 5] {
+            let mut tree = open_state().1;
+            write_counters(&mut tree, version);
+            let message = convert_state(&mut tree, 5).unwrap_err().to_string();
+            assert!(message.ends_with(&format!("it has protocol version {version}; expected version 4")), "{message}");
+        }
+    }
+
+    #[cfg(feature = "test-release")]
+    #[test]
+    fn registry_records_are_converted_only_for_the_test_release() {
+        let (mut tree, key) = (open_state().1, Table::Registry.build_key(&[0]));
+        tree.put_record(&key, &7u8, true);
+        for (version, expected) in [(5, &[7][..]), (6, &[0x55, 7])] {
+            convert_state(&mut tree, version).unwrap();
+            assert_eq!(tree.get(&key).unwrap().unwrap(), expected);
+        }
+    }
+}
