@@ -4,7 +4,7 @@ use std::io::{Read, Seek, Write};
 
 use ssc_crypto::SigningKey;
 use ssc_types::{
-    Action, Bytes, Command, Digest, ImportPlan, ImportProgress, Inspection, RejectionReason, ServiceName,
+    Action, Bytes, Command, Digest, FieldFormat, ImportPlan, ImportProgress, Inspection, RejectionReason, ServiceName,
     SnapshotDescription, SnapshotPage, extend_export_checksum,
 };
 
@@ -13,6 +13,8 @@ use crate::{Client, ExportHeader, ManagementError};
 
 /// How many blocks an export tries, to find an instant without queued calls and suspended invocations.
 const SNAPSHOT_ATTEMPT_COUNT: u32 = 50;
+/// The first protocol version that accepts [`FieldFormat::ARGUMENT_CHECK_MARKER`].
+const FIRST_CHECKING_VERSION: u32 = 5;
 
 /// The options of [`Client::import_service`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -103,6 +105,9 @@ impl Client {
         if may_replace && outcome.is_rejected_for(RejectionReason::Conflict) {
             outcome = start_import(checksum, true).await?;
         }
+        if outcome.is_rejected_for(RejectionReason::InvalidRequest) {
+            self.check_importing_version(&service, &plan).await?;
+        }
         let progress = outcome.decode_reply()?;
         let ImportProgress::Staged(staged_count) = progress else { return Ok((header, progress)) };
         input.rewind()?;
@@ -119,5 +124,22 @@ impl Client {
         };
         self.require_success(key, service, command).await?;
         Ok((header, progress))
+    }
+
+    /// Returns the cause if the group of `service` refuses `plan` for its protocol version, which its rejection does not name.
+    async fn check_importing_version(&self, service: &ServiceName, plan: &ImportPlan) -> Result<(), ManagementError> {
+        if !plan.formats.ends_with(&[FieldFormat::ARGUMENT_CHECK_MARKER]) {
+            return Ok(());
+        }
+        // The cluster file may precede an upgrade.
+        self.fetch_registry().await;
+        let group = self.route_service(service);
+        match self.get_history().get_registry().get_group_version(group) {
+            FIRST_CHECKING_VERSION.. => Ok(()),
+            version => Err(ManagementError::Invalid(format!(
+                "the service rejects arguments with withdrawn members, but group {group} has protocol version {version}, which \
+                 would truncate them; import it after `ssc cluster upgrade {FIRST_CHECKING_VERSION}`"
+            ))),
+        }
     }
 }

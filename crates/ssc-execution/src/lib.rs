@@ -57,7 +57,6 @@ pub use calls::draws::{Coin, MAX_PENDING_COIN_COUNT};
 #[cfg(feature = "injection")]
 pub use calls::injection::{Injection, Injections};
 pub use guest::modules::{CompileJob, CompileResult, MAX_RESIDENT_BYTES, ModuleCache, ModuleSettings};
-pub use lifecycle::import_version::find_unchecking_group;
 pub use resources::disk_report::{DiskReport, MemberCapacity, UNLIMITED_CAPACITY_BYTES};
 pub use resources::reported_costs::{Costs, Slowdown};
 pub use resources::service_meter::CpuClock;

@@ -11,7 +11,6 @@ mod deployment_checks;
 pub mod export;
 pub mod import;
 mod import_checks;
-pub mod import_version;
 mod inferred_interface;
 mod inspection;
 mod module_access;

@@ -173,6 +173,12 @@ pub struct FieldFormat {
     pub schema: Bytes,
 }
 
+impl FieldFormat {
+    /// The last format in the export of a service that checks its arguments against its earlier modules. Protocol version 4 would
+    /// lose those checks, and refuses this entry as malformed, whichever client sends it.
+    pub const ARGUMENT_CHECK_MARKER: Self = Self { prefix: String::new(), schema: Bytes::new() };
+}
+
 /// The parameters of [`Command::StartImport`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportPlan {

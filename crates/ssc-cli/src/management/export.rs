@@ -1,13 +1,12 @@
 //! `ssc service export` and `ssc service import`.
 
 use std::fs::File;
-use std::io::Seek;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
-use ssc_client::{Client, ExportReader, ImportOptions, ManagementError, create_temporary_file, persist_new_file};
+use ssc_client::{ImportOptions, ManagementError, create_temporary_file, persist_new_file};
 use ssc_types::ImportProgress;
 
 use super::service::ServiceArguments;
@@ -65,32 +64,12 @@ pub async fn run_export(arguments: ExportArguments, printer: Printer) -> Result<
     Ok(ExitStatus::Success)
 }
 
-/// Refuses the export in `file` if a group would import it without its checks of arguments.
-async fn check_group_versions(client: &Client, file: &mut File) -> Result<()> {
-    let (_, header) = ExportReader::start(&mut *file)?;
-    file.rewind()?;
-    let find_group =
-        || ssc_execution::find_unchecking_group(client.get_history().get_registry(), &header.snapshot.formats);
-    // The cluster file may precede an upgrade.
-    if find_group().is_some() {
-        client.fetch_registry().await;
-    }
-    if let Some(group) = find_group() {
-        bail!(
-            "the service rejects arguments with withdrawn members, but group {group} has protocol version 4, which would truncate \
-             them; import it after `ssc cluster upgrade 5`"
-        );
-    }
-    Ok(())
-}
-
 pub async fn run_import(arguments: ImportArguments, printer: Printer) -> Result<ExitStatus> {
     let ImportArguments { service: ServiceArguments { name, request }, file: path, replace, force, paused } = arguments;
     let describe_error = || format!("cannot import {name} from {}", path.display());
-    let mut file = File::open(&path).with_context(describe_error)?;
+    let file = File::open(&path).with_context(describe_error)?;
     let (client, options) =
         (request.create_client()?, ImportOptions { may_replace: replace, is_forced: force, is_paused: paused });
-    check_group_versions(&client, &mut file).await.with_context(describe_error)?;
     let result = client.import_service(&request.load_key()?, name.clone(), options, file).await;
     let (header, progress) = result.with_context(describe_error)?;
     let was_finished = progress == ImportProgress::Finished;

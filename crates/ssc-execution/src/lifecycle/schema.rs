@@ -208,6 +208,7 @@ impl InterfaceHistory {
 
 impl StorageFormats {
     pub fn decode(formats: &[FieldFormat]) -> Result<Self, String> {
+        let formats = formats.strip_suffix(&[FieldFormat::ARGUMENT_CHECK_MARKER]).unwrap_or(formats);
         check_size(formats)?;
         let (mut decoded, describe_error) = (Self::default(), |_| "a storage format is malformed");
         decoded.interface = InterfaceHistory::decode(formats)?;

@@ -50,31 +50,36 @@ pub(super) fn renumber_withdrawn_modules(
     formats.encode()
 }
 
-/// Returns the formats of `service` without its withdrawn modules, whose IDs are valid only in this group.
+/// Returns the formats of `service` without its withdrawn modules, whose IDs are valid only in this group. They end with
+/// [`FieldFormat::ARGUMENT_CHECK_MARKER`] if they restrict arguments.
 pub(super) fn read_exported_formats(
     context: &mut BlockContext,
     service: &Service,
 ) -> Result<Vec<FieldFormat>, StateError> {
     let stored = read_metadata(context.tree, service.id)?.formats;
     let history = load_interface_history(context, service)?;
-    if history.withdrawn_modules.is_empty() && history.unchecked_methods.is_empty() {
+    if !history.restricts_arguments() {
         return Ok(stored);
     }
     let build_error = |cause| build_record_error(&Table::Metadata.build_key(&[service.id]), cause);
-    let mut formats = StorageFormats::decode(&stored).map_err(build_error)?;
+    // Protocol version 4 can have imported malformed ones.
+    let Ok(mut formats) = StorageFormats::decode(&stored) else { return Ok(stored) };
     let mut unchecked = BTreeSet::new();
-    scan_timers(context, service, |timer, is_withdrawn| {
-        if is_withdrawn || timer.is_unchecked {
-            unchecked.insert((timer.method.as_str().to_owned(), Some(hash_timer(&timer))));
-        }
-        true
-    })?;
+    if !history.withdrawn_modules.is_empty() || !history.unchecked_methods.is_empty() {
+        scan_timers(context, service, |timer, is_withdrawn| {
+            if is_withdrawn || timer.is_unchecked {
+                unchecked.insert((timer.method.as_str().to_owned(), Some(hash_timer(&timer))));
+            }
+            true
+        })?;
+    }
     if unchecked.len() >= MAX_UNCHECKED_TIMER_COUNT {
         unchecked = unchecked.into_iter().map(|(method, _)| (method, None)).collect();
     }
     formats.interface.withdrawn_modules.clear();
     formats.interface.unchecked_methods = unchecked;
-    formats.encode().map_err(build_error)
+    let marker = formats.interface.restricts_arguments().then_some(FieldFormat::ARGUMENT_CHECK_MARKER);
+    Ok(formats.encode().map_err(build_error)?.into_iter().chain(marker).collect())
 }
 
 pub(super) fn load_withdrawn_schemas(

@@ -218,6 +218,23 @@ fn timer_that_an_undo_accepts_runs_although_its_type_has_hidden_another_default(
     }
 }
 
+#[test]
+fn export_has_the_marker_that_version_4_refuses_exactly_if_its_service_restricts_arguments() {
+    let mut fixture = Fixture::new(FIRST);
+    let reimport_service = |fixture: &mut Fixture| {
+        let export = export::export_pages(&mut fixture.cluster, &fixture.service);
+        decode_reply::<()>(&fixture.run_command(Command::ForceDelete));
+        decode_reply::<()>(&fixture.run_import(&export));
+        export.0.formats.iter().filter(|format| **format == ssc_types::FieldFormat::ARGUMENT_CHECK_MARKER).count()
+    };
+    assert_eq!(reimport_service(&mut fixture), 0);
+    decode_reply::<()>(&fixture.run_upgrade(EXTENDED));
+    decode_reply::<()>(&fixture.run_undo());
+    assert_eq!([(); 2].map(|()| reimport_service(&mut fixture)), [1, 1]);
+    decode_reply::<()>(&fixture.run_upgrade(EXTENDED));
+    assert_eq!(reimport_service(&mut fixture), 0);
+}
+
 fn count_occurrences(bytes: &[u8], text: &[u8]) -> usize {
     bytes.windows(text.len()).filter(|window| *window == text).count()
 }
