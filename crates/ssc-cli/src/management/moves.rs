@@ -68,7 +68,11 @@ pub async fn complete_move(
             && start_time.elapsed() >= MIN_REPORTED_WAIT
         {
             *is_reported = true;
-            print_diagnostic(format_args!("waiting: the move needs an answer of group {group}; see `ssc status`"));
+            let causes = match group == status.destination {
+                true => "that group is down, the stream to it is slow, or other moves have reserved its disk space",
+                false => "that group is down, or its streams are slow",
+            };
+            print_diagnostic(format_args!("waiting: the move needs group {group}: {causes}; see `ssc status`"));
         }
         progress.set_length(status.total_bytes.max(status.copied_bytes));
         progress.set_position(status.copied_bytes);

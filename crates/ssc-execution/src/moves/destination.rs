@@ -124,6 +124,11 @@ impl IncomingBatch {
         Table::IncomingConditions.build_key(&[self.source.0.into(), self.id, 0])
     }
 
+    /// Returns the key of the group in the last [`DestinationMessage::Waiting`].
+    fn build_awaited_group_key(&self) -> Key {
+        Table::IncomingConditions.build_key(&[self.source.0.into(), self.id, 1])
+    }
+
     pub fn is_accepted(&self) -> bool {
         self.confirmed_bytes > 0
     }
@@ -321,7 +326,7 @@ fn store_batch(context: &mut BlockContext, batch: IncomingBatch) {
 }
 
 /// Accepts the offers for which this group is ready, and confirms what has arrived.
-pub(super) fn answer_sources(context: &mut BlockContext, loaded_module_id: Option<u64>) {
+pub(super) fn answer_sources(context: &mut BlockContext, loaded_module_id: Option<u64>) -> Result<(), StateError> {
     let is_due = |batch: &&IncomingBatch| {
         (batch.received_bytes > batch.confirmed_bytes || batch.load_wait.is_some()) && !batch.is_refused
     };
@@ -338,34 +343,53 @@ pub(super) fn answer_sources(context: &mut BlockContext, loaded_module_id: Optio
         let handoff_delay_ms =
             batch.load_wait.map(|_| MAX_LOAD_WAIT_MS).or(was_loading.then_some(FOLLOWER_LOAD_DELAY_MS));
         let has_changed = batch.received_bytes > batch.confirmed_bytes || batch.load_wait.is_none();
-        if has_changed && (batch.is_accepted() || accept_offer(context, &mut batch)) {
+        if has_changed && (batch.is_accepted() || accept_offer(context, &mut batch)?) {
             let receipt = Receipt { bytes: batch.received_bytes, handoff_delay_ms };
             send_to_source(context, &batch, DestinationMessage::Receipt(receipt));
             batch.confirmed_bytes = batch.received_bytes;
         }
         store_batch(context, batch);
     }
+    Ok(())
 }
 
 /// Returns whether this group is ready for the offer of `batch`, and then reserves the space for its calls.
-fn accept_offer(context: &mut BlockContext, batch: &mut IncomingBatch) -> bool {
-    prepare_routes(context, batch)
-        && reserve_grants(context, batch).map_err(|cause| refuse_batch(context, batch, cause)) == Ok(true)
+fn accept_offer(context: &mut BlockContext, batch: &mut IncomingBatch) -> Result<bool, StateError> {
+    let mut awaited_groups = prepare_routes(context, batch);
+    if awaited_groups.is_empty() {
+        match reserve_grants(context, batch) {
+            Ok(true) => return Ok(true),
+            Ok(false) => awaited_groups.extend(context.state.moves.iter_reserving_groups(batch.source)),
+            Err(cause) => {
+                refuse_batch(context, batch, cause);
+                return Ok(false);
+            }
+        }
+    }
+    // The source would otherwise report that it waits for this group.
+    let unavailable_group =
+        awaited_groups.into_iter().find(|group| context.state.counters.unavailable_groups.contains(group));
+    let (key, group) = (batch.build_awaited_group_key(), unavailable_group.unwrap_or(context.group));
+    if read_record(context.tree, &key)?.unwrap_or(context.group) != group {
+        context.tree.put_record(&key, &group, false);
+        send_to_source(context, batch, DestinationMessage::Waiting(group));
+    }
+    Ok(false)
 }
 
-/// Returns whether this group sends all calls for the offered names directly to their source, and otherwise works
-/// towards that. Only the source can then redirect them, which it does after the handoff.
-fn prepare_routes(context: &mut BlockContext, batch: &IncomingBatch) -> bool {
+/// Works towards sending all calls for the offered names directly to their source, and returns the groups for which that
+/// waits. Only the source can then redirect them, which it does after the handoff.
+fn prepare_routes(context: &mut BlockContext, batch: &IncomingBatch) -> Vec<GroupId> {
     let names = &batch.offer.names;
-    if exchange_successors(context).is_some() {
-        return false;
+    if let Some(peer) = exchange_successors(context) {
+        return vec![peer];
     }
     let (own_group, mut stale_routes) = (context.group, context.state.moves.routes.split_by_group(names));
     stale_routes.remove(&batch.source);
     for (peer, names) in stale_routes.iter().filter(|(peer, _)| **peer != own_group) {
         refresh_routes(context, *peer, names);
     }
-    stale_routes.is_empty() && find_unfinished_hold(context, names).is_none()
+    stale_routes.into_keys().chain(find_unfinished_hold(context, names)).collect()
 }
 
 /// Returns the record that counts what is staged for a service of the source.
@@ -429,6 +453,9 @@ fn close_batch(context: &mut BlockContext, batch: IncomingBatch) -> Result<(), S
     context.tree.delete(&batch.build_key());
     context.tree.delete(&batch.build_conditions_key());
     context.tree.delete(&batch.build_copy_end_key());
+    if context.tree.get(&batch.build_awaited_group_key())?.is_some() {
+        context.tree.delete(&batch.build_awaited_group_key());
+    }
     request_moved_fences(context, (batch.source, &batch.offer.names));
     super::settlement::refresh_requested_routes(context, &batch.offer.names);
     for (key, staged) in read_records(context.tree, Table::StagedService, &[batch.source.0.into(), batch.id])? {

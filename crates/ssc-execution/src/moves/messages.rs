@@ -120,6 +120,8 @@ pub enum DestinationMessage {
     UnknownBatch,
     /// All calls that were queued at the handoff have arrived, so the services accept all commands.
     Arrived,
+    /// The acceptance of the offer waits for this unavailable group. If it is the destination, it no longer waits for one.
+    Waiting(GroupId),
 }
 
 /// Sends `message` to `peer`, another group, and returns its size.

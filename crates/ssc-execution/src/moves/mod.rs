@@ -220,8 +220,7 @@ pub fn answer_move_peers(context: &mut BlockContext, loaded_module_id: Option<u6
     send_redirects(context);
     publish_all_routes(context)?;
     confirm_settlements(context);
-    answer_sources(context, loaded_module_id);
-    Ok(())
+    answer_sources(context, loaded_module_id)
 }
 
 /// Ends all that relied on the streams with `peer`, which a repair has just discarded, and repeats the handoffs.

@@ -79,6 +79,13 @@ impl Settlements {
 }
 
 impl Moves {
+    /// Iterates over the groups that must act before the space for the grants of other sources than `source` is released.
+    pub(super) fn iter_reserving_groups(&self, source: GroupId) -> impl Iterator<Item = GroupId> {
+        let batches = self.settlements.batches.values().filter(move |batch| batch.source != source);
+        let copies = self.incoming.values().filter(move |batch| batch.is_accepted() && batch.source != source);
+        batches.flat_map(|batch| &batch.awaited_groups).copied().chain(copies.map(|batch| batch.source))
+    }
+
     /// Returns the number of batches whose settlement waits for `peer`.
     pub fn count_unsettled_batches(&self, peer: GroupId) -> u64 {
         self.settlements.batches.values().filter(|batch| batch.awaited_groups.contains(&peer)).count() as u64

@@ -431,6 +431,7 @@ pub(super) fn handle_destination_message(
                 batch.min_handoff_time = time.add_ms(delay_ms.into());
             }
         }
+        (DestinationMessage::Waiting(group), Stage::Offered) => outgoing.status.phase = MovePhase::Waiting(group),
         (DestinationMessage::Refusal(cause), _) => {
             let describe_outage = |group| {
                 format!(

@@ -121,6 +121,23 @@ fn sources_whose_grants_exceed_the_disks_of_their_destination_move_in_turn() {
 }
 
 #[test]
+fn move_names_the_stopped_group_for_which_its_destination_keeps_the_space_of_another_move() {
+    let (mut cluster, [_, first, second, _]) = start_cluster([0, 1, 2, 3], &[0, 1, 2]);
+    for (service, host) in [(&first, 1), (&second, 2)] {
+        [0, host].into_iter().for_each(|destination| cluster.move_service(service, destination));
+    }
+    cluster.drain_work();
+    cluster.groups[3].is_down = true;
+    cluster.move_service(&first, 0);
+    let status = cluster.start_move(GroupId(2), build_order(build_scope(&second), 0));
+    cluster.run_checked_rounds(200);
+    assert_eq!(cluster.describe_move(&status).phase, MovePhase::Waiting(GroupId(3)));
+    cluster.groups[3].is_down = false;
+    assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+    cluster.finish_test();
+}
+
+#[test]
 fn move_fails_if_a_stopped_group_may_use_a_window_that_exceeds_the_destination() {
     let (mut cluster, [_, service, _]) = start_cluster([0, 1, 2], &[0]);
     [0, 1].into_iter().for_each(|destination| cluster.move_service(&service, destination));
