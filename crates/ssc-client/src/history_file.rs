@@ -19,25 +19,46 @@ pub fn build_history_path(path: &Path) -> PathBuf {
 }
 
 /// Reads a cluster file. Returns its registry, and the history with the records of the history file beside it.
+///
+/// It skips the history file of another cluster, such as the one from before a restore, which has no record for this one.
 pub fn load_history(cluster_path: &Path) -> Result<(Arc<Registry>, RegistryHistory), FileError> {
     let registry = Arc::new(load_registry(cluster_path)?);
-    let mut history = registry.clone().into();
-    merge_history_file(&build_history_path(cluster_path), &mut history)?;
+    let (mut history, path) = (registry.clone().into(), build_history_path(cluster_path));
+    let records = read_records(&path)?;
+    let mut clusters = records.iter().filter_map(|record| match record {
+        RegistryRecord::Update(signed) => Some(signed.update.cluster),
+        RegistryRecord::Handover(..) => None,
+    });
+    // A file in which one update names this cluster is damaged instead.
+    let is_foreign = clusters.clone().next().is_some() && clusters.all(|cluster| cluster != registry.cluster);
+    if !is_foreign {
+        add_records(&path, records, &mut history)?;
+    }
     Ok((registry, history))
 }
 
 /// Adds the records of the history file at `path`, if it exists, to `history`.
 pub fn merge_history_file(path: &Path, history: &mut RegistryHistory) -> Result<(), FileError> {
+    add_records(path, read_records(path)?, history)
+}
+
+fn build_content_error(path: &Path, cause: impl std::fmt::Display) -> FileError {
+    FileError::new(path, format_args!("{cause}; delete the file, or replace it with that of another host"))
+}
+
+fn read_records(path: &Path) -> Result<Vec<RegistryRecord>, FileError> {
     let content = match std::fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
         result => result.map_err(|error| FileError::new(path, format_args!("cannot read the file: {error}")))?,
     };
-    let build_error = |cause: &dyn std::fmt::Display| {
-        FileError::new(path, format_args!("{cause}; delete the file, or replace it with that of another host"))
-    };
-    let encoded = content.strip_prefix(PREFIX).ok_or_else(|| build_error(&"this is not a history file of format 1"))?;
-    let records: Vec<RegistryRecord> = codec::decode(encoded).map_err(|error| build_error(&error))?;
-    records.into_iter().try_for_each(|record| history.add_record(record).map(drop)).map_err(|error| build_error(&error))
+    let encoded = content.strip_prefix(PREFIX);
+    let encoded = encoded.ok_or_else(|| build_content_error(path, "this is not a history file of format 1"))?;
+    codec::decode(encoded).map_err(|error| build_content_error(path, error))
+}
+
+fn add_records(path: &Path, records: Vec<RegistryRecord>, history: &mut RegistryHistory) -> Result<(), FileError> {
+    let result = records.into_iter().try_for_each(|record| history.add_record(record).map(drop));
+    result.map_err(|error| build_content_error(path, error))
 }
 
 /// Durably and atomically creates or replaces a history file. Records are public, so every user may read it.

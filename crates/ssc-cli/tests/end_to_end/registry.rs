@@ -205,3 +205,25 @@ fn a_timeout_with_a_reachable_group_that_lacks_the_update_exits_with_6() {
         output.stderr.contains("group 1 has not applied version 2")
     });
 }
+
+#[test]
+fn history_file_of_another_cluster_is_skipped_and_replaced() {
+    let clusters = [(); 2].map(|()| Cluster::start(1, 1));
+    let run_update = |cluster: &Cluster, fuel: u64| {
+        let line = format!("registry set-limits max_transaction_fuel={fuel} --cluster shared.toml");
+        for (source, destination) in [(".ssc/cluster.toml", "shared.toml"), (".ssc/operator.key", "operator.key")] {
+            std::fs::copy(cluster.get_path(source), clusters[0].get_path(destination)).unwrap();
+        }
+        clusters[0].run_line(&line).parse_json(0)["version"].take()
+    };
+    assert_eq!([run_update(&clusters[0], 200_000_001), run_update(&clusters[0], 200_000_002)], [2, 3]);
+    assert_eq!(run_update(&clusters[1], 200_000_003), 2);
+    let (_, history) = ssc_client::load_history(&clusters[0].get_path("shared.toml")).unwrap();
+    assert_eq!(history.get_registry().limits.max_transaction_fuel, 200_000_003);
+
+    let history_path = clusters[0].get_path("shared.toml.history");
+    let mut content = std::fs::read(&history_path).unwrap();
+    *content.last_mut().unwrap() ^= 1;
+    std::fs::write(history_path, content).unwrap();
+    clusters[0].run_line("registry show --cluster shared.toml").assert_error(1, "delete the file");
+}
