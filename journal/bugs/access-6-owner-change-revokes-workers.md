@@ -4,11 +4,22 @@
 
 **Symptom.** After the documented replacement of an owner, external calls were no longer sent.
 
-**Cause.** A worker, like a controller, is valid only while its grantor owns the namespace. The manual named only controllers.
+**Cause.** A worker, like a controller, is valid only while its grantor owns the namespace. That rule stays, because a leaked owner key must leave no worker behind that can forge results.
 
-**Fix.** The rule stays, because a leaked owner key must leave no worker behind that can forge results. The procedure names workers, and `ssc registry set-namespace` warns
-when it removes an owner, also with `--dry-run` and `--propose`. Adding that key again revives its grants.
+**Options.**
 
-**Test.** `every_command_works_after_a_shrink_a_growth_and_a_resize` checks the warning.
+| Option | Result |
+|---|---|
+| A warning, and a sentence in the manual | The first fix. The warning came with the update, and also for an owner without grants |
+| Pass the grants to the remaining owners | A leaked key would leave its workers behind by default |
+| Refuse every removal without an option | The option would become a habit, and nobody would learn which grants are left |
+| Ask all groups for the grants of that key | Chosen |
 
-**Cost.** None. `ssc service describe` still omits lapsed grants, because clients of version 4 decode its reply.
+**Fix.** `ssc registry set-namespace` removes an owner only if all groups certify that no controller or worker depends on it, also with `--dry-run` and `--propose`. Otherwise it refuses before it signs, and names the services.
+`--revoke-grants` omits the check, so neither an outage nor further grants of a leaked key delay its removal. The inspection `ListGrants` gives only names, and only to an operator.
+
+**Tests.** `owner_with_grants_is_removed_only_on_request` and `operator_lists_exactly_the_services_whose_grants_lapse_with_an_owner`.
+
+**Cost.** One read per 256 services of the namespace. Without `--revoke-grants`, a removal needs an operator key, and all groups in version 5.
+
+**Limits.** A grant that is added between the check and the update lapses. So do the grants of an owner that the inventory of a restore omits, which the restore procedure says.

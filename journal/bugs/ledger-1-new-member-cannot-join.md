@@ -4,7 +4,9 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| `ssc cluster resize` accepted a new member with the address of a staying one, and then waited until its timeout | Only the form of an address was checked | `resize` and `replace` refuse the address of a member that they do not replace, before they sign |
+| `ssc cluster resize` accepted a new member with the address of a staying one, and then waited until its timeout | Only the form of an address was checked | Before it is signed, each update is checked for a new member at the address of a staying or a joining one, in any letter case. That covers `resize`, `replace` and `grow` |
 | `ssc node join` exited if it started while all replicas were down, after it had printed that it waits | It connected like the commands that must not wait | It warns, and waits |
 
-**Test.** `member_joins_although_it_starts_during_an_outage_but_not_at_the_address_of_another`.
+**Test.** `member_joins_although_it_starts_during_an_outage_but_not_at_the_address_of_another` and `no_new_member_gets_the_address_of_a_staying_or_joining_one`.
+
+**Limit.** Two names of one host are not recognized. `set-address` is not checked, so that two members can swap their addresses.

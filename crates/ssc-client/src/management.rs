@@ -168,11 +168,36 @@ impl Client {
         key: &SigningKey,
         prefix: &str,
     ) -> Result<Vec<ServiceDescription>, ManagementError> {
+        let build_inspection = |start| Inspection::ListServices { prefix: prefix.into(), start };
+        let mut services: Vec<ServiceDescription> = self.collect_service_pages(key, build_inspection).await?;
+        services.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        Ok(services)
+    }
+
+    /// Returns, in order, the services of `namespace` with a controller or a worker that lapses with `owner`. It needs the `key`
+    /// of an operator, and protocol version 5 in all groups.
+    pub async fn list_grants(
+        &self,
+        key: &SigningKey,
+        namespace: &str,
+        owner: ssc_types::PublicKey,
+    ) -> Result<Vec<ServiceName>, ManagementError> {
+        let build_inspection = |start| Inspection::ListGrants { namespace: namespace.into(), owner, start };
+        let mut names: Vec<ServiceName> = self.collect_service_pages(key, build_inspection).await?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// Returns the entries of all pages of all groups. `build_inspection` takes the start of a page.
+    async fn collect_service_pages<T: DeserializeOwned>(
+        &self,
+        key: &SigningKey,
+        build_inspection: impl Fn(Option<ServiceName>) -> Inspection,
+    ) -> Result<Vec<T>, ManagementError> {
         let list_group = async |group| {
             let (mut services, mut start, mut checksums) = (Vec::new(), None, std::collections::BTreeSet::new());
             loop {
-                let inspection = Inspection::ListServices { prefix: prefix.into(), start };
-                let page: ServicePage = self.run_inspection(key, group, inspection).await?;
+                let page: ServicePage<T> = self.run_inspection(key, group, build_inspection(start)).await?;
                 services.extend(page.services);
                 start = page.next;
                 checksums.insert(page.host_checksum);
@@ -190,9 +215,7 @@ impl Client {
             if checksums.len() == lists.len()
                 && checksums.iter().fold(0, |sum, checksum| checksum.wrapping_add(sum)) == 0
             {
-                let mut services = Vec::from_iter(lists.into_iter().flat_map(|(services, _)| services));
-                services.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-                return Ok(services);
+                return Ok(Vec::from_iter(lists.into_iter().flat_map(|(services, _)| services)));
             }
         }
         Err(ManagementError::Invalid(

@@ -9,6 +9,7 @@ mod arrival;
 mod deployment;
 mod deployment_checks;
 pub mod export;
+mod grants;
 pub mod import;
 mod import_checks;
 mod inferred_interface;

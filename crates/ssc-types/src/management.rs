@@ -376,6 +376,16 @@ pub enum Inspection {
     },
     /// Returns to any key the [`crate::RetirementStatus`] of this closed group, which may be the answering one.
     DescribeRetirement(crate::GroupId),
+    /// Returns to an operator a [`ServicePage`] of the names of the services with a controller or a worker that lapses with `owner`.
+    /// It needs protocol version 5.
+    ListGrants {
+        /// The namespace.
+        namespace: String,
+        /// One of its owners.
+        owner: PublicKey,
+        /// [`ServicePage::next`] of the previous page.
+        start: Option<ServiceName>,
+    },
 }
 
 impl Inspection {
@@ -387,6 +397,7 @@ impl Inspection {
             | Self::ReadSnapshot { service, .. }
             | Self::ScanStorage { service, .. } => Some(service),
             Self::ListServices { .. }
+            | Self::ListGrants { .. }
             | Self::ListModules(_)
             | Self::DescribeMove(_)
             | Self::ListRoutes(_)
@@ -404,9 +415,9 @@ impl Inspection {
 
 /// The reply to [`Inspection::ListServices`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ServicePage {
+pub struct ServicePage<T = ServiceDescription> {
     /// In the order of their names.
-    pub services: Vec<ServiceDescription>,
+    pub services: Vec<T>,
     /// Where the next page starts, if there is one.
     pub next: Option<ServiceName>,
     /// The [`crate::RouteTable::compute_checksum`] of the names that the group hosts.

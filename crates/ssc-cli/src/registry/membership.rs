@@ -1,6 +1,6 @@
 //! `ssc node join` on a new machine, and `ssc node replace`, `ssc cluster resize` and `ssc registry rotate-key` at the operator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -8,8 +8,8 @@ use serde_json::json;
 use ssc_client::{build_history_path, save_history};
 use ssc_node::{NodeArguments, parse_replica_id};
 use ssc_types::{
-    GROUP_SIZES, Group, GroupId, Member, MemberChange, MemberIndex, Registry, RegistryChange, Replacement, ReplicaId,
-    compute_quorum_size,
+    GROUP_SIZES, Group, GroupId, Member, MemberChange, MemberIndex, Registry, RegistryChange, RegistryRecord,
+    Replacement, ReplicaId, SignedUpdate, compute_quorum_size,
 };
 
 use super::session::{HandoverGoal, Session};
@@ -178,22 +178,35 @@ pub async fn run_cluster_resize(arguments: ResizeArguments, printer: Printer) ->
     options.run_handover(printer, build_plan).await
 }
 
+/// Refuses an `update` of `registry` that adds a member, or a group, at the address of another member. Such a member could never
+/// start. It may take the address of a member that leaves.
+pub(super) fn check_new_addresses(registry: &Registry, update: &SignedUpdate) -> Result<()> {
+    let mut next_registry = registry.clone();
+    next_registry.apply_record(&RegistryRecord::Update(update.clone()));
+    let members = Vec::from_iter(next_registry.iter_active_groups().flat_map(|(id, group)| {
+        let members = group.next_members.as_ref().unwrap_or(&group.members);
+        (0..).zip(members).map(move |(index, member)| (ReplicaId { group: id, member: index }, member))
+    }));
+    let known_keys = BTreeSet::from_iter(registry.iter_peers().map(|(_, member)| member.key));
+    for (id, Member { key, address }) in &members {
+        if !known_keys.contains(key)
+            && let Some((other_id, _)) =
+                members.iter().find(|(other_id, other)| other_id != id && other.address.eq_ignore_ascii_case(address))
+        {
+            bail!("replica {id} cannot have the address {address} of replica {other_id}");
+        }
+    }
+    Ok(())
+}
+
 /// Returns the change of each group that gives it `new_members`.
 fn build_targets(registry: &Registry, new_members: Vec<(ReplicaId, Member)>) -> Result<Vec<MemberChange>> {
-    // A new member may take the address of one that the command replaces.
-    let is_staying =
-        |id: &ReplicaId| !registry.is_retired(id.group) && new_members.iter().all(|(new_id, _)| new_id != id);
-    let staying_members = registry.iter_replicas().filter(|(id, _)| is_staying(id));
-    let mut addresses = BTreeMap::from_iter(staying_members.map(|(id, member)| (member.address.clone(), id)));
     let mut members_by_group: BTreeMap<GroupId, BTreeMap<MemberIndex, Member>> = BTreeMap::new();
     for (id, member) in new_members {
         ensure!(
             registry.get_member(id).is_none_or(|current| current.key != member.key || *current == member),
             "replica {id} has this key already; change its address with `ssc registry set-address`"
         );
-        if let Some(other) = addresses.insert(member.address.clone(), id).filter(|other| *other != id) {
-            bail!("replica {id} cannot have the address {} of replica {other}", member.address);
-        }
         let previous = members_by_group.entry(id.group).or_default().insert(id.member, member);
         ensure!(previous.is_none(), "replica {id} is named twice");
     }
@@ -278,4 +291,36 @@ pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result
     }
     printer.print_result(&json!({ "event": "joining" }), format_args!("replica {id} joins its group"));
     Ok(node)
+}
+
+#[cfg(test)]
+mod tests {
+    use ssc_types::{PublicKey, RegistryUpdate};
+
+    use super::*;
+
+    #[test]
+    fn no_new_member_gets_the_address_of_a_staying_or_joining_one() {
+        let (mut registry, _) =
+            ssc_crypto::deal_cluster(&[4, 4], |id| format!("h{}:{}", id.group, id.member + 1), [0; 32]);
+        let build_member = |seed, address: &str| Member { key: PublicKey([seed; 32]), address: address.into() };
+        let build_replacement = |group, seed, address: &str| {
+            let replacements = vec![Replacement { index: 3, member: build_member(seed, address) }];
+            RegistryChange::ChangeMembers(MemberChange { replacements, ..MemberChange::new(GroupId(group), 0) })
+        };
+        let build_update = |registry: &Registry, change| SignedUpdate {
+            update: RegistryUpdate::new(registry, vec![change]),
+            signatures: BTreeMap::new(),
+        };
+        registry.apply_record(&RegistryRecord::Update(build_update(&registry, build_replacement(1, 1, "joining:1"))));
+        for (address, is_free) in [("h0:2", false), ("H1:1", false), ("joining:1", false), ("free:1", true)] {
+            let members = vec![build_member(2, address)];
+            let growth = RegistryChange::AddGroup { group: GroupId(2), key: PublicKey([3; 32]), members };
+            for change in [build_replacement(0, 2, address), growth] {
+                let result = check_new_addresses(&registry, &build_update(&registry, change));
+                assert_eq!(result.is_ok(), is_free, "{address}: {result:?}");
+            }
+        }
+        check_new_addresses(&registry, &build_update(&registry, build_replacement(0, 2, "h0:4"))).unwrap();
+    }
 }

@@ -2,6 +2,7 @@
 
 mod limits;
 mod membership;
+mod namespace;
 mod proposal;
 mod session;
 mod stream_repair;
@@ -41,14 +42,7 @@ pub enum RegistryCommand {
         cluster: ClusterArguments,
     },
     /// Set the keys that may deploy in a namespace
-    SetNamespace {
-        /// The namespace
-        namespace: String,
-        /// All its public keys; without any, the namespace is removed
-        keys: Vec<PublicKey>,
-        #[command(flatten)]
-        options: UpdateOptions,
-    },
+    SetNamespace(namespace::NamespaceArguments),
     /// Set the keys that sign the following updates
     SetOperators {
         /// All public keys
@@ -146,18 +140,7 @@ pub async fn run_registry_command(command: RegistryCommand, printer: Printer) ->
             printer.print_result(&json!({ "version": registry.version }), text);
             Ok(ExitStatus::Success)
         }
-        RegistryCommand::SetNamespace { namespace, keys, options } => {
-            let build_changes = |registry: &Registry| {
-                if keys.is_empty() && !registry.namespaces.contains_key(&namespace) {
-                    crate::output::print_diagnostic(format_args!(
-                        "the registry has no namespace {namespace} to remove"
-                    ));
-                }
-                let is_change = registry.namespaces.get(&namespace).map_or(&[][..], Vec::as_slice) != keys;
-                Ok(Vec::from_iter(is_change.then_some(RegistryChange::SetNamespace { namespace, keys })))
-            };
-            options.run_update(printer, build_changes).await
-        }
+        RegistryCommand::SetNamespace(arguments) => namespace::set_namespace(arguments, printer).await,
         RegistryCommand::SetOperators { keys, threshold, options } => {
             let mut operators = Operators::new(keys);
             operators.threshold = threshold.unwrap_or(operators.threshold);

@@ -13,11 +13,11 @@ use ssc_types::{
     Group, GroupId, MAX_RECORD_BYTES, Registry, RegistryChange, RegistryRecord, RegistryUpdate, SignedUpdate, codec,
 };
 
-use super::membership::find_group;
+use super::membership::{check_new_addresses, find_group};
 use super::proposal::{describe_update, load_proposal, save_proposal, sign_update};
 use super::session::{HandoverGoal, Session};
 use crate::cluster::ClusterArguments;
-use crate::output::{ExitStatus, Printer, print_diagnostic};
+use crate::output::{ExitStatus, Printer};
 
 #[derive(Args, Clone)]
 pub struct SubmitOptions {
@@ -69,19 +69,6 @@ impl SubmitOptions {
             goals.extend(update.changes.iter().filter_map(RegistryChange::find_member_change).map(HandoverGoal::from));
         }
         session.wait_for_effect(version, &goals, Duration::from_secs(self.timeout_s.into()), printer).await
-    }
-}
-
-/// A grant ends with its grantor, so that a leaked key leaves none behind. Nothing else tells the operator.
-fn warn_of_removed_owners(registry: &Registry, update: &RegistryUpdate) {
-    for change in &update.changes {
-        let RegistryChange::SetNamespace { namespace, keys } = change else { continue };
-        for owner in registry.namespaces.get(namespace).into_iter().flatten().filter(|owner| !keys.contains(owner)) {
-            print_diagnostic(format_args!(
-                "warning: the controllers and the workers that {owner} has added in {namespace:?} lapse with that key, and those \
-                 workers then send no external calls; add them again with another owner, or keep this one until then"
-            ));
-        }
     }
 }
 
@@ -160,7 +147,7 @@ impl UpdateOptions {
         self.run_plan(session, &registry, changes, goals, printer).await
     }
 
-    async fn run_plan(
+    pub(super) async fn run_plan(
         mut self,
         session: Session,
         registry: &Registry,
@@ -178,13 +165,13 @@ impl UpdateOptions {
         }
         let mut signed = SignedUpdate { update: RegistryUpdate::new(registry, changes), signatures: BTreeMap::new() };
         signed.update.check_changes(registry)?;
+        check_new_addresses(registry, &signed)?;
         verify_partial_update(registry, &signed)?;
         // The record also holds the signatures.
         let max_bytes = MAX_RECORD_BYTES - 2 - 96 * registry.operators.keys.len();
         let size = codec::compute_encoded_size(&signed.update);
         ensure!(size <= max_bytes, "the update has {size} bytes; the limit is {max_bytes} bytes, so split the change");
         session.check_handovers(&signed.update).await?;
-        warn_of_removed_owners(registry, &signed.update);
         if self.dry_run {
             describe_update(&signed.update).iter().for_each(|line| printer.print_text(line));
             printer.print_json(&json!({ "update": signed.update }));

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures_util::future::join_all;
 use serde_json::json;
-use ssc_client::{Client, RegistryHistory};
+use ssc_client::{Client, ClientError, RegistryHistory};
 use ssc_types::{
     AdminCommand, AdminReply, GroupId, MemberChange, Registry, RegistryChange, RegistryRecord, Release, ReplicaId,
     TrialStatus,
@@ -228,18 +228,33 @@ fn list_taken_releases(history: &RegistryHistory, version: u32) -> Vec<(GroupId,
     releases.collect()
 }
 
+/// Repeats `send_request` for up to [`PHASE_TIMEOUT`]. The trial itself loads the host, which can then be silent for seconds.
+async fn retry_while_unreachable<T, F: Future<Output = Result<T, ClientError>>>(
+    send_request: impl Fn() -> F,
+) -> Result<T, ClientError> {
+    let deadline = Instant::now() + PHASE_TIMEOUT;
+    loop {
+        match send_request().await {
+            Err(ClientError::Unreachable { .. }) if Instant::now() < deadline => {
+                tokio::time::sleep(TRIAL_POLL_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
+}
+
 async fn run_trial(client: &Client, replica: ReplicaId) -> Result<Release> {
     let command = AdminCommand::TryNextRelease { trial_id: rand::random() };
     let poll_trial = async {
         let deadline = Instant::now() + PHASE_TIMEOUT;
-        while let phase = client.get_status(replica).await?.phase
+        while let phase = retry_while_unreachable(|| client.get_status(replica)).await?.phase
             && !phase.counts_for_quorum()
         {
             ensure!(Instant::now() < deadline, "it is in the phase {phase}");
             tokio::time::sleep(TRIAL_POLL_INTERVAL).await;
         }
         loop {
-            match client.run_admin_command(replica, command.clone()).await? {
+            match retry_while_unreachable(|| client.run_admin_command(replica, command.clone())).await? {
                 AdminReply::Trial(TrialStatus::Running) => tokio::time::sleep(TRIAL_POLL_INTERVAL).await,
                 AdminReply::Trial(TrialStatus::Passed(release)) => return Ok(release),
                 AdminReply::Trial(TrialStatus::Failed(cause)) => bail!("{}", cause.replace(char::is_control, " ")),
@@ -251,7 +266,7 @@ async fn run_trial(client: &Client, replica: ReplicaId) -> Result<Release> {
     result.with_context(|| format!("its trial has not ended within {TRIAL_TIMEOUT:?}"))?
 }
 
-fn format_list(items: &[String], separator: &str) -> String {
+pub(super) fn format_list(items: &[String], separator: &str) -> String {
     let (listed, others) = items.split_at(items.len().min(MAX_LISTED_COUNT));
     let suffix = if others.is_empty() { String::new() } else { format!("{separator}and {} more", others.len()) };
     listed.join(separator) + &suffix

@@ -186,7 +186,7 @@ impl Operator {
             check history",
             version = ssc_types::PROTOCOL_VERSION
         ));
-        self.run_line("registry set-namespace shop").assert_error(0, "the controllers and the workers");
+        self.run_lines("registry set-namespace shop");
         let response = self.fetch_page("dashboard", "/snapshot.json");
         assert!(response.starts_with("HTTP/1.1 200"), "{response}");
     }
@@ -199,7 +199,7 @@ impl Operator {
             .unwrap();
         self.run_lines(&format!(
             "cluster deal inventory.toml --restore {origin}
-            cluster units inventory.toml --grown cluster/cluster.toml"
+            cluster units inventory.toml --registry cluster/cluster.toml"
         ));
         for host in 0..6 {
             let list_replicas = |directory: String, prefix: &str, suffix: &str| {

@@ -94,6 +94,34 @@ fn invocations_of_a_moved_service_name_its_host() {
 }
 
 #[test]
+fn owner_with_grants_is_removed_only_on_request() {
+    let cluster = Cluster::start(2, 1);
+    let [first, second] = [0, 1].map(|group| cluster.deploy("external", group, MODULE).name);
+    let [owner, last_owner, worker] = ["owner", "last", "worker"].map(|name| cluster.generate_key(name));
+    let grants = [format!("add-controller {first} dev/admin"), format!("add-worker {second} cards {worker}")];
+    grants.iter().for_each(|grant| drop(cluster.run_line(&format!("service {grant}")).parse_json(0)));
+    let set_owners = |text: &str| cluster.run_line(&format!("registry set-namespace dev {text}"));
+    set_owners(&format!("{owner} {}", cluster.load_key().get_public_key())).parse_json(0);
+    for (grant, names) in grants.iter().zip([Vec::from([&*first, &second]), Vec::from([&*second])]) {
+        let names = Vec::from_iter(std::collections::BTreeSet::from_iter(names)).join(", ");
+        for option in ["", " --dry-run", " --propose removal.toml"] {
+            set_owners(&format!("{owner}{option}")).assert_error(1, &format!("has added to {names} would lapse"));
+        }
+        cluster.run_line(&format!("service {grant} --key owner.key")).parse_json(0);
+    }
+    assert_eq!(set_owners(&owner).parse_json(0)["version"], 3);
+    let list_workers =
+        |key: &str| cluster.run_line(&format!("service describe {second} --key {key}")).parse_json(0)["workers"].take();
+    assert_eq!(list_workers("owner.key"), json!([{ "endpoint": "cards", "key": worker }]));
+
+    // The revocation of a leaked key needs no answer of group 0.
+    cluster.kill_replicas(0..1);
+    set_owners(&last_owner).assert_error(1, "add --revoke-grants to remove that key without the check");
+    assert_eq!(set_owners(&format!("{last_owner} --revoke-grants")).parse_json(0)["version"], 4);
+    assert_eq!(list_workers("last.key"), json!([]));
+}
+
+#[test]
 fn revocation_that_matches_nothing_says_so() {
     let cluster = Cluster::start(1, 1);
     let name = &cluster.deploy("external", 0, MODULE).name;

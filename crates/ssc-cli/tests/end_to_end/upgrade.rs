@@ -11,7 +11,7 @@ use ssc_types::{Action, GroupId, Inspection, MoveOrder, MovePhase, MoveScope, Mo
 
 use crate::events::{open_subscription, receive_text};
 use crate::gateway::Gateway;
-use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, SSC, TEST_MODULE, wait_until};
+use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, SSC, Service, TEST_MODULE, wait_until};
 use crate::hosts::Hosts;
 
 const NEXT_VERSION: u32 = PROTOCOL_VERSION + 1;
@@ -342,7 +342,12 @@ fn gateways_without_a_connection_to_the_group_wait_for_its_pause() {
 
 /// Deploys a service in group 0, starts its move to group 1, and returns its name.
 fn start_slow_move(cluster: &Cluster, prefix: &str) -> String {
-    let (service, client, key) = (cluster.deploy(prefix, 0, TEST_MODULE), cluster.create_client(), cluster.load_key());
+    start_slow_move_of_service(cluster, cluster.deploy(prefix, 0, TEST_MODULE))
+}
+
+/// Like [`start_slow_move`], for a deployed test service.
+pub fn start_slow_move_of_service(cluster: &Cluster, service: Service) -> String {
+    let (client, key) = (cluster.create_client(), cluster.load_key());
     (0..4).for_each(|_| _ = service.call("append", json!(["x".repeat(100_000)])));
     // At this rate it outlasts the test.
     let (scope, runtime) = (MoveScope::Service(service.name.parse().unwrap()), tokio::runtime::Runtime::new().unwrap());
@@ -387,6 +392,20 @@ fn start_upgradable_groups() -> Cluster {
     );
     cluster.start_dev(&["--groups", "2", "--replicas", "1", "--no-balancer"]);
     cluster
+}
+
+#[test]
+fn trial_outlasts_a_replica_that_is_silent_for_longer_than_a_connection_allows() {
+    let cluster = start_upgradable_groups();
+    // The first trial pauses its replica for 8 s.
+    let script = format!(
+        "if mkdir paused; then kill -STOP {0}; sleep 8; kill -CONT {0}; fi\nSSC_TEST_RELEASE=1 exec '{SSC}' \"$@\"",
+        cluster.replica_pids[0].as_raw_nonzero()
+    );
+    install_script(&cluster.get_path(&format!("ssc-v{NEXT_VERSION}")), &script);
+    let report = cluster.run_line(&format!("cluster upgrade {NEXT_VERSION} --group 0 --dry-run")).parse_json(0);
+    assert_eq!(report["groups"], json!([0]));
+    assert!(cluster.get_path("paused").exists());
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Who manages an existing service: the owners of its namespace, and its controllers.
 
-use ssc_types::{Caller, PublicKey, Registry, ServiceName, StateError, StateRead};
+use ssc_types::{Caller, PublicKey, Registry, RejectionReason, ServiceName, StateError, StateRead};
 
-use super::{Controller, Metadata};
+use super::{CommandResult, Controller, Metadata, build_command_error};
 use crate::state::keys::{Table, decode_record, read_record, read_required};
 
 pub fn is_manager(
@@ -15,6 +15,13 @@ pub fn is_manager(
     // A deleted service has no metadata.
     let metadata: Metadata = read_record(state, &Table::Metadata.build_key(&[service_id]))?.unwrap_or_default();
     Ok(find_owner_key(registry, caller, name).is_some() || find_controller(registry, &metadata, caller, name).is_some())
+}
+
+pub(super) fn require_operator(registry: &Registry, sender: &PublicKey) -> CommandResult<()> {
+    match registry.operators.keys.contains(sender) {
+        true => Ok(()),
+        false => Err(build_command_error(RejectionReason::NotAuthorized, format!("key {sender} is no operator"))),
+    }
 }
 
 pub(super) fn read_metadata(state: &impl StateRead, service_id: u64) -> Result<Metadata, StateError> {

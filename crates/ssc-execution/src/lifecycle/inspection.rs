@@ -10,6 +10,7 @@ use ssc_types::{
 
 use super::access::{is_valid_controller, read_metadata};
 use super::export::{read_snapshot, scan_storage};
+use super::grants::list_grants;
 use super::module_access::{has_module_access, list_owned_namespaces};
 use super::module_store::{read_module_digest, read_module_record, require_module};
 use super::schema::read_service_type;
@@ -29,7 +30,7 @@ use crate::state::keys::{
 use crate::state::outcomes::measure_outcome;
 
 /// The number of services or modules that one page examines.
-const PAGE_ENTRY_COUNT: usize = 256;
+pub(super) const PAGE_ENTRY_COUNT: usize = 256;
 
 /// Answers `inspection`, and charges it to the budget of the block's queries.
 pub fn run_inspection(
@@ -52,6 +53,9 @@ fn evaluate_inspection(context: &mut BlockContext, sender: &PublicKey, inspectio
     Ok(match inspection {
         Inspection::ListServices { prefix, start } => {
             build_reply(&list_services(context, sender, prefix, start.as_ref())?)
+        }
+        Inspection::ListGrants { namespace, owner, start } => {
+            build_reply(&list_grants(context, sender, (namespace, owner), start.as_ref())?)
         }
         Inspection::DescribeService(name) => build_reply(&describe_service(context, name)?),
         Inspection::ReadModule(name, module) => {

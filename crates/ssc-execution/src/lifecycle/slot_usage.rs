@@ -1,8 +1,9 @@
 //! The certified read with which an operator chooses the slots to move.
 
-use ssc_types::{PublicKey, RejectionReason, ServiceName, SlotUsagePage};
+use ssc_types::{PublicKey, ServiceName, SlotUsagePage};
 
-use super::{CommandResult, build_command_error};
+use super::CommandResult;
+use super::access::require_operator;
 use crate::block::context::BlockContext;
 use crate::moves::parse_service_key;
 use crate::resources::cost::STATE_ENTRY_FUEL;
@@ -17,9 +18,7 @@ pub(super) fn measure_slots(
     sender: &PublicKey,
     start: Option<&ServiceName>,
 ) -> CommandResult<SlotUsagePage> {
-    if !context.registry.operators.keys.contains(sender) {
-        return Err(build_command_error(RejectionReason::NotAuthorized, format!("key {sender} is no operator")));
-    }
+    require_operator(context.registry, sender)?;
     let start_key = join_key(&Table::Service.build_key(&[]), start.map_or("", ServiceName::as_str).as_bytes());
     let (mut page, mut service_count) = (SlotUsagePage::default(), 0);
     scan_records(context.tree, &start_key, &Table::Service.get_end_key(), |key, value| {

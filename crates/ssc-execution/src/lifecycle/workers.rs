@@ -18,7 +18,7 @@ use crate::state::keys::{Table, read_record};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Worker {
     endpoint: EndpointName,
-    grant: Controller,
+    pub(super) grant: Controller,
 }
 
 pub(super) fn read_workers(state: &impl StateRead, service_id: u64) -> Result<Vec<Worker>, StateError> {

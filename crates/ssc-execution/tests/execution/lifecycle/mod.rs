@@ -146,6 +146,38 @@ fn listing_returns_each_name_under_the_prefix_once() {
 }
 
 #[test]
+fn operator_lists_exactly_the_services_whose_grants_lapse_with_an_owner() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let names = Vec::from_iter((0..600).map(|index| format!("dev/a/{index:03}")));
+    cluster.deploy_services(&names, NOTEBOOK_V1, ());
+    let expected_names = [0, 255, 256, 599].map(|index| &*names[index]);
+    let commands = [
+        Command::SetController { controller: Caller::User(USER), is_controller: true },
+        Command::SetWorker { endpoint: "cards".parse().unwrap(), key: USER, is_worker: true },
+    ];
+    for (name, command) in expected_names.iter().zip(commands.iter().cycle()) {
+        cluster.call_command::<()>(name, command.clone());
+    }
+    for (namespace, owner, expected) in [("dev", OWNER, &expected_names[..]), ("dev", USER, &[]), ("de", OWNER, &[])] {
+        let build_inspection = |start| Inspection::ListGrants { namespace: namespace.into(), owner, start };
+        let outcome = cluster.run_inspection(USER, build_inspection(None));
+        assert_eq!(expect_rejection(&outcome), RejectionReason::NotAuthorized);
+        let (mut listed_names, mut start) = (Vec::new(), None);
+        loop {
+            let outcome = cluster.run_inspection(crate::moves::get_operator(), build_inspection(start));
+            let page: ServicePage<ServiceName> = decode_reply(&outcome);
+            listed_names.extend(page.services.iter().map(ServiceName::to_string));
+            start = page.next;
+            if start.is_none() {
+                break;
+            }
+        }
+        assert_eq!(listed_names, expected, "namespace = {namespace}");
+    }
+    cluster.finish_test();
+}
+
+#[test]
 fn listing_neither_names_nor_visits_the_services_of_other_keys() {
     let mut cluster = Cluster::new(1, build_limits());
     let names = Vec::from_iter((0..600).map(|index| format!("dev/a/{index:03}")));

@@ -103,12 +103,22 @@ fn upgrade_group(
     if group == 1 {
         fs::write(cluster.get_path(&format!("kill-{replica}")), "").unwrap();
     }
-    let mut command =
-        Process::spawn(&mut release.build_command(cluster, &format!("cluster upgrade 5 --group {group}")));
+    let error_path = cluster.get_path(&format!("upgrade-{group}.log"));
+    let spawn_command = || {
+        let mut command = release.build_command(cluster, &format!("cluster upgrade 5 --group {group}"));
+        Process::spawn(command.stderr(fs::File::create(&error_path).unwrap()))
+    };
+    let mut command = spawn_command();
     wait_until("the state is frozen", || {
         let has_exited = command.has_exited();
         let is_frozen = log_paths.iter().any(|path| fs::read_to_string(path).unwrap().contains("the state is frozen"));
-        assert!(is_frozen || !has_exited, "the command has exited before the freeze");
+        if has_exited && !is_frozen {
+            // The command of version 4 refuses, before it signs, if a replica is silent for 5 s during its trial.
+            let errors = fs::read_to_string(&error_path).unwrap();
+            let is_silent = errors.contains("replicas are not ready") && errors.contains("nothing was received for");
+            assert!(release == VERSION_4 && is_silent, "the command has exited before the freeze: {errors}");
+            command = spawn_command();
+        }
         is_frozen
     });
     if group == 0 {
