@@ -4,11 +4,19 @@
 
 **Symptom.** After the restore of a backup with a retired group, `ssc cluster units inventory.toml` left a group without a quorum.
 
-**Cause.** The restore places only the groups that are not retired, and the inventory does not say which those are. The restore procedure did not name `--grown`, which reads the real placement.
+**Cause.** The command computed the placement again from the inventory, which does not say which groups are retired. It was also wrong after a growth or a replacement.
 
-**Fix.** The procedure passes the new cluster file, and `ssc cluster init` and `deal` say so if the backup has a retired group. The command without it still cannot know.
-Placing the retired groups too would make the inventory sufficient, but would leave whole hosts empty and need room for replicas that do not exist.
+**Options.**
+
+| Option | Result |
+|---|---|
+| A warning that names `--grown` | The first fix. The command without that option stayed wrong |
+| Place the retired groups too | Whole hosts would stay empty, and a growth would still differ |
+| Default to `cluster/cluster.toml` | After a restore, that is often the file of the old cluster |
+| Always read the registry | Chosen |
+
+**Fix.** The command no longer computes a placement. It needs the cluster file in `--registry` or `SSC_CLUSTER`, and refuses without one. `--grown` is an alias.
 
 **Test.** `a_shrunk_cluster_grows_rebalances_and_is_restored` and `every_command_works_after_a_shrink_a_growth_and_a_resize`.
 
-**Cost.** None.
+**Cost.** One more argument, and no units before `ssc cluster init` has ended.

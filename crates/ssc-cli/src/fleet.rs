@@ -48,9 +48,9 @@ pub struct ClusterUnitsArguments {
     /// Gets one directory per host
     #[arg(long, value_name = "DIRECTORY", default_value = "units")]
     output_dir: PathBuf,
-    /// The cluster file of a cluster that has grown, shrunk or been restored, whose registry then says which host has which replica
-    #[arg(long, value_name = "FILE")]
-    grown: Option<PathBuf>,
+    /// The cluster file on this machine, whose registry says which host has which replica
+    #[arg(long, alias = "grown", env = "SSC_CLUSTER", value_name = "FILE")]
+    registry: PathBuf,
     #[command(flatten)]
     settings: UnitSettings,
 }
@@ -124,12 +124,6 @@ fn print_placement(path: &Path, origin: Option<Registry>, printer: Printer) -> R
              owner, controller or worker until `ssc registry set-namespace` names its keys"
         ));
     }
-    if inventory.origin.as_ref().is_some_and(|origin| origin.groups.iter().any(ssc_types::Group::is_retired)) {
-        print_diagnostic(
-            "warning: the backup has retired groups, so the inventory alone does not say which host has which replica; pass the \
-             new cluster file to `ssc cluster units` with --grown",
-        );
-    }
     Ok(print_hosts(&inventory, inventory.place_replicas().with_context(|| path.display().to_string())?, printer))
 }
 
@@ -189,19 +183,14 @@ pub async fn run_cluster_deal(arguments: ClusterDealArguments, printer: Printer)
 
 pub fn run_cluster_units(arguments: ClusterUnitsArguments, printer: Printer) -> Result<ExitStatus> {
     let inventory = Inventory::load_file(&arguments.inventory)?;
-    let placements = match arguments.grown {
-        Some(path) => {
-            let cluster = crate::cluster::ClusterArguments::from(path);
-            let mut registry = cluster.load_registry()?;
-            if registry.groups.len() < inventory.groups {
-                registry = crate::block_on(cluster.fetch_history())?.get_registry().clone();
-            }
-            let (actual, expected) = (registry.groups.len(), inventory.groups);
-            anyhow::ensure!(actual == expected, "the registry has {actual} groups, and the inventory {expected}");
-            inventory.locate_replicas(&registry)?
-        }
-        None => inventory.place_replicas()?,
-    };
+    let cluster = crate::cluster::ClusterArguments::from(arguments.registry);
+    let mut registry = cluster.load_registry()?;
+    if registry.groups.len() < inventory.groups {
+        registry = crate::block_on(cluster.fetch_history())?.get_registry().clone();
+    }
+    let (actual, expected) = (registry.groups.len(), inventory.groups);
+    anyhow::ensure!(actual == expected, "the registry has {actual} groups, and the inventory {expected}");
+    let placements = inventory.locate_replicas(&registry)?;
     let paths = write_systemd_units(&arguments.output_dir, &inventory, placements, &arguments.settings)?;
     printer.print_result(
         &json!({ "units": Vec::from_iter(paths.iter().map(|path| path.to_string_lossy())) }),

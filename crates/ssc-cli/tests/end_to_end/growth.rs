@@ -183,8 +183,8 @@ async fn old_and_new_hosts_generate_the_keys_of_a_group_that_the_operators_add()
     drop(processes.remove(1));
     assert_eq!(run_round(&client, &key).await.len(), 3);
     assert_rounds(&client, &key, 1).await;
-    let units = cluster.run_line("cluster units grown.toml --grown .ssc/cluster.toml").parse_json(0);
-    assert_eq!(cluster.run_line("cluster units grown.toml --grown .ssc/hosts/h4/cluster.toml").parse_json(0), units);
+    let units = cluster.run_line("cluster units grown.toml --registry .ssc/cluster.toml").parse_json(0);
+    assert_eq!(cluster.run_line("cluster units grown.toml --registry .ssc/hosts/h4/cluster.toml").parse_json(0), units);
     let inventory = fs::read_to_string(cluster.get_path("grown.toml")).unwrap().replace("groups = 3", "groups = 4");
     fs::write(cluster.get_path("larger.toml"), inventory).unwrap();
     cluster.run_line("cluster units larger.toml --grown .ssc/cluster.toml").assert_error(1, "has 3 groups");
@@ -332,7 +332,7 @@ fn a_group_that_never_started_is_retired_and_one_that_is_down_is_not() {
     }
     cluster.run_line("status").parse_json(0);
     cluster.run_line("service list").parse_json(0);
-    cluster.run_line("cluster units grown.toml --grown .ssc/cluster.toml").parse_json(0);
+    cluster.run_line("cluster units grown.toml --registry .ssc/cluster.toml").parse_json(0);
 
     processes.drain(..2).for_each(|process| drop(process.stop(Signal::TERM)));
     cluster.run_line("cluster shrink 1").assert_error(1, "has no quorum");

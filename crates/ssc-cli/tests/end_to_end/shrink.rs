@@ -114,9 +114,14 @@ fn a_group_is_retired_despite_crashes_in_each_phase() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_shrunk_cluster_grows_rebalances_and_is_restored() {
-    let mut cluster = Cluster::start_with_limits(&[1, 1, 1, 1], build_limits(8_000));
+    // A deployment waits for the compilation of its module, which can outlast its request. Only a retained expiry lets the
+    // command send it again, so the short retention follows the deployments.
+    let Limits { outcome_retention_ms, .. } = build_limits(8_000);
+    let mut cluster =
+        Cluster::start_with_limits(&[1, 1, 1, 1], Limits { max_request_lifetime_ms: 8_000, ..Limits::default() });
     let (client, key) = (cluster.create_client(), cluster.load_key());
     let names = [0, 1, 2, 3].map(|group| cluster.deploy("counter", group, COUNTER_MODULE).name);
+    cluster.run_line(&format!("registry set-limits outcome_retention_ms={outcome_retention_ms}")).parse_json(0);
     let build_addition = |index: usize| build_call(&names[index], "add", &(1,)).unwrap();
     let old_request = client.prepare_update(&key, build_addition(1));
     client.submit(old_request.clone()).await.unwrap();
@@ -154,6 +159,8 @@ async fn a_shrunk_cluster_grows_rebalances_and_is_restored() {
     let report = cluster.run_line("cluster rebalance --measure-s 1").parse_json(0);
     assert_eq!(report["groups"][2]["group"], 4);
     assert_eq!(cluster.run_line("cluster shrink 3").parse_json(0)["groups"], json!([0, 4]));
+    // No further retirement waits for it.
+    cluster.run_line("registry set-limits max_request_lifetime_ms=300000").parse_json(0);
     run_transfers(&cluster);
 
     let backup = cluster.run_line("backup create --store store").parse_json(0);
@@ -190,11 +197,10 @@ async fn a_shrunk_cluster_grows_rebalances_and_is_restored() {
     );
     fs::write(hosted.get_path("inventory.toml"), inventory).unwrap();
     let origin = format!("{id} --store {store} --source {source}");
-    hosted
-        .run_line(&format!("cluster deal inventory.toml --output-dir dealt --restore {origin}"))
-        .assert_error(0, "with --grown");
-    let units =
-        hosted.run_line("cluster units inventory.toml --grown dealt/cluster.toml").parse_json(0)["units"].to_string();
+    hosted.run_line(&format!("cluster deal inventory.toml --output-dir dealt --restore {origin}")).parse_json(0);
+    hosted.run_line("cluster units inventory.toml").assert_error(2, "--registry");
+    let units = hosted.run_line("cluster units inventory.toml --registry dealt/cluster.toml").parse_json(0)["units"]
+        .to_string();
     assert_eq!(
         [0, 1, 4].map(|group| units.contains(&format!("h0/ssc-{group}.0.service"))),
         [true, false, true],

@@ -19,7 +19,7 @@ fn units_are_valid_and_their_commands_run_the_cluster() {
         let paths = ["--cluster", &cluster_path, "--data-dir", &data_path, "--json"];
         cluster.run(&[&["node", "init"], &paths[..]].concat()).parse_json(0);
         let arguments = [
-            &["cluster", "units", "inventory.toml", "--executable", SSC],
+            &["cluster", "units", "inventory.toml", "--registry=.ssc/cluster.toml", "--executable", SSC],
             &paths[..],
             &["--", "--cache-bytes=9000000"],
         ];
@@ -69,7 +69,9 @@ fn units_are_valid_and_their_commands_run_the_cluster() {
         Err(error) => eprintln!("the units are not verified, because systemd-analyze does not start: {error}"),
     }
 
-    let write_units = |options: &[&str]| cluster.run(&[&["cluster", "units", "inventory.toml"], options].concat());
+    let write_units = |options: &[&str]| {
+        cluster.run(&[&["cluster", "units", "inventory.toml", "--registry=.ssc/cluster.toml"], options].concat())
+    };
     write_units(&["--data-dir", "data"]).assert_error(2, "expected an absolute path");
     write_units(&["--", "a\nUser=root"]).assert_error(2, "cannot hold the character");
     write_units(&["--metrics-port", "65535"]).assert_error(1, "metrics port of replica 1.0");
