@@ -29,3 +29,9 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | A large transfer from a member does not end its mark as silent | Confirmed and [fixed](bugs/transfer-does-not-end-silence.md) |
 | Skipped queries are missing from the balancer's samples | Only read |
 | An imported timer can round `f64` to `f32` | Confirmed and [fixed](bugs/lead-imported-timer-is-rounded.md) |
+| `ssc cluster resize` accepts the address of a staying member; `ssc node join` exits during an outage | Confirmed and [fixed](bugs/ledger-1-new-member-cannot-join.md), also for `replace` and `grow` |
+| A waiting move names its healthy destination | Confirmed and [fixed](bugs/lead-waiting-move-names-its-destination.md) |
+| A scrub ignores `trial/` and `abandoned-N/` | Confirmed and [fixed](bugs/rows-3-scrub-misses-places.md) |
+| `remove-worker` and `remove-controller` report success for a mistyped name | Confirmed and [fixed](bugs/courier-8-mistyped-revocation.md): they say that nothing was removed. The exit code stays 0, so that they can be repeated |
+| The idle balancer reports a load ratio of 60; `ssc cluster grow` ignores `--base-port` | Confirmed and fixed: [the balancer](bugs/idle-balancer-reports-a-load-ratio.md), [the growth](bugs/growth-ignores-base-port.md) |
+| The build command in `experiments/rolling-upgrade/README.md` does not enable the test release | Fixed: it names `-p ssc-execution` |

@@ -10,4 +10,4 @@
 
 **Test.** `event_of_a_dropped_member_is_ignored_during_a_restart`.
 
-**Limit.** The Rust clients, gateways and workers of version 4 have the bug, so the changelog says to replace them before a resize or a shrink.
+**Limit.** The Rust clients, gateways and workers of version 4 have the bug, so the changelog says to replace them before a resize or a shrink. `known-bugs/resize_kills_old_gateway.py` is the expected failure: 3 of 3 gateways failed in both runs, and none in the control.

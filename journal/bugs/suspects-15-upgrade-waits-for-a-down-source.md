@@ -27,3 +27,4 @@ or not the source answers. `pending_upgrade_of_the_destination_discards_a_copy_o
 
 **Open.** A destination of version 4 cannot upgrade before its source returns: the released binary freezes no state with an incoming batch, and only a message of the source ends one. No version can discard a batch after the mark, because
 the handoff may be in the stream.
+Their expected failures are `destination_of_version_4_upgrades_while_its_source_is_down` and `group_upgrades_while_the_destination_of_its_handoff_is_down`.

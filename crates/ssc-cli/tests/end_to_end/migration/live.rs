@@ -21,6 +21,7 @@ macro_rules! test_releases {
 mod beryl;
 mod carried_state;
 mod checked_imports;
+mod down_source;
 mod fuel;
 mod rolling;
 mod version_1_keys;

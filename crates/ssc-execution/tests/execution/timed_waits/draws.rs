@@ -118,13 +118,8 @@ fn handover_waits_for_assigned_draws_and_postpones_the_later_ones() {
     cluster.verify_replay(0);
 }
 
-#[test]
-fn upgrade_that_waits_for_a_move_postpones_no_draw() {
-    let (mut cluster, service) = create_cluster(build_limits());
-    let order = ssc_types::MoveOrder { max_bytes_per_second: 1024, ..build_order(build_scope(&service), 1) };
-    let status = cluster.start_move(GroupId(0), order);
-    cluster.wait_for_move(&status, |status| status.phase == MovePhase::Copying);
-    cluster.groups[1].is_down = true;
+/// Orders the upgrade of group 0, and completes its key generation.
+fn start_upgrade(cluster: &mut Cluster) {
     let (group, fingerprint) = (GroupId(0), "0".into());
     let release = ssc_types::Release { protocol_version: ssc_types::PROTOCOL_VERSION + 1, fingerprint };
     let changes = vec![
@@ -133,7 +128,45 @@ fn upgrade_that_waits_for_a_move_postpones_no_draw() {
     ];
     let record = ssc_crypto::sign_changes(&cluster.registry, changes, &[SigningKey::from_seed(OPERATOR_SEED)]);
     cluster.run_block(0, Some(build_payload(&[&record])));
-    generate_key(&mut cluster);
+    generate_key(cluster);
+}
+
+/// Returns whether group 0 freezes its state while group 1 is down, after a move to that group has reached `phase`.
+fn is_frozen_during_outage(phase: MovePhase) -> bool {
+    let (mut cluster, service) = create_cluster(build_limits());
+    let status = cluster.start_move(GroupId(0), build_order(build_scope(&service), 1));
+    match phase {
+        MovePhase::Installing => cluster.wait_for_handoff(&service),
+        _ => drop(cluster.wait_for_move(&status, |status| status.phase == phase)),
+    }
+    cluster.groups[1].is_down = true;
+    start_upgrade(&mut cluster);
+    (0..200).any(|_| {
+        cluster.run_block(0, Some(Default::default()));
+        cluster.groups[0].replica.executor.get_header().is_frozen()
+    })
+}
+
+#[test]
+fn group_upgrades_while_the_destination_of_a_finished_move_is_down() {
+    assert!(is_frozen_during_outage(MovePhase::Finished));
+}
+
+/// The expected failure of suspects-15.
+#[test]
+#[should_panic(expected = "the upgrade waits for group 1")]
+fn group_upgrades_while_the_destination_of_its_handoff_is_down() {
+    assert!(is_frozen_during_outage(MovePhase::Installing), "the upgrade waits for group 1");
+}
+
+#[test]
+fn upgrade_that_waits_for_a_move_postpones_no_draw() {
+    let (mut cluster, service) = create_cluster(build_limits());
+    let order = ssc_types::MoveOrder { max_bytes_per_second: 1024, ..build_order(build_scope(&service), 1) };
+    let status = cluster.start_move(GroupId(0), order);
+    cluster.wait_for_move(&status, |status| status.phase == MovePhase::Copying);
+    cluster.groups[1].is_down = true;
+    start_upgrade(&mut cluster);
     let id = start_update(&mut cluster, &service, "draw", "");
     assert!(cluster.groups[0].replica.executor.get_key_generation().unwrap().transcript.get_group_key().is_some());
     assert_eq!(list_coins(&cluster, 0).len(), 1);
