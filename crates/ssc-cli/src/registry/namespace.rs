@@ -3,9 +3,11 @@
 //! A controller or a worker lapses with the owner that has added it, so that a leaked key leaves none behind. The command
 //! therefore removes an owner only if all groups certify that it has no such grant, or if the operator asks for the revocation.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use ssc_client::{Client, SigningKey};
+use ssc_client::Client;
 use ssc_types::{PublicKey, RegistryChange, ServiceName};
 
 use super::submission::UpdateOptions;
@@ -37,7 +39,7 @@ pub async fn set_namespace(arguments: NamespaceArguments, printer: Printer) -> R
     }
     let owners = registry.namespaces.get(&namespace).map_or(&[][..], Vec::as_slice);
     for owner in owners.iter().filter(|owner| !revoke_grants && !keys.contains(owner)) {
-        let names = list_grants(&session.client, options.find_admin_key(), &namespace, *owner).await;
+        let names = list_grants(&session.client, &options, &namespace, *owner).await;
         let names = names.with_context(|| {
             format!(
                 "cannot check whether controllers or workers in {namespace:?} lapse with the owner {owner}; add \
@@ -57,7 +59,7 @@ pub async fn set_namespace(arguments: NamespaceArguments, printer: Printer) -> R
 
 async fn list_grants(
     client: &Client,
-    key: Option<SigningKey>,
+    options: &UpdateOptions,
     namespace: &str,
     owner: PublicKey,
 ) -> Result<Vec<ServiceName>> {
@@ -66,6 +68,8 @@ async fn list_grants(
         registry.iter_active_groups().all(|(id, _)| registry.get_group_version(id) >= FIRST_LISTING_VERSION),
         "the check needs protocol version {FIRST_LISTING_VERSION} in all groups"
     );
-    let key = key.context("the check needs an operator key; see --operator-key")?;
-    Ok(client.list_grants(&key, namespace, owner).await?)
+    let key = options.find_admin_key().context("the check needs an operator key; see --operator-key")?;
+    let timeout = Duration::from_secs(options.submit.timeout_s.into());
+    let result = tokio::time::timeout(timeout, client.list_grants(&key, namespace, owner)).await;
+    Ok(result.with_context(|| format!("not all groups have answered within {timeout:?}; see `ssc status`"))??)
 }

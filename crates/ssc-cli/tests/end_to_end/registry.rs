@@ -200,7 +200,7 @@ fn a_timeout_with_a_reachable_group_that_lacks_the_update_exits_with_6() {
     });
     wait_until("all members answer", || !cluster.fetch_statuses(1).iter().any(Value::is_null));
     wait_until("only group 1 lacks the update", || {
-        let output = cluster.run_line("registry set-namespace dev --timeout-s 1");
+        let output = cluster.run_line("registry set-namespace dev --revoke-grants --timeout-s 1");
         output.assert_error(6, "repeat the command");
         output.stderr.contains("group 1 has not applied version 2")
     });
