@@ -440,7 +440,8 @@ async fn list_is_repeated_if_names_move_between_its_pages() {
     let (registry, groups) = start_cluster(&[1, 1], Duration::from_millis(1));
     let build_page = |host_checksum: i64, next: Option<&str>| {
         let next = next.map(|name| name.parse().unwrap());
-        let page = ServicePage { services: Vec::new(), next, host_checksum: host_checksum.cast_unsigned() };
+        let page: ServicePage =
+            ServicePage { services: Vec::new(), next, host_checksum: host_checksum.cast_unsigned() };
         Behaviour::Certify(RequestOutcome::Completed(CallOutcome::Replied(encode_cbor(&page).unwrap())))
     };
     for (group, sign) in groups.iter().zip([1, -1]) {
