@@ -15,8 +15,8 @@
 | The restore marks the work of the backup | Certificates cover the calls in streams, so those cannot change |
 | New work carries a mark of its cluster | Chosen |
 
-**Fix.** A request that was accepted after the time of the backup starts a *lineage*: 15 bits of a hash of the cluster ID. Its calls carry it in the unused bits of their depth, and its timers in their record. An external call without it ends as `Failed`, never as `Rejected`. A recurring timer gets it with the first occurrence that the restored cluster schedules.
+**Fix.** A request that was accepted after the time of the backup starts a *lineage*: 15 bits of a hash of the cluster ID. Its calls carry it in the unused bits of their depth, and its timers in their record. An external call without it ends as `Failed`, never as `Rejected`.
 
 **Test.** `only_work_that_has_begun_after_the_backup_gets_a_rejection` passes both kinds of work through sleeps, timers, schedules and calls between groups.
 
-**Cost.** Three bytes per caller in a stream and up to five per timer, only in a restored cluster. A chain of timers that began before the backup, and an imported timer, get no rejections there. If a restored cluster is itself backed up and restored, both have the same lineage with a probability of 1 in 32,767. A cluster that version 4 has restored has none, because its groups would read it as a depth.
+**Cost.** Three bytes per caller in a stream and up to five per timer, only in a restored cluster. A chain of timers that began before the backup, and an imported timer, get no rejections there. If a restored cluster is itself backed up and restored, both have the same lineage with a probability of 1 in 32,767. [Three gaps](rivet-1-upgraded-cluster-rejects-sent-calls.md) were found later.

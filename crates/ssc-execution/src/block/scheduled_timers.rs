@@ -17,7 +17,6 @@ use crate::scheduler::schedule::WAITING_RUN_KEY;
 use crate::scheduler::task::Origin;
 use crate::scheduler::timers::{MethodTimer, TimerEffects, find_named_timer};
 use crate::scheduler::waits::TimerKey;
-use crate::state::lineage::Lineage;
 use crate::state::services::Service;
 
 /// The delay of a timer while it runs: 35 years.
@@ -62,9 +61,6 @@ impl BlockContext<'_> {
             && [Some(run.key), Some(WAITING_RUN_KEY)].contains(&schedule.run_key)
         {
             let delay_ms = schedule.finish_charged_run(has_failed, self.time, |fuel| self.charge_fuel(fuel));
-            if schedule.awaits_occurrence(self.time) {
-                timer.lineage = Lineage::for_cluster(self.registry);
-            }
             let queued_count = self.replace_timer(name, service, timer, delay_ms)?;
             self.add_cancelled_tasks(service_id, queued_count as i64)?;
         }

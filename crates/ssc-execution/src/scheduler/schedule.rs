@@ -167,11 +167,6 @@ impl Schedule {
         is_same
     }
 
-    /// Returns whether its next run is the first one of a future occurrence at `time`.
-    pub fn awaits_occurrence(&self, time: Timestamp) -> bool {
-        self.retry_count == 0 && self.occurrence_time > time
-    }
-
     /// Postpones the occurrences of an interval by `offset_ms`. Those of a cron expression are calendar times.
     pub fn shift_interval(&mut self, offset_ms: u64) {
         if let Recurrence::Interval { .. } = self.recurrence {

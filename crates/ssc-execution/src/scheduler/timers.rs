@@ -177,9 +177,12 @@ impl TimerEffects {
         self.unnamed.iter_mut().chain(self.named.values_mut()).map(|(key, _)| key)
     }
 
-    /// Sets the lineage of the timers that continue no stored one.
+    /// Sets the lineage of the timers. One that continues a stored timer of another lineage gets none.
     pub fn set_lineage(&mut self, lineage: Lineage) {
         self.unnamed.iter_mut().chain(self.named.values_mut()).for_each(|(_, timer)| timer.lineage = lineage);
+        for (_, timer) in self.continued.values_mut().filter(|(_, timer)| timer.lineage != lineage) {
+            timer.lineage = Lineage::default();
+        }
     }
 
     /// Adds `timer`, whose name no pending timer has.

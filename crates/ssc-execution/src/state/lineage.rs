@@ -3,7 +3,7 @@
 //! The old cluster may have run the latter too, with all calls, timers and external calls that follow from it. A backup has
 //! certified stream messages, which no restore can mark. So the new work carries the mark, from a client's request on.
 //!
-//! **Invariant:** an external call is rejected as not sent only if its invocation has the [`Lineage`] of this cluster.
+//! **Invariant:** an external call is rejected as not sent only if [`Lineage::is_new_work`] holds for its invocation.
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{Digest, Domain, Registry, Timestamp};
@@ -21,7 +21,7 @@ impl Lineage {
     /// Returns that of the work which begins in the cluster of `registry`.
     #[inline]
     pub fn for_cluster(registry: &Registry) -> Self {
-        if registry.restored_from.is_none() || registry.protocol_version < FIRST_MARKING_VERSION {
+        if registry.restored_from.is_none() || registry.get_protocol_version() < FIRST_MARKING_VERSION {
             return Self::default();
         }
         let digest = Digest::hash_value(Domain::Genesis, &("lineage", registry.cluster));
@@ -37,6 +37,11 @@ impl Lineage {
             Some(restoration) if last_expiry > restoration.max_request_expiry => Self::for_cluster(registry),
             _ => Self::default(),
         }
+    }
+
+    /// Returns whether work with this lineage is known not to descend from a backup of the cluster of `registry`.
+    pub fn is_new_work(self, registry: &Registry) -> bool {
+        registry.restored_from.is_none() || (self != Self::default() && self == Self::for_cluster(registry))
     }
 
     /// Splits the `depth` of a call or a frame into its lineage and the length of its chain of calls.

@@ -50,7 +50,7 @@ impl TransactionHost<'_, '_> {
         timeout_ms: u64,
     ) -> Result<Handle, Refusal> {
         let registry = self.block.registry;
-        let is_new_work = Lineage::split_depth(self.transaction.depth).0 == Lineage::for_cluster(registry);
+        let is_new_work = Lineage::split_depth(self.transaction.depth).0.is_new_work(registry);
         let call = ExternalCall {
             endpoint,
             new_request: Some(Bytes::copy_from_slice(request)),
