@@ -53,3 +53,4 @@ pub use process::{
 pub use registry::{find_replica_genesis, load_or_create_identity, load_replica_history};
 pub use release::is_trial_process;
 pub use replay::{Divergence, KeyReport, ReplayArguments, ReplayReport, replay_data_directory};
+pub use ssc_execution::get_build_version;

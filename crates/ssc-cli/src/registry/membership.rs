@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::json;
 use ssc_client::{build_history_path, save_history};
-use ssc_node::{NodeArguments, parse_replica_id};
+use ssc_node::{NodeArguments, get_build_version, parse_replica_id};
 use ssc_types::{
     GROUP_SIZES, Group, GroupId, Member, MemberChange, MemberIndex, Registry, RegistryChange, RegistryRecord,
     Replacement, ReplicaId, SignedUpdate, compute_quorum_size,
@@ -15,7 +15,7 @@ use ssc_types::{
 use super::session::{HandoverGoal, Session};
 use super::submission::UpdateOptions;
 use crate::cluster::ClusterArguments;
-use crate::output::{ExitStatus, Printer};
+use crate::output::{ExitStatus, Printer, print_diagnostic};
 
 /// The changes that are still to make, and the handovers to wait for.
 pub(super) type Plan = (Vec<RegistryChange>, Vec<HandoverGoal>);
@@ -239,6 +239,29 @@ pub async fn rotate_key(
     options.run_handover(printer, build_plan).await
 }
 
+/// Fails if group `id` still runs an earlier protocol version than this binary, which could then not start as its member.
+/// The stored records may lack its upgrade, so only its members decide.
+async fn require_upgraded_group(cluster: &ClusterArguments, id: GroupId) -> Result<()> {
+    let (mut session, build_version) = (Session::connect_during_outage(cluster).await?, get_build_version());
+    let mut has_reported_wait = false;
+    while let registry = session.get_registry()
+        && let group_version = registry.get_group_version(id)
+        && group_version < build_version
+    {
+        find_group(&registry, id)?;
+        ensure!(
+            session.find_applied_version(id).is_none(),
+            "group {id} runs protocol version {group_version}, but this binary has version {build_version}; repeat the command \
+             with ssc-v{group_version}"
+        );
+        if !std::mem::replace(&mut has_reported_wait, true) {
+            print_diagnostic(format_args!("waiting: group {id} must report its protocol version; see `ssc status`"));
+        }
+        session.poll_statuses().await?;
+    }
+    Ok(())
+}
+
 /// Creates the identity key, waits until the operators have put it into the registry, and returns what to run.
 pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result<NodeArguments> {
     let JoinArguments { address, node } = arguments;
@@ -274,6 +297,9 @@ pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result
         let text = format!("replica {id} has joined already; to replace it again, use another directory or --key-file");
         printer.print_result(&json!({ "event": "joined", "member": member }), text);
         return Ok(node);
+    }
+    if !is_listed(&stored_registry) && history.get_registry().get_group_version(id.group) < get_build_version() {
+        require_upgraded_group(&cluster, id.group).await?;
     }
     let text = match history.get_registry().get_member(id) {
         Some(_) => format!("waiting until an operator runs: ssc node replace {member}"),

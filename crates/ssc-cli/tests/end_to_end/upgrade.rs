@@ -502,3 +502,26 @@ fn next_release_initializes_no_replica_of_the_previous_version() {
     let report = hosts.run_on_host(0, &["node", "init"]).parse_json(0);
     assert_eq!(report["replicas"], json!({ "0.0": "initialized", "1.0": "initialized" }));
 }
+
+#[test]
+fn next_release_offers_a_member_only_to_an_upgraded_group() {
+    let fleet = Fleet::start();
+    (0..4).for_each(|host| fleet.install_release(host));
+    fleet.run_upgrade("--group 0").parse_json(0);
+    let cluster = fleet.get_cluster();
+    // The file has no history, so it lacks the upgrade.
+    fs::create_dir(cluster.get_path("machine")).unwrap();
+    fs::copy(cluster.get_path(".ssc/cluster.toml"), cluster.get_path("machine/cluster.toml")).unwrap();
+    for (replica, expected_text) in [("0.1", "ssc node replace 0.1="), ("1.1", "")] {
+        let _ = fs::remove_file(cluster.get_path("machine/cluster.toml.history"));
+        let mut command = cluster.build_command();
+        command.args(["node", "join", "--cluster=machine/cluster.toml", "--address=127.0.0.1:1", "--replica", replica]);
+        let mut process = Process::spawn(command.env("SSC_TEST_RELEASE", "1").stderr(std::process::Stdio::piped()));
+        let mut line = String::new();
+        std::io::BufRead::read_line(&mut process.take_stdout(), &mut line).unwrap();
+        assert!(line.contains(expected_text) && line.is_empty() == expected_text.is_empty(), "{replica}: {line}");
+        if line.is_empty() {
+            process.wait_for_exit().assert_error(1, &format!("repeat the command with ssc-v{PROTOCOL_VERSION}"));
+        }
+    }
+}
