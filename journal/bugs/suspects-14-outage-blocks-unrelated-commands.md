@@ -18,11 +18,28 @@ source too. The new host rejects the calls of those groups, and forwarded ones u
 The test is `fence_of_an_unavailable_group_moves_with_its_service_and_rejects_only_the_earlier_calls`.
 
 **Open.** An upgrade or an export must read the queued calls, so it waits while those are in the stream of a group that is down.
-(c) still fails; `empty_service_moves_to_small_disks_while_a_third_group_is_stopped` is its expected failure. No fix was built. The source would have to keep the
-forwarded calls and release them within the destination's window, which changes the order and the fences of all forwarding. Reserving less would let those calls block the stream on full disks. Pacing the induction in the source would block the stream of the silent group
-instead, for as long as the moved service is paused.
+(c) still fails; `empty_service_moves_to_small_disks_while_a_third_group_is_stopped` is its expected failure.
 
 **Test.** `forced_deletion_needs_no_previous_host_and_no_arriving_call_reaches_a_successor`, `name_keeps_moving_between_large_disks_while_a_group_with_calls_to_it_is_stopped`
 and `third_host_reserves_the_grants_of_an_unsettled_move`. In the random deletions, the creation now waits instead of the deletion.
 
 **Cost.** One new kind of record, which exists only during an arrival. A repeated move reserves up to 1.3 GiB more for each silent group.
+
+## Attempts at (c)
+
+[`experiments/paced-forwarding`](../../experiments/paced-forwarding/README.md) has two designs. In both, the offer counts the silent group only with the window of the destination. A paused service moves to disks of 32 MiB, which are
+then filled. The silent group returns with 120 calls of 200 KB to that service. These are counts of the deterministic harness; neither design ran on real processes or in the simulator.
+
+| Design | The move | Calls in the destination | A call of the source to another service there | A move back |
+|---|---|---|---|---|
+| The product | Fails, and names the group | | | |
+| Only reserve less | Finishes | 46 | Refused, because the stream is blocked | Waits for the resumption. With 20 calls, it fails for lack of space |
+| Also hold the calls in the source, and forward them within the window | Finishes | 8 | Replied | Waits for the resumption |
+
+In both, every call ran once and in order after the resumption. The first is rejected, because one paused service stops the calls between two groups.
+
+The second passes the 78 tests of `full_disks`, and other services still move beside its hold. But the fence of the silent group ends the hold, and after two missed moves that fence arrives through an earlier host.
+The hold then never ends, so the destination still awaited its settlement after 1,000 rounds with all groups serving. Such a service cannot move again, which is worse than a refusal that ends with the outage.
+
+The confirmation of the smaller window could end the hold instead. By reading, the source must then keep that window small for as long as the service is paused, and the destination must reserve a second window. That was not built,
+and holds of this kind were not tested with stream repairs, retirements or call fences. Pacing the induction in the source would block the stream of the silent group instead.
