@@ -341,7 +341,7 @@ impl TransactionHost<'_, '_> {
     }
 
     fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<usize, HostError> {
-        let result = self.storage.set_value(key, value).map_err(HostError::State);
+        let result = self.storage.set_value(key, value);
         convert_read_error(result, self.ledgers.is_none(), &mut self.transaction.effects)
     }
 

@@ -61,6 +61,8 @@ pub struct StorageView<'a, State> {
     /// The length of its value and its row, which save a search before a write.
     last_read: Option<(Option<usize>, RowHint)>,
     skipped_count: u64,
+    /// The size of the tombstones that its writes have written beyond one level each.
+    further_split_bytes: usize,
     /// A scan beyond this many searches for a range tombstone ends the guest as out of fuel.
     pub max_search_count: u64,
 }
@@ -78,6 +80,7 @@ impl<'a, State: StateRead> StorageView<'a, State> {
             last_read_key: Key::new(),
             last_read: None,
             skipped_count: 0,
+            further_split_bytes: 0,
             max_search_count: u64::MAX,
         }
     }
@@ -116,11 +119,11 @@ impl<'a, State: StateRead> StorageView<'a, State> {
     /// Sets the value of `key`, or deletes it if `value` is `None`. Returns the size of the old value if this
     /// transaction has neither written nor just read it, which depends on no cache.
     #[inline]
-    pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<usize, StateError> {
+    pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<usize, HostError> {
         if self.rows.is_erasing && value.is_some() {
             self.split_tombstone(key)?;
         }
-        self.set_entry(key, value)
+        Ok(self.set_entry(key, value)?)
     }
 
     /// As [`Self::set_value`], but changes no range tombstone.
@@ -232,6 +235,7 @@ mod tests {
     use super::*;
     use crate::guest::service_state::ServiceStates;
     use crate::resources::cost::ENTRY_COST_BYTES;
+    use crate::state::erasure::{LEVEL_COUNT, RESERVED_PREFIX};
     use crate::state::keys::{build_storage_key, build_storage_prefix};
     use crate::state::services::Service;
 
@@ -305,6 +309,37 @@ mod tests {
         states.commit_writes(&effects);
         states.flush_writes(tree).unwrap();
         skipped_count + tree.get_statistics().skipped_entry_count - start_count
+    }
+
+    #[test]
+    fn further_levels_add_a_bounded_number_of_writes_to_a_transaction() {
+        const ROW_COUNT: u32 = 30_000;
+        let (tree, states) = (&mut open_tree(), &mut ServiceStates::new(0));
+        let write_row = |view: &mut StorageView<StateTree>, key: u32| view.set_value(&key.to_be_bytes(), Some(b""));
+        count_passed_deletions(tree, states, |view| {
+            (0..ROW_COUNT).for_each(|index| _ = write_row(view, 4 * index).unwrap());
+        });
+        let service = Service { id: 1, is_erasing: true, ..Service::default() };
+        for level_count in 1..=u32::from(LEVEL_COUNT) {
+            // The rows keep the tombstone of this level from being rewritten.
+            count_passed_deletions(tree, states, |view| {
+                view.delete_range_with_limit(&[], None, 0).unwrap();
+                (0..200).for_each(|index| _ = write_row(view, 4 * index + 1).unwrap());
+            });
+            states.activate_service(tree, service.id).unwrap();
+            let mut view = states.begin_transaction(&*tree, &service).unwrap();
+            let result = (200..ROW_COUNT).try_for_each(|index| write_row(&mut view, 4 * index + 2).map(drop));
+            let write_count = view.effects.write_range.len();
+            let max_count = 3 * ROW_COUNT as usize + erasure::MAX_FURTHER_SPLIT_BYTES / RESERVED_PREFIX.len();
+            assert!(write_count <= max_count, "{write_count} writes in {level_count} levels");
+            match result {
+                Ok(()) => assert!(level_count <= 2, "{level_count} levels"),
+                Err(error) => assert!(
+                    level_count > 2 && matches!(error, HostError::Trap(FailureReason::LimitExceeded, _)),
+                    "{level_count} levels: {error:?}"
+                ),
+            }
+        }
     }
 
     #[test]

@@ -29,6 +29,8 @@ const MAX_REWRITTEN_TOMBSTONE_COUNT: u64 = 12_288;
 const _: () = assert!(
     MAX_REWRITTEN_TOMBSTONE_COUNT * (TOMBSTONE_SKIP_COUNT + LEVEL_COUNT as u64) < super::MAX_SKIPPED_ENTRY_COUNT
 );
+/// The fuel of a write covers the split of one level. This bounds the memory of the others.
+pub(super) const MAX_FURTHER_SPLIT_BYTES: usize = 48 << 20;
 
 /// The first rows of a range.
 #[derive(Default)]
@@ -110,12 +112,33 @@ impl<State: StateRead> StorageView<'_, State> {
 
     /// Takes `key` out of the tombstones that contain it. The caller must then replace its row.
     #[cold]
-    pub(super) fn split_tombstone(&mut self, key: &[u8]) -> Result<(), StateError> {
-        (0..=self.find_top_level()?).try_for_each(|level| self.split_level(level, key))
+    pub(super) fn split_tombstone(&mut self, key: &[u8]) -> Result<(), HostError> {
+        let mut has_split = false;
+        for level in 0..=self.find_top_level()? {
+            let Some(tombstone) = self.find_covering_tombstone(level, key)? else { continue };
+            if std::mem::replace(&mut has_split, true) {
+                self.further_split_bytes += 2 * (RESERVED_PREFIX.len() + key.len() + ENTRY_OVERHEAD_BYTES)
+                    + tombstone.start.len()
+                    + tombstone.end.len();
+            }
+            self.split_level(level, key, tombstone)?;
+        }
+        if self.further_split_bytes > MAX_FURTHER_SPLIT_BYTES {
+            let message = format!(
+                "writes among the rows of several unfinished range removals need over {MAX_FURTHER_SPLIT_BYTES} bytes of records; \
+                 write fewer rows per transaction, or retry when the group has deleted those rows"
+            );
+            return Err(HostError::Trap(FailureReason::LimitExceeded, message));
+        }
+        Ok(())
     }
 
-    fn split_level(&mut self, level: u8, key: &[u8]) -> Result<(), StateError> {
-        let Some(RangeTombstone { start, end }) = self.find_covering_tombstone(level, key)? else { return Ok(()) };
+    fn split_level(
+        &mut self,
+        level: u8,
+        key: &[u8],
+        RangeTombstone { start, end }: RangeTombstone,
+    ) -> Result<(), StateError> {
         self.write_tombstone(level, &join_key(key, &[0]), &end)?;
         // Writes in key order usually leave no dead row behind them.
         let range = KeyRange { start: &start, end: Some(key), direction: Direction::Forward };
