@@ -9,6 +9,7 @@ mod header_filter;
 mod target;
 
 use std::net::IpAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -79,16 +80,36 @@ struct Endpoint {
 }
 
 impl Endpoint {
-    /// Sends the first request of a response. A block refuses the queries beyond its reply bytes, so a burst of large
-    /// responses repeats those for a short time. They then ask for no chunk, because the later ones take turns.
-    async fn send_first_request(&self, request: &mut HttpRequest) -> Result<HttpResponse, HttpError> {
+    /// Sends the first request of a response that needs `range` of a chunked body.
+    ///
+    /// A block refuses the queries beyond its reply bytes, so a burst of large responses repeats those for a short time.
+    /// They then ask for no chunk, because the later ones take turns.
+    ///
+    /// **Invariant:** the head and a body of up to [`FIRST_CHUNK_BYTES`] come from one query, so no update can cut that body off.
+    async fn send_first_request(
+        &self,
+        request: &mut HttpRequest,
+        range: Range<u64>,
+    ) -> Result<HttpResponse, HttpError> {
         let (end_time, mut failure_count) = (Instant::now() + self.context.settings.timeout, 0);
+        let first_range = range.start..range.end.min(range.start.saturating_add(FIRST_CHUNK_BYTES));
+        if request.is_query() {
+            request.set_chunk_range(first_range.clone());
+        }
         loop {
             match self.send_request(request).await {
                 Err(HttpError::BlockFull(_))
                     if request.is_query() && failure_count < MAX_FIRST_RETRY_COUNT && Instant::now() < end_time =>
                 {
                     request.set_chunk_range(0..0)
+                }
+                Ok(response) if failure_count > 0 && response.body.is_empty() => {
+                    let body_bytes = range.end.min(response.get_total_bytes()).saturating_sub(range.start);
+                    if body_bytes == 0 || body_bytes > FIRST_CHUNK_BYTES {
+                        return Ok(response);
+                    }
+                    request.set_chunk_range(first_range);
+                    return Ok(self.query_in_turn(request, FIRST_CHUNK_BYTES).await?.0);
                 }
                 result => return result,
             }
@@ -167,15 +188,13 @@ async fn serve_request(
     // The body is held in the request and in its argument.
     let permit = body.into_permit(request.body.len())?;
     let conditions = request.is_query().then(|| Conditions::parse(&head.headers));
-    if let Some(conditions) = &conditions {
-        if !request.body.is_empty() {
-            return Err(build_invalid_error(format!("a {} request takes no body", head.method)));
-        }
-        let range = if head.method == Method::HEAD { 0..0 } else { conditions.predict_range() };
-        request.set_chunk_range(range.start..range.end.min(range.start.saturating_add(FIRST_CHUNK_BYTES)));
+    if request.is_query() && !request.body.is_empty() {
+        return Err(build_invalid_error(format!("a {} request takes no body", head.method)));
     }
+    let expected_range =
+        conditions.as_ref().filter(|_| head.method == Method::GET).map_or(0..0, Conditions::predict_range);
     let endpoint = Endpoint { context, address, service: target.service };
-    let first = endpoint.send_first_request(&mut request).await?;
+    let first = endpoint.send_first_request(&mut request, expected_range).await?;
     drop(permit);
 
     let status = StatusCode::from_u16(first.status).ok().filter(|status| (200..600).contains(&status.as_u16()));

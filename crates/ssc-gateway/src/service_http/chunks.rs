@@ -14,7 +14,6 @@ use futures_util::{StreamExt, TryStreamExt};
 use hyper::body::{Frame, SizeHint};
 use ssc_sdk::http::MAX_CHUNK_BYTES;
 use ssc_sdk::{HttpRequest, HttpResponse};
-use ssc_types::GroupId;
 use tokio::time::{Instant, sleep};
 
 use super::{Endpoint, build_response_error};
@@ -66,11 +65,22 @@ struct ChunkReader {
     remaining_range: Range<u64>,
 }
 
-impl ChunkReader {
+impl Endpoint {
+    /// Sends `request`, which asks for `chunk_bytes`, once it has the permits of its client, its service and its group.
+    ///
     /// A query that waits for a permit holds no memory, and one that waits for memory holds no permit that other clients need.
-    async fn query_chunk(&self, group: GroupId) -> Result<(HttpResponse, BodyPermit), HttpError> {
-        let Endpoint { context, address, service } = &self.endpoint;
-        let chunk_bytes = MAX_CHUNK_BYTES.min(self.remaining_range.end - self.remaining_range.start);
+    pub(super) async fn query_in_turn(
+        &self,
+        request: &HttpRequest,
+        chunk_bytes: u64,
+    ) -> Result<(HttpResponse, BodyPermit), HttpError> {
+        let Self { context, address, service } = self;
+        // One request could otherwise cause queries at any rate.
+        while let Err(HttpError::RateLimited(delay)) = context.admit_request(*address) {
+            sleep(delay).await;
+        }
+        let group = context.client.route_service(service);
+        let _client_permit = context.chunk_capacity.admit_client(context.clients.hash_address(*address), group).await;
         let mut service_permit = context.chunk_capacity.admit_service(service).await;
         let mut remaining_duration = context.settings.timeout;
         let mut delay = INITIAL_RETRY_DELAY;
@@ -83,7 +93,7 @@ impl ChunkReader {
                 continue;
             };
             let start_time = Instant::now();
-            let result = self.endpoint.send_request(&self.request).await;
+            let result = self.send_request(request).await;
             drop(group_permit);
             remaining_duration = remaining_duration.saturating_sub(start_time.elapsed() + delay);
             match result {
@@ -96,20 +106,16 @@ impl ChunkReader {
             delay = MAX_RETRY_DELAY.min(2 * delay);
         }
     }
+}
 
+impl ChunkReader {
     async fn read_chunk(&mut self) -> Result<Option<Bytes>, HttpError> {
         if self.remaining_range.is_empty() {
             return Ok(None);
         }
-        let Endpoint { context, address, service } = &self.endpoint;
-        // One request could otherwise cause queries at any rate.
-        while let Err(HttpError::RateLimited(delay)) = context.admit_request(*address) {
-            sleep(delay).await;
-        }
-        let group = context.client.route_service(service);
-        let _client_permit = context.chunk_capacity.admit_client(context.clients.hash_address(*address), group).await;
+        let chunk_bytes = MAX_CHUNK_BYTES.min(self.remaining_range.end - self.remaining_range.start);
         self.request.set_chunk_range(self.remaining_range.clone());
-        let (next, memory_permit) = self.query_chunk(group).await?;
+        let (next, memory_permit) = self.endpoint.query_in_turn(&self.request, chunk_bytes).await?;
         let chunk = self.first.accept_chunk(&self.request, next).map_err(build_response_error)?;
         self.remaining_range.start += chunk.len() as u64;
         Ok(Some(attach_permit(chunk.0, memory_permit)))
@@ -147,6 +153,7 @@ mod tests {
 
     use futures_util::FutureExt;
     use ssc_client::Client;
+    use ssc_types::GroupId;
 
     use super::*;
     use crate::routes::Context;

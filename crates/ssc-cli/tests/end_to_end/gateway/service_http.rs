@@ -214,6 +214,33 @@ fn downloads_whose_first_chunks_exceed_a_block_get_no_status_503() {
 }
 
 #[test]
+fn small_chunked_body_is_complete_although_its_query_is_repeated_and_it_changes() {
+    const DOWNLOAD_COUNT: usize = 8;
+    // A block holds one body.
+    let cluster = Cluster::start_with_limits(&[4], Limits { max_block_reply_bytes: 60_000, ..Limits::default() });
+    let (service, gateway) = (cluster.deploy("http", 0, HTTP_MODULE), Gateway::start(&cluster, &["--rate-limit=0"]));
+    let (prefix, barrier) = (build_prefix(&service.name), Barrier::new(DOWNLOAD_COUNT + 1));
+    wait_until("the gateway is connected", || gateway.send_request(&format!("GET {prefix}/"), "", "").status == 200);
+    let download_body = |total_bytes: u64| {
+        barrier.wait();
+        let response = gateway.send_request(&format!("GET {prefix}/large?{total_bytes}"), "", "");
+        assert_eq!((response.status, response.body.len() as u64), (200, total_bytes));
+        let count = response.find_header("etag").unwrap().trim_matches('"').parse().unwrap();
+        assert!(response.body == build_large_body(count, total_bytes));
+    };
+    for _ in 0..3 {
+        std::thread::scope(|scope| {
+            let spawn_download = |total_bytes| scope.spawn(move || download_body(total_bytes));
+            let downloads = Vec::from_iter((61_000..).take(DOWNLOAD_COUNT).map(spawn_download));
+            barrier.wait();
+            while !downloads.iter().all(|download| download.is_finished()) {
+                gateway.send_request(&format!("POST {prefix}/"), "", "");
+            }
+        });
+    }
+}
+
+#[test]
 fn update_beyond_the_quota_gets_status_429() {
     let cluster = Cluster::start_with_limits(&[1], Limits { max_http_update_rate: 1, ..Limits::default() });
     let (service, gateway) = (cluster.deploy("http", 0, HTTP_MODULE), Gateway::open_dev(&cluster));
