@@ -49,6 +49,10 @@ impl Endpoint {
                 failures.push((id, TransportError::KeepAliveTimeout(tick_interval * TIMEOUT_TICKS)));
             } else if connection.idle_ticks >= idle_limit && !connection.is_write_blocked {
                 connection.queue.release_capacity();
+                // A keep-alive cannot interrupt a message, whose credit may wait behind a long reply. One more byte replaces it.
+                if connection.queue.get_paced_bytes() > 0 {
+                    connection.credit_bytes = connection.credit_bytes.map(|bytes| bytes.max(1));
+                }
                 idle_connections.push(id);
             }
         }

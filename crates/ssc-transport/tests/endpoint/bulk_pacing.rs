@@ -109,3 +109,41 @@ fn two_groups_exchange_large_messages_under_the_credit_of_their_recipients() {
     });
     assert!(other.find_error().is_none() && fixture.server.find_error().is_none());
 }
+
+#[test]
+fn upload_whose_credit_waits_behind_a_long_reply_keeps_its_connection() {
+    const LINK_BYTES_PER_TICK: usize = 16 << 10;
+    let (settings, listener) = (build_fast_settings(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut fixture = Fixture::new(settings.clone());
+    fixture.registry.groups[0].members[0].address = listener.local_addr().unwrap().to_string();
+    let mut client = Side::new(&fixture.registry, None, settings.clone());
+    let client_id = client.endpoint.dial(SERVER);
+    listener.set_nonblocking(true).unwrap();
+    let mut accepted_socket = None;
+    wait_until(|| {
+        client.run_round();
+        accepted_socket = listener.accept().ok();
+        accepted_socket.is_some()
+    });
+    let sockets = [accepted_socket.unwrap().0, TcpStream::connect(fixture.address).unwrap()];
+    sockets.iter().for_each(|socket| socket.set_nodelay(true).and(socket.set_nonblocking(true)).unwrap());
+    // Each round is one tick of both sides, so the speed of the host does not matter.
+    let run_until = |fixture: &mut Fixture, client: &mut Side, is_done: fn(&Side, &Side) -> bool| {
+        fixture.run_until(client, |client, server| {
+            assert!(server.find_error().is_none(), "{:?}", server.find_error());
+            let mut buffer = [0; LINK_BYTES_PER_TICK];
+            for (mut source, mut destination) in [(&sockets[0], &sockets[1]), (&sockets[1], &sockets[0])] {
+                let length = source.read(&mut buffer).unwrap_or(0);
+                destination.write_all(&buffer[..length]).unwrap();
+            }
+            std::thread::sleep(settings.tick_interval);
+            is_done(client, server)
+        })
+    };
+    run_until(&mut fixture, &mut client, |client, server| !client.events.is_empty() && !server.events.is_empty());
+    let (request, reply) = (Bytes::from(vec![1; 100_000]), Bytes::from(vec![2; MESSAGE_BYTES]));
+    fixture.server.endpoint.send(fixture.server.events[0].connection, reply.clone(), Priority::Bulk);
+    client.endpoint.send(client_id, request.clone(), Priority::Bulk);
+    run_until(&mut fixture, &mut client, |_, server| !server.list_messages().is_empty());
+    assert!(client.list_messages() == [&reply] && fixture.server.list_messages() == [&request]);
+}
