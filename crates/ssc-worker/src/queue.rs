@@ -1,7 +1,8 @@
 //! The calls of one service to one endpoint: waiting, leasing and reporting.
 //!
 //! One lease and one report are in progress at a time, so both grow into batches under load. A call holds a permit from
-//! its lease to its certified report, which bounds the memory.
+//! its lease to its certified report, which bounds the memory. Large responses can wait for their report for longer than a lease
+//! lasts, so their leases are renewed, and no worker sends those calls again.
 
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -45,7 +46,12 @@ pub struct CallQueue {
     warning_times: Mutex<[Option<Instant>; 2]>,
 }
 
-type FinishedAttempt = (Attempt, OwnedSemaphorePermit);
+struct FinishedAttempt {
+    attempt: Attempt,
+    /// When its lease was requested or last renewed.
+    lease_time: Instant,
+    _permit: OwnedSemaphorePermit,
+}
 
 /// Returns the calls of a lease, and the attempts to report for those whose requests have moved with their service.
 fn decode_lease(outcome: &CertifiedOutcome) -> Result<(Vec<LeasedCall>, Vec<Attempt>), ReplyError> {
@@ -90,18 +96,21 @@ impl CallQueue {
             permits
                 .merge(semaphore.clone().try_acquire_many_owned(extra_count).expect("only this loop acquires permits"));
             let (max_count, duration_ms) = (1 + extra_count, self.endpoint.get_lease_duration().as_millis() as u64);
-            let command = WorkerCommand::Lease { max_count, duration_ms };
+            let (command, lease_time) = (WorkerCommand::Lease { max_count, duration_ms }, Instant::now());
             let (calls, unsent_attempts) =
                 self.run_command(&self.connection.client, command, decode_lease).await.unwrap_or_default();
-            for attempt in unsent_attempts.into_iter().zip(std::iter::from_fn(|| permits.split(1))) {
+            for (attempt, permit) in unsent_attempts.into_iter().zip(std::iter::from_fn(|| permits.split(1))) {
                 self.metrics.leased_call_count.inc();
-                _ = attempts.send(attempt);
+                _ = attempts.send(FinishedAttempt { attempt, lease_time, _permit: permit });
             }
             expects_calls = calls.len() >= max_count.min(2) as usize;
             for (call, permit) in calls.into_iter().zip(std::iter::from_fn(|| permits.split(1))) {
                 self.metrics.leased_call_count.inc();
                 let (queue, attempts) = (self.clone(), attempts.clone());
-                tokio::spawn(async move { _ = attempts.send((queue.run_attempt(call).await, permit)) });
+                tokio::spawn(async move {
+                    let attempt = queue.run_attempt(call).await;
+                    _ = attempts.send(FinishedAttempt { attempt, lease_time, _permit: permit });
+                });
             }
         }
     }
@@ -133,25 +142,49 @@ impl CallQueue {
     async fn report_attempts(&self, mut receiver: mpsc::UnboundedReceiver<FinishedAttempt>) {
         let mut pending = Vec::new();
         while !pending.is_empty() || receiver.recv_many(&mut pending, MAX_WORKER_BATCH_LENGTH).await > 0 {
+            pending.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
             // The length of the list takes at most 2 bytes.
             let mut report_bytes = 2;
-            let attempts = pending.iter().map(|(attempt, _)| attempt).take_while(|attempt| {
-                report_bytes += codec::compute_encoded_size(attempt);
-                report_bytes <= MAX_PAYLOAD_BYTES
-            });
+            let attempts =
+                pending.iter().take(MAX_WORKER_BATCH_LENGTH).map(|finished| &finished.attempt).take_while(|attempt| {
+                    report_bytes += codec::compute_encoded_size(attempt);
+                    report_bytes <= MAX_PAYLOAD_BYTES
+                });
             let attempts = Vec::from_iter(attempts.cloned());
             let attempt_count = attempts.len();
+            self.renew_leases(&mut pending[attempt_count..]).await;
             // A report can be repeated, and a rejected one would be rejected again.
-            let result = self
-                .run_command::<()>(&self.connection.client, WorkerCommand::Report(attempts), |outcome| {
-                    outcome.decode_reply()
-                })
-                .await;
-            if !matches!(result, Err(ManagementError::Client(_))) {
+            if !matches!(self.send_report(attempts).await, Err(ManagementError::Client(_))) {
                 pending.drain(..attempt_count);
                 self.metrics.leased_call_count.dec_by(attempt_count as i64);
             }
         }
+    }
+
+    /// Renews the leases of the `waiting` responses once one has lasted for half of its duration. An [`AttemptResult::Retry`]
+    /// does that, because the group accepts a response under any lease.
+    async fn renew_leases(&self, waiting: &mut [FinishedAttempt]) {
+        let (now, duration) = (Instant::now(), self.endpoint.get_lease_duration());
+        let is_due = |finished: &FinishedAttempt, min_age| {
+            now - finished.lease_time >= min_age && matches!(finished.attempt.result, AttemptResult::Response(_))
+        };
+        if !waiting.iter().any(|finished| is_due(finished, duration / 2)) {
+            return;
+        }
+        // Younger leases join, so that few reports are renewals.
+        let due = waiting.iter_mut().filter(|finished| is_due(finished, duration / 4)).take(MAX_WORKER_BATCH_LENGTH);
+        let renewals = due.map(|finished| {
+            finished.lease_time = now;
+            let (delay_ms, cause) = (duration.as_millis() as u32, "its response waits for a report".into());
+            Attempt { result: AttemptResult::Retry { delay_ms, cause }, ..finished.attempt }
+        });
+        // An error costs at most further attempts of these calls.
+        _ = self.send_report(renewals.collect()).await;
+    }
+
+    async fn send_report(&self, attempts: Vec<Attempt>) -> Result<(), ManagementError> {
+        self.run_command(&self.connection.client, WorkerCommand::Report(attempts), |outcome| outcome.decode_reply())
+            .await
     }
 
     /// Returns the reply to `command`, or its error after a warning and a delay.

@@ -28,6 +28,8 @@ pub enum Behaviour {
     SlowTransfer(Duration),
     Close,
     SendGarbage,
+    /// Does what the function returns for the request.
+    Select(fn(&Request) -> Behaviour),
 }
 
 pub struct Script {
@@ -208,6 +210,7 @@ impl Server {
                 self.slow_transfers.push((Instant::now() + delay, destination));
                 return self.handle_request(destination, tag, request, Behaviour::Delay(delay));
             }
+            Behaviour::Select(select) => return self.handle_request(destination, tag, request, select(request)),
             Behaviour::Close => return endpoint.close(connection),
             Behaviour::SendGarbage => return endpoint.send(connection, vec![0xff; 9].into(), Priority::Bulk),
         };

@@ -1,0 +1,85 @@
+//! Leases and reports, against a mock group and a server of the test on the loopback interface.
+
+#[allow(dead_code, reason = "the tests of the client use the other behaviours")]
+#[path = "../../ssc-client/tests/mock/mod.rs"]
+mod mock;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mock::{Behaviour, start_cluster};
+use ssc_client::{Client, SigningKey, encode_cbor};
+use ssc_sdk::HttpRequest;
+use ssc_sdk::codec::{self, Destination};
+use ssc_types::{
+    Action, AttemptResult, CallOutcome, ExternalCallId, LeasedCall, Request, RequestOutcome, WorkerCommand,
+};
+use ssc_worker::{Worker, load_endpoints};
+
+const CALL_COUNT: u8 = 6;
+/// The duration of a lease with the default timeout.
+const LEASE_MS: u32 = 13_000;
+
+fn certify_reply(value: &impl serde::Serialize) -> Behaviour {
+    Behaviour::Certify(RequestOutcome::Completed(CallOutcome::Replied(encode_cbor(value).unwrap())))
+}
+
+fn grant_leases() -> Behaviour {
+    let request = ssc_types::Bytes::from(codec::encode(&HttpRequest::new("GET", "/"), Destination::Argument).unwrap());
+    let build_call = |index| LeasedCall {
+        id: ExternalCallId([index; 16]),
+        lease_number: 7,
+        remaining_ms: 60_000,
+        request: request.clone(),
+    };
+    certify_reply(&Vec::from_iter((0..CALL_COUNT).map(build_call)))
+}
+
+fn get_command(request: &Request) -> Option<&WorkerCommand> {
+    if let Action::Worker(request) = &request.action { Some(&request.command) } else { None }
+}
+
+async fn wait_until(description: &str, is_done: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !is_done() {
+        assert!(Instant::now() < deadline, "expected within 60 s: {description}");
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+#[tokio::test]
+async fn responses_that_wait_for_a_report_keep_their_leases() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (directory, address) = (tempfile::tempdir().unwrap(), listener.local_addr().unwrap());
+    // A report holds two responses.
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(async || vec![0_u8; 500_000])).into_future());
+    let path = directory.path().join("worker.toml");
+    std::fs::write(&path, format!("[endpoints.cards]\nurl = 'http://{address}'\nservices = ['dev/shop']")).unwrap();
+    let (registry, groups) = start_cluster(&[1], Duration::from_millis(1));
+    groups[0].lock_script().behaviours.fill(Behaviour::Stall);
+    groups[0].lock_script().next_behaviours.push(grant_leases());
+    let registry = Arc::new(registry);
+    let create_client = |settings| Ok(Client::new(registry.clone(), settings)?);
+    let worker = Worker::new(load_endpoints(&path).unwrap(), SigningKey::generate(), create_client, |_| {}).unwrap();
+    let metrics = worker.get_metrics();
+    tokio::spawn(worker.serve_calls(std::future::pending()));
+    wait_until("all responses", || metrics.encode_text().contains(&format!("result=\"response\"}} {CALL_COUNT}\n")))
+        .await;
+    tokio::time::sleep(Duration::from_millis(LEASE_MS.into()) / 2).await;
+    groups[0].lock_script().behaviours.fill(Behaviour::Select(|request| match get_command(request) {
+        Some(WorkerCommand::Report(_)) => certify_reply(&()),
+        _ => Behaviour::Stall,
+    }));
+    wait_until("all reports", || metrics.encode_text().contains("leased_calls{endpoint=\"cards\"} 0\n")).await;
+
+    let script = groups[0].lock_script();
+    let commands = script.attempts.iter().flatten().filter_map(|(_, request)| get_command(request));
+    let reports = commands
+        .filter_map(|command| if let WorkerCommand::Report(attempts) = command { Some(attempts) } else { None });
+    let attempts = Vec::from_iter(reports.flatten());
+    let last = attempts.last().unwrap();
+    let first = attempts.iter().find(|attempt| attempt.id == last.id).unwrap();
+    assert!(matches!(last.result, AttemptResult::Response(_)), "the last attempt is no response");
+    let is_renewal = matches!(first.result, AttemptResult::Retry { delay_ms: LEASE_MS, .. }) && first.lease_number == 7;
+    assert!(is_renewal, "the lease of the last response was not renewed");
+}
