@@ -104,6 +104,28 @@ async fn silent_unrelated_group_does_not_discard_a_certified_route_under_a_short
     panic!("no client has followed the certified route");
 }
 
+#[tokio::test]
+async fn search_of_an_operation_near_its_deadline_is_not_reused_by_a_new_one() {
+    let fixture = Fixture::start_groups(3);
+    let serve_page = |page: RoutePage| {
+        fixture.serve_certificate(1, fixture.certify_message(&page.encode_message(), &fixture.original_key));
+    };
+    serve_page(fixture.build_page(0));
+    [0, 2].into_iter().for_each(|group| fixture.groups[group].lock_script().behaviours.fill(Behaviour::Stall));
+    let settings = ClientSettings { timeout: Duration::from_secs(8), ..Default::default() };
+    let client = Client::new(fixture.registry.clone().into(), settings).unwrap();
+    // The query searches after each quarter of its timeout, and its last search hardly waits for group 2.
+    let wait_for_last_search = async {
+        while fixture.groups[1].lock_script().attempts.iter().flatten().count() < 4 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        serve_page(RoutePage { version: 2, ..fixture.build_page(1) });
+        client.fetch_route_page(ORIGINAL, fixture.call.service.compute_hash()).await
+    };
+    let (_, certified) = tokio::join!(client.query(None, fixture.call.clone()), wait_for_last_search);
+    assert_eq!(certified.unwrap().page.version, 2);
+}
+
 /// The delays of these hops exceed a quarter of the timeout.
 #[tokio::test]
 async fn update_follows_a_certified_route_through_six_silent_groups_under_a_short_timeout() {

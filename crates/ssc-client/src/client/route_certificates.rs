@@ -28,8 +28,14 @@ pub struct CertifiedRoutePage {
     pub certificate: Bytes,
 }
 
-/// The end time and the result of the last search for one page. It is locked during a search.
-type CacheEntry = tokio::sync::Mutex<Option<(Instant, Option<Arc<CertifiedRoutePage>>)>>;
+struct FinishedSearch {
+    end_time: Instant,
+    newer_version_timeout: Duration,
+    page: Option<Arc<CertifiedRoutePage>>,
+}
+
+/// The last search for one page. It is locked during a search.
+type CacheEntry = tokio::sync::Mutex<Option<FinishedSearch>>;
 
 /// It has at most 64 entries for each group of the registry.
 #[derive(Default)]
@@ -54,14 +60,17 @@ impl Client {
         let key = (source, RoutePageIndex::from_hash(hash));
         let entry = self.0.route_pages.0.lock().unwrap_or_else(PoisonError::into_inner).entry(key).or_default().clone();
         let mut last_search = entry.lock().await;
-        if last_search.as_ref().is_none_or(|(end_time, _)| end_time.elapsed() >= CACHE_DURATION) {
-            let page = self
-                .search_route_page(source, hash, limit_hop_delay(NEWER_VERSION_TIMEOUT, deadline))
-                .await
-                .map(Arc::new);
-            *last_search = Some((Instant::now(), page));
+        let newer_version_timeout = limit_hop_delay(NEWER_VERSION_TIMEOUT, deadline);
+        // An operation near its deadline hardly waits for newer versions, so its page may be too old for one with more time.
+        let is_reusable = |search: &FinishedSearch| {
+            search.end_time.elapsed() < CACHE_DURATION
+                && (search.page.is_none() || 2 * search.newer_version_timeout >= newer_version_timeout)
+        };
+        if !last_search.as_ref().is_some_and(is_reusable) {
+            let page = self.search_route_page(source, hash, newer_version_timeout).await.map(Arc::new);
+            *last_search = Some(FinishedSearch { end_time: Instant::now(), newer_version_timeout, page });
         }
-        last_search.as_ref()?.1.clone()
+        last_search.as_ref()?.page.clone()
     }
 
     async fn search_route_page(
