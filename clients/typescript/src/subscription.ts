@@ -156,7 +156,7 @@ function isTemporaryFailure(error: unknown): boolean {
   return error instanceof ExpiredError || error instanceof MovedError;
 }
 
-/** When a subscriber has waited for the frames of a lease. The time that its application takes is no delay of a gateway. */
+/** When a subscriber has waited for the frames of a lease. The time of its verification and its application is no delay of a gateway. */
 class WaitLog {
   /** In the time of `performance.now`, oldest first. */
   private readonly waits: { startMs: number; endMs: number }[] = [];
@@ -265,14 +265,12 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
             yield event;
           }
           if (isLate) break;
-          const waitStartMs = performance.now();
           try {
-            batch = await this.receiveBatch(lease);
+            batch = await this.receiveBatch(lease, waits);
           } catch (error) {
             [batch, hasFailed] = [undefined, true];
             if (!signal.aborted) lease.reportFault(convertToError(error));
           }
-          waits.addWait(waitStartMs);
           isLate = batch !== undefined && waits.reportDelay(batch);
         }
         lease.exchange.close();
@@ -304,8 +302,9 @@ export class Subscription<T> implements AsyncIterable<CertifiedEvent<T>> {
   }
 
   /** Returns `undefined` if further events need a new grant. */
-  private async receiveBatch({ exchange, group, backlog }: Lease): Promise<EventBatch | undefined> {
-    const frame = await exchange.readFrame();
+  private async receiveBatch({ exchange, group, backlog }: Lease, waits: WaitLog): Promise<EventBatch | undefined> {
+    const waitStartMs = performance.now();
+    const frame = await exchange.readFrame().finally(() => waits.addWait(waitStartMs));
     // After a handover, the request for the next grant follows the group to its new key.
     if (!frame || new Reader(frame).readUint() !== this.keys.groups[group]?.epoch) return undefined;
     const batch = await verifyEvents(this.keys, group, this.service, frame);

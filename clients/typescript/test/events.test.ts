@@ -144,6 +144,25 @@ for (const [index, [fault, [handleFrame, expectedError]]] of Object.entries(faul
   });
 }
 
+test("the time in which a subscriber verifies its batches is no delay of the gateway", async (context) => {
+  await deployService("dev/slow-device");
+  const errors: Error[] = [];
+  const subscriber = new ssc.Client({
+    clusterKeys,
+    gateways: [gateway],
+    onAttemptError: (error) => errors.push(error),
+  });
+  const [subscription, texts] = [await subscriber.subscribe("dev/slow-device", TEXT), ["first", "second", "third"]];
+  // A client of this process would verify the certificates of these blocks for the subscriber.
+  for (const text of texts) await cluster.runCommand("call", "dev/slow-device", "emit_events", `["${text}",1,1]`);
+  const verifySignature = crypto.subtle.verify.bind(crypto.subtle);
+  context.mock.method(crypto.subtle, "verify", async (...parameters: Parameters<typeof verifySignature>) => {
+    await delay(2000);
+    return verifySignature(...parameters);
+  });
+  assert.deepEqual([await collectValues(subscription, texts.length), errors], [texts, []]);
+});
+
 test("a subscription follows the group to a new key without blaming the gateway", async () => {
   const [{ emitText }, errors] = [await deployService("dev/rotation"), [] as Error[]];
   const subscriber = new ssc.Client({
