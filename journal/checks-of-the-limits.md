@@ -31,7 +31,7 @@ The ranges overlap. The medians of `one_core` and `4_groups` are 18% and 21% wor
 |---|---|---|
 | `e656f7b9`, at a load of 120 | `released_version_upgrades_under_load_and_loses_nothing` | A replica of version 4 was silent for 5 s during the trial, so the command refused. [Fixed](bugs/ci-trial-refuses-a-silent-replica.md) |
 | The same run | `a_shrunk_cluster_grows_rebalances_and_is_restored` | A deployment outlasted the lifetime of 8 s and the retention of 1 s of that test. The replica holds it while a thread with nice 5 compiles the module. Beside 40 busy processes on the same core, that took 14 s and gave the same error. With the default retention, the command sent it again and succeeded after 15 s. The test now lowers the retention after its deployments, and raises the lifetime after its last retirement |
-| The same run | "clients with the first keys find every service…" | An update outlasted its lifetime of 5 s. The cause of the delay was not found |
+| The same run | "clients with the first keys find every service…" | [Failed route checks](bugs/lead-failed-route-check-waits-too-long.md) used up the timeout of an update |
 | `6012b2ef` | `released_version_upgrades_under_load_and_loses_nothing` | The test was wrong. It decoded the last state of version 4 with the types of version 5, which fails for the record of reported costs that the conversion removes. It now skips that one format there, and still decodes it in the upgraded state |
 
 A model that did not write that change has read it, and found it as strict. It also confirmed the adjusted planted faults and the test of slow-cooldowns. It found one gap:

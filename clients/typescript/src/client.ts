@@ -21,6 +21,7 @@ import {
   type ConnectionOptions,
   DEFAULT_TIMEOUT_MS,
   Gateways,
+  MAX_BACKOFF_MS,
   type OperationLimits,
   type VerifiedResponse,
 } from "./gateways.js";
@@ -364,11 +365,13 @@ export class Client {
       nextGroup = undefined;
       const abortStaleRead = async () => {
         const { signal } = checkController;
-        for (; nextGroup === undefined; delayMs = Math.min(2 * delayMs, stepMs)) {
-          await waitForDelay(delayMs, signal);
+        for (let maxDelayMs = stepMs; nextGroup === undefined; delayMs = Math.min(2 * delayMs, stepMs)) {
+          await waitForDelay(Math.min(delayMs, maxDelayMs), signal);
           if (signal.aborted) return;
           const checkedGroup = operation.group;
-          const { group: host } = await this.checkRoute(read.service, checkedGroup, { ...limits, signal });
+          const { group: host, hasFailed } = await this.checkRoute(read.service, checkedGroup, { ...limits, signal });
+          // A check that no gateway has answered is repeated like any other failed request.
+          maxDelayMs = hasFailed ? MAX_BACKOFF_MS : stepMs;
           if (host !== operation.group && host !== checkedGroup && !signal.aborted) nextGroup = host;
         }
         readController.abort();
@@ -429,7 +432,7 @@ export class Client {
         host = answer.route.group;
         continue;
       }
-      if (host === group) return { group, isAnswering: answer === "answering" };
+      if (host === group) return { group, isAnswering: answer === "answering", hasFailed: answer === undefined };
       const probe = await this.signOperation(buildProbe(service, host));
       const proveMove = () => this.proveMove(probe, undefined, limits);
       const response = await this.gateways.sendRequest(probe, { ...limits, proveMove }).catch(() => undefined);

@@ -16,7 +16,7 @@ import { verifyResponse } from "./verification.js";
 export const DEFAULT_TIMEOUT_MS = 60_000;
 const DEFAULT_ATTEMPT_TIMEOUT_MS = 15_000;
 const INITIAL_BACKOFF_MS = 50;
-const MAX_BACKOFF_MS = 2000;
+export const MAX_BACKOFF_MS = 2000;
 /** It keeps one gateway from stalling an operation that another could serve. */
 const MAX_RETRY_AFTER_MS = 5000;
 /** The growth of the attempt timeout after a round in which it has interrupted a body from each gateway that is up. */
@@ -64,8 +64,8 @@ export interface VerifiedResponse {
   reportFault: (error: Error) => void;
 }
 
-/** It is `undefined` if the gateways have neither an answer of the group nor its route. */
-type RouteAnswer = CertifiedRoute | "answering" | undefined;
+/** It is "unknown" if the gateways have neither an answer of the group nor its route, and `undefined` if all attempts have failed. */
+type RouteAnswer = CertifiedRoute | "answering" | "unknown" | undefined;
 
 /** An empty group is retired after `outcome_retention_ms` at the earliest, whose default is longer. */
 const MAX_HOSTING_AGE_MS = 240_000;
@@ -183,7 +183,8 @@ export class Gateways {
       const attempt = { gateway: gateways[index]!, timeoutMs: Math.min(attemptTimeoutMs, getRemainingMs()), signal };
       try {
         const answer = await this.requestRoute(attempt, group, service);
-        if (answer === undefined || signal.aborted) return;
+        if (answer === "unknown") route ??= answer;
+        if (answer === "unknown" || signal.aborted) return;
         for (const earlierIndex of attempts.keys()) {
           if (earlierIndex === index) break;
           this.reportFault(earlierIndex, new Error(`a later attempt at ${attempt.gateway} has ended first`));
@@ -218,7 +219,7 @@ export class Gateways {
       const path = `/v1/routes?group=${group}&service=${service}`;
       const headers = await exchange.postRequest(attempt.gateway, path, new Uint8Array());
       const certificate = await exchange.readBody();
-      if (certificate.length === 0) return headers.get("Retry-After") !== null ? undefined : "answering";
+      if (certificate.length === 0) return headers.get("Retry-After") !== null ? "unknown" : "answering";
       await followHandovers(clusterKeys, group, await skipSourceGroup(certificate), attempt);
       return await verifyRouteCertificate(clusterKeys, group, await computeNameHash(service), certificate);
     } finally {

@@ -11,7 +11,7 @@ import * as ssc from "ssc-client";
 import { computeNameHash } from "../src/request.js";
 import { verifyRouteCertificate } from "../src/route_certificate.js";
 import { TestServiceCalls } from "./bindings/test-service.js";
-import { Cluster, ROOT, startHttpServer, startServer } from "./harness.js";
+import { Cluster, ROOT, forwardRequest, startHttpServer, startServer } from "./harness.js";
 
 const NAME = "dev/moving";
 const service = new TestServiceCalls(NAME);
@@ -93,4 +93,14 @@ test("a first update reaches a moved service although the first gateway is silen
     const client = new ssc.Client({ clusterKeys: newKeys, signer, gateways: [firstGateway, cluster.ready.gateway] });
     await client.update(service.append("first"), { onPrepared: ({ group }) => assert.notEqual(group, 0) });
   }
+});
+
+test("a first update reaches a moved service although its gateway fails nine route requests in a row", async (context) => {
+  await fetchCertificate();
+  let routeRequestCount = 0;
+  const gateway = await startHttpServer(context, (request, response) => {
+    if (request.url!.startsWith("/v1/routes") && ++routeRequestCount <= 9) response.writeHead(502).end();
+    else forwardRequest(cluster.ready.gateway, request, response);
+  });
+  await new ssc.Client({ clusterKeys: newKeys, signer, gateways: [gateway] }).update(service.append("late"));
 });
