@@ -15,7 +15,7 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | A lost device whose refusal awaits may use up the key at a limit, as in known-9 | Not tested |
 | A read error in `BlockLog::create` omits the record `InitialState`, which matters only if the pointer is then lost too | Not tested |
 | `ssc cluster grow` exited with 1 beside single moves | Seen in 2 of 8 runs; the message was not recorded |
-| `prepare_update` in a new client checks no route; audit lines on nearly full disks; route pages after `cluster recover` | Not tested |
+| Audit lines on nearly full disks; route pages after `cluster recover` | Not tested |
 | Two of 19 rollouts under faults exited with 1 and asked for a repetition | The cause was not examined |
 | Map keys that differ only in an absent and a null field may escape the check for colliding keys | Confirmed and fixed: [shapes-2](bugs/shapes-2-converted-keys-collide.md) |
 | On disks of 60 and 84 MB, an invocation that awaits 24 calls in turn failed with `StorageFull` halfway | Seen in 2 of 4 runs. Each suspension counts in full against the [allowance](../docs/disks.md), after which further ones failed. They now [wait](bugs/space-1-started-invocation-fails.md) |
@@ -35,3 +35,18 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | `remove-worker` and `remove-controller` report success for a mistyped name | Confirmed and [fixed](bugs/courier-8-mistyped-revocation.md): they say that nothing was removed. The exit code stays 0, so that they can be repeated |
 | The idle balancer reports a load ratio of 60; `ssc cluster grow` ignores `--base-port` | Confirmed and fixed: [the balancer](bugs/idle-balancer-reports-a-load-ratio.md), [the growth](bugs/growth-ignores-base-port.md) |
 | The build command in `experiments/rolling-upgrade/README.md` does not enable the test release | Fixed: it names `-p ssc-execution` |
+| A repeated first HTTP query gives status 200 with a cut body | Confirmed and [fixed](bugs/lead-repeated-query-cuts-a-small-body.md) |
+| The gateway repeats refusals for fuel 16 times per GET | Confirmed, and left. At 1,000 expensive GETs/s, 92% got 503 after 2.5 s, and the gateway used 0.6 cores instead of 0.07. A neighbour had no failure, and a p99 of 80 instead of 47 ms. A refusal does not name its budget. Charging the repetitions to the rate limit would refuse the other requests of a page with many images |
+| A route search near its deadline is cached for other operations | Confirmed with mock groups and [fixed](bugs/lead-hurried-route-search-is-reused.md) |
+| `prepare_update` in a new client checks no route | Confirmed with mock groups: it signs for a former group that is down, and `submit` fails. The function is synchronous, and sends nothing. The manual now stores requests with `run_update`, which reached the host |
+| A lookup by another device reports an effectless `StorageFull` as withheld | Fixed earlier: [courier-2](bugs/courier-2-lookup-withholds-storage-full.md) |
+| A held update starts after its delegation has expired | Fixed earlier: [courier-11](bugs/design-3-held-update-reported-expired.md) |
+| A restored cluster reports `Rejected` for a call that the old one has sent | Fixed earlier: [courier-3](bugs/courier-3-restored-call-rejected.md) |
+| Many large responses outlast their leases | Confirmed and [fixed](bugs/lead-responses-outlast-their-leases.md) |
+| A grant of credit waits behind a long reply | Confirmed and [fixed](bugs/lead-credit-waits-behind-a-reply.md) |
+| A status answer waits behind a long reply | Seen twice at 1 Mbit/s, and left. The route check of a second update of a new gateway timed out after 5 s, which closed the connection. That update got 503, and the first one was repeated |
+| The retry queue is not fair between flows | Not reproduced. Beside 400 awaiting updates/s, a light client of the gateway had no failure and waited at most 87 ms during eight moves. By reading, its retries after a fault bypass that queue |
+| A stale first entry of the unsent queue starves light flows | Not reproduced. After 10 s at 40 KB/s per member beside an uploader, a light client recovered within 5 s |
+| A shared grant request uses the flow of its first subscriber | True, but no effect was reproduced. Beside an address with 90 MB/s of requests and the same subscription, none of 600 failed, and the latency was that of the control. The heavy address had no subscription refused either |
+| `WaitLog` counts verification as waiting | Confirmed and [fixed](bugs/lead-verification-counts-as-withholding.md) |
+| Slow readers are each charged for a shared chunk | True, and left. Beside 1,000 readers of 40 KB/s with batches of 256 KB, none of 140 downloads was refused. The gateway closed 302 of those streams at 181 MiB of memory, and none of 200. They read slower than their service emits, and can resume |

@@ -271,7 +271,7 @@ impl Client {
         response.await.map_err(build_worker_error)?
     }
 
-    /// Signs an update for [`Self::submit`].
+    /// Signs an update for [`Self::submit`], for the group that the client knows. Unlike [`Self::run_update`], it checks no route.
     pub fn prepare_update(&self, key: &SigningKey, call: MethodCall) -> PreparedRequest {
         self.prepare_request(Some(key), self.route_service(&call.service), Action::Update(call))
     }
