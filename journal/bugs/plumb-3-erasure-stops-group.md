@@ -21,6 +21,8 @@ ranges, which does not depend on the row cache. A restart or a rollback empties 
 
 **Tests.** `erasure_and_accesses_pass_deletions_in_proportion_to_their_charge` counts the passed deletions of erasures, gets and scans, with one and three levels and three sizes of
 the row cache. `export_visits_each_later_tombstone_at_most_once` counts the entries that the pages visit.
+`export_continues_after_an_upgrade_during_an_erasure` starts an export with the binary of version 4, and reads it after the upgrade, after the erasure and after a scrub. It found no defect, and fails if either reader ignores
+the absences of version 4.
 
 **Cost.** A page of an export takes 16 seeks, and two more per tombstone among its rows. The first write of a tombstone during an export takes one more get.
 

@@ -23,6 +23,7 @@ mod carried_state;
 mod checked_imports;
 mod down_source;
 mod fuel;
+mod open_exports;
 mod rolling;
 mod version_1_keys;
 
