@@ -26,6 +26,8 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | Since sequel-4, each unpin by the owner of a namespace stores a record for 24 hours, which no limit seems to count | Confirmed and fixed: without its module, that record now needs space for growth (`unpins_of_missing_modules_need_space_for_growth`). An unpin that races with a growth may also miss the new group |
 | Correcting a backward clock step of about 50 s may count as a forward step; round trips above 800 ms between groups | Not tested |
 | After a power loss of all hosts at 10x, `ssc bench` counted one update of 73 million operations as unanswered | Seen in 1 of 3 runs. The client returned an error other than `Expired` or `Unavailable`, which the history does not record. The report now [names it](bugs/lead-bench-omits-errors.md); not reproduced |
+| The heap of a cached module is not counted | Confirmed and fixed: [piston-4](bugs/piston-4-module-heap-is-not-counted.md) |
+| Each of 32 disk-bound workers can grow a fork to 32 MiB | Refuted for that size: a worker beyond the cores has 1/32 of `max_block_fuel` per transaction, which pays for 12 MiB, so all together can add 390 MiB while they run. No share counts that. With one thread, reads of 5 ms and 128 clients that grow 64 services by 6 to 31 MiB, the replica's peak rose by at most 111 MiB |
 | A large transfer from a member does not end its mark as silent | Confirmed and [fixed](bugs/transfer-does-not-end-silence.md) |
 | Skipped queries are missing from the balancer's samples | Only read |
 | An imported timer can round `f64` to `f32` | Confirmed and [fixed](bugs/lead-imported-timer-is-rounded.md) |

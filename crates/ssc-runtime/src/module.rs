@@ -12,6 +12,22 @@ use crate::validate::{EntryPoint, ParsedModule};
 use crate::{DevicePolicy, End, Entry, Host, LoadCost, Method, MethodKind, RuntimeError, Transaction};
 
 const CBOR_NULL: &[u8] = &[0xf6];
+/// Upper bounds of the heap that the engine and a [`Module`] keep: for a module, for a type or an entry point, for a parameter
+/// or a result of a type, and for a function, a global or a table element.
+const MODULE_HEAP_BYTES: usize = 16 << 10;
+const DECLARATION_HEAP_BYTES: usize = 256;
+const TYPE_VALUE_HEAP_BYTES: usize = 80;
+const ITEM_HEAP_BYTES: usize = 32;
+
+fn estimate_heap_bytes(module: &ParsedModule) -> u64 {
+    let value_count: usize =
+        module.types.iter().map(|signature| signature.params().len() + signature.results().len()).sum();
+    let item_count = module.functions.len() + module.globals.len() + module.table_size.unwrap_or(0) as usize;
+    (MODULE_HEAP_BYTES
+        + (module.types.len() + module.entry_points.len()) * DECLARATION_HEAP_BYTES
+        + value_count * TYPE_VALUE_HEAP_BYTES
+        + item_count * ITEM_HEAP_BYTES) as u64
+}
 
 /// A compiled module with its instance. All services that share the module run on that instance, one at a time.
 pub struct Module {
@@ -30,6 +46,7 @@ pub struct Module {
     device_policy: DevicePolicy,
     interface: Option<Arc<str>>,
     load_cost: LoadCost,
+    heap_bytes: u64,
 }
 
 impl Module {
@@ -57,6 +74,7 @@ impl Module {
             device_policy: crate::read_device_policy(wasm),
             interface: parsed.interface.map(Arc::from),
             load_cost,
+            heap_bytes: estimate_heap_bytes(parsed),
         }
     }
 
@@ -94,6 +112,11 @@ impl Module {
         let machine_code_bytes = image.map_or(0, |range| range.end.addr() - range.start.addr());
         let interface_bytes = self.get_interface().map_or(0, str::len);
         (machine_code_bytes + interface_bytes + self.template.measure_bytes()) as u64
+    }
+
+    /// Returns an upper bound of the heap that the module keeps beside [`Self::measure_code_bytes`] and its instance.
+    pub fn estimate_heap_bytes(&self) -> u64 {
+        self.heap_bytes
     }
 
     /// Returns the update or query with this name.

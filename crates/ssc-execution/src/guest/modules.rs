@@ -152,7 +152,7 @@ impl ModuleSizes {
     fn measure(module: &Module) -> Self {
         Self {
             estimated_bytes: module.get_load_cost().memory_bytes,
-            code_bytes: module.measure_code_bytes(),
+            code_bytes: module.measure_code_bytes() + module.estimate_heap_bytes(),
             instance_bytes: module.measure_instance_bytes(),
         }
     }

@@ -114,6 +114,39 @@ fn nested_blocks_copy_no_locals() {
     check_bounds(&format!("(func $compute (param i32) (local {locals}) {loads} {blocks} {loads} {ends} {stores})"), 1);
 }
 
+#[test]
+fn estimate_covers_the_heap_that_a_module_keeps() {
+    let build_type = |index: usize, value_count: usize| {
+        let list_values = |count| String::from_iter((0..count).map(|bit| ["i32 ", "f64 "][index >> (bit % 16) & 1]));
+        format!("(type (func (param {}) (result {})))", list_values(value_count), list_values(value_count / 4))
+    };
+    let repeat_field = |count, build: &dyn Fn(usize) -> String| String::from_iter((0..count).map(build));
+    let elements = repeat_field(4096, &|index| format!("$f{index} "));
+    for (name, fields) in [
+        ("nothing", String::new()),
+        ("long types", repeat_field(450, &|index| build_type(index, 32))),
+        ("short types", repeat_field(450, &|index| build_type(index, 9))),
+        ("methods", repeat_field(500, &|index| format!(r#"(func (export "ssc_query_{index:064}"))"#))),
+        ("functions", "(func)".repeat(9000)),
+        ("globals", "(global (mut i64) (i64.const 1))".repeat(250)),
+        (
+            "elements",
+            repeat_field(4096, &|index| format!("(func $f{index})")) + &format!("(table funcref (elem {elements}))"),
+        ),
+    ] {
+        let (wasm, runtime) = (build_wasm(1, &fields), Runtime::new().unwrap());
+        // The engine keeps the buffers of its compiler.
+        drop(runtime.load_module(&wasm).unwrap());
+        HEAP_BYTES.set((0, 0));
+        let module = runtime.load_module(&wasm).unwrap();
+        let (heap_bytes, max_bytes) = (HEAP_BYTES.get().0, module.estimate_heap_bytes() as isize);
+        assert!(
+            0 < heap_bytes && heap_bytes <= max_bytes,
+            "{name} keep {heap_bytes} bytes; expected at most {max_bytes}"
+        );
+    }
+}
+
 /// The size of an image is a number of pages, so each limit has one spare byte.
 #[test]
 #[cfg(target_arch = "x86_64")]
