@@ -57,6 +57,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         IdempotentRequest => Single, idempotency::KeyReference;
         Event => Single, Event;
         AmbiguousIndices => Single, reused_indices::AmbiguousIndices;
+        AmbiguousIndexCount => Single, u64;
         Registry => Single, RegistryRecord;
         KeyGeneration.attempt if |key| key[8] == 0 => Single, KeyGenerationAttempt;
         KeyGeneration.completed if |key| key[8] == 1 => Single, (PublicKey, ssc_crypto::KeyGeneration);

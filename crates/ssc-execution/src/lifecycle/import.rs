@@ -318,7 +318,7 @@ pub(super) fn finish_import(
     }
     require_free_name(context, name)?;
     close_import(context, name, &import);
-    context.write_ambiguous_indices(name, ambiguous_indices);
+    context.write_ambiguous_indices(name, ambiguous_indices)?;
     let service = Service { timer_count: import.timers.len() as u64, checks_arguments, ..import.service };
     start_call_fence(context, name, reinterpreted_methods)?;
     context.state.services.set_service(name, Some(service));

@@ -4,22 +4,28 @@
 //! other events below that index, then the [`AmbiguousIndices`] of the name contain it. A subscription with such an index
 //! and no service ID gets a gap.
 //!
-//! A record belongs to the hash of a name. It outlives its service, never expires, and moves with the name. A cluster that lacks
+//! A [record](records) belongs to the hash of a name. It outlives its service, never expires, and moves with the name. A cluster that lacks
 //! the records of some earlier services needs none, because all its indices above 0 are ambiguous.
 
+mod records;
+
+use records::{IndexRecords, read_indices};
 use serde::{Deserialize, Serialize};
-use ssc_types::{Event, EventIndex, HashRanges, ServiceName, StateError, StateWrite};
+use ssc_store::StateTree;
+use ssc_types::{Event, EventIndex, HashRanges, ServiceName, StateError};
 
 use crate::block::context::BlockContext;
-use crate::moves::build_prefix_end;
 use crate::requests::idempotency::open_key_store;
 use crate::resources::cost::STATE_ENTRY_FUEL;
-use crate::state::keys::{Key, Table, decode_record, read_key_number, read_record, scan_records};
+use crate::state::keys::read_record;
 use crate::state::services::Service;
 
 /// In a cluster that an earlier protocol version created, any name may have had a deletion or an import without a record.
 /// Migrations and restores keep that version in the registry.
 const FIRST_RECORDING_VERSION: u32 = 3;
+/// A group keeps the records of at most this many single names, and of one per this many bytes of `group_storage_bytes`.
+const MAX_RECORD_COUNT: u64 = 1 << 20;
+const STORAGE_BYTES_PER_RECORD: u64 = 1 << 10;
 
 /// The start indices above `first_reused_index`, up to and including `earlier_end_index`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,10 +49,6 @@ impl AmbiguousIndices {
     }
 }
 
-fn build_record_key(name_hash: u64) -> Key {
-    Table::AmbiguousIndices.build_key(&[name_hash])
-}
-
 impl BlockContext<'_> {
     /// In a restored cluster, any name may have had further services after the backup.
     fn has_complete_index_records(&self) -> bool {
@@ -54,13 +56,20 @@ impl BlockContext<'_> {
     }
 
     fn read_ambiguous_indices(&self, name: &ServiceName) -> Result<Option<AmbiguousIndices>, StateError> {
-        read_record(self.tree, &build_record_key(name.compute_hash()))
+        read_indices(self.tree, name.compute_hash())
     }
 
-    pub fn write_ambiguous_indices(&mut self, name: &ServiceName, indices: AmbiguousIndices) {
+    fn open_index_records(&mut self) -> IndexRecords<'_, StateTree> {
+        let max_count = MAX_RECORD_COUNT.min(self.limits.group_storage_bytes / STORAGE_BYTES_PER_RECORD);
+        IndexRecords { state: self.tree, max_count }
+    }
+
+    pub fn write_ambiguous_indices(&mut self, name: &ServiceName, indices: AmbiguousIndices) -> Result<(), StateError> {
         if self.has_complete_index_records() {
-            self.tree.put_record(&build_record_key(name.compute_hash()), &indices, false);
+            let merged_count = self.open_index_records().write_record(name.compute_hash(), indices)?;
+            self.charge_fuel(merged_count * STATE_ENTRY_FUEL);
         }
+        Ok(())
     }
 
     /// Returns whether `start_index` can refer to the events of an earlier service of `name`.
@@ -78,7 +87,7 @@ impl BlockContext<'_> {
         let previous = self.read_ambiguous_indices(name)?;
         if previous.is_some() || service.events.next_index > 0 {
             let deleted = AmbiguousIndices { first_reused_index: 0, earlier_end_index: service.events.next_index };
-            self.write_ambiguous_indices(name, deleted.compute_union(previous));
+            self.write_ambiguous_indices(name, deleted.compute_union(previous))?;
         }
         Ok(())
     }
@@ -106,26 +115,21 @@ impl BlockContext<'_> {
         Ok(AmbiguousIndices::for_copy(first_reused_index).compute_union(self.read_ambiguous_indices(name)?))
     }
 
-    /// Deletes and returns the records of `names`, which leave this group.
+    /// Returns the records of `names`, which leave this group, and deletes those that no other name needs.
     pub fn take_ambiguous_indices(&mut self, names: &HashRanges) -> Result<Vec<(u64, AmbiguousIndices)>, StateError> {
-        let mut records = Vec::new();
-        for range in names.get_ranges() {
-            let end = build_prefix_end(&build_record_key(range.last));
-            scan_records(self.tree, &build_record_key(range.first), &end, |key, value| {
-                records.push((read_key_number(key, 0), decode_record(key, value)?));
-                Ok(true)
-            })?;
-        }
+        let records = self.open_index_records().take_records(names)?;
         self.charge_fuel(records.len() as u64 * STATE_ENTRY_FUEL);
-        records.iter().for_each(|(name_hash, _)| self.tree.delete(&build_record_key(*name_hash)));
         Ok(records)
     }
 
     /// Stores those `records` of a handoff that belong to its `names`.
-    pub fn install_ambiguous_indices(&mut self, names: &HashRanges, records: &[(u64, AmbiguousIndices)]) {
-        self.charge_fuel(records.len() as u64 * STATE_ENTRY_FUEL);
-        for (name_hash, indices) in records.iter().filter(|(name_hash, _)| names.contains_hash(*name_hash)) {
-            self.tree.put_record(&build_record_key(*name_hash), indices, false);
-        }
+    pub fn install_ambiguous_indices(
+        &mut self,
+        names: &HashRanges,
+        records: &[(u64, AmbiguousIndices)],
+    ) -> Result<(), StateError> {
+        let merged_count = self.open_index_records().install_records(names, records)?;
+        self.charge_fuel((records.len() as u64 + merged_count) * STATE_ENTRY_FUEL);
+        Ok(())
     }
 }

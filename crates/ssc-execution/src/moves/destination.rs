@@ -219,7 +219,7 @@ pub(super) fn handle_source_message(
             }
         }
         SourceMessage::EndedCalls(calls) => install_ended_calls(context, &batch.offer.names, calls),
-        SourceMessage::AmbiguousIndices(records) => context.install_ambiguous_indices(&batch.offer.names, &records),
+        SourceMessage::AmbiguousIndices(records) => context.install_ambiguous_indices(&batch.offer.names, &records)?,
         SourceMessage::CallFences(fences) => install_call_fences(context, (source, &batch.offer.names), fences)?,
         SourceMessage::CopyEnd => context.tree.put_record(&batch.build_copy_end_key(), &(), false),
         SourceMessage::FormerStates(states) => install_former_states(context, &batch, states)?,

@@ -104,7 +104,7 @@ pub(super) fn release_batch(
             match message {
                 SourceMessage::EndedCalls(calls) => install_ended_calls(context, &retained.names, calls),
                 SourceMessage::AmbiguousIndices(records) => {
-                    context.install_ambiguous_indices(&retained.names, &records)
+                    context.install_ambiguous_indices(&retained.names, &records)?
                 }
                 SourceMessage::FormerStates(states) => reinstall_former_states(context, states)?,
                 SourceMessage::Handoff { services, .. } => {

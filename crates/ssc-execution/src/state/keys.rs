@@ -36,8 +36,10 @@ pub enum Table {
     Event = 0x0d,
     /// Service ID, or nothing for missing services → when its quota of anonymous updates is unused again. It expires.
     HttpQuota = 0x0e,
-    /// Name hash → the start indices that can refer to the events of an earlier service of that name.
+    /// Name hash → the start indices that can refer to the events of an earlier service of that name, or of any name in its bucket.
     AmbiguousIndices = 0x74,
+    /// Nothing → the number of those records that belong to a single name, unless it is 0.
+    AmbiguousIndexCount = 0xb3,
     /// Index → a record of the registry, in the order of execution.
     Registry = 0x0f,
     /// 0 → the key generation in progress. 1 → the newest completed one. 2 → the handover of a frozen state.

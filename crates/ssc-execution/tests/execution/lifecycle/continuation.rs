@@ -447,6 +447,40 @@ fn index_without_a_service_id_is_ambiguous_only_where_indices_were_reused() {
     cluster.finish_test();
 }
 
+#[test]
+fn records_of_deleted_names_are_bounded_and_their_indices_stay_ambiguous_after_a_move() {
+    const MAX_RECORD_COUNT: usize = 16;
+    let source = r#"(module (import "ssc" "reply" (func $reply (param i32 i32 i32))) (import "ssc" "emit_event" (func $emit (param i32 i32) (result i64)))
+        (memory (export "memory") 1) (data (i32.const 0) "\f5") (func $accept (call $reply (i32.const 0) (i32.const 1) (i32.const 0)))
+        (func (export "ssc_update_emit") (drop (call $emit (i32.const 0) (i32.const 1))) (call $accept))
+        (export "ssc_query_authorize_subscription" (func $accept)))"#;
+    let wasm = &*wat::parse_str(source).unwrap().leak();
+    let mut cluster = Cluster::new(2, Limits { group_storage_bytes: 1024 * MAX_RECORD_COUNT as u64, ..build_limits() });
+    // All names are in four buckets of group 0.
+    let get_bucket = |name: &str| name.parse::<ServiceName>().unwrap().compute_hash() >> 48;
+    let first_bucket = get_bucket(&cluster.find_name(0, "dev/s")) / 4;
+    let names = (0..).map(|index| format!("dev/s{index}")).filter(|name| get_bucket(name) / 4 == first_bucket);
+    let names = Vec::from_iter(names.take(3 * MAX_RECORD_COUNT));
+    for (index, name) in names.iter().enumerate() {
+        cluster.deploy_services(std::slice::from_ref(name), wasm, ());
+        cluster.call_update::<bool>(name, "emit", ());
+        assert!(index > MAX_RECORD_COUNT || !is_index_ambiguous(&mut cluster, name, 1), "false gap at name {index}");
+        let id = cluster.submit_delete(name);
+        cluster.wait_for_reply::<()>(id);
+        cluster.time = cluster.time.add_ms(2 * cluster.registry.limits.reclaim_delay_ms);
+        cluster.drain_work();
+        assert!(cluster.count_keys(0, 0x74..0x75) <= MAX_RECORD_COUNT + 4, "too many records after name {index}");
+    }
+    for (index, name) in names.iter().enumerate().step_by(5) {
+        cluster.deploy_services(std::slice::from_ref(name), wasm, ());
+        if index % 2 == 0 {
+            cluster.move_service(name, 1);
+        }
+        assert_eq!([0, 1, 2].map(|index| is_index_ambiguous(&mut cluster, name, index)), [false, true, false]);
+    }
+    cluster.verify_replay(1);
+}
+
 /// The reply of an update can contain an index.
 #[test]
 fn index_of_a_service_that_had_no_subscriber_is_ambiguous_after_its_deletion() {
