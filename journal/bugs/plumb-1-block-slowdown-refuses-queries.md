@@ -16,11 +16,4 @@ A block counted as full relative to the divided budget, so a load that could not
 
 ## query-shares: open
 
-The budget of a block holds four queries of `max_query_fuel`. So four services with such queries use up the second pass, as in version 4, and a neighbour that follows them in the order of the block is refused.
-`long_queries_of_five_services_displace_no_query_of_a_neighbour` is the expected failure. None of these was built:
-
-| Option | What stands in the way |
-|---|---|
-| Ordering the second pass by the recent usage of each service | A replay skips public queries, so their usage cannot enter the state |
-| A pass between the two, for one query per service | Only a run shows that a query is long. A quarter of the budget covers 8 runs of an eighth of `max_query_fuel`, so 8 services would still use it up |
-| Rotating the order by the height | A neighbour of n such services would be served in about 4 of n blocks |
+Long queries at four services could still use up a block: [query-shares](query-shares-long-queries-displace-neighbour.md).

@@ -198,7 +198,7 @@ impl<'a> TransactionState<'a> {
     /// Applies the `limits` of a query, except for the fuel of its guest.
     pub fn set_query_limits(&mut self, limits: QueryLimits) {
         self.max_read_count = limits.read_count;
-        self.max_search_count = if limits.is_first_pass { limits.fuel / TOMBSTONE_SEARCH_FUEL } else { u64::MAX };
+        self.max_search_count = if limits.is_reduced { limits.fuel / TOMBSTONE_SEARCH_FUEL } else { u64::MAX };
     }
 }
 

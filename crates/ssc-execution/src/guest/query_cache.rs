@@ -40,8 +40,8 @@ pub struct QueryResult {
 /// What a query and its hook may each use.
 #[derive(Clone, Copy, Default)]
 pub struct QueryLimits {
-    /// Whether a query that exceeds them is deferred.
-    pub is_first_pass: bool,
+    /// Whether they are below those of `Limits`, so that a query that exceeds them is deferred or refused.
+    pub is_reduced: bool,
     pub fuel: u64,
     pub read_count: u64,
 }
@@ -49,8 +49,8 @@ pub struct QueryLimits {
 impl QueryLimits {
     /// Returns whether a query that replies within `other` has the same result within these limits.
     fn contains_limits(self, other: Self) -> bool {
-        let Self { is_first_pass, fuel, read_count } = other;
-        (is_first_pass || !self.is_first_pass) && fuel <= self.fuel && read_count <= self.read_count
+        let Self { is_reduced, fuel, read_count } = other;
+        (is_reduced || !self.is_reduced) && fuel <= self.fuel && read_count <= self.read_count
     }
 }
 

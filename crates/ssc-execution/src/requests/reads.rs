@@ -2,8 +2,11 @@
 //!
 //! Reads have their own fuel budget and share the block's reply bytes. So that no service can use up either, the first
 //! pass gives each query a small fuel limit and each service a part of the budget. The second pass runs the deferred
-//! queries with the full limit, and gives each service a part of the budget for those that need it. A read that finds
-//! no budget is answered as overloaded. A query whose module is not resident is deferred, and pays for the load.
+//! queries with the full limit, and gives each service a part of the budget for those that need it. A query whose module is
+//! not resident is deferred, and pays for the load.
+//!
+//! A few services can use up both passes. So a third one divides a reserve equally among the services with refused queries,
+//! and limits each query to that share. A read that finds no budget there is answered as overloaded.
 //!
 //! While storage reads have a [charge](crate::resources::disk_meter), the first pass also divides the reads that half of its budget
 //! covers equally among the queries, so those that read much displace none that read little.
@@ -11,12 +14,13 @@
 mod plan;
 
 use std::borrow::BorrowMut;
+use std::collections::BTreeSet;
 
 pub use plan::{QueriedService, Read, ReadPlan, plan_reads};
 use smallvec::SmallVec;
 use ssc_runtime::{DevicePolicy, End, Entry, Method, MethodKind, Module};
 use ssc_types::{
-    Action, CallOutcome, Caller, Digest, FailureReason, Inspection, MethodCall, RejectionReason, Request,
+    Action, CallOutcome, Caller, Digest, FailureReason, Inspection, Limits, MethodCall, RejectionReason, Request,
     RequestOutcome, StateError, SubscriptionRequest, UnknownReason, prefetch_value,
 };
 
@@ -44,6 +48,8 @@ const SHORT_QUERY_DIVISOR: u64 = 32;
 const SHORT_QUERY_READ_COUNTS: (u64, u64) = (2, 8);
 /// The part of one service is the block's fuel or reply bytes divided by this.
 const SERVICE_SHARE_DIVISOR: u64 = 8;
+/// The reserve of the third pass is `max_block_fuel` divided by this.
+const RESERVE_DIVISOR: u64 = 4;
 /// A grant with up to this many events counts as a query of its service, so the backlogs of others do not displace it.
 const MAX_SHORT_BACKLOG_LENGTH: u64 = 16;
 
@@ -53,13 +59,26 @@ struct QueryUsage {
     fuel: u64,
     /// The fuel of those that exceed the limit of the first pass.
     long_query_fuel: u64,
+    /// The unused part of its share in the third pass.
+    reserved_fuel: u64,
     reply_bytes: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum PassKind {
+    #[default]
+    Short,
+    Long,
+    Reserve,
 }
 
 #[derive(Default)]
 struct QueryPass {
+    kind: PassKind,
     limits: QueryLimits,
-    /// In the second pass, the read limit of the first, if it had one.
+    /// The fuel of the block at which the budget of the pass ends.
+    max_fuel: u64,
+    /// After the first pass, its read limit, if it had one.
     loaded_read_count: Option<u64>,
     /// The size of the replies of the block from which no read is answered.
     max_reply_bytes: u64,
@@ -71,13 +90,8 @@ struct QueryPass {
 }
 
 impl QueryPass {
-    /// Returns the fuel of the block from which the pass starts no query.
-    fn get_max_fuel(&self, context: &BlockContext) -> u64 {
-        context.limits.max_block_fuel.div_ceil(if self.limits.is_first_pass { 2 } else { 1 })
-    }
-
     fn has_reply_budget(&self, context: &BlockContext, service_index: usize) -> bool {
-        !self.limits.is_first_pass
+        self.kind == PassKind::Long
             || self.services[service_index].usage.reply_bytes
                 <= context.limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR
     }
@@ -85,13 +99,52 @@ impl QueryPass {
     fn has_fuel_budget(&self, context: &BlockContext, service_index: usize) -> bool {
         let (usage, share_fuel) =
             (&self.services[service_index].usage, context.limits.max_block_fuel / SERVICE_SHARE_DIVISOR);
-        let has_block_fuel = context.output.statistics.query_fuel_used < self.get_max_fuel(context);
-        if self.limits.is_first_pass {
-            has_block_fuel && usage.fuel <= share_fuel
-        } else {
+        let has_block_fuel = context.output.statistics.query_fuel_used < self.max_fuel;
+        match self.kind {
+            PassKind::Short => has_block_fuel && usage.fuel <= share_fuel,
             // The first pass can exceed its half by one query, which must not leave the second pass without a budget.
-            (has_block_fuel || !self.has_run_deferred_query) && usage.long_query_fuel <= share_fuel
+            PassKind::Long => (has_block_fuel || !self.has_run_deferred_query) && usage.long_query_fuel <= share_fuel,
+            PassKind::Reserve => usage.reserved_fuel > 0,
         }
+    }
+
+    /// Begins the third pass, and divides its reserve among the services of the `refused_reads` that have not had their part of the second.
+    fn start_reserve_pass(&mut self, context: &BlockContext, refused_reads: &[&mut Read]) {
+        let Limits { max_block_fuel, max_query_fuel, .. } = *context.limits;
+        let (reserve_fuel, part_fuel) = (max_block_fuel / RESERVE_DIVISOR, max_block_fuel / SERVICE_SHARE_DIVISOR);
+        let queries = refused_reads.iter().filter(|read| !read.request.action.is_subscription());
+        let indices = queries.filter_map(|read| read.service_index);
+        let indices =
+            BTreeSet::from_iter(indices.filter(|index| self.services[*index].usage.long_query_fuel <= part_fuel));
+        let share_fuel = (reserve_fuel / indices.len().max(1) as u64).min(part_fuel);
+        // A smaller share would mostly repeat the failures of the first pass.
+        if share_fuel > max_query_fuel / SHORT_QUERY_DIVISOR {
+            indices.into_iter().for_each(|index| self.services[index].usage.reserved_fuel = share_fuel);
+        }
+        let read_count = share_fuel.checked_div(context.compute_read_fuel(1)).unwrap_or(u64::MAX);
+        self.limits = QueryLimits { is_reduced: true, fuel: share_fuel.min(max_query_fuel), read_count };
+        (self.kind, self.max_fuel) = (PassKind::Reserve, context.output.statistics.query_fuel_used + reserve_fuel);
+    }
+
+    /// Answers those of `reads` for which the pass has a budget, and returns the others.
+    fn answer_deferred_reads<'a, 'b>(
+        &mut self,
+        context: &mut BlockContext,
+        speculator: &mut Speculator,
+        mut reads: Vec<&'a mut Read<'b>>,
+    ) -> Result<Vec<&'a mut Read<'b>>, ExecutionError> {
+        let mut refused_count = 0;
+        for index in 0..reads.len() {
+            self.overlap_queries(context, speculator, &mut reads[index..])?;
+            if !answer_read(context, reads[index], self)? {
+                // The result of a worker may exceed the limits of the next pass.
+                (reads[index].speculation, reads[index].has_overlapped) = (None, false);
+                reads.swap(refused_count, index);
+                refused_count += 1;
+            }
+        }
+        reads.truncate(refused_count);
+        Ok(reads)
     }
 
     /// Returns whether answering `read` now would run its guest on this thread, although a worker could.
@@ -122,7 +175,7 @@ impl QueryPass {
         };
         if is_selected(reads[0].borrow()) {
             let reads = Vec::from_iter(reads.iter_mut().map(BorrowMut::borrow_mut).filter(|read| is_selected(read)));
-            let max_fuel = self.get_max_fuel(context).saturating_sub(context.output.statistics.query_fuel_used);
+            let max_fuel = self.max_fuel.saturating_sub(context.output.statistics.query_fuel_used);
             // The service of the previous query returns its rows.
             context.state.service_states.flush_writes(context.tree)?;
             speculator.overlap_queries(
@@ -153,7 +206,7 @@ pub fn answer_reads(
     let read_count = (context.limits.max_block_fuel / 4).checked_div(context.compute_read_fuel(sharing_count));
     let read_count = read_count.map(|count| count.clamp(SHORT_QUERY_READ_COUNTS.0, SHORT_QUERY_READ_COUNTS.1));
     let limits = QueryLimits {
-        is_first_pass: true,
+        is_reduced: true,
         fuel: context.limits.max_query_fuel / SHORT_QUERY_DIVISOR,
         read_count: read_count.unwrap_or(u64::MAX),
     };
@@ -163,7 +216,8 @@ pub fn answer_reads(
     let max_reply_bytes =
         context.limits.max_block_reply_bytes.max(context.output.replies.get_bytes() + half_bytes.min(1 << 20));
     let ReadPlan { mut reads, services, shared_outcomes, .. } = plan;
-    let mut pass = QueryPass { limits, max_reply_bytes, services, shared_outcomes, ..QueryPass::default() };
+    let max_fuel = context.limits.max_block_fuel.div_ceil(2);
+    let mut pass = QueryPass { limits, max_fuel, max_reply_bytes, services, shared_outcomes, ..QueryPass::default() };
     let (mut unanswered, mut remaining) = (&mut reads[..], Vec::new());
     for index in 0..unanswered.len() {
         if index.is_multiple_of(PREFETCHED_SERVICE_COUNT) {
@@ -184,13 +238,12 @@ pub fn answer_reads(
             remaining.push(read);
         }
     }
-    pass.limits = QueryLimits { is_first_pass: false, fuel: context.limits.max_query_fuel, read_count: u64::MAX };
-    pass.loaded_read_count = read_count;
-    for index in 0..remaining.len() {
-        pass.overlap_queries(context, speculator, &mut remaining[index..])?;
-        if !answer_read(context, remaining[index], &mut pass)? {
-            context.answer_overloaded(&remaining[index].origin);
-        }
+    pass.limits = QueryLimits { is_reduced: false, fuel: context.limits.max_query_fuel, read_count: u64::MAX };
+    (pass.kind, pass.max_fuel, pass.loaded_read_count) = (PassKind::Long, context.limits.max_block_fuel, read_count);
+    let refused_reads = pass.answer_deferred_reads(context, speculator, remaining)?;
+    pass.start_reserve_pass(context, &refused_reads);
+    for read in pass.answer_deferred_reads(context, speculator, refused_reads)? {
+        context.answer_overloaded(&read.origin);
     }
     context.output.min_read_fuel = 0;
     Ok(context.state.service_states.flush_writes(context.tree)?)
@@ -262,7 +315,7 @@ fn answer_read(context: &mut BlockContext, read: &mut Read, pass: &mut QueryPass
             };
             context.output.replies.push_reply(origin, RequestOutcome::Completed(outcome));
         }
-        _ if pass.limits.is_first_pass => return Ok(false),
+        _ if pass.kind != PassKind::Long => return Ok(false),
         Action::Inspect(_) if context.output.statistics.query_fuel_used >= context.limits.max_block_fuel => {
             return Ok(false);
         }
@@ -312,12 +365,12 @@ fn evaluate_subscription(
     let end_index = pass.services[service_index].record.as_ref().map_or(0, |service| service.events.next_index);
     let has_long_backlog =
         subscription.start_index.is_some_and(|index| end_index.saturating_sub(index) > MAX_SHORT_BACKLOG_LENGTH);
-    let uses_shared_budget = has_long_backlog || !pass.limits.is_first_pass;
+    let is_first_pass = pass.kind == PassKind::Short;
+    let uses_shared_budget = has_long_backlog || !is_first_pass;
     let (limits, usage) = (context.limits, &pass.grant_usage);
-    let is_exhausted = usage.fuel
-        > limits.max_block_fuel / if pass.limits.is_first_pass { SERVICE_SHARE_DIVISOR } else { 2 }
-        || (pass.limits.is_first_pass && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR);
-    if uses_shared_budget && is_exhausted {
+    let is_exhausted = usage.fuel > limits.max_block_fuel / if is_first_pass { SERVICE_SHARE_DIVISOR } else { 2 }
+        || (is_first_pass && usage.reply_bytes > limits.max_block_reply_bytes / SERVICE_SHARE_DIVISOR);
+    if pass.kind == PassKind::Reserve || (uses_shared_budget && is_exhausted) {
         return Ok(None);
     }
     let Some((authorization, _)) = evaluate_query(context, read, &subscription.authorization, pass)? else {
@@ -354,7 +407,7 @@ fn evaluate_query(
     if !pass.has_fuel_budget(context, service_index) {
         return Ok(None);
     }
-    pass.has_run_deferred_query = !pass.limits.is_first_pass;
+    pass.has_run_deferred_query = pass.kind == PassKind::Long;
     let QueriedService { record, usage } = &mut pass.services[service_index];
     let Some(QueryResult { outcome, digest, cost }) = run_query(context, (read, call), record.as_ref(), pass.limits)?
     else {
@@ -369,10 +422,12 @@ fn evaluate_query(
     context.output.load_sample.observe_entry(context.time, &call.service, fuel);
     usage.fuel += fuel;
     usage.reply_bytes += outcome_bytes;
-    usage.long_query_fuel += if !pass.limits.is_first_pass && cost.fuel > short_query_fuel { fuel } else { 0 };
-    if pass.limits.is_first_pass
+    usage.long_query_fuel += if pass.kind == PassKind::Long && cost.fuel > short_query_fuel { fuel } else { 0 };
+    usage.reserved_fuel = usage.reserved_fuel.saturating_sub(fuel);
+    if pass.limits.is_reduced
         && matches!(&outcome, CallOutcome::Failed(failure) if failure.reason == FailureReason::OutOfFuel)
     {
+        usage.reserved_fuel = 0;
         return Ok(None);
     }
     if let Some(index) = read.shared_index {
@@ -393,7 +448,7 @@ fn run_query(
     };
     let load_fuel = match context.state.counters.resident_modules.is_resident(service.module_id) {
         true => 0,
-        false if !limits.is_first_pass => context.make_module_resident(service.module_id)?,
+        false if !limits.is_reduced => context.make_module_resident(service.module_id)?,
         false => return Ok(None),
     };
     let reused = match read.speculation.take() {
@@ -449,8 +504,8 @@ fn run_resident_query(
             return Ok(QueryResult::new(build_rejection(RejectionReason::NoSuchMethod, message), cost));
         }
     };
-    // A replay skips public queries, and a query or hook that runs out of the fuel of the first pass runs again.
-    let is_deferred = limits.is_first_pass && matches!(end, End::Failed { reason: FailureReason::OutOfFuel, .. });
+    // A replay skips public queries, and a query or hook that exceeds reduced limits has no outcome yet.
+    let is_deferred = limits.is_reduced && matches!(end, End::Failed { reason: FailureReason::OutOfFuel, .. });
     if !is_public && !is_deferred {
         let log = std::mem::take(&mut transaction.effects.log);
         context.output.statistics.query_fuel_used += context.append_read_log(service.id, log, &end)?;

@@ -23,6 +23,7 @@ mod moves;
 mod preload;
 mod program;
 mod query_cache;
+mod query_shares;
 mod random;
 mod read_errors;
 mod record_layouts;

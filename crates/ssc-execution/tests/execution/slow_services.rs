@@ -179,10 +179,15 @@ fn slow_queries_of_three_services_displace_no_query_of_a_neighbour() {
     assert_eq!(count_displaced_queries(3), 0);
 }
 
+#[test]
+fn long_queries_of_five_services_displace_no_query_of_a_neighbour() {
+    assert_eq!(count_displaced_queries(5), 0);
+}
+
 /// The expected failure of query-shares.
 #[test]
 #[should_panic(expected = "queries of the neighbour are refused")]
-fn long_queries_of_five_services_displace_no_query_of_a_neighbour() {
-    let refused_count = count_displaced_queries(5);
+fn long_queries_of_twelve_services_displace_no_query_within_an_equal_share() {
+    let refused_count = count_displaced_queries(12);
     assert!(refused_count == 0, "{refused_count} queries of the neighbour are refused");
 }

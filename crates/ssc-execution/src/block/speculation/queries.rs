@@ -176,7 +176,7 @@ impl Worker<'_> {
             _ if !effects.log.is_empty() || effects.has_read_record.get() => return None,
             End::Replied { value, .. } => CallOutcome::Replied(value),
             // Any other failure is appended to the log of the service.
-            End::Failed { reason: reason @ FailureReason::OutOfFuel, message } if limits.is_first_pass => {
+            End::Failed { reason: reason @ FailureReason::OutOfFuel, message } if limits.is_reduced => {
                 build_failure(reason, false, message)
             }
             _ => return None,
