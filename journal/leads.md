@@ -38,7 +38,7 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | The idle balancer reports a load ratio of 60; `ssc cluster grow` ignores `--base-port` | Confirmed and fixed: [the balancer](bugs/idle-balancer-reports-a-load-ratio.md), [the growth](bugs/growth-ignores-base-port.md) |
 | The build command in `experiments/rolling-upgrade/README.md` does not enable the test release | Fixed: it names `-p ssc-execution` |
 | A repeated first HTTP query gives status 200 with a cut body | Confirmed and [fixed](bugs/lead-repeated-query-cuts-a-small-body.md) |
-| The gateway repeats refusals for fuel 16 times per GET | Confirmed, and left. At 1,000 expensive GETs/s, 92% got 503 after 2.5 s, and the gateway used 0.6 cores instead of 0.07. A neighbour had no failure, and a p99 of 80 instead of 47 ms. A refusal does not name its budget. Charging the repetitions to the rate limit would refuse the other requests of a page with many images |
+| The gateway repeats refusals for fuel 16 times per GET | Confirmed, and left. At 1,000 expensive GETs/s, 92% got 503 after 2.5 s, and the gateway used 0.6 cores, against 0.07 for GETs that fail at once. A neighbour had no failure, and a p99 of 80 against 47 ms. A refusal does not name its budget. Charging the repetitions to the rate limit would refuse the other requests of a page with many images |
 | A route search near its deadline is cached for other operations | Confirmed with mock groups and [fixed](bugs/lead-hurried-route-search-is-reused.md) |
 | `prepare_update` in a new client checks no route | Confirmed with mock groups: it signs for a former group that is down, and `submit` fails. The function is synchronous, and sends nothing. The manual now stores requests with `run_update`, which reached the host |
 | A lookup by another device reports an effectless `StorageFull` as withheld | Fixed earlier: [courier-2](bugs/courier-2-lookup-withholds-storage-full.md) |
