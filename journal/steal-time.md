@@ -74,3 +74,8 @@ The guess was that members vote early and then sign late, because their executio
 
 The [pause](pacing.md) is for crowded hosts, whose threads wait 2.6 times as long as they run. These leaders waited 0.7 to 1.0 times as long, and paused for 5 ms at 5x. The pause now starts at a ratio of 1.0 instead of 0.6, and
 is full at 1.6 as before. That threshold itself was not run on either kind of host.
+
+## The expected failure
+
+In `more_than_f_followers_with_much_steal_time_keep_the_objective`, followers lose 60% of their time in stalls of 8 to 80 ms. With two of 7 the p99 is 163 ms, and with three it is 265 ms.
+Each quorum then has one of them, so no choice of leader, carriers or signers avoids it.

@@ -29,6 +29,8 @@ pub enum GrayCase {
     PacketLoss(usize, f64),
     /// The leader loses a quarter of its time in stalls of up to 4 ms, which its host reports as steal time.
     Steal,
+    /// This many followers lose 60% of their time in stalls of 8 to 80 ms, which their hosts report as steal time.
+    FollowerSteal(usize),
     /// The leader and its successor are paused.
     PausedMembers,
     /// One member, another every 6 s, stalls as in [`Self::SlowCpu`] for 20% of the time. The others stall for 4 to 40 ms at
@@ -77,6 +79,7 @@ impl Simulation {
                 let (fraction, max_stall_ms) = match (case, faulty_members.contains(&index)) {
                     (GrayCase::SlowCpu(_, fraction), true) => (fraction, 200),
                     (GrayCase::Steal, true) => (0.25, 4u64),
+                    (GrayCase::FollowerSteal(_), true) => (0.6, 80),
                     (GrayCase::NoisyHosts, true) => (0.2, 200),
                     (GrayCase::NoisyHosts, false) => (0.02, 40),
                     _ => continue,
@@ -89,7 +92,8 @@ impl Simulation {
                     steal_times[index] += stall;
                 }
             }
-            if tick % TICKS_PER_STEAL_SAMPLE == 0 && matches!(case, GrayCase::Steal | GrayCase::NoisyHosts) {
+            let reports_steal = matches!(case, GrayCase::Steal | GrayCase::FollowerSteal(_) | GrayCase::NoisyHosts);
+            if tick % TICKS_PER_STEAL_SAMPLE == 0 && reports_steal {
                 let duration = TICKS_PER_STEAL_SAMPLE * TICK_INTERVAL;
                 for (process, steal_time) in self.processes.iter_mut().zip(&mut steal_times) {
                     let replica = &mut process.running.as_mut().expect("no process of a gray case stops").replica;
@@ -120,27 +124,28 @@ impl Simulation {
         Ok(GrayFigures { latencies, view_change_count, view_change_delays })
     }
 
-    /// Returns the faulty member of each group.
+    /// Returns the faulty members of each group.
     fn start_gray_fault(&mut self, case: GrayCase, random: &mut Random) -> Vec<ProcessIndex> {
         let start_fault = |group| {
             let members = self.list_group_processes(GroupId(group));
             let leader = self.get_status(members[0]).map_or(0, |status| usize::from(status.leader));
             let get_member = |offset| members[(leader + offset) % members.len()];
             match case {
-                GrayCase::SlowCpu(offset, _) => get_member(offset),
-                GrayCase::Steal => get_member(0),
+                GrayCase::SlowCpu(offset, _) => vec![get_member(offset)],
+                GrayCase::Steal => vec![get_member(0)],
+                GrayCase::FollowerSteal(count) => (1..=count).map(get_member).collect(),
                 GrayCase::PacketLoss(offset, fraction) => {
                     self.processes[get_member(offset)].loss_fraction = fraction;
-                    get_member(offset)
+                    vec![get_member(offset)]
                 }
                 GrayCase::PausedMembers => {
                     (0..2).for_each(|offset| self.processes[get_member(offset)].is_paused = true);
-                    get_member(0)
+                    vec![get_member(0)]
                 }
-                GrayCase::NoisyHosts => random.draw_item(&members),
+                GrayCase::NoisyHosts => vec![random.draw_item(&members)],
             }
         };
-        (0..GROUP_SIZES.len() as u16).map(start_fault).collect()
+        (0..GROUP_SIZES.len() as u16).flat_map(start_fault).collect()
     }
 
     pub(crate) fn sum_views(&self) -> u64 {

@@ -45,6 +45,18 @@ fn f_paused_members_are_avoided() {
     check_case(GrayCase::PausedMembers, 2);
 }
 
+#[test]
+fn f_followers_with_much_steal_time_are_avoided() {
+    check_case(GrayCase::FollowerSteal(2), 0);
+}
+
+/// The expected failure of steal-time: each quorum has one of the three followers. The test above is the control.
+#[test]
+#[should_panic(expected = "FollowerSteal(3): the p99 is")]
+fn more_than_f_followers_with_much_steal_time_keep_the_objective() {
+    check_case(GrayCase::FollowerSteal(3), 0);
+}
+
 /// The expected failure of first-stalls. The tests above, whose slow member stays the same, are the control.
 #[test]
 #[should_panic(expected = "the first stalls delay")]
