@@ -52,3 +52,5 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | A shared grant request uses the flow of its first subscriber | True, but no effect was reproduced. Beside an address with 90 MB/s of requests and the same subscription, none of 600 failed, and the latency was that of the control. The heavy address had no subscription refused either |
 | `WaitLog` counts verification as waiting | Confirmed and [fixed](bugs/lead-verification-counts-as-withholding.md) |
 | Slow readers are each charged for a shared chunk | True, and left. Beside 1,000 readers of 40 KB/s with batches of 256 KB, none of 140 downloads was refused. The gateway closed 302 of those streams at 181 MiB of memory, and none of 200. They read slower than their service emits, and can resume |
+| A member that was absent before a restart of all members gets no idle time | Confirmed and [fixed](bugs/lead-absence-before-restart-earns-no-idle-time.md) |
+| A drain took 63.7 s beside a slow member, perhaps because one that defers its verification does not count as a voter | That cause was not seen. In a saturated group of 4, six drains took 0.4 to 1.9 s beside a member whose reads took up to 10% longer, at lags of up to 6 blocks. With 20 or 50%, all six waited until their timeout, and named its phase `catching_up` or `syncing`. That is intended: without the drained member, the group would [stall for that lag](paused-members.md#what-stands-in-the-way) |

@@ -23,6 +23,7 @@ restart of all members nobody has the checkpoint.
 
 **The idle time.** A member that catches up says so with its height. While its lag keeps reaching new minima, each peer waits for half of the execution time after each block, out of a credit.
 That is twice the execution time during the member's silence. The first version had no more, and the test showed that a restart replays blocks from before the absence. So each connection adds 5 s, except [after a restart of all members](restart-time.md).
+There, [the blocks that a member lacks](bugs/lead-absence-before-restart-earns-no-idle-time.md) count instead.
 
 ## Cost
 
@@ -43,6 +44,7 @@ With equal disks that limit the group, the member then kept the lag of one check
 is spent only while the disk has no work. At any other time it would only replace a wait.
 
 **The target of 15 s is missed with reads.** The sync took 9 s, and the member then executed more slowly than the group until its cache was warm, for about 10 s.
+That slow replay could also [start the next sync](bugs/cold-return-repeats-sync.md). `a_member_serves_within_15_s_after_an_absence_of_30_s` is the expected failure: it takes 5 s with a warm cache, and 24 s if 150 blocks take twice as long.
 
 `ssc status` names the phase, and both rates once a sync or a replay has lost ground for 20 s. It does not say whether the processor, the disk or the link is the cause.
 A state of many gigabytes was not run.

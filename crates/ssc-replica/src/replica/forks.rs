@@ -333,6 +333,9 @@ impl Replica {
         if peer.member >= JOINING_MEMBER_OFFSET {
             self.add_group_peer(now, peer.member);
         } else {
+            let height = tip.certified.map_or(0, |(block, _)| block.rank.height);
+            let missed_count = self.catch_up.start_height.saturating_sub(height);
+            self.idle_time.observe_missed_blocks(now.monotonic, peer.member, missed_count);
             self.add_member_connection(now, peer);
         }
     }

@@ -37,7 +37,7 @@ impl Replica {
     pub(super) fn add_member_connection(&mut self, now: Now, peer: ReplicaId) {
         self.exchange.handle_peer_connected(now, peer);
         self.outbox.set_connected(peer.member, true);
-        // After a restart of all members, none has missed a block, and the group needs its time for the backlog.
+        // After a restart of all members, each replays its log, and the group needs its time for the backlog.
         if self.availability.is_serving {
             self.idle_time.observe_connection(now.monotonic, peer.member);
         }

@@ -29,6 +29,9 @@ impl Replica {
             return self.idle_time.observe_execution(now.monotonic, duration, peers);
         };
         meter.observe_execution(duration);
+        meter.observe_certified_height(
+            self.consensus.get_highest_certificate().map_or(0, |newest| newest.header.height),
+        );
         if let Some(height) = self.get_applied_height().filter(|_| now.monotonic >= self.catch_up.next_report_time) {
             self.catch_up.next_report_time = now.monotonic + REPORT_INTERVAL;
             self.outbox.broadcast(&PeerMessage::CatchingUp(height));

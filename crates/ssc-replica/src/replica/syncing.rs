@@ -25,6 +25,7 @@ use crate::config::ReplicaConfig;
 use crate::dissemination::message::PeerMessage;
 use crate::error::ReplicaError;
 use crate::pipeline::{Command, Pipeline, SyncLease};
+use crate::sync::catch_up::ReplayMeter;
 
 /// How long a repair may take before a newer checkpoint is fetched, because peers may have compacted the file away.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
@@ -364,7 +365,7 @@ impl Replica {
         }
         self.catch_up.trial_deadline = None;
         if was_syncing {
-            self.catch_up.replay_meter = None;
+            self.catch_up.replay_meter = Some(ReplayMeter::after_sync());
             self.log.skip_to(checkpoint.height);
         }
         self.window.remove_through(checkpoint.height);

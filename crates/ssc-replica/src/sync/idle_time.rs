@@ -5,6 +5,8 @@
 //! **Invariants.** A replica idles for at most a third of its time, and only while a member gains on it or has just returned. For each member, it idles
 //! for at most [`CREDIT_FACTOR`] times the execution time that this member has missed, plus [`RESTART_CREDIT`] per
 //! connection that it makes while the replica serves. So a member that is merely slower gets none.
+//!
+//! A restart loses the credits. So each block that a member has missed before the start of this replica counts like one of the next blocks.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,7 +28,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A member loses its credit once it has neither missed a block nor reduced its lag for this long.
 const GAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Its lag may grow while its caches are cold. So that timeout starts only after the execution time that it has missed, up to this.
-const MAX_WARM_UP_DURATION: Duration = Duration::from_secs(25);
+pub(crate) const MAX_WARM_UP_DURATION: Duration = Duration::from_secs(25);
 
 #[derive(Default)]
 struct MemberLag {
@@ -38,6 +40,8 @@ struct MemberLag {
     /// The end of the warm-up after its last absence, or when it last reduced that number.
     gain_time: MonotonicTime,
     credit: Duration,
+    /// The blocks that it has missed before the start of this replica, and that `credit` does not include yet.
+    missed_block_count: Height,
 }
 
 #[derive(Default)]
@@ -54,6 +58,15 @@ impl IdleTime {
         let entry = self.members.entry(member).or_default();
         (entry.credit, entry.min_lag, entry.gain_time) =
             (entry.credit + RESTART_CREDIT, None, entry.gain_time.max(now));
+    }
+
+    /// Records that `member` lacks `block_count` of the blocks that this replica had at its start.
+    pub fn observe_missed_blocks(&mut self, now: MonotonicTime, member: MemberIndex, block_count: Height) {
+        if block_count > 0 {
+            let entry = self.members.entry(member).or_default();
+            (entry.missed_block_count, entry.min_lag, entry.gain_time) =
+                (block_count, None, now + MAX_WARM_UP_DURATION);
+        }
     }
 
     /// Records that `member` has a state and executes blocks.
@@ -94,7 +107,11 @@ impl IdleTime {
         for peer in peers {
             let entry = self.members.entry(peer).or_default();
             if now > entry.gain_time + GAIN_TIMEOUT {
-                entry.credit = Duration::ZERO;
+                (entry.credit, entry.missed_block_count) = (Duration::ZERO, 0);
+            }
+            if entry.missed_block_count > 0 {
+                entry.missed_block_count -= 1;
+                entry.credit += CREDIT_FACTOR * duration;
             }
             if !is_recent(entry.report_time) {
                 entry.credit += CREDIT_FACTOR * duration;
@@ -157,6 +174,22 @@ mod tests {
                 absence += if kind == 0 { now - start_time } else { Duration::ZERO };
                 assert!(total <= now / 3 && total <= CREDIT_FACTOR * absence, "seed {seed}: {total:?} of {now:?}");
             }
+        }
+    }
+
+    #[test]
+    fn blocks_missed_before_the_start_earn_bounded_idle_time_only_while_the_member_gains() {
+        let max_warm_up_total = (MAX_WARM_UP_DURATION + GAIN_TIMEOUT) / 3;
+        for (block_count, gain, expected_total) in
+            [(0, 1, Duration::ZERO), (150, 1, Duration::from_secs(15)), (Height::MAX, 0, max_warm_up_total)]
+        {
+            let (mut idle_time, mut now, mut lag) = (IdleTime::default(), Duration::ZERO, Height::MAX);
+            idle_time.observe_missed_blocks(now, 1, block_count);
+            let total = run_blocks(&mut idle_time, &mut now, Duration::from_secs(100), |idle_time, now| {
+                lag -= gain;
+                idle_time.observe_catch_up(now, 1, lag);
+            });
+            assert!(total.abs_diff(expected_total).as_millis() < 100, "{block_count} blocks: {total:?}");
         }
     }
 

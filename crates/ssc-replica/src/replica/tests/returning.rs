@@ -2,6 +2,7 @@
 
 use super::catch_up::{ISOLATE_MEMBER, LAGGING_MEMBER, Load};
 use super::*;
+use crate::sync::catch_up::ReplayMeter;
 
 const BLOCK_DURATION: Duration = Duration::from_millis(50);
 const LOAD: Load = Load { interval: Duration::from_millis(10), argument_bytes: 0 };
@@ -14,6 +15,20 @@ impl Group {
             self.run_load_step(LOAD);
         }
         self.get_height(0) - height
+    }
+
+    fn restart_all_members(&mut self) {
+        self.running_executions.clear();
+        (0..4).for_each(|index| self.reopen_replica(index));
+        for (index, peer) in (0..16).map(|pair| (pair / 4, pair % 4)).filter(|(index, peer)| index != peer) {
+            let now = self.get_now();
+            self.replicas[index].handle_peer_connected(now, build_id(peer));
+        }
+    }
+
+    fn has_lagging_member_caught_up(&self) -> bool {
+        self.replicas[LAGGING_MEMBER].availability.is_serving
+            && self.get_height(LAGGING_MEMBER) + 5 >= self.get_height(0)
     }
 }
 
@@ -49,17 +64,72 @@ fn after_a_restart_of_all_members_a_slower_replay_gets_no_idle_time() {
         let mut group = Group::start();
         group.execution_durations = [BLOCK_DURATION; 4];
         group.run_load(4 * SECOND);
-        group.running_executions.clear();
         group.execution_durations[LAGGING_MEMBER] = duration;
-        (0..4).for_each(|index| group.reopen_replica(index));
-        for (index, peer) in (0..16).map(|pair| (pair / 4, pair % 4)).filter(|(index, peer)| index != peer) {
-            let now = group.get_now();
-            group.replicas[index].handle_peer_connected(now, build_id(peer));
-        }
+        group.restart_all_members();
         assert!(group.run_until(5 * SECOND, |group| group.replicas[0].availability.is_serving));
         group.run_load(3 * SECOND)
     });
     assert!(block_counts[1] + 3 >= block_counts[0], "{block_counts:?}");
+}
+
+#[test]
+fn a_member_that_was_absent_before_a_restart_of_all_members_catches_up() {
+    let mut group = Group::start_with_limits(Limits { flush_log_bytes: 32 << 10, ..Limits::default() });
+    group.execution_durations = [BLOCK_DURATION; 4];
+    let block_count = group.run_load(4 * SECOND);
+    group.is_dropped = ISOLATE_MEMBER;
+    group.run_load(8 * SECOND);
+    group.is_dropped = |_, _, _| false;
+    group.restart_all_members();
+    // As for a large state, no sync replaces the replay.
+    group.replicas[LAGGING_MEMBER].catch_up.replay_meter = Some(ReplayMeter::after_trial(1000 * SECOND));
+    group.run_load(30 * SECOND);
+    let heights = [LAGGING_MEMBER, 0].map(|index| group.get_height(index));
+    assert!(group.has_lagging_member_caught_up(), "heights {heights:?}");
+    assert!(group.run_load(4 * SECOND) + 2 >= block_count, "the group still idles");
+}
+
+/// Returns the time until a member serves after an absence of 30 s, and the number of its syncs. Each sync empties its cache,
+/// which doubles the duration of the next `cold_block_count` blocks.
+fn measure_cold_return(cold_block_count: u32) -> (Duration, u32) {
+    let mut group = Group::start_with_limits(Limits { flush_log_bytes: 32 << 10, ..Limits::default() });
+    group.execution_durations = [BLOCK_DURATION; 4];
+    group.run_load(4 * SECOND);
+    group.is_dropped = ISOLATE_MEMBER;
+    group.run_load(30 * SECOND);
+    group.is_dropped = |_, _, _| false;
+    group.running_executions.retain(|(_, member, _)| *member != LAGGING_MEMBER);
+    group.restart_lagging_member();
+    let is_syncing = |group: &Group| group.replicas[LAGGING_MEMBER].state.get_sync_progress().is_some();
+    let (start_time, mut executed_count, mut sync_count) = (group.time, 0, 0);
+    while !group.has_lagging_member_caught_up() {
+        assert!(group.time < start_time + 60 * SECOND, "the member still lags after {sync_count} syncs");
+        group.execution_durations[LAGGING_MEMBER] = BLOCK_DURATION * (1 + u32::from(executed_count < cold_block_count));
+        let (height, was_syncing) = (group.get_height(LAGGING_MEMBER), is_syncing(&group));
+        group.run_load_step(LOAD);
+        executed_count += u32::from(group.get_height(LAGGING_MEMBER) > height);
+        if was_syncing && !is_syncing(&group) {
+            (executed_count, sync_count) = (0, sync_count + 1);
+        }
+    }
+    (group.time - start_time, sync_count)
+}
+
+#[test]
+fn a_cold_cache_after_a_sync_causes_no_further_sync() {
+    for cold_block_count in [100, 200] {
+        assert_eq!(measure_cold_return(cold_block_count).1, 1, "{cold_block_count} cold blocks");
+    }
+}
+
+/// The expected failure of cold-return. The member without cold blocks is the control.
+#[test]
+#[should_panic(expected = "with 150 cold blocks")]
+fn a_member_serves_within_15_s_after_an_absence_of_30_s() {
+    for cold_block_count in [0, 150] {
+        let (duration, _) = measure_cold_return(cold_block_count);
+        assert!(duration <= 15 * SECOND, "with {cold_block_count} cold blocks, the member serves after {duration:?}");
+    }
 }
 
 #[test]
