@@ -58,13 +58,31 @@ If another member becomes noisy every 6 s, the first stalls decide the p99, and 
 | 1, 1 | 156 / 186 / 302 | 7 |
 | 1, 2, at half the threshold | 156 / 186 / 302 | 12 |
 
-Only redundancy would hide a first stall: a second subscription per stream, and a second copy of each request. Neither is built.
+Only redundancy would hide a first stall: a second subscription per stream, and a second copy of each request. [Both were tried](#redundancy).
 `member_that_has_just_become_slow_delays_no_update` is the expected failure: 3 of its 800 updates exceed 250 ms. Copies would not hide the first stall of a leader, which lasts up to 200 ms in that
 model, as long as the failure detector waits. The table shows that reacting at the first excess already gains nothing more.
 
 Two more changes were not measured alone. A client forgot `Standby` after 2 s and then sent real requests for 20 ms, which is 1% of
 them; it now renews the report with a copy. And most packets end their burst, so only TCP's timeout detects their loss. It is now 28 ms instead
 of 200 ms on Linux 6.15 and later. A shorter one would also shorten delayed acknowledgements below a block interval, and add packets.
+
+## Redundancy
+
+[`redundancy.patch`](../experiments/slow-members/README.md) ran the 8 seeds of `measure_noisy_hosts`, on a later build than the tables above.
+
+| Variant | Of 6,400 updates, above 250 ms | p50 / p99 / slowest, ms | MB between replicas |
+|---|---|---|---|
+| **None** | 25 | 127 / 200 / 389 | 236 |
+| Each request goes to two members | 31 | 127 / 186 / 362 | 257 |
+| Two members pull each stream, from two servers | 43 | 130 / 216 / 410 | 291 |
+| A silent leader is suspected after 50 ms | 18 | 127 / 191 / 454 | 236 |
+| Two requests and two pullers | 24 | 129 / 186 / 362 | 311 |
+| Two requests and 50 ms | 19 | 126 / 186 / 472 | 258 |
+| All three | 1 | 128 / 181 / 256 | 312 |
+
+**Only all three together help,** because an update meets the stalled member in any of its roles. The expected failure then passes, and so do the other gray cases. But all traffic pays: 32% more bytes,
+and each request and slice is in two batches, so its signature is verified twice. That is throughput at saturation, for 0.4% of the updates on noisy hosts. So the patch is not applied.
+The shorter wait added no view change here. It did not run on crowded hosts or between distant sites.
 
 ## Gray failures
 

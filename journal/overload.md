@@ -87,6 +87,19 @@ refusal of the calls would hit the backlog of a stall.
 `calls_to_a_group_that_cannot_keep_up_wait_for_at_most_a_second` is the expected failure. At half of the needed speed, a call had waited for 5.0 s after 10 s: the refusals start when the oldest one has waited for 3 s,
 and the calls that were accepted by then need twice that. A rule that bounds the wait at 1 s must refuse after 1 s of such a slowdown. Until then it sees the same as in a [slow period](#slow-periods) of 1 to 3 s, which must refuse nothing.
 
+[`slow-destination.patch`](../experiments/overload/README.md) tries it. The source measures how fast the acknowledgements advance through its block times. Once they have been slow but steady for a while,
+it refuses calls above an age that gives a wait of 1 s at that speed. The execution harness sent 1,200 calls in 30 s. Waits are the longest in the first 20 s; in the last 10 s.
+
+| Rule | Wait at half of the speed, s | At a quarter | Calls refused in a stall of 1 s | In 2 s at half of the speed | In 4 s |
+|---|---|---|---|---|---|
+| **An age of 3 s** | 6.0; 6.0 | 12.0; 9.1 | 0 | 0 | 0 |
+| An age of 0.5 s | 1.0; 1.0 | 2.0; 2.0 | 23 | 39 | 78 |
+| Slow for 0.75 s | 1.1; 1.1 | 2.2; 1.2 | 0 | 40 | 79 |
+| Slow for 3 s | 3.0; 1.0 | 9.0; 1.1 | 0 | 0 | 43 |
+
+The speed does tell a stall from a slowdown, but not a short slowdown from a lasting one. The rules that come near 1 s refuse half of the calls of a slow period of 2 s. The last rule ends the repeated
+long waits, but keeps the first. It also refuses 43 calls in a slowdown of 4 s, where all are now served within 2.0 s. None is applied. They did not run on real processes, whose acknowledgements are less regular.
+
 ## Other workloads
 
 Three alternating runs, with and without the changes to admission, on a host with much steal time. They preceded the fix for slow disks. The hot group had 7 cores and 11 sources.

@@ -68,3 +68,18 @@ before the fault stalls its group for about its lag. Beyond 1.8 s requests are d
 
 `the_loss_of_a_member_does_not_stall_a_group_whose_slowest_member_lags` is the expected failure. A member whose blocks take 62.5 ms instead of 50 lags by 38 blocks after 10 s, and the stall is 2.5 s, which is
 38 times 62.5 ms plus three blocks. So no timeout is left in it. Only a group that follows that member beforehand avoids it, which here would cost a fifth of its throughput, and let one faulty member throttle it.
+
+## Following the slowest member
+
+[`follow-lagging-member.patch`](../experiments/slow-members/README.md) leaves idle time after each block while any member reports a lag. In the harness of the expected failure, cells are the blocks in the
+10 s before the loss, and the stall in s. A column is the duration of the slowest member's blocks.
+
+| Most idle time, in % of the execution time | 100% | 110% | 125% | 190% | 400% |
+|---|---|---|---|---|---|
+| **None** | 199; 0.16 | 199; 1.1 | 197; 2.5 | 197; 9.0 | 197; 30 |
+| 25 | 199; 0.16 | 185; 0.35 | 164; 0.45 | 161; 5.6 | 160; 23 |
+| 50 | 199; 0.16 | 179; 0.16 | 160; 0.20 | 137; 3.3 | 135; 18 |
+| 100 | 199; 0.16 | 177; 0.22 | 158; 0.23 | 108; 0.56 | 103; 11 |
+
+The expected failure's stall ends, but only for a member within that limit. A slower one still stalls the group, and takes a fifth to a half of its blocks for as long as it lags, without any fault.
+In the simulator, three of 7 groups had a slow host, over 6 seeds. With 50%, the p99 of the first half second fell from 1,518 to only 1,399 ms, and the latency without a fault was unchanged. So the patch is not applied.
