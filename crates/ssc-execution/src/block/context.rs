@@ -45,6 +45,8 @@ pub struct BlockOutput {
     pub task_read_count: u64,
     /// The storage that the timer of the running task has freed by its start, or 0.
     pub started_timer_bytes: u64,
+    /// Whether the first transaction of that timer was discarded, and waits for disk space.
+    pub is_started_timer_postponed: bool,
     /// The sequence of the timer that has started last.
     pub started_timer_sequence: u64,
     /// The `is_unchecked` of the timer that has started last.

@@ -14,7 +14,7 @@
 //! | A large reply to a client | `Reserve` | The update fails; after an await, only its reply does |
 //! | Unacknowledged messages to one group | A share of `Reserve` | Its invocations wait: see [`responses`]. Moves to it fail |
 //! | Small writes of a small started invocation | `Files`, and an allowance | It waits |
-//! | Large writes of a started invocation or a timer | `Files` | It fails |
+//! | Other writes of a started invocation or a timer | `Files` | It fails. A small timer without a schedule waits |
 //! | A large response | `Files` | It is replaced by a failure |
 //! | A handoff | `Files`, and a reservation at `Growth` | The move fails. If the disks shrink after that, the destination defers the message |
 //!

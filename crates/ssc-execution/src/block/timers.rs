@@ -13,6 +13,9 @@ use crate::scheduler::timers::{CancelledTimer, MethodTimer, TIMER_TASK_BYTES, Ti
 use crate::scheduler::waits::{Timer, TimerKey};
 use crate::state::keys::{Table, read_record};
 
+/// The delay of a timer whose transaction the disks have refused. Each attempt rewrites its record on those disks.
+const SPACE_RETRY_DELAY_MS: u64 = 60_000;
+
 impl BlockContext<'_> {
     pub fn commit_timers(&mut self, name: &ServiceName, service_id: u64, effects: TimerEffects) {
         if effects.is_empty() {
@@ -75,6 +78,9 @@ impl BlockContext<'_> {
         self.output.started_timer_bytes = bytes;
         self.start_method(name, Origin::Timer, Caller::Service(name.clone()), 0, &timer.method, &timer.argument)?;
         self.output.started_timer_bytes = 0;
+        if std::mem::take(&mut self.output.is_started_timer_postponed) {
+            self.replace_timer(name, service, timer, Some(SPACE_RETRY_DELAY_MS))?;
+        }
         Ok(())
     }
 

@@ -13,6 +13,7 @@ use self::postponement::{lacks_space, needs_suspension_space};
 use crate::ExecutionError;
 use crate::block::abort::abort_invocation;
 use crate::block::context::BlockContext;
+use crate::block::disk_space::SMALL_STEP_BYTES;
 use crate::block::error_reports::describe_error;
 use crate::calls::invocation::{CONTINUATION_HANDLE, Frame, Invocation, SlotState, Slots, Start, Suspension};
 use crate::calls::invocation_table::{InvocationEntry, build_blob_key};
@@ -159,6 +160,7 @@ impl BlockContext<'_> {
         let verdict = self.compute_verdict(&limits, &mut transaction, entry, &frame, previous_bytes, end);
         let verdict = self.limit_idempotency_keys(&transaction, &frame, verdict)?;
         let awaits_disks = may_await_disks && self.lacks_small_step_space(&transaction, &verdict);
+        let would_commit = verdict.is_committed();
         let verdict = self.limit_space(&transaction, &frame, verdict)?;
         self.write_log(&mut transaction, entry, &verdict)?;
         let (is_committed, is_ended) = (verdict.is_committed(), verdict.get_continuation().is_none());
@@ -168,6 +170,10 @@ impl BlockContext<'_> {
             *key = transaction.key;
         } else {
             self.discard_effects(&mut transaction, last_old_handle);
+            if would_commit && (1..=SMALL_STEP_BYTES).contains(&self.output.started_timer_bytes) {
+                self.output.is_started_timer_postponed = true;
+                return Ok(StepEnd::Postponed(frame));
+            }
             let is_postponed = awaits_disks || (has_drawn_value && lacks_space(&verdict, is_suspension));
             if let Some(slots) = previous_slots.filter(|_| is_postponed) {
                 invocation.slots = self.postpone_resumption((name, service), *key, start.time, slots);
