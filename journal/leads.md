@@ -54,3 +54,8 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | Slow readers are each charged for a shared chunk | True, and left. Beside 1,000 readers of 40 KB/s with batches of 256 KB, none of 140 downloads was refused. The gateway closed 302 of those streams at 181 MiB of memory, and none of 200. They read slower than their service emits, and can resume |
 | A member that was absent before a restart of all members gets no idle time | Confirmed and [fixed](bugs/lead-absence-before-restart-earns-no-idle-time.md) |
 | A drain took 63.7 s beside a slow member, perhaps because one that defers its verification does not count as a voter | That cause was not seen. In a saturated group of 4, six drains took 0.4 to 1.9 s beside a member whose reads took up to 10% longer, at lags of up to 6 blocks. With 20 or 50%, all six waited until their timeout, and named its phase `catching_up` or `syncing`. That is intended: without the drained member, the group would [stall for that lag](paused-members.md#what-stands-in-the-way) |
+| `--unchecked-field FIELD.Encoded` also skips the check that large items stay writable | No longer so: that check has the path `FIELD.Encoded.size`. `first_rebuild_refuses_an_encoded_item_that_no_update_can_rewrite` passes the first option, and is refused |
+| `load_withdrawn_schemas` follows the module IDs in formats that version 4 has imported | No longer so: it reads the history through the [one function](bugs/lead-imported-history-stops-group.md) that drops them. No export has such an ID |
+| A service that version 4 has imported has no argument checks after the upgrade | Confirmed and [fixed](bugs/reamer-6-import-into-version-4-loses-checks.md) |
+| `unchecked_methods` applies the joined history to later own calls | No longer so, by reading: only a timer with the [mark in its record](bugs/reamer-3-later-timer-takes-imported-mark.md) is checked against it |
+| A group that is added during a long call fence has stale routes, so its first valid calls are forwarded and rejected | Refuted for an outage: the first move to that group waits for the same unavailable group, in `group_that_is_added_during_a_fence_hosts_no_caller_until_the_unavailable_group_returns`. By reading, it holds while a fence waits for the upgrade of a group of version 4. Such a call does not run, and a forwarded call cannot show that it is new |

@@ -577,6 +577,37 @@ fn fence_of_an_unavailable_group_moves_with_its_service_and_rejects_only_the_ear
     }
 }
 
+/// The fence would reject its calls while they are forwarded, because it has not asked that group to refresh its routes.
+#[test]
+fn group_that_is_added_during_a_fence_hosts_no_caller_until_the_unavailable_group_returns() {
+    use crate::moves::{build_order, build_scope};
+    let mut fixture = Fixture::new(ORDERED);
+    fixture.cluster.add_unstarted_group();
+    fixture.cluster.start_added_group();
+    let upgrade = allow_break(fixture.upload_version(SWAPPED));
+    fixture.cluster.move_service(&fixture.service, 2);
+    fixture.cluster.drain_work();
+    fixture.cluster.groups[1].is_down = true;
+    decode_reply::<()>(&fixture.run_command(Command::Upgrade(upgrade)));
+    fixture.cluster.add_unstarted_group();
+    fixture.cluster.start_added_group();
+    let status = fixture.cluster.start_move(GroupId(0), build_order(build_scope(&fixture.controllers[0]), 3));
+    let mut valid_count = 0;
+    for (is_down, expected_group) in [(true, 0), (false, 3)] {
+        fixture.cluster.groups[1].is_down = is_down;
+        for _ in 0..50 {
+            fixture.cluster.time = fixture.cluster.time.add_ms(200);
+            fixture.cluster.run_rounds(3);
+            let id = fixture.send_calls(0, [build_trace(json!([4, 10]))]);
+            valid_count += usize::from(!matches!(fixture.cluster.wait_for_outcome(id), RequestOutcome::Moved(_)));
+        }
+        let group = fixture.cluster.route_name(&fixture.controllers[0]);
+        assert_eq!(group, GroupId(expected_group), "{:?}", fixture.cluster.describe_move(&status));
+    }
+    fixture.cluster.drain_work();
+    assert_eq!(fixture.read_trace(), vec![(4, 1); valid_count]);
+}
+
 #[test]
 fn stream_repair_repeats_the_request_of_a_call_fence() {
     use crate::registry::{build_payload, sign_change};
