@@ -31,5 +31,17 @@ The tester "reamer" found [three more](reamer-1-candidate-means-the-default.md).
 **Cost.** A type that omits a default such as `"EUR"` needs the option in each upgrade, until it stores that field. The first rebuild of a module of the SDK of version 4
 needs it for an omitted empty list too, as for any other default (dowel-6).
 
-**What remains.** In or beside a flattened field, serde reports no omission to the serializer and no field names to the deserializer. Refusing each flattened value would refuse every upgrade of such a type. `schema_query_shows_the_change_of_an_omitted_default_in_a_flattened_struct` is the expected failure.
-[The manual](../../docs/services.md#encoded-values) lists three rarer places that the check misses.
+**What remains.** No rule can decide these cases, short of refusing upgrades that change nothing. A check learns about a `T` only by decoding items and encoding the results. If a changed module gives the same
+results as an unchanged one for all items that it tries, it must accept both or refuse both.
+
+| Case | Two modules that only a guess tells apart | Refusing both would refuse |
+|---|---|---|
+| In or beside a flattened field | Serde passes the name of the omitted field neither to the serializer nor to the deserializer. So the defaults 19 and 0, and a type without that field, all read and write `{}`. They differ only on an item with a name that nothing shows | Each upgrade of each type with `flatten` |
+| A decoder that reads zero as the default | With `from = "u64"` and `into = "u64"`, two such types agree on all integers but their two defaults, and so does a plain newtype | Each upgrade of a type that omits 0 in a newtype |
+| A later write of a suspended invocation | The item does not exist at the upgrade, and two types can agree on all that do | Each upgrade beside a long sleep. Failing the write instead would lose a refund |
+
+Encoding the decoded field itself, through the type ID as in `round_trip.rs`, would show the default of a type with only `from`. It was not built: it is one more special case in unsafe code, and sees nothing within a tagged enum or with `into`.
+The remedy is a declared type, whose defaults are in the schema. [The manual](../../docs/services.md#encoded-values) lists all places that the check misses.
+
+The expected failures are `schema_query_shows_the_change_of_an_omitted_default_in_a_flattened_struct`, `schema_query_shows_the_change_of_an_omitted_default_that_its_type_reads_from_zero` and
+`upgrade_waits_for_an_invocation_that_writes_an_encoded_item_which_it_changes`.

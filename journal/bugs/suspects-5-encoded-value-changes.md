@@ -26,6 +26,6 @@ sees. Requiring `PartialEq` would be exact, but would stop existing services fro
 **Cost.** `Encoded::new` also decodes once and serializes twice. `T` must implement `Serialize` and `DeserializeOwned`. Each upgrade scans the fields that contain one,
 at 32 KiB of items per block. The record of a pending upgrade is followed by its review; one of version 4 has none.
 
-**What remains** is in docs/sdk.md and docs/services.md: variants that serde shows alike, pending arguments, and later writes of suspended invocations.
+**What remains** is in docs/sdk.md and docs/services.md: variants that serde shows alike, and later writes of suspended invocations.
 
 The model tester "dowel" found two costs. One is [dowel-4](dowel-4-encoded-value-becomes-unwritable.md), and the other is [dowel-6](dowel-6-first-rebuild-needs-a-confirmation.md).

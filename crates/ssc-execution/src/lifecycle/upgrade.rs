@@ -234,12 +234,9 @@ fn run_step(
         let withdrawn_modules = &formats.interface.withdrawn_modules;
         let names = withdrawn_modules.iter().flat_map(|module| &module.methods).chain(&plan.reinterpreted_methods);
         methods.extend(names.filter_map(|name| name.parse::<MethodName>().ok()));
-        pending.scan = Scan::new(
-            plan.field_scans.clone(),
-            Vec::from_iter(methods),
-            is_forced || is_undo,
-            Review::new(&upgrade.unchecked_fields),
-        );
+        let review =
+            run_schema_check(context, |budget| Review::new(&upgrade.unchecked_fields, new.declared.as_ref(), budget))?;
+        pending.scan = Scan::new(plan.field_scans.clone(), Vec::from_iter(methods), is_forced || is_undo, review);
     }
     pending.awaited_module_ids.clear();
     let withdrawn = &load_withdrawn_schemas(context, &service)?;

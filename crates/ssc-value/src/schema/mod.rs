@@ -289,9 +289,7 @@ impl<'a> Type<'a> {
 
     /// Returns whether any type of its schema may be an `Encoded<T>`.
     pub fn may_have_encoded_schema(self, budget: &mut StepBudget) -> bool {
-        let Schema { nodes, encoded_nodes, has_marks, .. } = self.schema;
-        !encoded_nodes.is_empty()
-            || (!has_marks && (budget.take_steps(nodes.len() / 16).is_err() || nodes.contains(&Node::Dynamic)))
+        self.schema.may_have_encoded_type(budget)
     }
 
     /// Returns whether it contains an `Encoded<T>`.
@@ -344,6 +342,13 @@ impl Schema {
     /// Returns the type at `index`.
     pub fn get_type(&self, index: NodeIndex) -> Type<'_> {
         Type { schema: self, index: self.resolve_index(index) }
+    }
+
+    /// Returns whether any of its types may be an `Encoded<T>`.
+    pub fn may_have_encoded_type(&self, budget: &mut StepBudget) -> bool {
+        let Self { nodes, encoded_nodes, has_marks, .. } = self;
+        !encoded_nodes.is_empty()
+            || (!has_marks && (budget.take_steps(nodes.len() / 16).is_err() || nodes.contains(&Node::Dynamic)))
     }
 
     fn get_hidden_members(&self, index: NodeIndex) -> &[HiddenMember] {

@@ -135,14 +135,20 @@ pub fn list_opaque_parts<'a>(
     checker.collect_opaque_parts(|checker| checker.check_item(value_type, written))
 }
 
-/// Like [`list_opaque_parts`], for an argument of an unknown type.
+/// Like [`list_opaque_parts`], for an argument.
 pub fn list_opaque_argument_parts<'a>(
     (schema, parameters): (&Schema, &[Field]),
+    written: Option<(&Schema, &[Field])>,
     bytes: &'a [u8],
     budget: &mut StepBudget,
 ) -> OpaqueParts<'a> {
-    let checker = Checker { is_untyped: true, ..Checker::new(normalize_argument(bytes), ValueSource::Service, budget) };
-    checker.collect_opaque_parts(|checker| checker.check_parameters(Record::from_parameters(schema, parameters), None))
+    let written = written.map(|(schema, fields)| Record::from_parameters(schema, fields));
+    let checker = Checker {
+        is_untyped: written.is_none(),
+        ..Checker::new(normalize_argument(bytes), ValueSource::Service, budget)
+    };
+    checker
+        .collect_opaque_parts(|checker| checker.check_parameters(Record::from_parameters(schema, parameters), written))
 }
 
 fn normalize_argument(bytes: &[u8]) -> &[u8] {

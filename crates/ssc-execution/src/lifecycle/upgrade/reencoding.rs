@@ -1,4 +1,4 @@
-//! Lets the new module of an upgrade decode and encode each stored `Encoded<T>`.
+//! Lets the new module of an upgrade decode and encode each `Encoded<T>` in the storage, in a timer, and in a call of the service to itself.
 //!
 //! An item passes if the result equals that of the deployed module: a client can store any item, and an
 //! [earlier upgrade](super::review) may have confirmed a change. Without such a result, it must equal the item.
@@ -80,7 +80,8 @@ impl Reencoder<'_, '_> {
     }
 
     fn is_deleted(&self, service_id: u64, item: &EncodedItem) -> Result<bool, ExecutionError> {
-        let key = build_storage_key(service_id, &[item.prefix.as_bytes(), &item.key].concat());
+        let Some(key) = &item.key else { return Ok(false) };
+        let key = build_storage_key(service_id, &[item.prefix.as_bytes(), key].concat());
         Ok(find_stored_tombstone(self.context.tree, service_id, &key)?.is_some())
     }
 
@@ -91,7 +92,7 @@ impl Reencoder<'_, '_> {
         (service_id, [_, new_module_id]): (u64, [u64; 2]),
         items: &'a [EncodedItem],
     ) -> Result<Option<(&'a EncodedItem, String)>, ExecutionError> {
-        for item in items.iter().filter(|item| item.bytes.len() > MAX_STEP_ITEM_BYTES) {
+        for item in items.iter().filter(|item| item.key.is_some() && item.bytes.len() > MAX_STEP_ITEM_BYTES) {
             if let (Some(index), None) = item.type_indices
                 && !self.can_rewrite(new_module_id, (index, &item.bytes))?
                 && !self.is_deleted(service_id, item)?
@@ -218,8 +219,11 @@ pub fn check_encoded_items(
             let Some((item, change)) = finding else { continue };
             let (schema, fuel) = read_schema(reencoder.context.tree, upgrade.module_id)?;
             reencoder.context.charge_fuel(fuel);
-            let key = format_key(&item.key, &schema.key_layouts[&item.prefix]);
-            let location = if item.key.is_empty() { String::new() } else { format!(" at the key {key}") };
+            let location = match item.key.as_deref() {
+                None => " of a pending argument".into(),
+                Some([]) => String::new(),
+                Some(key) => format!(" at the key {}", format_key(key, &schema.key_layouts[&item.prefix])),
+            };
             review.add_sample(path, || format!("the item {}{location} {change}", format_item(&item.bytes)));
         }
     }

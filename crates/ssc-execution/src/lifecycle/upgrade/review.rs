@@ -2,19 +2,20 @@
 //!
 //! An undeclared module shows neither the defaults of its fields nor the order in its arrays, and neither does the record of what
 //! protocol version 4 has hidden. No schema shows what an `Encoded<T>` means, so the same holds for one that gets a declared type.
-//! The new module [re-encodes](super::reencoding) each stored one that remains.
+//! The new module [re-encodes](super::reencoding) each one that remains, in the storage and in the service's own pending work.
 
 use serde::{Deserialize, Serialize};
 use ssc_types::{Bytes, CallOutcome, MethodName, RejectionReason};
 use ssc_value::cbor::{NULL, Reader};
 use ssc_value::schema::{
-    Field, LOG_KEY_LAYOUT, Node, NodeIndex, OpaqueParts, Schema, StepBudget, list_opaque_argument_parts,
+    Field, LOG_KEY_LAYOUT, Mismatch, Node, NodeIndex, OpaqueParts, Schema, StepBudget, list_opaque_argument_parts,
     list_opaque_parts,
 };
 
 use super::checks::ModulePair;
 use super::reencoding::MAX_STEP_ITEM_BYTES;
 use crate::lifecycle::schema::{format_field_name, format_key};
+use crate::lifecycle::withdrawn_modules::select_withdrawn_module;
 use crate::state::outcomes::build_rejection;
 
 /// A refusal has at most this many samples. The next attempt shows the others.
@@ -27,12 +28,13 @@ const ITEM_OVERHEAD_BYTES: usize = 16;
 /// The index of the type of an item among the encoded ones of the new module, and of the deployed one. One of them may lack it.
 type TypeIndices = (Option<usize>, Option<usize>);
 
-/// A stored `Encoded<T>`.
+/// An `Encoded<T>` in a stored value or a pending argument.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncodedItem {
+    /// That of its storage field, or the name of its method.
     pub prefix: String,
-    /// The key of its value, without `prefix`.
-    pub key: Bytes,
+    /// The key of its value, without `prefix`, or `None` in an argument.
+    pub key: Option<Bytes>,
     pub bytes: Bytes,
     pub type_indices: TypeIndices,
 }
@@ -47,6 +49,8 @@ impl EncodedItem {
 pub struct Review {
     /// The values of `--unchecked-field`.
     confirmed_paths: Vec<String>,
+    /// Whether a parameter of the new module has an `Encoded<T>` with an unconfirmed path.
+    pub has_encoded_parameters: bool,
     /// The unconfirmed paths, each with a description of its first value. One refuses the upgrade.
     pub samples: Vec<(String, String)>,
     /// The items that the new module has yet to re-encode.
@@ -55,7 +59,7 @@ pub struct Review {
     pub encoded_bytes: usize,
 }
 
-/// Returns the path that stands for all `Encoded<T>` in the storage field `prefix`.
+/// Returns the path that stands for all `Encoded<T>` in the storage field or the method `prefix`.
 pub fn format_encoded_path(prefix: &str) -> String {
     format!("{}.Encoded", format_field_name(prefix))
 }
@@ -114,10 +118,19 @@ fn pair_encoded_items<'a>(new: &[(usize, &'a [u8])], old: &[(usize, &'a [u8])]) 
 }
 
 impl Review {
-    pub fn new(confirmed_paths: &[String]) -> Self {
-        let mut confirmed_paths = confirmed_paths.to_vec();
-        confirmed_paths.sort_unstable();
-        Self { confirmed_paths, ..Self::default() }
+    /// Starts the review for the module `new`. The error is an exceeded `budget`.
+    pub fn new(confirmed_paths: &[String], new: Option<&Schema>, budget: &mut StepBudget) -> Result<Self, Mismatch> {
+        let mut review = Self { confirmed_paths: confirmed_paths.to_vec(), ..Self::default() };
+        review.confirmed_paths.sort_unstable();
+        let Some(schema) = new.filter(|schema| !schema.encoded_nodes.is_empty()) else { return Ok(review) };
+        for method in schema.methods.iter().filter(|method| method.kind.is_callable()) {
+            for parameter in &method.parameters {
+                review.has_encoded_parameters = review.has_encoded_parameters
+                    || (schema.get_type(parameter.node).has_encoded_type(budget)?
+                        && review.needs_sample(&format_encoded_path(&method.name)));
+            }
+        }
+        Ok(review)
     }
 
     /// Returns whether a sample of `path` would be stored.
@@ -161,35 +174,67 @@ impl Review {
             }
         };
         self.review_port((new, &[]), &format_field_name(prefix), &parts, locate, budget);
-        if let Some(item) = parts.defaulted_item {
-            let describe =
-                || format!("the item {} lacks a field whose declared default no longer applies", format_item(item));
-            self.add_sample(format_encoded_path(prefix), describe);
-        }
         let may_be_large = || value.len() > MAX_STEP_ITEM_BYTES && self.needs_sample(&format_size_path(prefix));
         if !parts.encoded_items.is_empty() && (self.needs_sample(&format_encoded_path(prefix)) || may_be_large()) {
             let old_type = modules.deployed.find_value_type(prefix);
             let old_items =
                 old_type.map(|old| list_opaque_parts(old, None, value, budget).encoded_items).unwrap_or_default();
-            let key = Bytes::copy_from_slice(key);
-            for (type_indices, item) in pair_encoded_items(&parts.encoded_items, &old_items) {
-                let (prefix, key, bytes) = (prefix.into(), key.clone(), Bytes::copy_from_slice(item));
-                let item = EncodedItem { prefix, key, bytes, type_indices };
-                self.encoded_bytes += item.measure_size();
-                self.encoded_items.push(item);
-            }
+            self.add_encoded_items((prefix, Some(Bytes::copy_from_slice(key))), &parts, &old_items);
         }
         budget.get_step_count()
     }
 
-    /// Reviews the argument of a timer or a queued call. Returns the number of steps.
-    pub fn review_argument(&mut self, modules: ModulePair, (method, argument): (&MethodName, &[u8])) -> u64 {
-        let Some(new) = modules.new.declared.as_ref().filter(|_| modules.deployed.declared.is_none()) else { return 0 };
-        let Some(method) = new.find_method(method.as_str()) else { return 0 };
-        let (signature, budget) = ((new, &method.parameters[..]), &mut StepBudget::default());
-        let parts = list_opaque_argument_parts(signature, argument, budget);
-        self.review_port(signature, &method.name, &parts, || "a pending argument".into(), budget);
+    /// Reviews the argument of a timer or a queued call, which `is_own` if the service has sent it. Returns the number of steps.
+    ///
+    /// Another service can send the same argument after the upgrade, so only a port reviews its call.
+    pub fn review_argument(
+        &mut self,
+        modules: ModulePair,
+        is_own: bool,
+        (method, argument): (&MethodName, &[u8]),
+    ) -> u64 {
+        let (name, deployed, budget) =
+            (method.as_str(), modules.deployed.declared.as_ref(), &mut StepBudget::default());
+        let Some(new) = modules.new.declared.as_ref().filter(|_| is_own || deployed.is_none()) else { return 0 };
+        if new.encoded_nodes.is_empty() && deployed.is_some_and(|old| !old.may_have_encoded_type(budget)) {
+            return budget.get_step_count();
+        }
+        let index = select_withdrawn_module(modules.deployed, modules.withdrawn, (method, argument), budget);
+        let writer = index.map_or(deployed, |index| modules.withdrawn[index].declared.as_ref());
+        let [new, written] = [Some(new), writer].map(|schema| {
+            let schema = schema.filter(|schema| budget.take_steps(schema.methods.len()).is_ok())?;
+            Some((schema, &schema.find_method(name)?.parameters[..]))
+        });
+        let Some(new) = new else { return budget.get_step_count() };
+        let parts = list_opaque_argument_parts(new, written, argument, budget);
+        self.review_port(new, name, &parts, || "a pending argument".into(), budget);
+        if is_own && !parts.encoded_items.is_empty() && self.needs_sample(&format_encoded_path(name)) {
+            // Only the deployed module re-encodes, so the items of a withdrawn one are compared with their own bytes.
+            let old = written.filter(|_| index.is_none());
+            let old_items = old.map(|old| list_opaque_argument_parts(old, None, argument, budget).encoded_items);
+            self.add_encoded_items((name, None), &parts, &old_items.unwrap_or_default());
+        }
         budget.get_step_count()
+    }
+
+    /// Adds the items of one value or argument, which has `parts` in the new module and `old_items` in the deployed one.
+    fn add_encoded_items<'a>(
+        &mut self,
+        (prefix, key): (&str, Option<Bytes>),
+        parts: &OpaqueParts<'a>,
+        old_items: &[(usize, &'a [u8])],
+    ) {
+        if let Some(item) = parts.defaulted_item {
+            let describe =
+                || format!("the item {} lacks a field whose declared default no longer applies", format_item(item));
+            self.add_sample(format_encoded_path(prefix), describe);
+        }
+        for (type_indices, item) in pair_encoded_items(&parts.encoded_items, old_items) {
+            let (prefix, key, bytes) = (prefix.into(), key.clone(), Bytes::copy_from_slice(item));
+            let item = EncodedItem { prefix, key, bytes, type_indices };
+            self.encoded_bytes += item.measure_size();
+            self.encoded_items.push(item);
+        }
     }
 
     /// `root` is the storage field or the method of the value that `locate` describes.

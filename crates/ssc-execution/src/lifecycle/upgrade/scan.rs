@@ -24,7 +24,7 @@ use crate::state::keys::{Key, Table, build_storage_key, build_storage_prefix, jo
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Scan {
     fields: Vec<FieldScan>,
-    /// The sorted methods whose pending arguments can change, or none if no argument needs a check.
+    /// The sorted methods whose pending arguments can change.
     methods: Vec<MethodName>,
     may_hide: bool,
     /// The index of the current field. The timers follow the last one.
@@ -85,7 +85,11 @@ impl Scan {
 
     /// Returns whether [`Self::check_transaction`] can have an effect.
     pub fn checks_transactions(&self) -> bool {
-        self.refusal.is_none() && !(self.fields.is_empty() && self.methods.is_empty())
+        self.refusal.is_none() && (!self.fields.is_empty() || self.checks_arguments())
+    }
+
+    fn checks_arguments(&self) -> bool {
+        !self.methods.is_empty() || self.review.has_encoded_parameters
     }
 
     /// Checks further entries, timers and queued calls. Returns whether none remains or one has mismatched.
@@ -97,7 +101,7 @@ impl Scan {
         open_cursors: impl FnOnce() -> Vec<LaneCursor>,
         fuel: &mut ScanFuel,
     ) -> Result<bool, StateError> {
-        let range_count = self.fields.len() + usize::from(!self.methods.is_empty());
+        let range_count = self.fields.len() + usize::from(self.checks_arguments());
         while self.refusal.is_none() && self.range_index < range_count {
             if !fuel.has_fuel() || self.review.encoded_bytes >= MAX_STEP_ITEM_BYTES {
                 return Ok(false);
@@ -105,7 +109,7 @@ impl Scan {
             self.check_range(state, modules, service_id, fuel)?;
         }
         Ok(self.refusal.is_some()
-            || self.methods.is_empty()
+            || !self.checks_arguments()
             || self.check_calls(state, modules, name, open_cursors(), fuel)?)
     }
 
@@ -144,8 +148,8 @@ impl Scan {
                     }
                     None => {
                         let timer = MethodTimer::decode(key, value)?;
-                        fuel.used_fuel +=
-                            self.review.review_argument(modules, (&timer.method, &timer.argument)) * SCHEMA_STEP_FUEL;
+                        fuel.used_fuel += self.review.review_argument(modules, true, (&timer.method, &timer.argument))
+                            * SCHEMA_STEP_FUEL;
                         fuel.run_check(value.len(), |budget| check_timer(modules, &self.methods, &timer, budget))
                     }
                 };
@@ -178,12 +182,13 @@ impl Scan {
             cursor.seek_bookmark(state, &previous_bookmarks)?;
             // The lone call of a lane gets no bookmark, so a later step would not get further.
             while self.refusal.is_none()
-                && (fuel.has_fuel() || cursor.has_one_task())
+                && ((fuel.has_fuel() && self.review.encoded_bytes < MAX_STEP_ITEM_BYTES) || cursor.has_one_task())
                 && let Some(Task::Call(call)) = cursor.read_task(state)?
             {
                 self.checked_call_count += 1;
                 let payload = (&call.payload.method, &call.payload.argument[..]);
-                fuel.used_fuel += self.review.review_argument(modules, payload) * SCHEMA_STEP_FUEL;
+                fuel.used_fuel +=
+                    self.review.review_argument(modules, call.caller == *name, payload) * SCHEMA_STEP_FUEL;
                 self.refusal = fuel.run_check(payload.1.len(), |budget| {
                     modules.check_pending_argument(
                         &self.methods,
@@ -216,7 +221,7 @@ impl Scan {
             })
         });
         let check_new_timer = |timer: &MethodTimer| {
-            review_step_count += self.review.review_argument(modules, (&timer.method, &timer.argument));
+            review_step_count += self.review.review_argument(modules, true, (&timer.method, &timer.argument));
             check_timer(modules, &self.methods, timer, budget)
         };
         self.refusal = result.and_then(|()| timers.try_for_each(check_new_timer)).err();

@@ -198,6 +198,81 @@ fn first_rebuild_refuses_an_encoded_item_that_no_update_can_rewrite() {
     }
 }
 
+const ENCODED_METHODS: &str = "act(id: u8, orders: list encoded): unit";
+
+#[test]
+fn upgrade_refuses_an_encoded_item_of_own_work_exactly_if_it_changes_that() {
+    use rand::{Rng, SeedableRng};
+    for seed in read_seeds(24) {
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut fixture = Fixture::with_module(build_reencoding_guest(ENCODED_METHODS, 0, 9));
+        let (upgrade, service) = (fixture.upload_reencoder(ENCODED_METHODS, 5), fixture.service.clone());
+        let (is_timer, is_changed) = (seed % 2 == 0, seed % 4 < 2);
+        let mut items = Vec::from_iter((0..random.random_range(1..300)).map(|_| vec![random.random_range(0..6); 20]));
+        let index = random.random_range(0..items.len());
+        items[index][random.random_range(0..20)] = if is_changed { 9 } else { 5 };
+        let work = items.iter().map(|items| match build_act(json!([22, items])) {
+            timer if is_timer => SetTimer(timer, HOUR_MS),
+            call => Send(service.clone(), call),
+        });
+        fixture.submit_script([Sleep(HOUR_MS)].into_iter().chain(work));
+        decode_reply::<()>(&fixture.run_command(Command::Pause));
+        fixture.skip_hour();
+        fixture.cluster.run_rounds(3);
+        // Another service can send the same item after the upgrade.
+        fixture.send_calls(1, [build_act(json!([22, [8]]))]);
+        fixture.cluster.run_rounds(5);
+        if is_changed {
+            let outcome = fixture.run_command(Command::ForceDeploy(upgrade.clone()));
+            assert_conflict(outcome, "in `act.Encoded`, the item 9 of a pending argument would read as 5 instead of 9");
+        }
+        let paths: &[_] = if is_changed { &["act.Encoded"] } else { &[] };
+        decode_reply::<()>(&fixture.run_command(confirm_paths(&upgrade, paths)));
+        decode_reply::<()>(&fixture.run_command(Command::Resume));
+        fixture.cluster.verify_replay(seed);
+    }
+}
+
+#[test]
+fn upgrade_sees_the_encoded_item_of_a_timer_that_is_set_during_its_scan() {
+    let mut fixture = Fixture::with_module(build_reencoding_guest(ENCODED_METHODS, 0, 9));
+    fixture.run_script((0..500).map(|_| SetTimer(build_act(json!([0, vec![1; 20]])), HOUR_MS)));
+    let upgrade = fixture.upload_reencoder(ENCODED_METHODS, 5);
+    let id = fixture.start_upgrade(&upgrade);
+    fixture.run_script([SetTimer(build_act(json!([0, [9]])), 2 * HOUR_MS)]);
+    assert_conflict(fixture.cluster.wait_for_outcome(id), "the item 9 of a pending argument would read as 5");
+}
+
+#[test]
+fn pending_argument_keeps_its_defaults_if_a_parameter_becomes_or_stops_being_encoded() {
+    let (declared, encoded) = ("act(order: {tax: u8 = 19}): unit", "act(order: encoded): unit");
+    for (old, new, path) in [(declared, encoded, "act.Encoded"), (encoded, declared, "act.Struct.tax")] {
+        let mut fixture = Fixture::with_module(build_slow_writer(old, 0));
+        fixture.run_script([SetTimer(build_act(json!([{}])), HOUR_MS)]);
+        let module = fixture.cluster.upload_module(build_slow_writer(new, 1));
+        let upgrade = allow_break(Upgrade::new(module, Bytes::new()));
+        assert_conflict(
+            fixture.run_command(Command::Upgrade(upgrade.clone())),
+            &format!("add `--unchecked-field {path}`"),
+        );
+        decode_reply::<()>(&fixture.run_command(confirm_paths(&upgrade, &[path])));
+    }
+}
+
+/// An expected failure of flint-5. No check of the present items decides how both modules read a later one.
+#[test]
+#[should_panic(expected = "the upgrade has changed a later item")]
+fn upgrade_waits_for_an_invocation_that_writes_an_encoded_item_which_it_changes() {
+    let mut fixture = Fixture::with_module(build_reencoding_guest("items: encoded", 0, 9));
+    fixture.submit_script([Sleep(HOUR_MS), Put(0, json!(9))]);
+    let upgrade = fixture.upload_reencoder("items: encoded", 5);
+    let outcome = fixture.run_command(Command::Upgrade(upgrade));
+    assert!(
+        matches!(outcome, RequestOutcome::Completed(CallOutcome::Rejected(_))),
+        "the upgrade has changed a later item"
+    );
+}
+
 /// The expected failure of dowel-6. The SDK of version 4 describes an `Encoded<T>` as `Dynamic`, and cannot re-encode it.
 #[test]
 #[should_panic(expected = "the item 9 at the key 0x00000000 would read as 5")]
