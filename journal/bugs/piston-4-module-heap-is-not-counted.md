@@ -8,6 +8,6 @@
 
 **Fix.** The cache also counts an upper bound of that heap, from the numbers of types, values, entry points, functions, globals and table elements. No result depends on it.
 
-**Test.** `estimate_covers_the_heap_that_a_module_keeps` compares the bound with the allocations of seven extreme modules. On a real replica, 400 and 600 such modules take 490 and 465 MiB instead of 902 and 1,432.
+**Test.** `estimate_covers_the_heap_that_a_module_keeps` compares the bound with the allocations of seven extreme modules. On a real replica, the same 800 modules take 445 MiB, and the samples on the way had at most 490.
 
 **Cost.** A module counts 16 KiB more, and 32 bytes per function, so a full cache holds slightly fewer.

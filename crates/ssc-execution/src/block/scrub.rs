@@ -8,7 +8,7 @@
 //! | `Batches` | Staged and retained batches, their fragments and their retained messages | All later places |
 //! | `DeadEntries` | Rows under a range tombstone, and purged events | Deleted services, preimages |
 //! | `DeletedServices` | The state of services that were deleted, replaced, moved away or staged in vain | |
-//! | `Preimages` | Those of ended snapshots, and those of entries that were dead at an open one | |
+//! | `Preimages` | Those of ended snapshots, and those of entries that were dead at an open one, or have begun and ended since | |
 //! | `Streams` | The unacknowledged messages of ended batches | |
 //!
 //! The merge then removes them from the state files, and each replica from its log and its other files.

@@ -200,13 +200,36 @@ pub fn erase_unused_preimages(
     Ok(page.next_key)
 }
 
-/// Returns all `keys` if the snapshot `id` has ended, and otherwise those that were dead at its time.
+/// Returns all `keys` if the snapshot `id` has ended, and otherwise those without whose preimages it has the same pages.
 fn select_unread_keys(context: &mut BlockContext, id: u64, keys: Vec<Key>) -> Result<Vec<Key>, StateError> {
     let Some(head) = read_record::<ServiceHead>(context.tree, &build_head_key(id))? else { return Ok(keys) };
     match context.state.services.find_service(context.tree, &head.provenance.source)? {
-        Some(service) if service.snapshot_id == id => Ok(split_dead_keys(context, &service, keys)?.0),
+        Some(service) if service.snapshot_id == id => {
+            let (mut unread_keys, other_keys) = split_dead_keys(context, &service, keys)?;
+            for key in other_keys {
+                if is_later_entry(&key, id, &head) || is_still_absent(context, &service, &key)? {
+                    unread_keys.push(key);
+                }
+            }
+            Ok(unread_keys)
+        }
         _ => Ok(keys),
     }
+}
+
+/// Returns whether `key` is that of a timer or an event slot which was first written after the snapshot `id`. No page has it.
+fn is_later_entry(key: &[u8], id: u64, head: &ServiceHead) -> bool {
+    (key[0] == Table::MethodTimer as u8 && read_key_number(key, 2) >= id)
+        || (key[0] == Table::Event as u8 && read_key_number(key, 1) >= head.next_event_index)
+}
+
+/// Returns whether the preimage of `key` states the absence of an entry that is absent again. Its next write saves that anew.
+fn is_still_absent(context: &BlockContext, service: &Service, key: &[u8]) -> Result<bool, StateError> {
+    let tombstone_key = key
+        .strip_prefix(&build_storage_key(service.id, &RangeTombstone::build_end_key(LEVEL_COUNT))[..])
+        .map(|suffix| join_key(&build_storage_key(service.id, &RESERVED_PREFIX), suffix));
+    Ok(read_snapshot_value(context, service, key)?.is_none()
+        && context.tree.get(tombstone_key.as_deref().unwrap_or(key))?.is_none())
 }
 
 /// As [`save_preimages`], for the keys that an erasure writes. Entries that were dead at the time of the snapshot need none.

@@ -161,6 +161,29 @@ fn scrub_removes_dead_entries_from_ended_and_open_snapshots() {
 }
 
 #[test]
+fn scrub_keeps_no_preimage_of_what_was_created_and_deleted_after_an_open_snapshot() {
+    let (mut cluster, [service]) = Cluster::with_module(build_limits(), [0], JOB_SERVICE);
+    fill_rows(&mut cluster, &service, 10);
+    let snapshot = start_export(&mut cluster, &service);
+    let expected_entries = decode_pages(&read_pages(&mut cluster, &service, snapshot.id, |_| ()));
+    for kept_key in [5000, 500] {
+        cluster.call_update::<()>(&service, "change_events", (u64::from(kept_key == 500) * 5, 5, u64::MAX));
+        let schedule = ((1_000_000, false), None::<String>, 0, (1, None::<u64>));
+        cluster.call_update::<Result<(), ()>>(&service, "set_job", schedule).unwrap();
+        assert!(cluster.call_update::<bool>(&service, "cancel_job", ()));
+        let steps =
+            [Step::Fill(100, 1000, 1, 1), Step::RemoveRange(100, 2000), Step::Fill(kept_key, kept_key + 1, 1, 2)];
+        change_rows(&mut cluster, &service, &steps);
+        poll_scrub(&mut cluster, true);
+        wait_for_scrub(&mut cluster, 0);
+        // Only the rows that still exist need the statement of their absence.
+        assert_eq!(cluster.count_keys(0, 0x55..0x56), if kept_key == 500 { 2 } else { 1 });
+        assert_eq!(decode_pages(&read_pages(&mut cluster, &service, snapshot.id, |_| ())), expected_entries);
+    }
+    cluster.finish_test();
+}
+
+#[test]
 fn move_sends_neither_the_key_nor_the_value_of_an_earlier_deletion() {
     for is_service_deleted in [false, true] {
         let (mut cluster, service) = create_marked_service(60_000);
