@@ -1,20 +1,21 @@
-# gouge-2: refills of a table take more than the memory of every replica
+# gouge-2, gouge-3: refills of a table exhaust the memory of every replica, and a query stalls its group
 
 **Found by** a model, as the tester "gouge", in the fix of [warden-12](warden-12-repeated-range-removal-fails.md).
 
-**Symptom.** Nine updates each removed all rows and inserted 36,000 among them. Every replica reached 1.7 GB, also in each replay.
+**Symptom.** Nine updates each removed all rows and inserted 36,000 among them. Every replica reached 1.7 GB, also in each replay (gouge-2). After nine refills of 16,000 rows, one query took 3 s of CPU, and its retries delayed a neighbour by 53 s (gouge-3).
 
-**Cause.** A write splits the tombstone of each level that covers its key, for the fuel of one. With eight levels, one transaction made 576,000 writes of 530 bytes.
+**Cause.** Each access searches, and each write splits, every level, for the fuel of one. With eight levels, one transaction made 576,000 writes of 530 bytes.
 
 | Option | Assessment |
 |---|---|
-| Empty a lower tombstone that a higher one covers | It leaves one write per level if earlier transactions have written the same keys, so it needs the bound too |
+| Empty a lower tombstone that a higher one covers | It leaves one search per level, and one write if earlier transactions have written the same keys |
 | Let the highest level decide alone | The erasure, scrubs and exports of the lower levels would have to skip live rows |
-| Two levels | Removals would fail again, although small transactions are safe with eight |
-| **Bound the bytes of the further splits of a transaction** | Chosen |
+| Bound the bytes of the further splits of a transaction | Built first. It bounds the memory, but not the searches |
+| Bound the searches too | Reads would fail because of earlier removals. It is better to refuse the removal that adds the cost |
+| **Two levels, with that bound on bytes** | Chosen. Two levels alone would still double the memory that long keys take |
 
-**Fix.** A transaction fails with `LimitExceeded` beyond 48 MiB of them. No transaction within one level, and so none of version 4, is affected.
+**Fix.** There are two levels, and a transaction fails with `LimitExceeded` beyond 48 MiB of second splits. No transaction within one level, and so none of version 4, is affected.
 
-**Test.** `further_levels_add_a_bounded_number_of_writes_to_a_transaction`.
+**Tests.** `further_levels_add_a_bounded_number_of_writes_to_a_transaction` and `repeated_removals_at_most_double_the_searches_of_a_read`.
 
-**Cost.** The fourth refill of that size fails until the erasure has caught up. Version 4 failed the third.
+**Cost.** Of refills of over 16,000 rows in direct succession, the fourth fails until the erasure has caught up. Version 4 failed the third, and eight levels the tenth.

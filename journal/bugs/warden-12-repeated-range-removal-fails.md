@@ -18,3 +18,5 @@
 **Tests.** `range_can_be_removed_again_after_many_writes_among_its_dead_rows` was the expected failure. `range_deletions_match_an_ordered_map` also runs with limits of 0 and 1 tombstones, which reach the higher levels.
 
 **Cost.** One more search per access while a service has tombstones, without fuel. With further levels, an access pays the search of each, and a write their records. The last level has the earlier limit.
+
+Eight levels [stalled groups](gouge-2-levels-multiply-writes.md), so two remain.

@@ -235,7 +235,7 @@ mod tests {
     use super::*;
     use crate::guest::service_state::ServiceStates;
     use crate::resources::cost::ENTRY_COST_BYTES;
-    use crate::state::erasure::{LEVEL_COUNT, RESERVED_PREFIX};
+    use crate::state::erasure::RESERVED_PREFIX;
     use crate::state::keys::{build_storage_key, build_storage_prefix};
     use crate::state::services::Service;
 
@@ -311,35 +311,60 @@ mod tests {
         skipped_count + tree.get_statistics().skipped_entry_count - start_count
     }
 
-    #[test]
-    fn further_levels_add_a_bounded_number_of_writes_to_a_transaction() {
-        const ROW_COUNT: u32 = 30_000;
-        let (tree, states) = (&mut open_tree(), &mut ServiceStates::new(0));
-        let write_row = |view: &mut StorageView<StateTree>, key: u32| view.set_value(&key.to_be_bytes(), Some(b""));
-        count_passed_deletions(tree, states, |view| {
-            (0..ROW_COUNT).for_each(|index| _ = write_row(view, 4 * index).unwrap());
-        });
-        let service = Service { id: 1, is_erasing: true, ..Service::default() };
-        for level_count in 1..=u32::from(LEVEL_COUNT) {
+    /// Writes `row_count` rows, and removes them more often than there are levels.
+    fn fill_all_levels(tree: &mut StateTree, states: &mut ServiceStates, row_count: u32) {
+        count_passed_deletions(tree, states, |view| write_numbered_rows(view, 0..row_count, 0).unwrap());
+        for _ in 0..10 {
             // The rows keep the tombstone of this level from being rewritten.
             count_passed_deletions(tree, states, |view| {
                 view.delete_range_with_limit(&[], None, 0).unwrap();
-                (0..200).for_each(|index| _ = write_row(view, 4 * index + 1).unwrap());
+                write_numbered_rows(view, 0..200, 1).unwrap();
             });
-            states.activate_service(tree, service.id).unwrap();
-            let mut view = states.begin_transaction(&*tree, &service).unwrap();
-            let result = (200..ROW_COUNT).try_for_each(|index| write_row(&mut view, 4 * index + 2).map(drop));
-            let write_count = view.effects.write_range.len();
-            let max_count = 3 * ROW_COUNT as usize + erasure::MAX_FURTHER_SPLIT_BYTES / RESERVED_PREFIX.len();
-            assert!(write_count <= max_count, "{write_count} writes in {level_count} levels");
-            match result {
-                Ok(()) => assert!(level_count <= 2, "{level_count} levels"),
-                Err(error) => assert!(
-                    level_count > 2 && matches!(error, HostError::Trap(FailureReason::LimitExceeded, _)),
-                    "{level_count} levels: {error:?}"
-                ),
-            }
         }
+    }
+
+    fn write_numbered_rows(
+        view: &mut StorageView<StateTree>,
+        mut indices: Range<u32>,
+        offset: u32,
+    ) -> Result<(), HostError> {
+        indices.try_for_each(|index| view.set_value(&(4 * index + offset).to_be_bytes(), Some(b"")).map(drop))
+    }
+
+    #[test]
+    fn further_levels_add_a_bounded_number_of_writes_to_a_transaction() {
+        let (tree, states) = (&mut open_tree(), &mut ServiceStates::new(0));
+        fill_all_levels(tree, states, 100_000);
+        count_passed_deletions(tree, states, |view| {
+            write_numbered_rows(view, 200..30_000, 2).unwrap();
+            let result = write_numbered_rows(view, 30_000..100_000, 2);
+            assert!(matches!(result, Err(HostError::Trap(FailureReason::LimitExceeded, _))), "{result:?}");
+            let write_count = view.effects.write_range.len();
+            assert!(
+                write_count <= 3 * erasure::MAX_FURTHER_SPLIT_BYTES / RESERVED_PREFIX.len(),
+                "{write_count} writes"
+            );
+        });
+    }
+
+    #[test]
+    fn repeated_removals_at_most_double_the_searches_of_a_read() {
+        const ROW_COUNT: u32 = 2000;
+        let (tree, states) = (&mut open_tree(), &mut ServiceStates::new(0));
+        fill_all_levels(tree, states, ROW_COUNT);
+        count_passed_deletions(tree, states, |view| write_numbered_rows(view, 200..ROW_COUNT, 1).unwrap());
+        count_passed_deletions(tree, states, |view| {
+            let (range, mut row_count) = (KeyRange { start: &[], end: None, direction: Direction::Forward }, 0);
+            let mut count_row = |_: &[u8], _: &[u8]| {
+                row_count += 1;
+                ControlFlow::Continue(())
+            };
+            view.scan_values(range, u64::MAX, &mut count_row).unwrap();
+            assert_eq!(row_count, ROW_COUNT);
+            (0..ROW_COUNT).for_each(|index| assert!(view.get_value(&(4 * index + 1).to_be_bytes()).unwrap().is_some()));
+            let search_count = view.effects.tombstone_search_count;
+            assert!(search_count <= 2 * 2 * ROW_COUNT + 10, "{search_count} searches");
+        });
     }
 
     #[test]

@@ -15,7 +15,8 @@ use crate::state::keys::{Key, build_storage_key, build_storage_prefix, join_key,
 /// Follows each key of a guest, and no bound of its scans follows it.
 pub const RESERVED_PREFIX: [u8; MAX_KEY_BYTES + 1] = [0xff; _];
 
-pub const LEVEL_COUNT: u8 = 8;
+/// Each level adds a search to every access, for no fuel of the guest.
+pub const LEVEL_COUNT: u8 = 2;
 
 /// The value of [`build_purge_key`]: the events that are purged, and may still be stored.
 pub type PurgedEvents = std::ops::Range<EventIndex>;
