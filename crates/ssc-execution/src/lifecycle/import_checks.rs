@@ -8,13 +8,16 @@ use crate::block::context::BlockContext;
 use crate::resources::cost::SCHEMA_STEP_FUEL;
 use crate::state::keys::{Table, read_record};
 
+/// Each value has its own [`StepBudget`], as in an upgrade. A page starts no further check after this many steps.
+const MAX_PAGE_STEP_COUNT: u64 = 1 << 28;
+
 /// Describes the first value among `entries` that `schema` does not decode, or that has a member which `formats` lack.
 pub(super) fn find_unfit_value(
     context: &mut BlockContext,
     (schema, formats): (&ModuleSchema, &StorageFormats),
     entries: &[StateEntry],
 ) -> Option<String> {
-    let (fields, budget) = (&schema.declared.as_ref()?.storage_fields, &mut StepBudget::default());
+    let (fields, mut step_count) = (&schema.declared.as_ref()?.storage_fields, 0);
     let hidden_names = formats.stored_types.list_hidden_names();
     let is_recorded = |name: &str| {
         formats.hidden_members.is_incomplete
@@ -25,10 +28,19 @@ pub(super) fn find_unfit_value(
         let StateEntry::Value { key, value } = entry else { return None };
         let field = fields[..fields.partition_point(|field| field.prefix.as_bytes() <= key)].last()?;
         let key = key.strip_prefix(field.prefix.as_bytes())?;
+        let mut check_value = |value_type| {
+            if step_count > MAX_PAGE_STEP_COUNT {
+                return Err(format!("the values of one page take more than {MAX_PAGE_STEP_COUNT} steps to check"));
+            }
+            let mut budget = StepBudget::default();
+            let result = check_retyped_value(value_type, None, value, ValueSource::Storage, &mut budget);
+            step_count += budget.get_step_count();
+            result.map_err(|mismatch| mismatch.to_string())
+        };
         let cause = match schema.find_value_type(&field.prefix)? {
             _ if key.is_empty() && field.key_layout.parts == LOG_KEY_LAYOUT => return None,
-            value_type => match check_retyped_value(value_type, None, value, ValueSource::Storage, budget) {
-                Err(mismatch) => mismatch.to_string(),
+            value_type => match check_value(value_type) {
+                Err(cause) => cause,
                 Ok(members) => {
                     let name = members.into_keys().map(String::from_utf8_lossy).find(|name| !is_recorded(name))?;
                     format!(
@@ -41,7 +53,7 @@ pub(super) fn find_unfit_value(
         let (name, key) = (format_field_name(&field.prefix), format_key(key, &field.key_layout));
         Some(format!("in the storage field `{name}` at the key {key}, {cause}"))
     });
-    context.charge_fuel(budget.get_step_count() * SCHEMA_STEP_FUEL);
+    context.charge_fuel(step_count * SCHEMA_STEP_FUEL);
     cause
 }
 

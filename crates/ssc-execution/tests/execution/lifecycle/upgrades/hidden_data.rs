@@ -150,3 +150,13 @@ fn import_of_a_value_that_its_module_cannot_read_replaces_no_service() {
         assert_eq!((fixture.read_trace(), fixture.cluster.count_keys(0, 0x9a..0x9b)), (Vec::new(), 0));
     }
 }
+
+#[test]
+fn import_accepts_a_page_whose_values_together_exceed_the_step_budget_of_one() {
+    let variants = Vec::from_iter((0..1000).map(|index| format!("V{index}")));
+    let mut fixture = Fixture::new(&format!("items: list enum {{{}}}", variants.join(", ")));
+    fixture.put_values(0..1000, &json!(vec!["V999"; 50]));
+    let export = export::export_pages(&mut fixture.cluster, &fixture.service);
+    decode_reply::<()>(&fixture.run_command(Command::ForceDelete));
+    decode_reply::<()>(&fixture.run_import(&export));
+}
