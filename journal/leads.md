@@ -59,3 +59,5 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | A service that version 4 has imported has no argument checks after the upgrade | Confirmed and [fixed](bugs/reamer-6-import-into-version-4-loses-checks.md) |
 | `unchecked_methods` applies the joined history to later own calls | No longer so, by reading: only a timer with the [mark in its record](bugs/reamer-3-later-timer-takes-imported-mark.md) is checked against it |
 | A group that is added during a long call fence has stale routes, so its first valid calls are forwarded and rejected | Refuted for an outage: the first move to that group waits for the same unavailable group, in `group_that_is_added_during_a_fence_hosts_no_caller_until_the_unavailable_group_returns`. By reading, it holds while a fence waits for the upgrade of a group of version 4. Such a call does not run, and a forwarded call cannot show that it is new |
+| `scan_timers` has one step budget, so very many timers can all count as withdrawn, and refuse a complete export | Holds by reading, and is unchanged: that budget bounds one block. It needs an undone module with suspended invocations |
+| A hidden `Encoded<T>` that omitted a default passes if it is declared again as an omitted `Option` | Holds by reading, and is open: only the deployed module re-encodes, and it lacks that type |

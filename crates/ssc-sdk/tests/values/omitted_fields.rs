@@ -228,6 +228,47 @@ fn omitted_tuple_is_unknown_because_an_empty_array_hides_its_defaults() {
     assert_unknown_omission::<Row<Taxes>>();
 }
 
+#[test]
+fn empty_map_is_no_value_of_a_struct_in_or_below_an_untagged_enum() {
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    #[serde(default, deny_unknown_fields)]
+    struct Taxes {
+        tax: u8,
+    }
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Policy {
+        Fixed(Taxes),
+        Named(BTreeMap<String, Option<u8>>),
+    }
+    impl Default for Policy {
+        fn default() -> Self {
+            Self::Fixed(Taxes::default())
+        }
+    }
+    assert_unknown_omission::<Buffered<Row<Taxes>>>();
+    assert_unknown_omission::<Row<Policy>>();
+    assert_eq!(query_empty_map::<Buffered<Row<BTreeMap<String, u8>>>>(), Ok(json!({"value": {}})));
+    assert_eq!(query_empty_map::<Row<BTreeMap<String, Option<u8>>>>(), Ok(json!({"value": {}})));
+}
+
+#[test]
+fn candidate_that_selects_another_untagged_variant_is_no_value() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Sale {
+        Taxed {
+            #[serde(default = "get_tax::<19>", skip_serializing_if = "is_tax::<19>")]
+            tax: u8,
+        },
+        Noted {
+            #[serde(default, skip_serializing_if = "Option::is_none")]
+            note: Option<String>,
+        },
+    }
+    assert_eq!(query_empty_map::<Sale>(), Ok(json!({"tax": 19})));
+}
+
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Rate<const RATE: u8>(NonZeroU8);
 

@@ -54,6 +54,10 @@ pub(super) fn is_option(type_name: &str) -> bool {
     type_name.as_bytes().starts_with(b"core::option::Option<")
 }
 
+fn is_map(type_name: &str) -> bool {
+    ["alloc::collections::", "std::collections::", "serde_json::"].iter().any(|prefix| type_name.starts_with(prefix))
+}
+
 impl Trace {
     pub fn new(probed_offset: usize) -> Self {
         Self { probed_offset, ..Self::default() }
@@ -159,9 +163,10 @@ impl OmittedValues {
 }
 
 impl TracedItem {
-    /// The order of the entries of a hash table does not affect the result.
+    /// Returns whether both also omit the same fields. The order of the entries of a hash table does not affect the result.
     fn has_same_size(&self, other: &Self) -> bool {
-        (self.bytes.len(), self.omissions.len()) == (other.bytes.len(), other.omissions.len())
+        let sum_ids = |item: &Self| item.omissions.iter().fold(0, |sum, omission| omission.field_id.wrapping_add(sum));
+        self.bytes.len() == other.bytes.len() && sum_ids(self) == sum_ids(other)
     }
 
     /// Returns whether the probed field has `deserialize_with`, for which serde derives a type of this name.
@@ -210,9 +215,14 @@ fn find_omitted_value(traced: &[u8], (offset, name): (usize, &str), trace_item: 
         }
     };
     // An empty map does not show the defaults of a struct, which ignores or refuses a further name.
+    // An untagged enum hides that refusal, so only an entry that is encoded again by the type of a map then shows that it is none.
     let is_struct = || match insert_candidate(&[MAP | 1, TEXT, NULL[0]]) {
-        Ok(other) => is_omitted(&other),
-        Err(error) => error.0.starts_with("unknown field"),
+        Err(error) if !error.0.contains("did not match any variant") => error.0.starts_with("unknown field"),
+        _ => !NULL.iter().chain(&COMMON_CANDIDATES).any(|&value| {
+            [TEXT, 0]
+                .into_iter()
+                .any(|key| insert_candidate(&[MAP | 1, key, value]).is_ok_and(|other| is_map(other.encoded_type)))
+        }),
     };
     let mut candidates = VecDeque::from(COMMON_CANDIDATES.map(|byte| vec![byte]));
     let mut integers = (1..24).chain([NEGATIVE]);
