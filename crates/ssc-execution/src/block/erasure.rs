@@ -16,16 +16,24 @@ use crate::state::services::Service;
 
 impl BlockContext<'_> {
     pub fn erase_dead_entries(&mut self) -> Result<(), StateError> {
-        if !self.state.services.has_erasing_services || self.compute_write_budget_bytes() == 0 {
+        if !self.state.services.has_erasing_services || self.compute_stage_budget_bytes() == 0 {
             return Ok(());
         }
         let (cursor_key, mut budget_bytes) = (Table::Erasure.build_key(&[]), STAGE_BUDGET_BYTES);
-        let mut last_name = read_record(self.tree, &cursor_key)?;
+        let (mut last_name, mut first_skipped_name) = (read_record(self.tree, &cursor_key)?, None);
         while budget_bytes > 0 {
             let next_name = self.find_erasing_service(last_name.as_ref())?;
             last_name = if next_name.is_some() { next_name } else { self.find_erasing_service(None)? };
             let Some(name) = &last_name else { break };
             budget_bytes = budget_bytes.saturating_sub(STEP_COST_BYTES);
+            if self.state.moves.is_throttled(name) {
+                if first_skipped_name.as_ref() == Some(name) {
+                    break;
+                }
+                first_skipped_name.get_or_insert_with(|| name.clone());
+                continue;
+            }
+            first_skipped_name = None;
             let service = self.state.services.find_service(self.tree, name)?.filter(|service| service.is_erasing);
             if service.map_or(Ok(true), |service| self.erase_service_entries(name, service, &mut budget_bytes))? {
                 self.tree.delete(&Table::Erasure.build_name_key(name));
@@ -39,8 +47,8 @@ impl BlockContext<'_> {
         Ok(())
     }
 
-    /// Erases more dead entries of `name` than the tasks of this block can have added, and must follow them. So calling it in
-    /// each block leaves the service without one at the end of some block, however much it keeps removing.
+    /// Erases the dead entries of `name` that the tasks of this block can have added, and more in each step of the stages. It must
+    /// follow the tasks. So calling it in each block leaves the service without one at the end of some block, however much it keeps removing.
     pub fn drain_dead_entries(&mut self, name: &ServiceName) -> Result<(), StateError> {
         let mut budget_bytes = self.compute_drain_budget_bytes(name)?;
         self.erase_within_budget(name, &mut budget_bytes).map(drop)
@@ -68,17 +76,18 @@ impl BlockContext<'_> {
 
     /// Returns the usual budget of a block, plus what it takes to erase the rows and events that this block has stored for `name`.
     fn compute_drain_budget_bytes(&mut self, name: &ServiceName) -> Result<u64, StateError> {
-        if self.compute_write_budget_bytes() == 0 {
+        if self.compute_task_budget_bytes() == 0 {
             return Ok(0);
         }
+        let usual_bytes = if self.compute_stage_budget_bytes() == 0 { 0 } else { STAGE_BUDGET_BYTES };
         let service = self.state.services.find_service(self.tree, name)?.filter(|service| service.is_erasing);
-        let Some(service) = service else { return Ok(STAGE_BUDGET_BYTES) };
+        let Some(service) = service else { return Ok(usual_bytes) };
         let (prefixes, mut keys) =
             ([build_storage_prefix(service.id), Table::Event.build_key(&[service.id])], BTreeSet::new());
         self.tree.visit_written_keys(|key| {
             keys.extend(prefixes.iter().any(|prefix| key.starts_with(prefix)).then(|| Key::from_slice(key)))
         });
-        keys.iter().try_fold(STAGE_BUDGET_BYTES, |budget_bytes, key| {
+        keys.iter().try_fold(usual_bytes, |budget_bytes, key| {
             let is_tombstone = key[prefixes[0].len().min(key.len())..].starts_with(&RESERVED_PREFIX);
             let cost_bytes = if is_tombstone { STEP_COST_BYTES } else { ENTRY_COST_BYTES };
             let entry_bytes = self.tree.get(key)?.map(|value| compute_entry_bytes(key, &value) + cost_bytes);
@@ -91,7 +100,7 @@ impl BlockContext<'_> {
         while let Some(service) =
             self.state.services.find_service(self.tree, name)?.filter(|service| service.is_erasing)
         {
-            if *budget_bytes == 0 {
+            if *budget_bytes == 0 || self.state.moves.is_throttled(name) {
                 return Ok(false);
             }
             self.erase_service_entries(name, service, budget_bytes)?;

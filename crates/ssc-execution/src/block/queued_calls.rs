@@ -27,7 +27,7 @@ impl BlockContext<'_> {
         if !is_queue_due(self) && self.find_late_call().is_none() {
             return Ok(());
         }
-        let (mut total_bytes, budget_bytes) = (0, self.compute_write_budget_bytes());
+        let (mut total_bytes, budget_bytes) = (0, self.compute_stage_budget_bytes());
         let end_fuel = self.output.statistics.fuel_used + self.limits.max_block_fuel.div_ceil(EXPIRY_FUEL_DIVISOR);
         while is_queue_due(self) && total_bytes < budget_bytes && self.output.statistics.fuel_used < end_fuel {
             let (calls, written_bytes) = self.state.scheduler.take_expired_calls(self.tree, self.time)?;
@@ -39,7 +39,7 @@ impl BlockContext<'_> {
                 self.reject_queued_call(&call, reject_late_call(deadline, self.time))?;
             }
         }
-        self.add_write_debt(total_bytes, budget_bytes);
+        self.add_write_debt(total_bytes, self.compute_write_budget_bytes());
         while self.output.statistics.fuel_used < end_fuel
             && let Some((deadline, key)) = self.find_late_call()
         {

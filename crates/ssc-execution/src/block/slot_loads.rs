@@ -32,7 +32,7 @@ impl BlockContext<'_> {
 
     /// Returns the budget of a phase that knows its invocations in advance. A change can rewrite all slots, so it waits for the merges too.
     pub(super) fn create_load_budget(&self) -> LoadBudget {
-        LoadBudget::new(if self.compute_write_budget_bytes() == 0 { 0 } else { self.compute_phase_slot_count() })
+        LoadBudget::new(if self.compute_stage_budget_bytes() == 0 { 0 } else { self.compute_phase_slot_count() })
     }
 
     /// Returns the `loaded_slot_count` of the block at which any other phase that starts now ends.

@@ -183,7 +183,7 @@ pub fn erase_unused_preimages(
     end_snapshot_id: u64,
 ) -> Result<Option<Key>, StateError> {
     let write_budget_bytes = context.compute_write_budget_bytes();
-    let mut budget_bytes = if write_budget_bytes == 0 { 0 } else { STAGE_BUDGET_BYTES };
+    let mut budget_bytes = if context.compute_stage_budget_bytes() == 0 { 0 } else { STAGE_BUDGET_BYTES };
     let page = read_page(context, cursor, &Table::Preimage.build_key(&[end_snapshot_id]), &mut budget_bytes)?;
     let mut tombstone_bytes = 0;
     for entries in page.entries.chunk_by(|left, right| read_key_number(&left.0, 0) == read_key_number(&right.0, 0)) {

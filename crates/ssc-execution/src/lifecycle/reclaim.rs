@@ -64,7 +64,7 @@ pub fn has_deleted_service(context: &BlockContext, service_ids: RangeInclusive<u
 }
 
 pub fn reclaim_deleted_services(context: &mut BlockContext) -> Result<(), StateError> {
-    if context.state.counters.deleted_service_count == 0 || context.compute_write_budget_bytes() == 0 {
+    if context.state.counters.deleted_service_count == 0 || context.compute_stage_budget_bytes() == 0 {
         return Ok(());
     }
     let mut budget_bytes = STAGE_BUDGET_BYTES;
@@ -79,7 +79,11 @@ pub fn reclaim_deleted_services(context: &mut BlockContext) -> Result<(), StateE
         advance_cursor(context, Table::ErasingService, service_id, Some(Table::Idempotency.build_key(&[service_id])));
     }
     let mut budget_bytes = STAGE_BUDGET_BYTES;
+    let throttled_ids = context.state.moves.list_throttled_ids();
     for (service_id, mut cursor) in list_cursors(context, Table::ErasingService)? {
+        if throttled_ids.contains(&service_id) {
+            continue;
+        }
         if cursor[0] == Table::Idempotency as u8 {
             if let next_key @ Some(_) = erase_idempotency_keys(context, service_id, &cursor, &mut budget_bytes)? {
                 advance_cursor(context, Table::ErasingService, service_id, next_key);

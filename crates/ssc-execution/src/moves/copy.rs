@@ -101,8 +101,7 @@ pub(super) fn copy_page(context: &mut BlockContext, outgoing: &mut OutgoingMove)
     let interval_ms = PAGE_INTERVAL_MS.min((MAX_PAGE_BYTES * 1000).div_ceil(rate));
     let rate_time = outgoing.batch.rate_time.max(Timestamp(time.0.saturating_sub(MAX_BURST_MS)));
     // An acknowledged page is garbage in this group.
-    let budget_bytes = context.compute_write_budget_bytes();
-    if time >= rate_time.add_ms(interval_ms) && budget_bytes > 0 {
+    if time >= rate_time.add_ms(interval_ms) && context.compute_stage_budget_bytes() > 0 {
         let max_bytes = MAX_PAGE_BYTES.min(time.get_ms_since(rate_time) * rate / 1000);
         let start_bytes = outgoing.batch.sent_bytes;
         let used_bytes = match outgoing.batch.unsent_modules.pop_first() {
@@ -115,7 +114,7 @@ pub(super) fn copy_page(context: &mut BlockContext, outgoing: &mut OutgoingMove)
         let page_bytes = outgoing.batch.sent_bytes - start_bytes;
         outgoing.batch.throttle.iter_mut().for_each(|throttle| throttle.add_page(page_bytes));
         context.charge_fuel(2 * used_bytes * DATA_BYTE_FUEL);
-        context.add_write_debt(used_bytes, budget_bytes);
+        context.add_write_debt(used_bytes, context.compute_write_budget_bytes());
         outgoing.batch.rate_time = rate_time.add_ms((used_bytes * 1000).div_ceil(rate));
     }
     let is_complete = is_copy_complete(context, outgoing)?;

@@ -120,7 +120,7 @@ pub(super) fn convert_key_expiries(context: &mut BlockContext) -> Result<(), Sta
     }
     let is_paced = !context.has_disk_space(DiskLevel::Reserve, STAGE_BUDGET_BYTES);
     let mut budget_bytes =
-        if is_paced { context.compute_write_budget_bytes() } else { u64::MAX }.min(STAGE_BUDGET_BYTES);
+        if is_paced { context.compute_stage_budget_bytes() } else { u64::MAX }.min(STAGE_BUDGET_BYTES);
     for (service_id, cursor) in list_cursors(context, Table::StagedKeyCursor)? {
         if budget_bytes == 0 || !convert_page(context, service_id, &cursor, &mut budget_bytes)? {
             return Ok(());

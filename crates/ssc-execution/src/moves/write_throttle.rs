@@ -2,6 +2,7 @@
 //!
 //! **Invariant:** while a batch has a throttle, its services may send half as much as the destination confirms, and its copy a third. So the backlog shrinks
 //! until the handoff can travel, and a service that writes less than that never waits. Neither does any once the receipts have stopped.
+//! The erasure of a service and its removal after a deletion wait like its tasks. No receipt depends on either.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,7 +38,7 @@ pub struct WriteThrottle {
     page_credit_bytes: u64,
     /// What each member has written since the start of the throttle, by ID.
     written_sizes: BTreeMap<u64, u64>,
-    /// They run no task.
+    /// They run no task, and none of their entries is erased.
     paused_services: BTreeSet<ServiceName>,
 }
 
@@ -65,11 +66,18 @@ impl Batch {
 }
 
 impl Moves {
-    /// Returns whether the tasks of `service` wait for a receipt.
+    /// Returns whether the tasks and the erasure of `service` wait for a receipt.
     #[inline]
     pub fn is_throttled(&self, service: &ServiceName) -> bool {
         let mut throttles = self.outgoing.values().filter_map(|outgoing| outgoing.batch.throttle.as_ref());
         throttles.any(|throttle| throttle.paused_services.contains(service))
+    }
+
+    /// Returns the IDs of the members that wait for a receipt, including deleted ones.
+    pub fn list_throttled_ids(&self) -> BTreeSet<u64> {
+        let batches = self.outgoing.values().map(|outgoing| &outgoing.batch).filter(|batch| batch.throttle.is_some());
+        let members = batches.flat_map(|batch| &batch.members);
+        members.filter(|member| self.is_throttled(&member.name)).map(|member| member.id).collect()
     }
 }
 

@@ -55,6 +55,8 @@ pub enum Table {
     DiskPressure = 0x79,
     /// Name → that name, if its tasks wait while blocks repay the write debt.
     WriteDebtor = 0xa7,
+    /// Nothing → what the stages of a block must repay before their next step.
+    StageDebt = 0xd4,
     /// Nothing → the disk space that the members have reported.
     Disk = 0x7a,
     /// Nothing → the size of all retained outcomes. Name → the size of the large replies of that service.

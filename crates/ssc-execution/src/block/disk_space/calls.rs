@@ -50,7 +50,7 @@ impl GroupState {
 impl BlockContext<'_> {
     /// Returns whether the calls in `message` from `source` are inducted. Otherwise the stream waits.
     ///
-    /// The garbage of earlier calls can take the reserved space, and the message then waits while tasks wait for the merges. Calls
+    /// The garbage of earlier calls can take the reserved space, and the message then waits while stages wait for the merges. Calls
     /// beyond the current window wait for space, which they lack only if another program has taken it.
     pub fn may_induct_calls(&self, source: GroupId, message: &Bytes) -> bool {
         let bytes = message.len() as u64;
@@ -65,7 +65,7 @@ impl BlockContext<'_> {
             false => scheduler.source_usage.get_bytes(source),
         };
         let max_bytes = credits.compute_max_open_bytes(compute_max_window(credits, self.state.disk.capacity_bytes));
-        self.compute_write_budget_bytes() > 0 && queued_bytes + bytes <= max_bytes
+        self.compute_stage_budget_bytes() > 0 && queued_bytes + bytes <= max_bytes
     }
 
     /// Moves `bytes` of inducted calls from the reservation to the files. After the reserve, they are paced like other writes.

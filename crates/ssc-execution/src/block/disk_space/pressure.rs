@@ -6,6 +6,10 @@
 //!
 //! **Invariant:** while the files have space, a debt stops only the *debtors*, which are the services whose tasks write much.
 //! The tasks of the others write less than a block repays, and each service exceeds that at most once before it is a debtor.
+//!
+//! **Invariant:** nor does it stop the *stages*, which are all paced work outside tasks, such as erasures and the copies of moves.
+//! They get half of what the tasks leave of each repayment: all take a step in the same block, and wait until that half has
+//! covered it. The other half reduces the debt.
 
 use std::collections::BTreeSet;
 
@@ -28,6 +32,8 @@ const REPAYMENT_DIVISORS: [u64; 2] = [3, 8];
 /// A block that repays has a budget of this fraction of its repayment, and a task that writes the second one makes a debtor.
 const REPAYING_BUDGET_DIVISOR: u64 = 4;
 const DEBTOR_TASK_DIVISOR: u64 = 2;
+/// The stages get this fraction of what the tasks leave of a repayment.
+const STAGE_SHARE_DIVISOR: u64 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskPressure {
@@ -63,6 +69,7 @@ impl DiskState {
         written_bytes: u64,
         budget_bytes: u64,
     ) {
+        self.task_bytes += written_bytes;
         if written_bytes <= self.repayment_bytes / DEBTOR_TASK_DIVISOR {
             if !self.debtors.is_empty() && self.debtors.remove(service) {
                 tree.delete(&Table::WriteDebtor.build_name_key(service));
@@ -83,6 +90,25 @@ impl DiskState {
 
     pub(super) fn add_debt(&mut self, tree: &mut StateTree, bytes: u64) {
         self.set_pressure(tree, DiskPressure { debt_bytes: self.pressure.debt_bytes + bytes, ..self.pressure });
+    }
+
+    /// Charges the stages for their step in the open block, and credits their share. It must follow all other writes.
+    pub(super) fn update_stage_debt(&mut self, tree: &mut StateTree) {
+        let mut debt_bytes = self.stage_debt_bytes;
+        if debt_bytes == 0 {
+            let block_bytes = self.counted_bytes.max(self.pressure.debt_bytes - self.start_debt_bytes);
+            debt_bytes = block_bytes.saturating_sub(self.task_bytes);
+        }
+        // Only a task that makes a debtor exceeds this.
+        let max_task_bytes =
+            self.repayment_bytes / REPAYING_BUDGET_DIVISOR + self.repayment_bytes / DEBTOR_TASK_DIVISOR;
+        let share_bytes = (self.repayment_bytes - self.task_bytes.min(max_task_bytes)).div_ceil(STAGE_SHARE_DIVISOR);
+        let debt_bytes = if self.pressure.is_repaying { debt_bytes.saturating_sub(share_bytes) } else { 0 };
+        match std::mem::replace(&mut self.stage_debt_bytes, debt_bytes) {
+            previous_bytes if previous_bytes == debt_bytes => {}
+            _ if debt_bytes == 0 => tree.delete(&Table::StageDebt.build_key(&[])),
+            _ => tree.put_record(&Table::StageDebt.build_key(&[]), &debt_bytes, false),
+        }
     }
 
     /// Returns the planned size of a flush.
@@ -121,6 +147,7 @@ impl BlockContext<'_> {
             pressure.debt_bytes = previous.debt_bytes.saturating_sub(disk.repayment_bytes);
             pressure.is_repaying = pressure.debt_bytes > flush_bytes;
         }
+        (disk.start_debt_bytes, disk.task_bytes) = (pressure.debt_bytes, 0);
         if previous.debt_bytes == 0 {
             for service in std::mem::take(&mut disk.debtors) {
                 self.tree.delete(&Table::WriteDebtor.build_name_key(&service));
@@ -132,10 +159,17 @@ impl BlockContext<'_> {
         self.state.disk.set_pressure(self.tree, pressure);
     }
 
-    /// Returns the size of the writes after which a phase of the open block ends. It is 0 only while a checkpoint is due.
+    /// Returns what a phase of the open block may write without a debt. It is 0 only while a checkpoint is due.
     pub fn compute_write_budget_bytes(&self) -> u64 {
         let disk = &self.state.disk;
         if disk.pressure.is_repaying || self.is_memtable_full() { 0 } else { disk.compute_block_bytes(self.limits) }
+    }
+
+    /// Returns the size of the writes after which a stage of the open block ends. It is 0 for all stages or for none.
+    pub fn compute_stage_budget_bytes(&self) -> u64 {
+        let disk = &self.state.disk;
+        let is_waiting = disk.pressure.is_repaying && disk.stage_debt_bytes > 0;
+        if is_waiting || self.compute_task_budget_bytes() == 0 { 0 } else { disk.compute_block_bytes(self.limits) }
     }
 
     /// Returns the size of the writes after which the open block starts no further task.

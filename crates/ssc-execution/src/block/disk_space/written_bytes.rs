@@ -10,8 +10,8 @@ use ssc_types::Limits;
 use super::DiskState;
 use crate::block::context::BlockContext;
 
-/// An upper bound of the record of the write debt, which is the last write of a block.
-const PRESSURE_RECORD_BYTES: u64 = 128;
+/// An upper bound of the records of the write debt, which are the last writes of a block.
+const PRESSURE_RECORD_BYTES: u64 = 256;
 
 /// The counted and the measured bytes of the open block at the start of a task.
 #[derive(Clone, Copy)]
@@ -38,6 +38,7 @@ impl DiskState {
         self.add_written_bytes(uncounted_bytes + PRESSURE_RECORD_BYTES);
         // A block that runs no task has such writes too. So one budget of them is exempt also after the reserve.
         self.add_debt(tree, uncounted_bytes.saturating_sub(self.compute_block_bytes(limits)));
+        self.update_stage_debt(tree);
     }
 }
 

@@ -5,6 +5,7 @@
   (import "ssc" "storage_get" (func $storage_get (param i32 i32 i32 i32) (result i32)))
   (import "ssc" "storage_put" (func $storage_put (param i32 i32 i32 i32)))
   (import "ssc" "storage_delete" (func $storage_delete (param i32 i32)))
+  (import "ssc" "storage_delete_range" (func $storage_delete_range (param i32 i32 i32 i32)))
   (import "ssc" "call" (func $call (param i32 i32 i32 i32 i32 i32 i32 i64) (result i32)))
   (import "ssc" "take_result" (func $take_result (param i32 i32 i32) (result i32)))
   (import "ssc" "sleep" (func $sleep (param i64) (result i32)))
@@ -88,6 +89,10 @@
     (call $reply_results))
   (func (export "ssc_update_write_rows") (call $change_rows (i32.const 0)))
   (func (export "ssc_update_delete_rows") (call $change_rows (i32.const 1)))
+  ;; Removes all keys below "s" with one range removal, and then writes rows.
+  (func (export "ssc_update_replace_rows")
+    (call $storage_delete_range (i32.const 0) (i32.const 0) (global.get $method) (i32.const 1))
+    (call $change_rows (i32.const 0)))
 
   ;; Numbers the calls to each callee, and sends them until one is refused. Then it awaits them and its sleep.
   (func (export "ssc_update_send_calls") (local $count i32) (local $handle i32)

@@ -6,6 +6,7 @@ mod isolation;
 mod random;
 mod scenarios;
 mod settlement;
+mod stages;
 mod timers;
 mod windows;
 
