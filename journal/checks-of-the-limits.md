@@ -25,6 +25,14 @@ The record check on the same commit found no violation in 25 histories, and caug
 
 The ranges overlap. The medians of `one_core` and `4_groups` are 18% and 21% worse, which three runs cannot tell from noise.
 
+Seven more alternating runs of `96d01a47` and `c51d9d28`, which has no slowdown, show no loss. Cells are the median and the range.
+
+| Case | `96d01a47` | `c51d9d28` |
+|---|---|---|
+| `one_core`, thousand operations/s | 45.7 (41.5 to 56.3) | 51.4 (38.7 to 54.6) |
+| `4_groups`, p99 in ms | 140 (117 to 199) | 145 (114 to 169) |
+| `4_groups`, µs of CPU time per operation | 293 (292 to 301) | 298 (294 to 302) |
+
 ## Failures of `.ci/run`
 
 | Commit | Test | Cause |

@@ -47,4 +47,16 @@ is spent only while the disk has no work. At any other time it would only replac
 That slow replay could also [start the next sync](bugs/cold-return-repeats-sync.md). `a_member_serves_within_15_s_after_an_absence_of_30_s` is the expected failure: it takes 5 s with a warm cache, and 24 s if 150 blocks take twice as long.
 
 `ssc status` names the phase, and both rates once a sync or a replay has lost ground for 20 s. It does not say whether the processor, the disk or the link is the cause.
-A state of many gigabytes was not run.
+
+## How long does a return take with the largest state?
+
+One machine has no disk for four copies of a state that exceeds the memory of a replica. So `c51d9d28` ran one group of 4 on hosts of two cores and 8 GiB, with 24 GB of free disk each.
+The load was the first phase of `recovery/absence.toml`, with 16 MB preloaded per service. The state had 11.3 to 13.3 GiB, or over half of those disks.
+
+| Case | Offered, and completed operations/s | The member serves after |
+|---|---|---|
+| Killed for 30 s, three times | 40,000; 20,000 | 28, 44 and 35 s. It replayed 710 to 790 blocks, and never synced |
+| An empty disk, once | 7,500; all | 54 s, of which the transfer took 49 s |
+
+**The target of 15 s is missed there too.** The member gained 18 to 28 blocks per second, while its group made about 21. The history of the first case has no violation. That of the second was not checked, because the
+hosts were given back before its generator had ended. The member's host lost about 1% of its time to the hypervisor in the first case, and over 10% in the second. A state of 70 GB fits none of the available disks.

@@ -71,5 +71,6 @@ Each seed ran once, with the row workload also under slow reads, and within the 
 | `cb6700e0` | 7002600..7004400 | None | 106 s |
 | `7eddb4f4` | 7004400..7005200 | [7004706](bugs/seed-7004706-slow-member-never-syncs.md) | 49 s |
 | `ffe5ba1c` with the fix of that seed | 7006000..7006500 | None | 78 s |
+| `6012b2ef` | 8000000..8003000 | None | 87 s |
 
 Seed 7003887 has the 106 s of `cb6700e0`. Its groups make blocks throughout, and its streams have windows of 637 bytes and delays of 29 ms. It was not traced further.
