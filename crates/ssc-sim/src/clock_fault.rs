@@ -67,7 +67,7 @@ impl Simulation {
             })
         })?;
         self.wait_for_convergence()?;
-        (self.replica_checker.allows_time_lead, self.replica_checker.allows_time_decrease) = (false, false);
+        self.replica_checker.finish_clock_step();
         Ok(())
     }
 
@@ -110,8 +110,7 @@ impl Simulation {
         tracing::info!(time = ?self.queue.get_time(), offset_ms, ?processes, has_restart, ?duration, "clock step");
         self.count_occurrence(if offset_ms > 0 { "ForwardClockStep" } else { "BackwardClockStep" });
         // Block time follows a forward step only if a leader has not seen it, or denies it.
-        self.replica_checker.allows_time_lead = offset_ms > 0 && (has_restart || self.has_adversary());
-        self.replica_checker.allows_time_decrease = true;
+        self.replica_checker.start_clock_step(offset_ms > 0 && (has_restart || self.has_adversary()));
         processes.iter().for_each(|&index| self.processes[index].clock_offset_ms += offset_ms);
         if has_restart {
             self.restart_processes(&processes)?;

@@ -34,10 +34,26 @@ pub struct ReplicaChecker {
     signed: BTreeMap<(ReplicaId, Epoch), SignedHistory>,
     /// The rank of the parent of each proposed first block of a view, by the digest of that block.
     parent_ranks: BTreeMap<Digest, Rank>,
-    /// Whether a clock step may have moved block time ahead.
-    pub allows_time_lead: bool,
-    /// Whether the correction of a clock step may move block time back.
-    pub allows_time_decrease: bool,
+    clock_step: Option<ClockStep>,
+}
+
+/// The last clock step, whose correction may move block time back. A replica can apply its blocks long after its end.
+#[derive(Clone)]
+struct ClockStep {
+    /// Whether it may have moved block time ahead.
+    allows_time_lead: bool,
+    /// The certified height of each group at its start.
+    start_heights: Vec<Height>,
+    /// The same at its end.
+    end_heights: Option<Vec<Height>>,
+}
+
+impl ClockStep {
+    fn contains_block(&self, group: GroupId, height: Height) -> bool {
+        let is_later =
+            |heights: &[Height]| heights.get(group.to_index()).is_none_or(|last_height| height > *last_height);
+        is_later(&self.start_heights) && !self.end_heights.as_deref().is_some_and(is_later)
+    }
 }
 
 impl ReplicaChecker {
@@ -47,6 +63,22 @@ impl ReplicaChecker {
 
     pub fn add_group(&mut self) {
         self.headers.push(BTreeMap::new());
+    }
+
+    pub fn start_clock_step(&mut self, allows_time_lead: bool) {
+        self.clock_step =
+            Some(ClockStep { allows_time_lead, start_heights: self.list_certified_heights(), end_heights: None });
+    }
+
+    pub fn finish_clock_step(&mut self) {
+        let heights = self.list_certified_heights();
+        if let Some(step) = &mut self.clock_step {
+            step.end_heights.get_or_insert(heights);
+        }
+    }
+
+    fn list_certified_heights(&self) -> Vec<Height> {
+        (0..self.headers.len()).map(|index| self.get_certified_height(GroupId(index as _))).collect()
     }
 
     /// Returns the highest height that a replica of `group` has applied.
@@ -111,6 +143,8 @@ impl ReplicaChecker {
             );
             return Ok(());
         }
+        let find_step =
+            |header: &Header| self.clock_step.as_ref().filter(|step| step.contains_block(replica.group, header.height));
         let parent = header.height.checked_sub(1).and_then(|height| headers.get(&height));
         for (parent, child) in
             parent.zip(Some(header)).into_iter().chain(Some(header).zip(headers.get(&(header.height + 1))))
@@ -136,14 +170,14 @@ impl ReplicaChecker {
                 replica.group
             );
             require!(
-                child.time >= parent.time || self.allows_time_decrease,
+                child.time >= parent.time || find_step(child).is_some(),
                 Property::BlockTime,
                 "{child:?} is earlier than {parent:?}"
             );
         }
         let lead_ms = header.time.get_ms_since(true_time);
         require!(
-            lead_ms <= MAX_BLOCK_TIME_LEAD_MS || self.allows_time_lead,
+            lead_ms <= MAX_BLOCK_TIME_LEAD_MS || find_step(header).is_some_and(|step| step.allows_time_lead),
             Property::BlockTime,
             "{header:?} is {lead_ms} ms ahead"
         );
