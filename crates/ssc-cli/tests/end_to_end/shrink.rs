@@ -159,8 +159,6 @@ async fn a_shrunk_cluster_grows_rebalances_and_is_restored() {
     let report = cluster.run_line("cluster rebalance --measure-s 1").parse_json(0);
     assert_eq!(report["groups"][2]["group"], 4);
     assert_eq!(cluster.run_line("cluster shrink 3").parse_json(0)["groups"], json!([0, 4]));
-    // No further retirement waits for it.
-    cluster.run_line("registry set-limits max_request_lifetime_ms=300000").parse_json(0);
     run_transfers(&cluster);
 
     let backup = cluster.run_line("backup create --store store").parse_json(0);

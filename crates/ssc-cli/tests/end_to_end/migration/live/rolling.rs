@@ -108,7 +108,7 @@ fn upgrade_group(
         let mut command = release.build_command(cluster, &format!("cluster upgrade 5 --group {group}"));
         Process::spawn(command.stderr(fs::File::create(&error_path).unwrap()))
     };
-    let mut command = spawn_command();
+    let (mut command, mut is_repeated) = (spawn_command(), false);
     wait_until("the state is frozen", || {
         let has_exited = command.has_exited();
         let is_frozen = log_paths.iter().any(|path| fs::read_to_string(path).unwrap().contains("the state is frozen"));
@@ -117,6 +117,8 @@ fn upgrade_group(
             let errors = fs::read_to_string(&error_path).unwrap();
             let is_silent = errors.contains("replicas are not ready") && errors.contains("nothing was received for");
             assert!(release == VERSION_4 && is_silent, "the command has exited before the freeze: {errors}");
+            assert!(!std::mem::replace(&mut is_repeated, true), "the trial is refused again: {errors}");
+            eprintln!("repeating the command of version 4: {errors}");
             command = spawn_command();
         }
         is_frozen
