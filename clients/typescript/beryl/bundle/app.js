@@ -1391,7 +1391,8 @@ var Gateways = class {
       const attempt = { gateway: gateways[index], timeoutMs: Math.min(attemptTimeoutMs, getRemainingMs()), signal };
       try {
         const answer = await this.requestRoute(attempt, group, service);
-        if (answer === void 0 || signal.aborted) return;
+        if (answer === "unknown") route ??= answer;
+        if (answer === "unknown" || signal.aborted) return;
         for (const earlierIndex of attempts.keys()) {
           if (earlierIndex === index) break;
           this.reportFault(earlierIndex, new Error(`a later attempt at ${attempt.gateway} has ended first`));
@@ -1425,7 +1426,7 @@ var Gateways = class {
       const path = `/v1/routes?group=${group}&service=${service}`;
       const headers = await exchange.postRequest(attempt.gateway, path, new Uint8Array());
       const certificate = await exchange.readBody();
-      if (certificate.length === 0) return headers.get("Retry-After") !== null ? void 0 : "answering";
+      if (certificate.length === 0) return headers.get("Retry-After") !== null ? "unknown" : "answering";
       await followHandovers(clusterKeys, group, await skipSourceGroup(certificate), attempt);
       return await verifyRouteCertificate(clusterKeys, group, await computeNameHash(service), certificate);
     } finally {
@@ -1631,14 +1632,12 @@ var Subscription = class {
             yield event;
           }
           if (isLate) break;
-          const waitStartMs = performance.now();
           try {
-            batch = await this.receiveBatch(lease);
+            batch = await this.receiveBatch(lease, waits);
           } catch (error) {
             [batch, hasFailed] = [void 0, true];
             if (!signal.aborted) lease.reportFault(convertToError(error));
           }
-          waits.addWait(waitStartMs);
           isLate = batch !== void 0 && waits.reportDelay(batch);
         }
         lease.exchange.close();
@@ -1668,8 +1667,9 @@ var Subscription = class {
     }
   }
   /** Returns `undefined` if further events need a new grant. */
-  async receiveBatch({ exchange, group, backlog }) {
-    const frame = await exchange.readFrame();
+  async receiveBatch({ exchange, group, backlog }, waits) {
+    const waitStartMs = performance.now();
+    const frame = await exchange.readFrame().finally(() => waits.addWait(waitStartMs));
     if (!frame || new Reader(frame).readUint() !== this.keys.groups[group]?.epoch) return void 0;
     const batch = await verifyEvents(this.keys, group, this.service, frame);
     if (!isSameGeneration(batch, backlog)) {
@@ -1968,11 +1968,12 @@ var Client = class {
       nextGroup = void 0;
       const abortStaleRead = async () => {
         const { signal } = checkController;
-        for (; nextGroup === void 0; delayMs = Math.min(2 * delayMs, stepMs)) {
-          await waitForDelay(delayMs, signal);
+        for (let maxDelayMs = stepMs; nextGroup === void 0; delayMs = Math.min(2 * delayMs, stepMs)) {
+          await waitForDelay(Math.min(delayMs, maxDelayMs), signal);
           if (signal.aborted) return;
           const checkedGroup = operation.group;
-          const { group: host } = await this.checkRoute(read.service, checkedGroup, { ...limits, signal });
+          const { group: host, hasFailed } = await this.checkRoute(read.service, checkedGroup, { ...limits, signal });
+          maxDelayMs = hasFailed ? MAX_BACKOFF_MS : stepMs;
           if (host !== operation.group && host !== checkedGroup && !signal.aborted) nextGroup = host;
         }
         readController.abort();
@@ -2030,7 +2031,7 @@ var Client = class {
         host = answer.route.group;
         continue;
       }
-      if (host === group) return { group, isAnswering: answer === "answering" };
+      if (host === group) return { group, isAnswering: answer === "answering", hasFailed: answer === void 0 };
       const probe = await this.signOperation(buildProbe(service, host));
       const proveMove = () => this.proveMove(probe, void 0, limits);
       const response = await this.gateways.sendRequest(probe, { ...limits, proveMove }).catch(() => void 0);
