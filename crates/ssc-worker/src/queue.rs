@@ -2,7 +2,7 @@
 //!
 //! One lease and one report are in progress at a time, so both grow into batches under load. A call holds a permit from
 //! its lease to its certified report, which bounds the memory. Large responses can wait for their report for longer than a lease
-//! lasts, so their leases are renewed, and no worker sends those calls again.
+//! lasts. The leases of those that will be reported soon are renewed, and the other calls are left to other workers.
 
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -21,6 +21,8 @@ use crate::metrics::{EndpointMetrics, WorkerMetrics};
 pub const WAIT_DURATION: Duration = Duration::from_secs(5);
 const ERROR_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// Renewals keep a call from other workers for at most this many leases, and for half of its remaining time.
+const MAX_HELD_LEASE_COUNT: u32 = 3;
 
 /// What all queues of a worker share.
 pub struct Connection {
@@ -50,7 +52,46 @@ struct FinishedAttempt {
     attempt: Attempt,
     /// When its lease was requested or last renewed.
     lease_time: Instant,
+    /// No renewal lasts beyond this time.
+    renewal_deadline: Instant,
+    /// When the call has timed out, unless its group has stalled.
+    timeout_time: Instant,
     _permit: OwnedSemaphorePermit,
+}
+
+/// Returns the attempts that renew leases of `lease_duration` in `pending`, once one has lasted for half of that. An
+/// [`AttemptResult::Retry`] does that, because the group accepts a response under any lease.
+///
+/// It skips the first `reported_count`, and each response that reports of `report_duration` would not deliver by its deadline.
+fn build_renewals(
+    pending: &mut [FinishedAttempt],
+    reported_count: usize,
+    now: Instant,
+    [lease_duration, report_duration]: [Duration; 2],
+) -> Vec<Attempt> {
+    let mut queued_bytes = 0;
+    let is_renewable = |(index, finished): &(usize, &mut FinishedAttempt)| {
+        queued_bytes += codec::compute_encoded_size(&finished.attempt);
+        let report_time = now + report_duration * queued_bytes.div_ceil(MAX_PAYLOAD_BYTES) as u32;
+        *index >= reported_count
+            && matches!(finished.attempt.result, AttemptResult::Response(_))
+            && report_time.max(finished.lease_time + lease_duration) < finished.renewal_deadline
+    };
+    let renewable = Vec::from_iter(pending.iter_mut().enumerate().filter(is_renewable).map(|(_, finished)| finished));
+    if renewable.iter().all(|finished| now - finished.lease_time < lease_duration / 2) {
+        return Vec::new();
+    }
+    // Younger leases join, so that few reports are renewals.
+    let due = renewable.into_iter().filter(|finished| now - finished.lease_time >= lease_duration / 4);
+    let build_renewal = |finished: &mut FinishedAttempt| {
+        finished.lease_time = now;
+        let delay_ms = lease_duration.min(finished.renewal_deadline - now).as_millis() as u32;
+        Attempt {
+            result: AttemptResult::Retry { delay_ms, cause: "its response waits for a report".into() },
+            ..finished.attempt
+        }
+    };
+    due.take(MAX_WORKER_BATCH_LENGTH).map(build_renewal).collect()
 }
 
 /// Returns the calls of a lease, and the attempts to report for those whose requests have moved with their service.
@@ -99,17 +140,26 @@ impl CallQueue {
             let (command, lease_time) = (WorkerCommand::Lease { max_count, duration_ms }, Instant::now());
             let (calls, unsent_attempts) =
                 self.run_command(&self.connection.client, command, decode_lease).await.unwrap_or_default();
+            let (reply_time, max_held_duration) =
+                (Instant::now(), MAX_HELD_LEASE_COUNT * self.endpoint.get_lease_duration());
+            let finish_attempt = move |attempt, remaining_duration: Duration, permit| FinishedAttempt {
+                attempt,
+                lease_time,
+                renewal_deadline: lease_time + max_held_duration.min(remaining_duration / 2),
+                timeout_time: reply_time + remaining_duration,
+                _permit: permit,
+            };
             for (attempt, permit) in unsent_attempts.into_iter().zip(std::iter::from_fn(|| permits.split(1))) {
                 self.metrics.leased_call_count.inc();
-                _ = attempts.send(FinishedAttempt { attempt, lease_time, _permit: permit });
+                _ = attempts.send(finish_attempt(attempt, max_held_duration, permit));
             }
             expects_calls = calls.len() >= max_count.min(2) as usize;
             for (call, permit) in calls.into_iter().zip(std::iter::from_fn(|| permits.split(1))) {
                 self.metrics.leased_call_count.inc();
                 let (queue, attempts) = (self.clone(), attempts.clone());
                 tokio::spawn(async move {
-                    let attempt = queue.run_attempt(call).await;
-                    _ = attempts.send(FinishedAttempt { attempt, lease_time, _permit: permit });
+                    let remaining_duration = Duration::from_millis(call.remaining_ms);
+                    _ = attempts.send(finish_attempt(queue.run_attempt(call).await, remaining_duration, permit));
                 });
             }
         }
@@ -140,9 +190,15 @@ impl CallQueue {
     }
 
     async fn report_attempts(&self, mut receiver: mpsc::UnboundedReceiver<FinishedAttempt>) {
-        let mut pending = Vec::new();
+        let (mut pending, mut report_duration) = (Vec::new(), Duration::ZERO);
         while !pending.is_empty() || receiver.recv_many(&mut pending, MAX_WORKER_BATCH_LENGTH).await > 0 {
             pending.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
+            let now = Instant::now();
+            // The responses of calls that have timed out get the remaining room of one report, so they delay no later call for long.
+            let has_timed_out = |finished: &FinishedAttempt| {
+                finished.timeout_time <= now && matches!(finished.attempt.result, AttemptResult::Response(_))
+            };
+            pending.sort_by_key(has_timed_out);
             // The length of the list takes at most 2 bytes.
             let mut report_bytes = 2;
             let attempts =
@@ -152,34 +208,22 @@ impl CallQueue {
                 });
             let attempts = Vec::from_iter(attempts.cloned());
             let attempt_count = attempts.len();
-            self.renew_leases(&mut pending[attempt_count..]).await;
+            let durations = [self.endpoint.get_lease_duration(), report_duration];
+            let renewals = build_renewals(&mut pending, attempt_count, now, durations);
+            if !renewals.is_empty() {
+                // An error costs at most further attempts of these calls.
+                _ = self.send_report(renewals).await;
+            }
+            let start_time = Instant::now();
             // A report can be repeated, and a rejected one would be rejected again.
             if !matches!(self.send_report(attempts).await, Err(ManagementError::Client(_))) {
+                let previous_count = pending.len();
                 pending.drain(..attempt_count);
-                self.metrics.leased_call_count.dec_by(attempt_count as i64);
+                pending.retain(|finished| !has_timed_out(finished));
+                self.metrics.leased_call_count.dec_by((previous_count - pending.len()) as i64);
             }
+            report_duration = start_time.elapsed();
         }
-    }
-
-    /// Renews the leases of the `waiting` responses once one has lasted for half of its duration. An [`AttemptResult::Retry`]
-    /// does that, because the group accepts a response under any lease.
-    async fn renew_leases(&self, waiting: &mut [FinishedAttempt]) {
-        let (now, duration) = (Instant::now(), self.endpoint.get_lease_duration());
-        let is_due = |finished: &FinishedAttempt, min_age| {
-            now - finished.lease_time >= min_age && matches!(finished.attempt.result, AttemptResult::Response(_))
-        };
-        if !waiting.iter().any(|finished| is_due(finished, duration / 2)) {
-            return;
-        }
-        // Younger leases join, so that few reports are renewals.
-        let due = waiting.iter_mut().filter(|finished| is_due(finished, duration / 4)).take(MAX_WORKER_BATCH_LENGTH);
-        let renewals = due.map(|finished| {
-            finished.lease_time = now;
-            let (delay_ms, cause) = (duration.as_millis() as u32, "its response waits for a report".into());
-            Attempt { result: AttemptResult::Retry { delay_ms, cause }, ..finished.attempt }
-        });
-        // An error costs at most further attempts of these calls.
-        _ = self.send_report(renewals.collect()).await;
     }
 
     async fn send_report(&self, attempts: Vec<Attempt>) -> Result<(), ManagementError> {
@@ -223,6 +267,38 @@ mod tests {
     fn decode_value(value: &impl serde::Serialize) -> (Vec<LeasedCall>, Vec<Attempt>) {
         let outcome = CallOutcome::Replied(ssc_client::encode_cbor(value).unwrap());
         decode_lease(&CertifiedOutcome { outcome, group: GroupId(0), height: 1, time: Timestamp(0) }).unwrap()
+    }
+
+    #[test]
+    fn only_responses_that_will_be_reported_by_their_deadline_are_renewed_and_not_beyond_it() {
+        let (lease_time, lease_duration) = (Instant::now(), Duration::from_secs(13));
+        // The deadline, the duration of a report and the age, and the number and the delay of the renewals.
+        for (deadline_s, report_ms, age_s, expected_count, expected_delay_ms) in
+            [(39, 100, 7, 98, 13_000), (39, 100, 6, 0, 0), (18, 2000, 7, 8, 11_000), (13, 100, 7, 0, 0)]
+        {
+            let renewal_deadline = lease_time + Duration::from_secs(deadline_s);
+            let build_attempt = |index| FinishedAttempt {
+                attempt: Attempt {
+                    id: ExternalCallId([index; 16]),
+                    lease_number: 1,
+                    result: AttemptResult::Response(vec![0; 500_000].into()),
+                },
+                lease_time,
+                renewal_deadline,
+                timeout_time: renewal_deadline,
+                _permit: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
+            };
+            let (mut pending, now) =
+                (Vec::from_iter((0..100).map(build_attempt)), lease_time + Duration::from_secs(age_s));
+            let durations = [lease_duration, Duration::from_millis(report_ms)];
+            let renewals = build_renewals(&mut pending, 2, now, durations);
+            assert!(
+                renewals.iter().map(|renewal| renewal.id.0[0]).eq(2..2 + expected_count),
+                "{deadline_s} s: {renewals:?}"
+            );
+            let has_delay = |renewal: &Attempt| matches!(renewal.result, AttemptResult::Retry { delay_ms, .. } if delay_ms == expected_delay_ms);
+            assert!(renewals.iter().all(has_delay) && build_renewals(&mut pending, 2, now, durations).is_empty());
+        }
     }
 
     #[test]

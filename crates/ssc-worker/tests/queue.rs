@@ -12,11 +12,11 @@ use ssc_client::{Client, SigningKey, encode_cbor};
 use ssc_sdk::HttpRequest;
 use ssc_sdk::codec::{self, Destination};
 use ssc_types::{
-    Action, AttemptResult, CallOutcome, ExternalCallId, LeasedCall, Request, RequestOutcome, WorkerCommand,
+    Action, Attempt, AttemptResult, CallOutcome, ExternalCallId, LeasedCall, Request, RequestOutcome, WorkerCommand,
 };
 use ssc_worker::{Worker, load_endpoints};
 
-const CALL_COUNT: u8 = 6;
+const CALL_COUNT: u8 = 8;
 /// The duration of a lease with the default timeout.
 const LEASE_MS: u32 = 13_000;
 
@@ -24,14 +24,10 @@ fn certify_reply(value: &impl serde::Serialize) -> Behaviour {
     Behaviour::Certify(RequestOutcome::Completed(CallOutcome::Replied(encode_cbor(value).unwrap())))
 }
 
-fn grant_leases() -> Behaviour {
+fn grant_leases(remaining_ms: u64) -> Behaviour {
     let request = ssc_types::Bytes::from(codec::encode(&HttpRequest::new("GET", "/"), Destination::Argument).unwrap());
-    let build_call = |index| LeasedCall {
-        id: ExternalCallId([index; 16]),
-        lease_number: 7,
-        remaining_ms: 60_000,
-        request: request.clone(),
-    };
+    let build_call =
+        |index| LeasedCall { id: ExternalCallId([index; 16]), lease_number: 7, remaining_ms, request: request.clone() };
     certify_reply(&Vec::from_iter((0..CALL_COUNT).map(build_call)))
 }
 
@@ -47,8 +43,8 @@ async fn wait_until(description: &str, is_done: impl Fn() -> bool) {
     }
 }
 
-#[tokio::test]
-async fn responses_that_wait_for_a_report_keep_their_leases() {
+/// Returns the reported attempts of calls with `remaining_ms`, if the first report takes `report_delay` after the last response.
+async fn collect_reported_attempts(remaining_ms: u64, report_delay: Duration) -> Vec<Attempt> {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (directory, address) = (tempfile::tempdir().unwrap(), listener.local_addr().unwrap());
     // A report holds two responses.
@@ -57,7 +53,7 @@ async fn responses_that_wait_for_a_report_keep_their_leases() {
     std::fs::write(&path, format!("[endpoints.cards]\nurl = 'http://{address}'\nservices = ['dev/shop']")).unwrap();
     let (registry, groups) = start_cluster(&[1], Duration::from_millis(1));
     groups[0].lock_script().behaviours.fill(Behaviour::Stall);
-    groups[0].lock_script().next_behaviours.push(grant_leases());
+    groups[0].lock_script().next_behaviours.push(grant_leases(remaining_ms));
     let registry = Arc::new(registry);
     let create_client = |settings| Ok(Client::new(registry.clone(), settings)?);
     let worker = Worker::new(load_endpoints(&path).unwrap(), SigningKey::generate(), create_client, |_| {}).unwrap();
@@ -65,7 +61,7 @@ async fn responses_that_wait_for_a_report_keep_their_leases() {
     tokio::spawn(worker.serve_calls(std::future::pending()));
     wait_until("all responses", || metrics.encode_text().contains(&format!("result=\"response\"}} {CALL_COUNT}\n")))
         .await;
-    tokio::time::sleep(Duration::from_millis(LEASE_MS.into()) / 2).await;
+    tokio::time::sleep(report_delay).await;
     groups[0].lock_script().behaviours.fill(Behaviour::Select(|request| match get_command(request) {
         Some(WorkerCommand::Report(_)) => certify_reply(&()),
         _ => Behaviour::Stall,
@@ -76,7 +72,26 @@ async fn responses_that_wait_for_a_report_keep_their_leases() {
     let commands = script.attempts.iter().flatten().filter_map(|(_, request)| get_command(request));
     let reports = commands
         .filter_map(|command| if let WorkerCommand::Report(attempts) = command { Some(attempts) } else { None });
-    let attempts = Vec::from_iter(reports.flatten());
+    reports.flatten().cloned().collect()
+}
+
+#[tokio::test]
+async fn responses_of_calls_that_have_timed_out_get_one_report() {
+    let attempts = collect_reported_attempts(5000, Duration::from_secs(5)).await;
+    let ids = std::collections::BTreeSet::from_iter(attempts.iter().map(|attempt| attempt.id));
+    // The first report precedes the timeout.
+    assert!((3..=4).contains(&ids.len()), "{ids:?}");
+}
+
+#[tokio::test]
+async fn leases_are_not_renewed_beyond_half_of_the_remaining_time_of_their_calls() {
+    let attempts = collect_reported_attempts(2 * u64::from(LEASE_MS), Duration::from_millis(LEASE_MS.into()) / 2).await;
+    assert!(attempts.iter().all(|attempt| matches!(attempt.result, AttemptResult::Response(_))));
+}
+
+#[tokio::test]
+async fn responses_that_wait_for_a_report_keep_their_leases() {
+    let attempts = collect_reported_attempts(600_000, Duration::from_millis(LEASE_MS.into()) / 2).await;
     let last = attempts.last().unwrap();
     let first = attempts.iter().find(|attempt| attempt.id == last.id).unwrap();
     assert!(matches!(last.result, AttemptResult::Response(_)), "the last attempt is no response");
