@@ -84,17 +84,14 @@ impl Endpoint {
     ///
     /// A block refuses the queries beyond its reply bytes, so a burst of large responses repeats those for a short time.
     /// They then ask for no chunk, because the later ones take turns.
-    ///
-    /// **Invariant:** the head and a body of up to [`FIRST_CHUNK_BYTES`] come from one query, so no update can cut that body off.
     async fn send_first_request(
         &self,
         request: &mut HttpRequest,
         range: Range<u64>,
     ) -> Result<HttpResponse, HttpError> {
         let (end_time, mut failure_count) = (Instant::now() + self.context.settings.timeout, 0);
-        let first_range = range.start..range.end.min(range.start.saturating_add(FIRST_CHUNK_BYTES));
         if request.is_query() {
-            request.set_chunk_range(first_range.clone());
+            request.set_chunk_range(range.start..range.end.min(range.start.saturating_add(FIRST_CHUNK_BYTES)));
         }
         loop {
             match self.send_request(request).await {
@@ -102,14 +99,6 @@ impl Endpoint {
                     if request.is_query() && failure_count < MAX_FIRST_RETRY_COUNT && Instant::now() < end_time =>
                 {
                     request.set_chunk_range(0..0)
-                }
-                Ok(response) if failure_count > 0 && response.body.is_empty() => {
-                    let body_bytes = range.end.min(response.get_total_bytes()).saturating_sub(range.start);
-                    if body_bytes == 0 || body_bytes > FIRST_CHUNK_BYTES {
-                        return Ok(response);
-                    }
-                    request.set_chunk_range(first_range);
-                    return Ok(self.query_in_turn(request, FIRST_CHUNK_BYTES).await?.0);
                 }
                 result => return result,
             }
@@ -194,17 +183,31 @@ async fn serve_request(
     let expected_range =
         conditions.as_ref().filter(|_| head.method == Method::GET).map_or(0..0, Conditions::predict_range);
     let endpoint = Endpoint { context, address, service: target.service };
-    let first = endpoint.send_first_request(&mut request, expected_range).await?;
+    let mut first = endpoint.send_first_request(&mut request, expected_range).await?;
     drop(permit);
-
-    let status = StatusCode::from_u16(first.status).ok().filter(|status| (200..600).contains(&status.as_u16()));
-    let mut status =
-        status.ok_or_else(|| build_response_error(format!("status {} is not in 200 to 599", first.status)))?;
-    let mut headers = filter_response_headers(&first.headers, target.has_own_origin).map_err(build_response_error)?;
-    let first_range = first.locate_body(&request).map_err(build_response_error)?;
-    let mut range = 0..first.get_total_bytes();
-    if let Some(conditions) = conditions.filter(|_| status == StatusCode::OK) {
-        (status, range) = conditions.select_response(&mut headers, range.end, head.method == Method::GET);
+    let select_part = |response: &HttpResponse, request: &HttpRequest| -> Result<_, HttpError> {
+        let status = StatusCode::from_u16(response.status).ok().filter(|status| (200..600).contains(&status.as_u16()));
+        let status =
+            status.ok_or_else(|| build_response_error(format!("status {} is not in 200 to 599", response.status)))?;
+        let mut headers =
+            filter_response_headers(&response.headers, target.has_own_origin).map_err(build_response_error)?;
+        let (present_range, total_bytes) =
+            (response.locate_body(request).map_err(build_response_error)?, response.get_total_bytes());
+        let (status, range) = match conditions.as_ref().filter(|_| status == StatusCode::OK) {
+            Some(conditions) => conditions.select_response(&mut headers, total_bytes, head.method == Method::GET),
+            None => (status, 0..total_bytes),
+        };
+        Ok((status, headers, present_range, range))
+    };
+    let (mut status, mut headers, mut first_range, mut range) = select_part(&first, &request)?;
+    // Invariant: the head and a body of up to `FIRST_CHUNK_BYTES` come from one query, so no update can cut that body off.
+    let is_missing = range.start < first_range.start || range.end > first_range.end;
+    if is_missing && head.method == Method::GET && (1..=FIRST_CHUNK_BYTES).contains(&(range.end - range.start)) {
+        // The size or a condition may differ in the next response, which can then need another part.
+        let start = if first.get_total_bytes() <= FIRST_CHUNK_BYTES { 0 } else { range.start };
+        request.set_chunk_range(start..start.saturating_add(FIRST_CHUNK_BYTES));
+        first = endpoint.query_in_turn(&request, FIRST_CHUNK_BYTES).await?.0;
+        (status, headers, first_range, range) = select_part(&first, &request)?;
     }
     if range != (0..first.get_total_bytes()) {
         headers.remove("content-digest");

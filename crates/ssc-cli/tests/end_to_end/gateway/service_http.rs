@@ -213,6 +213,30 @@ fn downloads_whose_first_chunks_exceed_a_block_get_no_status_503() {
     }
 }
 
+/// The bug fuel-refusals.
+#[test]
+#[should_panic(expected = "the gateway has repeated refusals for fuel")]
+fn query_that_exceeds_the_fuel_of_a_block_is_not_repeated() {
+    const REQUEST_COUNT: usize = 16;
+    // A block has fuel for one query.
+    let cluster = Cluster::start_with_limits(&[4], Limits { max_block_fuel: 1, ..Limits::default() });
+    let (service, gateway) = (cluster.deploy("http", 0, HTTP_MODULE), Gateway::start(&cluster, &["--rate-limit=0"]));
+    let (prefix, barrier) = (build_prefix(&service.name), Barrier::new(REQUEST_COUNT));
+    let send_request = |index| {
+        barrier.wait();
+        gateway.send_request(&format!("GET {prefix}/?{index}"), "", "");
+    };
+    let settings = ssc_client::ClientSettings { admin_key: Some(cluster.load_key()), ..Default::default() };
+    let client = ssc_client::Client::new(cluster.load_registry().into(), settings).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let replica = ssc_types::ReplicaId { group: ssc_types::GroupId(0), member: 0 };
+    let count_refusals = || runtime.block_on(client.get_details(replica)).unwrap().counters.overloaded_request_count;
+    for round in 1..=20 {
+        std::thread::scope(|scope| (0..REQUEST_COUNT).for_each(|index| drop(scope.spawn(move || send_request(index)))));
+        assert!(count_refusals() <= round * REQUEST_COUNT as u64, "the gateway has repeated refusals for fuel");
+    }
+}
+
 #[test]
 fn small_chunked_body_is_complete_although_its_query_is_repeated_and_it_changes() {
     const DOWNLOAD_COUNT: usize = 8;
@@ -238,6 +262,32 @@ fn small_chunked_body_is_complete_although_its_query_is_repeated_and_it_changes(
             }
         });
     }
+}
+
+#[test]
+fn small_chunked_body_is_complete_under_each_condition_although_it_changes() {
+    let cluster = Cluster::start(1, 4);
+    let (service, gateway) = (cluster.deploy("http", 0, HTTP_MODULE), Gateway::start(&cluster, &["--rate-limit=0"]));
+    let prefix = build_prefix(&service.name);
+    let download_bodies = || {
+        let cases = [
+            ("If-None-Match: \"old\"\r\n", 200, 10_000),
+            ("Range: bytes=5000-\r\nIf-Range: \"old\"\r\n", 200, 10_000),
+            ("Range: bytes=-4000\r\n", 206, 4000),
+        ];
+        for (headers, expected_status, expected_bytes) in cases.repeat(20) {
+            let response = gateway.send_request(&format!("GET {prefix}/large?10000"), headers, "");
+            assert_eq!((response.status, response.body.len() as u64), (expected_status, expected_bytes), "{headers}");
+            let count = response.find_header("etag").unwrap().trim_matches('"').parse().unwrap();
+            assert!(response.body == build_large_body(count, expected_bytes), "{headers}");
+        }
+    };
+    std::thread::scope(|scope| {
+        let downloads = scope.spawn(download_bodies);
+        while !downloads.is_finished() {
+            gateway.send_request(&format!("POST {prefix}/"), "", "");
+        }
+    });
 }
 
 #[test]
