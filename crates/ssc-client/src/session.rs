@@ -38,7 +38,7 @@ use crate::{CertifiedOutcome, ClientError, ClientSettings, PreparedRequest};
 const CERTIFICATE_CACHE_SIZE: usize = 256;
 /// How often queued operations look for a replica and a retry token.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// A connection on which a status request stays unanswered for this long is closed.
+/// A connection on which a status request stays unanswered for this long without progress is closed.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A group counts as unreachable if the dials of its members stay unanswered for this long.
 const SILENT_DIAL_DURATION: Duration = Duration::from_millis(500);
@@ -350,7 +350,7 @@ impl Session {
     pub(crate) fn advance(&mut self, now: Instant, endpoint: &mut Endpoint, is_busy: bool) -> Option<Instant> {
         let write_deadline = self.start_submissions(now, endpoint, is_busy);
         for index in 0..self.members.len() {
-            if self.members[index].is_status_overdue(now, endpoint) {
+            if self.members[index].is_status_overdue(now, endpoint, self.settings.timeout) {
                 self.disconnect_member(now, endpoint, index, &format!("no status arrived within {STATUS_TIMEOUT:?}"));
             }
             self.enforce_attempt_limit(now, endpoint, index);

@@ -567,26 +567,51 @@ async fn module_is_uploaded_again_if_its_service_moves_before_the_deployment() {
     }
 }
 
-#[tokio::test]
-async fn backup_command_has_no_timeout_while_its_answer_arrives() {
+/// Returns a client of one member whose messages arrive at 80 KiB/s at most.
+async fn start_slow_download(settings: ClientSettings) -> (Client, Vec<MockGroup>) {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-    let (mut registry, _groups) = start_cluster(&[1], Duration::from_millis(1));
+    let (mut registry, groups) = start_cluster(&[1], Duration::from_millis(1));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address =
         std::mem::replace(&mut registry.groups[0].members[0].address, listener.local_addr().unwrap().to_string());
-    // The answer takes at least 6.4 s.
     tokio::spawn(async move {
         let (mut client_reader, mut client_writer) = listener.accept().await.unwrap().0.into_split();
         let (mut reader, mut writer) = tokio::net::TcpStream::connect(address).await.unwrap().into_split();
         tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut writer).await });
         let mut buffer = [0; 8 << 10];
-        while let Ok(length @ 1..) = reader.read(&mut buffer).await {
-            client_writer.write_all(&buffer[..length]).await.unwrap();
+        while let Ok(length @ 1..) = reader.read(&mut buffer).await
+            && client_writer.write_all(&buffer[..length]).await.is_ok()
+        {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     });
-    let client = Client::new(registry.into(), ClientSettings::default()).unwrap();
+    (Client::new(registry.into(), settings).unwrap(), groups)
+}
+
+#[tokio::test]
+async fn status_waits_behind_a_long_reply_until_the_timeout_of_the_client() {
+    let request_status = async |timeout_s| {
+        let settings = ClientSettings { timeout: Duration::from_secs(timeout_s), ..Default::default() };
+        let (client, groups) = start_slow_download(settings).await;
+        // The reply takes at least 8.5 s.
+        let query = client.query(None, build_call("dev/echo", "echo", &"x".repeat(700_000)).unwrap());
+        let status = async {
+            while groups[0].lock_script().attempts.iter().flatten().count() == 0 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            client.get_status(ReplicaId { group: GroupId(0), member: 0 }).await
+        };
+        let (reply, status) = tokio::join!(query, status);
+        [status.is_ok(), reply.is_ok()]
+    };
+    assert_eq!(tokio::join!(request_status(100), request_status(6)), ([true; 2], [false; 2]));
+}
+
+#[tokio::test]
+async fn backup_command_has_no_timeout_while_its_answer_arrives() {
+    // The answer takes at least 6.4 s.
+    let (client, _groups) = start_slow_download(ClientSettings::default()).await;
     let command = BackupCommand::ReadFile { digest: Digest::default(), offset: 0 };
     let answer = client.run_backup_command(ReplicaId { group: GroupId(0), member: 0 }, command).await.unwrap();
     assert_eq!(answer.len(), BACKUP_PART_BYTES);

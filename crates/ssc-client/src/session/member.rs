@@ -35,8 +35,8 @@ const MAX_SLOW_MESSAGE_COUNT: u32 = 3;
 const MAX_BACKLOG_BYTES: usize = 1 << 20;
 /// It exceeds the keep-alive frames of a timeout.
 const MIN_PROGRESS_BYTES: u64 = 16 << 10;
-/// A faulty member that keeps sending delays a backup command by no more than this.
-const MAX_BACKUP_COMMAND_DURATION: Duration = Duration::from_secs(300);
+/// A faulty member that keeps sending delays a status request or command by no more than this.
+const MAX_COMMAND_DURATION: Duration = Duration::from_secs(300);
 
 /// A request that was sent on the current connection and is not answered yet. It outlives its operation, because its
 /// leaf is needed to verify the other replies under the same proof.
@@ -58,8 +58,8 @@ pub(super) struct Member {
     pub(super) next_tag: RequestTag,
     /// The status requests and admin commands with their start times, in the order of the answers.
     pub(super) status_waiters: VecDeque<(StatusRequest, Instant)>,
-    /// While a backup command is the first of those: the last time at which the connection had made progress, and its received bytes then.
-    backup_progress: Option<(Instant, u64)>,
+    /// For the first of those: the last time at which the connection had made progress, and its received bytes then.
+    status_progress: Option<(Instant, u64)>,
     /// The received bytes of the connection, and the time since which they have not changed.
     receive_progress: (u64, Instant),
     /// Whether the last connection failed because of a wrong cluster file, key or version.
@@ -99,7 +99,7 @@ impl Member {
             attempts: SequenceMap::default(),
             next_tag: 0,
             status_waiters: VecDeque::new(),
-            backup_progress: None,
+            status_progress: None,
             receive_progress: (0, now),
             has_mismatch: false,
             last_reply_time: None,
@@ -227,17 +227,21 @@ impl Member {
         self.send_status_requests(endpoint, 1);
     }
 
-    /// The answers to backup commands are large and follow each other, so their timeout starts again with each [`MIN_PROGRESS_BYTES`].
-    pub(super) fn is_status_overdue(&mut self, now: Instant, endpoint: &Endpoint) -> bool {
+    /// Returns whether the first status request has timed out. It or its answer may wait behind large messages, so its timeout starts
+    /// again while the connection makes progress, until the `client_timeout` or [`MAX_COMMAND_DURATION`] has passed.
+    pub(super) fn is_status_overdue(&mut self, now: Instant, endpoint: &Endpoint, client_timeout: Duration) -> bool {
         let Some((request, start_time)) = self.status_waiters.front() else { return false };
         let mut start_time = *start_time;
-        if matches!(request.message, ClientMessage::Backup(_)) && now < start_time + MAX_BACKUP_COMMAND_DURATION {
-            let bytes = self.connection.map_or(0, |connection| endpoint.get_received_bytes(connection));
-            let progress = self.backup_progress.get_or_insert((now, bytes));
+        // The answers to backup commands are large and follow each other.
+        let is_backup = matches!(request.message, ClientMessage::Backup(_));
+        let max_duration = if is_backup { MAX_COMMAND_DURATION } else { client_timeout.min(MAX_COMMAND_DURATION) };
+        if let Some(connection) = self.connection.filter(|_| now < start_time + max_duration) {
+            let bytes = endpoint.get_received_bytes(connection);
+            let progress = self.status_progress.get_or_insert((now, bytes));
             if bytes.abs_diff(progress.1) >= MIN_PROGRESS_BYTES {
                 *progress = (now, bytes);
             }
-            start_time = start_time.max(progress.0);
+            start_time = start_time.max(progress.0).max(endpoint.get_transfer_time(connection).unwrap_or(start_time));
         }
         now >= start_time + super::STATUS_TIMEOUT
     }
