@@ -16,10 +16,10 @@
 | Ask all groups for the grants of that key | Chosen |
 
 **Fix.** `ssc registry set-namespace` removes an owner only if all groups certify that no controller or worker depends on it, also with `--dry-run` and `--propose`. Otherwise it refuses before it signs, and names the services.
-`--revoke-grants` omits the check, so neither an outage nor further grants of a leaked key delay its removal. The inspection `ListGrants` gives only names, and only to an operator.
+`--revoke-grants` omits the check, so neither an outage nor further grants of a leaked key delay its removal. The inspection `ListGrants` gives only names, and only to an operator or, since [mallet-5](mallet-5-proposal-needs-operator-key.md), an owner.
 
 **Tests.** `owner_with_grants_is_removed_only_on_request` and `operator_lists_exactly_the_services_whose_grants_lapse_with_an_owner`.
 
-**Cost.** One read per 256 services of the namespace. Without `--revoke-grants`, a removal needs an operator key, and all groups in version 5.
+**Cost.** One read per 256 services of the namespace. Without `--revoke-grants`, a removal needs one of those keys, and all groups in version 5.
 
 **Limits.** A grant that is added between the check and the update lapses. So do the grants of an owner that the inventory of a restore omits, which the restore procedure says.

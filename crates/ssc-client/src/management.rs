@@ -175,7 +175,7 @@ impl Client {
     }
 
     /// Returns, in order, the services of `namespace` with a controller or a worker that lapses with `owner`. It needs the `key`
-    /// of an operator, and protocol version 5 in all groups.
+    /// of an operator or of an owner of `namespace`, and protocol version 5 in all groups.
     pub async fn list_grants(
         &self,
         key: &SigningKey,

@@ -376,8 +376,8 @@ pub enum Inspection {
     },
     /// Returns to any key the [`crate::RetirementStatus`] of this closed group, which may be the answering one.
     DescribeRetirement(crate::GroupId),
-    /// Returns to an operator a [`ServicePage`] of the names of the services with a controller or a worker that lapses with `owner`.
-    /// It needs protocol version 5.
+    /// Returns to an operator, or to an owner of the namespace, a [`ServicePage`] of the names of the services with a controller
+    /// or a worker that lapses with `owner`. It needs protocol version 5.
     ListGrants {
         /// The namespace.
         namespace: String,

@@ -3,6 +3,7 @@
 //! A controller or a worker lapses with the owner that has added it, so that a leaked key leaves none behind. The command
 //! therefore removes an owner only if all groups certify that it has no such grant, or if the operator asks for the revocation.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -26,12 +27,15 @@ pub struct NamespaceArguments {
     /// Remove owners although the controllers and the workers that they have added lapse, as for a leaked key
     #[arg(long)]
     revoke_grants: bool,
+    /// The key of an owner, for that check without an operator key [default: developer.key beside the cluster file]
+    #[arg(long, env = "SSC_KEY", value_name = "FILE")]
+    key: Option<PathBuf>,
     #[command(flatten)]
     options: UpdateOptions,
 }
 
 pub async fn set_namespace(arguments: NamespaceArguments, printer: Printer) -> Result<ExitStatus> {
-    let NamespaceArguments { namespace, keys, revoke_grants, options } = arguments;
+    let NamespaceArguments { namespace, keys, revoke_grants, key, options } = arguments;
     let session = options.connect_session().await?;
     let registry = session.get_registry();
     if keys.is_empty() && !registry.namespaces.contains_key(&namespace) {
@@ -39,7 +43,7 @@ pub async fn set_namespace(arguments: NamespaceArguments, printer: Printer) -> R
     }
     let owners = registry.namespaces.get(&namespace).map_or(&[][..], Vec::as_slice);
     for owner in owners.iter().filter(|owner| !revoke_grants && !keys.contains(owner)) {
-        let names = list_grants(&session.client, &options, &namespace, *owner).await;
+        let names = list_grants(&session.client, &options, &key, &namespace, *owner).await;
         let names = names.with_context(|| {
             format!(
                 "cannot check whether controllers or workers in {namespace:?} lapse with the owner {owner}; add \
@@ -60,6 +64,7 @@ pub async fn set_namespace(arguments: NamespaceArguments, printer: Printer) -> R
 async fn list_grants(
     client: &Client,
     options: &UpdateOptions,
+    key_path: &Option<PathBuf>,
     namespace: &str,
     owner: PublicKey,
 ) -> Result<Vec<ServiceName>> {
@@ -68,7 +73,12 @@ async fn list_grants(
         registry.iter_active_groups().all(|(id, _)| registry.get_group_version(id) >= FIRST_LISTING_VERSION),
         "the check needs protocol version {FIRST_LISTING_VERSION} in all groups"
     );
-    let key = options.find_admin_key().context("the check needs an operator key; see --operator-key")?;
+    let key = match options.find_admin_key() {
+        Some(key) => key,
+        None => (options.submit.cluster.find_key(key_path)?)
+            .filter(|key| registry.is_namespace_owner(namespace, &key.get_public_key()))
+            .context("the check needs the key of an operator or of an owner; see --operator-key and --key")?,
+    };
     let timeout = Duration::from_secs(options.submit.timeout_s.into());
     let result = tokio::time::timeout(timeout, client.list_grants(&key, namespace, owner)).await;
     Ok(result.with_context(|| format!("not all groups have answered within {timeout:?}; see `ssc status`"))??)

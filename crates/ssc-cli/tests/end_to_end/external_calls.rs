@@ -122,6 +122,18 @@ fn owner_with_grants_is_removed_only_on_request() {
 }
 
 #[test]
+fn owner_checks_the_grants_of_a_proposal_without_an_operator_key() {
+    let cluster = Cluster::start(1, 1);
+    let (name, owner) = (cluster.deploy("external", 0, MODULE).name, cluster.generate_key("owner"));
+    std::fs::remove_file(cluster.get_path(".ssc/operator.key")).unwrap();
+    let command = format!("registry set-namespace dev {owner} --propose removal.toml");
+    cluster.run_line(&format!("{command} --key owner.key")).assert_error(1, "the key of an operator or of an owner");
+    assert_eq!(cluster.run_line(&command).parse_json(0)["signature_count"], 0);
+    cluster.run_line(&format!("service add-controller {name} dev/admin")).parse_json(0);
+    cluster.run_line(&command).assert_error(1, &format!("has added to {name} would lapse"));
+}
+
+#[test]
 fn revocation_that_matches_nothing_says_so() {
     let cluster = Cluster::start(1, 1);
     let name = &cluster.deploy("external", 0, MODULE).name;

@@ -21,7 +21,9 @@ pub(super) fn list_grants(
     (namespace, owner): (&str, &PublicKey),
     start: Option<&ServiceName>,
 ) -> CommandResult<ServicePage<ServiceName>> {
-    require_operator(context.registry, sender)?;
+    if !context.registry.is_namespace_owner(namespace, sender) {
+        require_operator(context.registry, sender)?;
+    }
     let prefix = format!("{namespace}/");
     let build_key = |text: &str| join_key(&Table::Service.build_key(&[]), text.as_bytes());
     let start_key = build_key(start.map_or("", ServiceName::as_str).max(&prefix));
