@@ -9,4 +9,4 @@
 
 **Test.** `member_joins_although_it_starts_during_an_outage_but_not_at_the_address_of_another` and `no_new_member_gets_the_address_of_a_staying_or_joining_one`.
 
-**Limit.** Two names of one host are not recognized. `set-address` is not checked, so that two members can swap their addresses.
+**Limit.** Two names of one host are not recognized. `set-address` got its check with [rivet-8](rivet-8-join-of-added-group-exits.md).

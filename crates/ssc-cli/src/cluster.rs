@@ -46,13 +46,6 @@ impl ClusterArguments {
         Ok(load_history(&self.cluster)?)
     }
 
-    /// Returns the history with the records of the running cluster, as far as it is reachable.
-    pub async fn fetch_history(&self) -> Result<RegistryHistory> {
-        let client = self.create_client(ClientSettings::default())?;
-        client.fetch_registry().await;
-        Ok(client.get_history())
-    }
-
     pub fn create_client(&self, settings: ClientSettings) -> Result<Client> {
         let (registry, history) = self.load_history()?;
         static FIRST_WAIT: std::sync::Once = std::sync::Once::new();

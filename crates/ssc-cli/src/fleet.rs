@@ -184,10 +184,7 @@ pub async fn run_cluster_deal(arguments: ClusterDealArguments, printer: Printer)
 pub fn run_cluster_units(arguments: ClusterUnitsArguments, printer: Printer) -> Result<ExitStatus> {
     let inventory = Inventory::load_file(&arguments.inventory)?;
     let cluster = crate::cluster::ClusterArguments::from(arguments.registry);
-    let mut registry = cluster.load_registry()?;
-    if registry.groups.len() < inventory.groups {
-        registry = crate::block_on(cluster.fetch_history())?.get_registry().clone();
-    }
+    let registry = crate::block_on(crate::registry::Session::connect_during_outage(&cluster))?.get_registry();
     let (actual, expected) = (registry.groups.len(), inventory.groups);
     anyhow::ensure!(actual == expected, "the registry has {actual} groups, and the inventory {expected}");
     let placements = inventory.locate_replicas(&registry)?;

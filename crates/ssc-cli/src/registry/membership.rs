@@ -8,8 +8,8 @@ use serde_json::json;
 use ssc_client::{build_history_path, save_history};
 use ssc_node::{NodeArguments, get_build_version, parse_replica_id};
 use ssc_types::{
-    GROUP_SIZES, Group, GroupId, Member, MemberChange, MemberIndex, Registry, RegistryChange, RegistryRecord,
-    Replacement, ReplicaId, SignedUpdate, compute_quorum_size,
+    GROUP_SIZES, Group, GroupId, Member, MemberChange, MemberIndex, PublicKey, Registry, RegistryChange,
+    RegistryRecord, Replacement, ReplicaId, SignedUpdate, compute_quorum_size,
 };
 
 use super::session::{HandoverGoal, Session};
@@ -178,22 +178,32 @@ pub async fn run_cluster_resize(arguments: ResizeArguments, printer: Printer) ->
     options.run_handover(printer, build_plan).await
 }
 
-/// Refuses an `update` of `registry` that adds a member, or a group, at the address of another member. Such a member could never
-/// start. It may take the address of a member that leaves.
-pub(super) fn check_new_addresses(registry: &Registry, update: &SignedUpdate) -> Result<()> {
+/// Refuses an `update` of `registry` that gives a member the address of another member, at which it could not start. It may take
+/// that of a member that leaves. An existing member may also take that of one in `silent_keys`, so that two can swap their addresses.
+pub(super) fn check_new_addresses(
+    registry: &Registry,
+    update: &SignedUpdate,
+    silent_keys: &BTreeSet<PublicKey>,
+) -> Result<()> {
     let mut next_registry = registry.clone();
     next_registry.apply_record(&RegistryRecord::Update(update.clone()));
     let members = Vec::from_iter(next_registry.iter_active_groups().flat_map(|(id, group)| {
         let members = group.next_members.as_ref().unwrap_or(&group.members);
         (0..).zip(members).map(move |(index, member)| (ReplicaId { group: id, member: index }, member))
     }));
-    let known_keys = BTreeSet::from_iter(registry.iter_peers().map(|(_, member)| member.key));
+    let old_addresses = BTreeMap::from_iter(registry.iter_peers().map(|(_, member)| (member.key, &member.address)));
     for (id, Member { key, address }) in &members {
-        if !known_keys.contains(key)
-            && let Some((other_id, _)) =
-                members.iter().find(|(other_id, other)| other_id != id && other.address.eq_ignore_ascii_case(address))
+        let old_address = old_addresses.get(key);
+        let is_occupant = |(other_id, other): &&(ReplicaId, &Member)| {
+            other_id != id
+                && other.address.eq_ignore_ascii_case(address)
+                && (old_address.is_none() || !silent_keys.contains(&other.key))
+        };
+        if old_address != Some(&address)
+            && let Some((other_id, _)) = members.iter().find(is_occupant)
         {
-            bail!("replica {id} cannot have the address {address} of replica {other_id}");
+            let advice = if old_address.is_some() { "; to swap two addresses, stop that replica first" } else { "" };
+            bail!("replica {id} cannot have the address {address} of replica {other_id}{advice}");
         }
     }
     Ok(())
@@ -271,7 +281,9 @@ pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result
     let cluster = ClusterArguments::from(node.cluster.clone());
     let stored_registry = history.get_registry().clone();
     if stored_registry.get_group(id.group).is_none() {
-        history = cluster.fetch_history().await?;
+        let mut session = Session::connect_during_outage(&cluster).await?;
+        session.search_group(id.group).await?;
+        history = session.client.get_history();
     }
     let genesis = ssc_node::find_replica_genesis(&history, &node.cluster, id)?;
     let mut preview = Registry::clone(&genesis);
@@ -321,7 +333,7 @@ pub async fn run_node_join(arguments: JoinArguments, printer: Printer) -> Result
 
 #[cfg(test)]
 mod tests {
-    use ssc_types::{PublicKey, RegistryUpdate};
+    use ssc_types::RegistryUpdate;
 
     use super::*;
 
@@ -339,14 +351,19 @@ mod tests {
             signatures: BTreeMap::new(),
         };
         registry.apply_record(&RegistryRecord::Update(build_update(&registry, build_replacement(1, 1, "joining:1"))));
+        let silent_keys = BTreeSet::from_iter(registry.iter_replicas().map(|(_, member)| member.key));
+        let check_change = |change| check_new_addresses(&registry, &build_update(&registry, change), &silent_keys);
         for (address, is_free) in [("h0:2", false), ("H1:1", false), ("joining:1", false), ("free:1", true)] {
             let members = vec![build_member(2, address)];
             let growth = RegistryChange::AddGroup { group: GroupId(2), key: PublicKey([3; 32]), members };
             for change in [build_replacement(0, 2, address), growth] {
-                let result = check_new_addresses(&registry, &build_update(&registry, change));
+                let result = check_change(change);
                 assert_eq!(result.is_ok(), is_free, "{address}: {result:?}");
             }
         }
-        check_new_addresses(&registry, &build_update(&registry, build_replacement(0, 2, "h0:4"))).unwrap();
+        check_change(build_replacement(0, 2, "h0:4")).unwrap();
+        let (group, key) = (GroupId(0), registry.groups[0].members[0].key);
+        let build_move = |address: &str| RegistryChange::SetAddress { group, epoch: 0, key, address: address.into() };
+        assert!(check_change(build_move("h0:2")).is_ok() && check_change(build_move("joining:1")).is_err());
     }
 }

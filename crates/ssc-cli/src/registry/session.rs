@@ -3,7 +3,7 @@
 //! A connection exchanges registry records before any message. So a status request to each replica both fetches the
 //! newest records and delivers an update, and its answer says which version the replica has applied.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use serde_json::json;
 use ssc_client::{Client, ClientSettings, SigningKey, build_history_path, save_history};
 use ssc_types::{
-    Epoch, GroupId, Member, MemberChange, Registry, RegistryChange, RegistryUpdate, ReplicaId, ReplicaPhase,
+    Epoch, GroupId, Member, MemberChange, PublicKey, Registry, RegistryChange, RegistryUpdate, ReplicaId, ReplicaPhase,
     ReplicaStatus,
 };
 use tokio::task::JoinSet;
@@ -53,7 +53,7 @@ impl Session {
         Ok(session)
     }
 
-    /// Like [`Self::connect`], for a command that waits without a timeout, and so also through an outage.
+    /// Like [`Self::connect`], for a command that waits through an outage, or that may precede the start of the cluster.
     pub async fn connect_during_outage(cluster: &ClusterArguments) -> Result<Self> {
         let session = Self::open_session(cluster, cluster.load_operator_key(None).ok()).await?;
         if session.statuses.is_empty() {
@@ -135,6 +135,31 @@ impl Session {
 
     fn has_answering_quorum(&self, group: GroupId) -> bool {
         self.iter_statuses(group).count() >= self.get_registry().groups[group.to_index()].get_quorum_size()
+    }
+
+    /// Waits until the session knows `group`, or a quorum of each group has answered without it. A group that was down lacks the
+    /// newest records, so only all groups together prove an absence.
+    pub async fn search_group(&mut self, group: GroupId) -> Result<()> {
+        let mut has_reported_wait = false;
+        while let registry = self.get_registry()
+            && registry.get_group(group).is_none()
+            && let Some((other, _)) = registry.iter_active_groups().find(|(id, _)| !self.has_answering_quorum(*id))
+        {
+            if !std::mem::replace(&mut has_reported_wait, true) {
+                print_diagnostic(format_args!(
+                    "waiting: no answering replica knows group {group}, but no quorum of group {other} answers; see `ssc status`"
+                ));
+            }
+            self.poll_statuses().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the keys of the current members that have not answered.
+    pub fn list_silent_keys(&self) -> BTreeSet<PublicKey> {
+        let registry = self.get_registry();
+        let silent_replicas = registry.iter_replicas().filter(|(id, _)| !self.statuses.contains_key(id));
+        silent_replicas.map(|(_, member)| member.key).collect()
     }
 
     /// Refuses a resize or an excusal if the members that vote now would leave the next epoch without a quorum.

@@ -165,7 +165,7 @@ impl UpdateOptions {
         }
         let mut signed = SignedUpdate { update: RegistryUpdate::new(registry, changes), signatures: BTreeMap::new() };
         signed.update.check_changes(registry)?;
-        check_new_addresses(registry, &signed)?;
+        check_new_addresses(registry, &signed, &session.list_silent_keys())?;
         verify_partial_update(registry, &signed)?;
         // The record also holds the signatures.
         let max_bytes = MAX_RECORD_BYTES - 2 - 96 * registry.operators.keys.len();

@@ -49,6 +49,26 @@ async fn assert_rounds(client: &Client, key: &SigningKey, round_count: usize) {
     }
 }
 
+#[test]
+fn join_of_an_added_group_waits_through_an_outage_and_that_of_a_missing_group_fails() {
+    let mut cluster = Cluster::start(1, 4);
+    cluster.run_line("cluster grow --groups 2").parse_json(0);
+    cluster.reserve_added_ports(1);
+    fs::create_dir(cluster.get_path("machine")).unwrap();
+    fs::copy(cluster.get_path(".ssc/cluster.toml"), cluster.get_path("machine/cluster.toml")).unwrap();
+    cluster.stop_dev(Signal::TERM);
+    let arguments = "join --cluster machine/cluster.toml --address 127.0.0.1:1 --replica";
+    let mut process = cluster.spawn_node("join", &format!("{arguments} 1.1"));
+    let read_log = || fs::read_to_string(cluster.get_path(".ssc/logs/join.log")).unwrap();
+    wait_until("the join waits or exits", || read_log().contains("knows group 1") || process.has_exited());
+    assert!(!process.has_exited(), "{}", read_log());
+    cluster.start_dev(&["--groups=2"]);
+    let mut line = String::new();
+    std::io::BufRead::read_line(&mut process.take_stdout(), &mut line).unwrap();
+    assert!(line.contains("\"member\":\"1.1="), "{line}");
+    cluster.run_line(&format!("node {arguments} 2.1")).assert_error(1, "the cluster has no replica 2.1");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn local_cluster_grows_under_load_across_an_interruption() {
     let mut cluster = Cluster::start(1, 4);

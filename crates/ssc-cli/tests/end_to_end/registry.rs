@@ -133,6 +133,22 @@ fn an_update_needs_a_threshold_and_a_key_signs_one_update_per_version() {
 }
 
 #[test]
+fn replica_gets_the_address_of_another_only_while_that_is_stopped_so_two_can_swap() {
+    let cluster = Cluster::start(3, 1);
+    let [first, second] = [1, 2].map(|group| cluster.load_registry().groups[group].members[0].address.clone());
+    let refusal = cluster.run_line(&format!("registry set-address 1.0 {second}"));
+    refusal.assert_error(1, &format!("replica 1.0 cannot have the address {second} of replica 2.0"));
+    cluster.kill_replicas(1..3);
+    for (replica, address) in [("1.0", second), ("2.0", first)] {
+        cluster.run_line(&format!("registry set-address {replica} {address}")).parse_json(0);
+    }
+    let _processes = ["1.0", "2.0"].map(|replica| cluster.restart_replica(replica));
+    for group in [1, 2] {
+        wait_until("the replica serves", || cluster.fetch_statuses(group)[0]["phase"] == "serving");
+    }
+}
+
+#[test]
 fn streams_and_old_cluster_files_find_a_group_whose_only_address_has_changed() {
     let cluster = Cluster::start(2, 1);
     let (_reservation, addresses) = cluster.reserve_addresses();

@@ -78,3 +78,16 @@ fn units_are_valid_and_their_commands_run_the_cluster() {
     write_units(&["--metrics-port", "9100", "--json"]).parse_json(0);
     assert!(fs::read_to_string(cluster.get_path("units/h3/ssc-1.3.service")).unwrap().contains("--metrics-port=9101"));
 }
+
+#[test]
+fn units_follow_an_address_that_the_cluster_file_lacks() {
+    let cluster = crate::harness::Cluster::start(2, 1);
+    let format_host = |name, port| format!("[[host]]\nname = '{name}'\naddress = '127.0.0.1'\nbase_port = {port}\n");
+    let inventory =
+        format!("groups = 2\nreplicas_per_group = 1\n{}{}", format_host("new", 1), format_host("old", 1024));
+    fs::write(cluster.get_path("inventory.toml"), inventory).unwrap();
+    cluster.run_line("registry set-address 1.0 127.0.0.1:1").parse_json(0);
+    cluster.run_line("cluster units inventory.toml --registry .ssc/cluster.toml").parse_json(0);
+    let has_unit = |host| cluster.get_path(&format!("units/{host}/ssc-1.0.service")).exists();
+    assert_eq!(["new", "old"].map(has_unit), [true, false]);
+}
