@@ -38,20 +38,20 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | The idle balancer reports a load ratio of 60; `ssc cluster grow` ignores `--base-port` | Confirmed and fixed: [the balancer](bugs/idle-balancer-reports-a-load-ratio.md), [the growth](bugs/growth-ignores-base-port.md) |
 | The build command in `experiments/rolling-upgrade/README.md` does not enable the test release | Fixed: it names `-p ssc-execution` |
 | A repeated first HTTP query gives status 200 with a cut body | Confirmed and [fixed](bugs/lead-repeated-query-cuts-a-small-body.md) |
-| The gateway repeats refusals for fuel 16 times per GET | Confirmed, and left. At 1,000 expensive GETs/s, 92% got 503 after 2.5 s, and the gateway used 0.6 cores, against 0.07 for GETs that fail at once. A neighbour had no failure, and a p99 of 80 against 47 ms. A refusal does not name its budget. Charging the repetitions to the rate limit would refuse the other requests of a page with many images |
+| The gateway repeats refusals for fuel 16 times per GET | Confirmed, and left. At 1,000 expensive GETs/s, 92% got 503 after 2.5 s, and the gateway used 0.6 cores, against 0.07 for GETs that fail at once. A neighbour had no failure, and a p99 of 80 against 47 ms. A refusal does not name its budget. Charging the repetitions to the rate limit would refuse the other requests of a page with many images. Open as fuel-refusals |
 | A route search near its deadline is cached for other operations | Confirmed with mock groups and [fixed](bugs/lead-hurried-route-search-is-reused.md) |
-| `prepare_update` in a new client checks no route | Confirmed with mock groups: it signs for a former group that is down, and `submit` fails. The function is synchronous, and sends nothing. The manual now stores requests with `run_update`, which reached the host |
+| `prepare_update` in a new client checks no route | Confirmed with mock groups: it signs for a former group that is down, and `submit` fails. The function is synchronous, and sends nothing. The manual now stores requests with `run_update`, which reached the host. `ssc sign` is the same: it serves machines that reach no replica, where a check would only add its timeout. Open as offline-signing |
 | A lookup by another device reports an effectless `StorageFull` as withheld | Fixed earlier: [courier-2](bugs/courier-2-lookup-withholds-storage-full.md) |
 | A held update starts after its delegation has expired | Fixed earlier: [courier-11](bugs/design-3-held-update-reported-expired.md) |
 | A restored cluster reports `Rejected` for a call that the old one has sent | Fixed earlier: [courier-3](bugs/courier-3-restored-call-rejected.md) |
 | Many large responses outlast their leases | Confirmed and [fixed](bugs/lead-responses-outlast-their-leases.md) |
 | A grant of credit waits behind a long reply | Confirmed and [fixed](bugs/lead-credit-waits-behind-a-reply.md) |
-| A status answer waits behind a long reply | Seen twice at 1 Mbit/s, and left. The route check of a second update of a new gateway timed out after 5 s, which closed the connection. That update got 503, and the first one was repeated |
+| A status answer waits behind a long reply | Confirmed and [fixed](bugs/lead-status-waits-behind-a-reply.md) |
 | The retry queue is not fair between flows | Not reproduced. Beside 400 awaiting updates/s, a light client of the gateway had no failure and waited at most 87 ms during eight moves. By reading, its retries after a fault bypass that queue |
 | A stale first entry of the unsent queue starves light flows | Not reproduced. After 10 s at 40 KB/s per member beside an uploader, a light client recovered within 5 s |
 | A shared grant request uses the flow of its first subscriber | True, but no effect was reproduced. Beside an address with 90 MB/s of requests and the same subscription, none of 600 failed, and the latency was that of the control. The heavy address had no subscription refused either |
 | `WaitLog` counts verification as waiting | Confirmed and [fixed](bugs/lead-verification-counts-as-withholding.md) |
-| Slow readers are each charged for a shared chunk | True, and left. Beside 1,000 readers of 40 KB/s with batches of 256 KB, none of 140 downloads was refused. The gateway closed 302 of those streams at 181 MiB of memory, and none of 200. They read slower than their service emits, and can resume |
+| Slow readers are each charged for a shared chunk | Confirmed, and [open](bugs/slow-readers-are-charged-separately.md) |
 | A member that was absent before a restart of all members gets no idle time | Confirmed and [fixed](bugs/lead-absence-before-restart-earns-no-idle-time.md) |
 | A drain took 63.7 s beside a slow member, perhaps because one that defers its verification does not count as a voter | That cause was not seen. In a saturated group of 4, six drains took 0.4 to 1.9 s beside a member whose reads took up to 10% longer, at lags of up to 6 blocks. With 20 or 50%, all six waited until their timeout, and named its phase `catching_up` or `syncing`. That is intended: without the drained member, the group would [stall for that lag](paused-members.md#what-stands-in-the-way) |
 | `--unchecked-field FIELD.Encoded` also skips the check that large items stay writable | No longer so: that check has the path `FIELD.Encoded.size`. `first_rebuild_refuses_an_encoded_item_that_no_update_can_rewrite` passes the first option, and is refused |
@@ -61,3 +61,6 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | A group that is added during a long call fence has stale routes, so its first valid calls are forwarded and rejected | Refuted for an outage: the first move to that group waits for the same unavailable group, in `group_that_is_added_during_a_fence_hosts_no_caller_until_the_unavailable_group_returns`. By reading, it holds while a fence waits for the upgrade of a group of version 4. Such a call does not run, and a forwarded call cannot show that it is new |
 | `scan_timers` has one step budget, so very many timers can all count as withdrawn, and refuse a complete export | Holds by reading, and is unchanged: that budget bounds one block. It needs an undone module with suspended invocations |
 | A hidden `Encoded<T>` that omitted a default passes if it is declared again as an omitted `Option` | Holds by reading, and is open: only the deployed module re-encodes, and it lacks that type |
+| Signed queries through a gateway end as "already answered" in runs with faults | The cost of [relay-7](bugs/relay-7-signed-query-waits-for-paused-member.md), and no new bug. With 12 kills and 12 pauses of single members, 11 of 43,857 did. Each was sent at most 20 ms before a fault, and none during a stall or a return. A gateway cannot sign again; the clients do |
+| `ssc service move` says that it needs an answer of a group that only lags | The source cannot tell a lag from an outage, so the message names both |
+| The TypeScript client reports a timeout of a negative duration | It reports 0 ms if the deadline has passed before the attempt |

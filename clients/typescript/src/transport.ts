@@ -52,7 +52,7 @@ export class Exchange {
     if (this.closure) return;
     const handleTimeout = () => {
       this.hasInterruptedBody = this.response?.status === 200 && this.bufferedBytes > 0;
-      this.close(new Error(`the response did not end within ${timeoutMs} ms`));
+      this.close(new Error(`the response did not end within ${Math.max(timeoutMs, 0)} ms`));
     };
     this.timer = setTimeout(handleTimeout, Math.min(timeoutMs, MAX_DELAY_MS));
   }

@@ -81,7 +81,7 @@ enum Command {
     Query(request::QueryArguments),
     /// Print the certified events of a service as they are emitted
     Subscribe(subscribe::SubscribeArguments),
-    /// Sign an update and write it to a file, for a gateway
+    /// Sign an update without a network and write it to a file, for a gateway
     Sign(request::SignArguments),
     /// Delete a service and its state
     Delete(management::service::DeleteArguments),

@@ -87,6 +87,18 @@ async fn first_operation_follows_a_certified_route_and_no_update_goes_to_the_ori
     }
 }
 
+/// The bug offline-signing, which `ssc sign` shares.
+#[tokio::test]
+#[should_panic(expected = "the prepared update has not reached the host")]
+async fn prepared_update_of_a_new_client_follows_a_certified_route() {
+    let fixture = Fixture::start_groups(2);
+    let message = fixture.build_page(1).encode_message();
+    fixture.serve_certificate(1, fixture.certify_message(&message, &fixture.original_key));
+    let client = fixture.create_client(true);
+    let request = client.prepare_update(&SigningKey::from_seed([1; 32]), fixture.call.clone());
+    assert_eq!(client.submit(request).await.expect("the prepared update has not reached the host").group, GroupId(1));
+}
+
 #[tokio::test]
 async fn silent_unrelated_group_does_not_discard_a_certified_route_under_a_short_timeout() {
     let fixture = Fixture::start_groups(3);

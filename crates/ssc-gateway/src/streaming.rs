@@ -72,11 +72,15 @@ pub(crate) async fn write_chunks<P>(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use axum::body::Bytes;
     use futures_util::stream;
     use tokio::io::AsyncReadExt;
     use tokio::sync::Semaphore;
 
     use super::*;
+    use crate::admission::{BodyPermit, ClientTable};
 
     #[tokio::test]
     async fn only_the_end_of_the_body_is_an_empty_chunk() {
@@ -110,5 +114,30 @@ mod tests {
             assert_eq!(tokio::join!(write, read), (is_written, is_written));
             assert_eq!(budget.available_permits(), budget_bytes);
         }
+    }
+
+    /// The bug slow-readers.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "slow readers of one chunk are closed")]
+    async fn slow_readers_of_one_chunk_stay_within_the_share_of_their_address() {
+        const TIMEOUT: Duration = Duration::from_secs(10);
+        let (table, chunk) = (Arc::new(ClientTable::new()), Bytes::from(vec![7; 256 << 10]));
+        let serve_reader = async |_| {
+            let (mut client, mut server) = tokio::io::duplex(64 << 10);
+            let charge_bytes = |size_bytes| {
+                let mut permit = BodyPermit::new(table.clone(), [127, 0, 0, 1].into());
+                permit.add_bytes(size_bytes as u32).then_some(permit)
+            };
+            let read = async {
+                tokio::time::sleep(2 * TIMEOUT).await;
+                tokio::io::copy(&mut client, &mut tokio::io::sink()).await.unwrap();
+            };
+            tokio::select! {
+                result = write_chunks(&mut server, chunk.clone().into(), TIMEOUT, charge_bytes) => result.is_ok(),
+                () = read => unreachable!("the server has not closed its stream"),
+            }
+        };
+        let results = futures_util::future::join_all((0..400).map(serve_reader)).await;
+        assert!(!results.contains(&false), "slow readers of one chunk are closed");
     }
 }

@@ -69,8 +69,10 @@ pub async fn complete_move(
         {
             *is_reported = true;
             let causes = match group == status.destination {
-                true => "that group is down, the stream to it is slow, or other moves have reserved its disk space",
-                false => "that group is down, or its streams are slow",
+                true => {
+                    "that group is down or lags, the stream to it is slow, or other moves have reserved its disk space"
+                }
+                false => "that group is down or lags, or its streams are slow",
             };
             print_diagnostic(format_args!("waiting: the move needs group {group}: {causes}; see `ssc status`"));
         }
