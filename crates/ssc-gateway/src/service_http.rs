@@ -206,7 +206,7 @@ async fn serve_request(
         // The size or a condition may differ in the next response, which can then need another part.
         let start = if first.get_total_bytes() <= FIRST_CHUNK_BYTES { 0 } else { range.start };
         request.set_chunk_range(start..start.saturating_add(FIRST_CHUNK_BYTES));
-        first = endpoint.query_in_turn(&request, FIRST_CHUNK_BYTES).await?.0;
+        first = endpoint.query_head_in_turn(&request).await?;
         (status, headers, first_range, range) = select_part(&first, &request)?;
     }
     if range != (0..first.get_total_bytes()) {

@@ -66,10 +66,19 @@ struct ChunkReader {
 }
 
 impl Endpoint {
+    /// Like [`Self::query_in_turn`], for a response whose head is not sent yet. So it can fail, and waits for one timeout at most.
+    pub(super) async fn query_head_in_turn(&self, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
+        let timeout = self.context.settings.timeout;
+        match tokio::time::timeout(timeout, self.query_in_turn(request, FIRST_CHUNK_BYTES)).await {
+            Ok(result) => Ok(result?.0),
+            Err(_) => Err(HttpError::Unavailable(format!("the group has not answered the query within {timeout:?}"))),
+        }
+    }
+
     /// Sends `request`, which asks for `chunk_bytes`, once it has the permits of its client, its service and its group.
     ///
     /// A query that waits for a permit holds no memory, and one that waits for memory holds no permit that other clients need.
-    pub(super) async fn query_in_turn(
+    async fn query_in_turn(
         &self,
         request: &HttpRequest,
         chunk_bytes: u64,
@@ -187,6 +196,18 @@ mod tests {
             assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
             assert!(reserve_response(&context, build_address(700), 40 << 20).is_ok(), "{service_count} services");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn query_for_a_head_waits_for_its_turn_only_until_the_timeout() {
+        let context = create_context();
+        let admit_query = || context.chunk_capacity.admit_query(GroupId(0)).now_or_never();
+        let _group_permits = Vec::from_iter(std::iter::from_fn(admit_query));
+        let endpoint =
+            Endpoint { context: context.clone(), address: build_address(0), service: "dev/a".parse().unwrap() };
+        let request = HttpRequest::new("GET", "/");
+        let result = tokio::time::timeout(2 * context.settings.timeout, endpoint.query_head_in_turn(&request)).await;
+        assert!(matches!(result, Ok(Err(HttpError::Unavailable(_)))));
     }
 
     #[tokio::test]

@@ -1,0 +1,13 @@
+# ferrule-4: In an outage, a queued GET gets no response head for minutes
+
+**Found by** a model, as the tester "ferrule". It was a regression of an [unreleased fix](lead-repeated-query-cuts-a-small-body.md).
+
+**Symptom.** Of 1,500 GETs, over 500 had no head 40 s after the loss of the quorum.
+
+**Cause.** The query for a head waited in the queue of chunks, whose timeout starts only with its turn.
+
+**Fix.** It waits for one timeout of the gateway, and then gets status 503.
+
+**Test.** `query_for_a_head_waits_for_its_turn_only_until_the_timeout`.
+
+**Cost.** That also holds if chunks of other responses keep the queue busy for that long.
