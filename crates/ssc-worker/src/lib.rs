@@ -41,6 +41,7 @@ impl Worker {
         let connection = Connection {
             client: create_client(ClientSettings::default())?,
             waiting_client: create_client(ClientSettings { min_attempt_timeout, ..ClientSettings::default() })?,
+            upload_client: create_client(ClientSettings::default())?,
             key,
             metrics: WorkerMetrics::new(),
             print_warning: Box::new(print_warning),

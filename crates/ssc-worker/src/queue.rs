@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use ssc_client::{CertifiedOutcome, Client, ManagementError, ReplyError, SigningKey};
 use ssc_types::{
     Attempt, AttemptResult, LeasedCall, MAX_ATTEMPT_CAUSE_BYTES, MAX_PAYLOAD_BYTES, MAX_WORKER_BATCH_LENGTH,
-    MovedLeases, ServiceName, WorkerCommand, WorkerRequest, codec,
+    MIN_PACED_REQUEST_BYTES, MovedLeases, ServiceName, WorkerCommand, WorkerRequest, codec,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
@@ -28,6 +28,8 @@ const MAX_HELD_LEASE_COUNT: u32 = 3;
 pub struct Connection {
     pub client: Client,
     pub waiting_client: Client,
+    /// It sends the large reports, so that the leases and the small reports of other services do not wait behind them.
+    pub upload_client: Client,
     pub key: SigningKey,
     pub metrics: WorkerMetrics,
     pub print_warning: Box<dyn Fn(&str) + Send + Sync>,
@@ -57,6 +59,24 @@ struct FinishedAttempt {
     /// When the call has timed out, unless its group has stalled.
     timeout_time: Instant,
     _permit: OwnedSemaphorePermit,
+}
+
+/// Returns the next report and its size, and moves its attempts to the front of `pending`. It takes each attempt that still fits, so
+/// a small one does not wait for the large responses before it.
+fn select_report(pending: &mut Vec<FinishedAttempt>) -> (Vec<Attempt>, usize) {
+    // The length of the list takes at most 2 bytes.
+    let (mut attempts, mut report_bytes) = (Vec::new(), 2);
+    let selected = Vec::from_iter(pending.extract_if(.., |FinishedAttempt { attempt, .. }| {
+        let next_bytes = report_bytes + codec::compute_encoded_size(attempt);
+        let is_selected = next_bytes <= MAX_PAYLOAD_BYTES && attempts.len() < MAX_WORKER_BATCH_LENGTH;
+        if is_selected {
+            attempts.push(attempt.clone());
+            report_bytes = next_bytes;
+        }
+        is_selected
+    }));
+    pending.splice(..0, selected);
+    (attempts, report_bytes)
 }
 
 /// Returns the attempts that renew leases of `lease_duration` in `pending`, once one has lasted for half of that. An
@@ -190,6 +210,7 @@ impl CallQueue {
     }
 
     async fn report_attempts(&self, mut receiver: mpsc::UnboundedReceiver<FinishedAttempt>) {
+        let Connection { client, upload_client, .. } = &*self.connection;
         let (mut pending, mut report_duration) = (Vec::new(), Duration::ZERO);
         while !pending.is_empty() || receiver.recv_many(&mut pending, MAX_WORKER_BATCH_LENGTH).await > 0 {
             pending.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
@@ -199,24 +220,18 @@ impl CallQueue {
                 finished.timeout_time <= now && matches!(finished.attempt.result, AttemptResult::Response(_))
             };
             pending.sort_by_key(has_timed_out);
-            // The length of the list takes at most 2 bytes.
-            let mut report_bytes = 2;
-            let attempts =
-                pending.iter().take(MAX_WORKER_BATCH_LENGTH).map(|finished| &finished.attempt).take_while(|attempt| {
-                    report_bytes += codec::compute_encoded_size(attempt);
-                    report_bytes <= MAX_PAYLOAD_BYTES
-                });
-            let attempts = Vec::from_iter(attempts.cloned());
+            let (attempts, report_bytes) = select_report(&mut pending);
             let attempt_count = attempts.len();
             let durations = [self.endpoint.get_lease_duration(), report_duration];
             let renewals = build_renewals(&mut pending, attempt_count, now, durations);
             if !renewals.is_empty() {
                 // An error costs at most further attempts of these calls.
-                _ = self.send_report(renewals).await;
+                _ = self.send_report(client, renewals).await;
             }
             let start_time = Instant::now();
+            let client = if report_bytes < MIN_PACED_REQUEST_BYTES { client } else { upload_client };
             // A report can be repeated, and a rejected one would be rejected again.
-            if !matches!(self.send_report(attempts).await, Err(ManagementError::Client(_))) {
+            if !matches!(self.send_report(client, attempts).await, Err(ManagementError::Client(_))) {
                 let previous_count = pending.len();
                 pending.drain(..attempt_count);
                 pending.retain(|finished| !has_timed_out(finished));
@@ -226,9 +241,8 @@ impl CallQueue {
         }
     }
 
-    async fn send_report(&self, attempts: Vec<Attempt>) -> Result<(), ManagementError> {
-        self.run_command(&self.connection.client, WorkerCommand::Report(attempts), |outcome| outcome.decode_reply())
-            .await
+    async fn send_report(&self, client: &Client, attempts: Vec<Attempt>) -> Result<(), ManagementError> {
+        self.run_command(client, WorkerCommand::Report(attempts), |outcome| outcome.decode_reply()).await
     }
 
     /// Returns the reply to `command`, or its error after a warning and a delay.
@@ -269,6 +283,29 @@ mod tests {
         decode_lease(&CertifiedOutcome { outcome, group: GroupId(0), height: 1, time: Timestamp(0) }).unwrap()
     }
 
+    fn build_finished_attempt(index: u8, size_bytes: usize, lease_time: Instant, deadline: Instant) -> FinishedAttempt {
+        let result = AttemptResult::Response(vec![0; size_bytes].into());
+        FinishedAttempt {
+            attempt: Attempt { id: ExternalCallId([index; 16]), lease_number: 1, result },
+            lease_time,
+            renewal_deadline: deadline,
+            timeout_time: deadline,
+            _permit: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
+        }
+    }
+
+    #[test]
+    fn report_takes_the_oldest_attempts_and_the_later_ones_that_fit() {
+        let (sizes, now) = ([500_000, 500_000, 500_000, 10, 900_000, 10], Instant::now());
+        let mut pending =
+            Vec::from_iter((0..).zip(sizes).map(|(index, size)| build_finished_attempt(index, size, now, now)));
+        for expected_indices in [&[0, 1, 3, 5][..], &[2], &[4]] {
+            let attempts = select_report(&mut pending).0;
+            assert_eq!(Vec::from_iter(attempts.iter().map(|attempt| attempt.id.0[0])), expected_indices);
+            assert!(pending.drain(..attempts.len()).map(|finished| finished.attempt).eq(attempts));
+        }
+    }
+
     #[test]
     fn only_responses_that_will_be_reported_by_their_deadline_are_renewed_and_not_beyond_it() {
         let (lease_time, lease_duration) = (Instant::now(), Duration::from_secs(13));
@@ -277,17 +314,7 @@ mod tests {
             [(39, 100, 7, 98, 13_000), (39, 100, 6, 0, 0), (18, 2000, 7, 8, 11_000), (13, 100, 7, 0, 0)]
         {
             let renewal_deadline = lease_time + Duration::from_secs(deadline_s);
-            let build_attempt = |index| FinishedAttempt {
-                attempt: Attempt {
-                    id: ExternalCallId([index; 16]),
-                    lease_number: 1,
-                    result: AttemptResult::Response(vec![0; 500_000].into()),
-                },
-                lease_time,
-                renewal_deadline,
-                timeout_time: renewal_deadline,
-                _permit: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
-            };
+            let build_attempt = |index| build_finished_attempt(index, 500_000, lease_time, renewal_deadline);
             let (mut pending, now) =
                 (Vec::from_iter((0..100).map(build_attempt)), lease_time + Duration::from_secs(age_s));
             let durations = [lease_duration, Duration::from_millis(report_ms)];

@@ -4,7 +4,7 @@
 #[path = "../../ssc-client/tests/mock/mod.rs"]
 mod mock;
 
-use std::sync::Arc;
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use mock::{Behaviour, start_cluster};
@@ -12,9 +12,10 @@ use ssc_client::{Client, SigningKey, encode_cbor};
 use ssc_sdk::HttpRequest;
 use ssc_sdk::codec::{self, Destination};
 use ssc_types::{
-    Action, Attempt, AttemptResult, CallOutcome, ExternalCallId, LeasedCall, Request, RequestOutcome, WorkerCommand,
+    Action, Attempt, AttemptResult, CallOutcome, ExternalCallId, LeasedCall, Registry, Request, RequestOutcome,
+    WorkerCommand,
 };
-use ssc_worker::{Worker, load_endpoints};
+use ssc_worker::{Worker, WorkerMetrics, load_endpoints};
 
 const CALL_COUNT: u8 = 8;
 /// The duration of a lease with the default timeout.
@@ -43,24 +44,30 @@ async fn wait_until(description: &str, is_done: impl Fn() -> bool) {
     }
 }
 
-/// Returns the reported attempts of calls with `remaining_ms`, if the first report takes `report_delay` after the last response.
-async fn collect_reported_attempts(remaining_ms: u64, report_delay: Duration) -> Vec<Attempt> {
+/// Starts a worker whose first client, which leases, has `lease_registry`. Returns once it has all responses.
+async fn start_worker(lease_registry: &Registry, other_registry: &Registry) -> WorkerMetrics {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (directory, address) = (tempfile::tempdir().unwrap(), listener.local_addr().unwrap());
     // A report holds two responses.
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(async || vec![0_u8; 500_000])).into_future());
     let path = directory.path().join("worker.toml");
     std::fs::write(&path, format!("[endpoints.cards]\nurl = 'http://{address}'\nservices = ['dev/shop']")).unwrap();
-    let (registry, groups) = start_cluster(&[1], Duration::from_millis(1));
-    groups[0].lock_script().behaviours.fill(Behaviour::Stall);
-    groups[0].lock_script().next_behaviours.push(grant_leases(remaining_ms));
-    let registry = Arc::new(registry);
-    let create_client = |settings| Ok(Client::new(registry.clone(), settings)?);
+    let next_registry = Cell::new(lease_registry);
+    let create_client = |settings| Ok(Client::new(next_registry.replace(other_registry).clone().into(), settings)?);
     let worker = Worker::new(load_endpoints(&path).unwrap(), SigningKey::generate(), create_client, |_| {}).unwrap();
     let metrics = worker.get_metrics();
     tokio::spawn(worker.serve_calls(std::future::pending()));
     wait_until("all responses", || metrics.encode_text().contains(&format!("result=\"response\"}} {CALL_COUNT}\n")))
         .await;
+    metrics
+}
+
+/// Returns the reported attempts of calls with `remaining_ms`, if the first report takes `report_delay` after the last response.
+async fn collect_reported_attempts(remaining_ms: u64, report_delay: Duration) -> Vec<Attempt> {
+    let (registry, groups) = start_cluster(&[1], Duration::from_millis(1));
+    groups[0].lock_script().behaviours.fill(Behaviour::Stall);
+    groups[0].lock_script().next_behaviours.push(grant_leases(remaining_ms));
+    let metrics = start_worker(&registry, &registry).await;
     tokio::time::sleep(report_delay).await;
     groups[0].lock_script().behaviours.fill(Behaviour::Select(|request| match get_command(request) {
         Some(WorkerCommand::Report(_)) => certify_reply(&()),
@@ -77,7 +84,7 @@ async fn collect_reported_attempts(remaining_ms: u64, report_delay: Duration) ->
 
 #[tokio::test]
 async fn responses_of_calls_that_have_timed_out_get_one_report() {
-    let attempts = collect_reported_attempts(5000, Duration::from_secs(5)).await;
+    let attempts = collect_reported_attempts(10_000, Duration::from_secs(10)).await;
     let ids = std::collections::BTreeSet::from_iter(attempts.iter().map(|attempt| attempt.id));
     // The first report precedes the timeout.
     assert!((3..=4).contains(&ids.len()), "{ids:?}");
@@ -97,4 +104,23 @@ async fn responses_that_wait_for_a_report_keep_their_leases() {
     assert!(matches!(last.result, AttemptResult::Response(_)), "the last attempt is no response");
     let is_renewal = matches!(first.result, AttemptResult::Retry { delay_ms: LEASE_MS, .. }) && first.lease_number == 7;
     assert!(is_renewal, "the lease of the last response was not renewed");
+}
+
+#[tokio::test]
+async fn large_reports_do_not_use_the_connections_of_leases() {
+    let [(lease_registry, lease_groups), (registry, groups)] =
+        [(); 2].map(|()| start_cluster(&[1], Duration::from_millis(1)));
+    lease_groups.iter().chain(&groups).for_each(|group| group.lock_script().behaviours.fill(Behaviour::Stall));
+    lease_groups[0].lock_script().next_behaviours.push(grant_leases(600_000));
+    start_worker(&lease_registry, &registry).await;
+    let has_report = |group: &mock::MockGroup| {
+        group
+            .lock_script()
+            .attempts
+            .iter()
+            .flatten()
+            .any(|(_, request)| matches!(get_command(request), Some(WorkerCommand::Report(_))))
+    };
+    wait_until("a report", || has_report(&lease_groups[0]) || has_report(&groups[0])).await;
+    assert!(!has_report(&lease_groups[0]));
 }
