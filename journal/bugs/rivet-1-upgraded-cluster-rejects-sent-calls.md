@@ -15,6 +15,12 @@
 **Tests.** `only_work_that_has_begun_after_the_backup_gets_a_rejection` now has each history of versions. Its assertion for a later occurrence expected the bug, and is reversed.
 `schedule_that_work_of_the_backup_has_set_again_gets_no_rejection` covers a case that reading found.
 
+The tester "mallet" found two more cases:
+
+- **mallet-2.** A call that version 4 had accepted in the restored cluster was rejected after the upgrade, because it had that cluster's ID. New work of a restored cluster now stores the complement of the ID. The test is
+  `call_that_version_4_has_stored_is_rejected_only_if_the_cluster_is_not_restored`.
+- **mallet-4.** Old work that set an equal timer left its new lineage. That now counts as a change. A later update that sets *another* schedule does make a new timer, and the manual says so: a new update can always repeat what the old cluster has done.
+
 **Cost.** A recurring timer of a backup gets `Failed` for unsent calls too, until the service cancels it and sets it again.
 
 **Limit.** A restored group that still runs version 4 has courier-3 itself.

@@ -93,7 +93,7 @@ impl BlockContext<'_> {
         self.remove_wait_records(key, handle, timer, &subject);
         let WaitSubject::External(call) = *subject else { return Ok(SlotState::Ready) };
         self.output.statistics.failed_external_call_count += 1;
-        Ok(call.build_timeout(self.registry.cluster).into())
+        Ok(call.build_timeout(self.registry).into())
     }
 
     /// Gives `wait` its `result` before its timeout.

@@ -149,7 +149,7 @@ impl BlockContext<'_> {
 
     fn apply_attempt(&mut self, service_id: u64, endpoint: &EndpointName, attempt: &Attempt) -> Result<(), StateError> {
         let Some(address) = self.state.timed_waits.find_call(service_id, &attempt.id) else { return Ok(()) };
-        let (wait, cluster) = (self.read_timed_wait(service_id, address)?, self.registry.cluster);
+        let (wait, registry) = (self.read_timed_wait(service_id, address)?, self.registry);
         let (call, reason) = (wait.get_call(), RejectionReason::InvalidRequest);
         let outcome = match &attempt.result {
             _ if call.endpoint != *endpoint => return Ok(()),
@@ -166,8 +166,8 @@ impl BlockContext<'_> {
                     (call.available_time, call.last_cause) = (available_time, Some(truncate_cause(cause).into()));
                 });
             }
-            AttemptResult::InvalidRequest(cause) => call.build_error(cluster, 1, reason, truncate_cause(cause)),
-            AttemptResult::InvalidResponse(cause) => call.build_error(cluster, 0, reason, truncate_cause(cause)),
+            AttemptResult::InvalidRequest(cause) => call.build_error(registry, 1, reason, truncate_cause(cause)),
+            AttemptResult::InvalidResponse(cause) => call.build_error(registry, 0, reason, truncate_cause(cause)),
         };
         self.output.statistics.failed_external_call_count += u64::from(!matches!(outcome, CallOutcome::Replied(_)));
         self.complete_timed_wait(wait, outcome.into())

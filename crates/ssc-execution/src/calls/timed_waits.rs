@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use ssc_runtime::Handle;
 use ssc_types::{
-    Bytes, CallOutcome, ClusterId, EndpointName, ExternalCallId, FailureReason, InvocationWait, Refusal,
+    Bytes, CallOutcome, ClusterId, EndpointName, ExternalCallId, FailureReason, InvocationWait, Refusal, Registry,
     RejectionReason, Timestamp,
 };
 
@@ -36,7 +36,7 @@ pub struct ExternalCall {
     pub new_request: Option<Bytes>,
     pub request_bytes: u32,
     pub id: ExternalCallId,
-    /// The cluster that has committed the call. It is 0 if the call [descends from a backup](crate::state::lineage).
+    /// The [mark](compute_call_mark) of the cluster that has committed the call. It is 0 if the call [descends from a backup](crate::state::lineage).
     pub cluster: ClusterId,
     pub lease_count: u32,
     /// The timer time from which it can be leased.
@@ -68,36 +68,44 @@ impl WaitSubject {
     }
 }
 
+/// Returns the [`ExternalCall::cluster`] of new work in the cluster of `registry`. In a restored cluster it is not the ID, which
+/// version 4 stores also for the work of the backup.
+pub fn compute_call_mark(registry: &Registry) -> ClusterId {
+    if registry.restored_from.is_some() { ClusterId(registry.cluster.0.map(|byte| !byte)) } else { registry.cluster }
+}
+
 impl ExternalCall {
-    /// Returns the outcome of the call if it ends without a response in `cluster`. The holders of `unused_lease_count` of
+    /// Returns the outcome of the call if it ends without a response in the cluster of `registry`. The holders of `unused_lease_count` of
     /// its leases have sent nothing.
     ///
     /// A rejection proves that no server has received the request. The cluster from which this one was restored may have
     /// granted leases, or made the same call, after the backup.
     pub fn build_error(
         &self,
-        cluster: ClusterId,
+        registry: &Registry,
         unused_lease_count: u32,
         reason: RejectionReason,
         cause: &str,
     ) -> CallOutcome {
         let Self { endpoint, id, .. } = self;
-        if self.lease_count == unused_lease_count && self.cluster == cluster {
+        if self.lease_count == unused_lease_count && self.cluster == compute_call_mark(registry) {
             return build_rejection(reason, format!("the call to the endpoint {endpoint} was not sent: {cause}"));
         }
         let message = format!("the endpoint {endpoint} may have received the call {id}: {cause}");
         build_failure(FailureReason::OutcomeUnknown, true, message)
     }
 
-    /// Returns the outcome of the call at its timeout in `cluster`.
-    pub fn build_timeout(&self, cluster: ClusterId) -> CallOutcome {
+    /// Returns the outcome of the call at its timeout in the cluster of `registry`.
+    pub fn build_timeout(&self, registry: &Registry) -> CallOutcome {
         let cause = match (&self.last_cause, self.lease_count) {
             (Some(cause), count) => format!("it timed out after {count} leases; the last reported error is: {cause}"),
-            (None, 0) if self.cluster != cluster => "it timed out after a restore of the cluster".into(),
+            (None, 0) if self.cluster != compute_call_mark(registry) => {
+                "it timed out after a restore of the cluster".into()
+            }
             (None, 0) => "no worker leased it before its timeout; check that `ssc worker` serves this endpoint".into(),
             (None, count) => format!("it timed out after {count} leases, of which no worker reported a result"),
         };
-        self.build_error(cluster, 0, RejectionReason::DeadlinePassed, &cause)
+        self.build_error(registry, 0, RejectionReason::DeadlinePassed, &cause)
     }
 }
 
@@ -232,5 +240,31 @@ impl DescribeState for TimedWaits {
         );
         description.add_unordered("TimedWaits.services", services);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ssc_types::{Digest, Restoration};
+
+    use super::*;
+
+    #[test]
+    fn call_that_version_4_has_stored_is_rejected_only_if_the_cluster_is_not_restored() {
+        let mut registry = ssc_crypto::deal_cluster(&[1], |id| id.to_string(), [3; 32]).0;
+        let call = ExternalCall {
+            endpoint: "cards".parse().unwrap(),
+            new_request: None,
+            request_bytes: 0,
+            id: ExternalCallId::default(),
+            cluster: registry.cluster,
+            lease_count: 0,
+            available_time: Timestamp(0),
+            last_cause: None,
+        };
+        assert!(matches!(call.build_timeout(&registry), CallOutcome::Rejected(_)));
+        registry.restored_from =
+            Some(Restoration { backup: Digest::default(), version: 1, max_request_expiry: Timestamp(0) });
+        assert!(matches!(call.build_timeout(&registry), CallOutcome::Failed(_)));
     }
 }

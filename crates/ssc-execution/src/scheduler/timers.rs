@@ -220,7 +220,8 @@ impl TimerEffects {
         if !timer.continue_timer(&stored) {
             return Ok(Some(timer));
         }
-        if timer != stored {
+        // The commit of an equal timer can still remove its lineage.
+        if timer != stored || stored.lineage != Lineage::default() {
             self.growth_bytes += timer.measure_size() as i64 - stored.measure_size() as i64;
             self.continued.insert(name, (key, timer));
         }

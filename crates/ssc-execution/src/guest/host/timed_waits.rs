@@ -7,7 +7,7 @@ use ssc_types::{Bytes, EndpointName, Refusal};
 
 use super::TransactionHost;
 use crate::calls::invocation::SlotState;
-use crate::calls::timed_waits::{ExternalCall, MAX_SIGNAL_WAITER_COUNT, WaitSubject};
+use crate::calls::timed_waits::{ExternalCall, MAX_SIGNAL_WAITER_COUNT, WaitSubject, compute_call_mark};
 use crate::state::lineage::Lineage;
 
 /// The signals and the timed waits of one transaction.
@@ -56,7 +56,7 @@ impl TransactionHost<'_, '_> {
             new_request: Some(Bytes::copy_from_slice(request)),
             request_bytes: request.len() as u32,
             id: Default::default(),
-            cluster: if is_new_work { registry.cluster } else { Default::default() },
+            cluster: if is_new_work { compute_call_mark(registry) } else { Default::default() },
             lease_count: 0,
             available_time: self.block.timer_time,
             last_cause: None,

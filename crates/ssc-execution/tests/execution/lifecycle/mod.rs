@@ -178,6 +178,23 @@ fn operator_lists_exactly_the_services_whose_grants_lapse_with_an_owner() {
 }
 
 #[test]
+fn listing_of_grants_skips_a_service_that_its_block_has_deleted() {
+    let mut cluster = Cluster::new(1, build_limits());
+    let names = ["dev/deleted", "dev/kept"].map(String::from);
+    cluster.deploy_services(&names, NOTEBOOK_V1, ());
+    for name in &names {
+        cluster
+            .call_command::<()>(name, Command::SetController { controller: Caller::User(USER), is_controller: true });
+    }
+    cluster.submit_delete(&names[0]);
+    let inspection = Inspection::ListGrants { namespace: "dev".into(), owner: OWNER, start: None };
+    let page: ServicePage<ServiceName> =
+        decode_reply(&cluster.run_inspection(crate::moves::get_operator(), inspection));
+    assert_eq!(page.services, [names[1].parse().unwrap()]);
+    cluster.finish_test();
+}
+
+#[test]
 fn listing_neither_names_nor_visits_the_services_of_other_keys() {
     let mut cluster = Cluster::new(1, build_limits());
     let names = Vec::from_iter((0..600).map(|index| format!("dev/a/{index:03}")));

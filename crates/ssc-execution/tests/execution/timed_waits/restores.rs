@@ -102,11 +102,13 @@ fn only_work_that_has_begun_after_the_backup_gets_a_rejection() {
 
 #[test]
 fn schedule_that_work_of_the_backup_has_set_again_gets_no_rejection() {
-    let (mut cluster, [service, _]) = create_restored_cluster((5, None));
-    let sleep = Instruction::new("sleep", [Number(15_000)]);
-    cluster.submit_program(&service, &[sleep, build_suspension(), build_schedule(&build_external_call())]);
-    cluster.run_rounds(11_000 / BLOCK_INTERVAL_MS);
-    cluster.submit_program(&service, &[build_schedule(&[])]);
-    cluster.run_rounds(13_000 / BLOCK_INTERVAL_MS);
-    assert_eq!(read_result(&mut cluster, &service), FAILED);
+    for new_program in [Vec::new(), build_external_call()] {
+        let (mut cluster, [service, _]) = create_restored_cluster((5, None));
+        let sleep = Instruction::new("sleep", [Number(15_000)]);
+        cluster.submit_program(&service, &[sleep, build_suspension(), build_schedule(&build_external_call())]);
+        cluster.run_rounds(11_000 / BLOCK_INTERVAL_MS);
+        cluster.submit_program(&service, &[build_schedule(&new_program)]);
+        cluster.run_rounds(13_000 / BLOCK_INTERVAL_MS);
+        assert_eq!(read_result(&mut cluster, &service), FAILED, "{} instructions", new_program.len());
+    }
 }
