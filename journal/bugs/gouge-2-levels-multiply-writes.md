@@ -14,8 +14,9 @@
 | Bound the searches too | Reads would fail because of earlier removals. It is better to refuse the removal that adds the cost |
 | **Two levels, with that bound on bytes** | Chosen. Two levels alone would still double the memory that long keys take |
 
-**Fix.** There are two levels, and a transaction fails with `LimitExceeded` beyond 48 MiB of second splits. No transaction within one level, and so none of version 4, is affected.
+**Fix.** There are two levels, and a transaction fails with `LimitExceeded` beyond 48 MiB of second splits. No transaction within one level is affected.
 
 **Tests.** `further_levels_add_a_bounded_number_of_writes_to_a_transaction` and `repeated_removals_at_most_double_the_searches_of_a_read`.
 
 **Cost.** Of refills of over 16,000 rows in direct succession, the fourth fails until the erasure has caught up. Version 4 failed the third, and eight levels the tenth.
+The tester "spindle" found one case that version 4 accepted (spindle-2): a removal over 12,289 to 16,384 tombstones, followed at once by over 31,000 writes in one transaction. A higher bound would risk the memory of a replica with long keys, so it stays.

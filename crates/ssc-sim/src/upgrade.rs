@@ -119,7 +119,7 @@ impl Simulation {
             Replica::try_upgrade(&config, Arc::new(process.copy_disk()), || true).map_err(|error| error.to_string());
         let is_expected = result.is_ok() || process.is_disk_failing || process.disk_damage != DiskDamage::None;
         require!(is_expected, Property::NoCrash, "the trial of replica {} has failed: {result:?}", config.id);
-        let has_wrong_binary = self.is_fault_phase && self.random.draw_bool(0.05);
+        let has_wrong_binary = self.is_fault_phase && self.random.draw_bool(0.2);
         if has_wrong_binary {
             self.count_occurrence("failed_trial");
             result = if self.random.draw_bool(0.5) { Err("the binary is missing".into()) } else { result };
