@@ -933,7 +933,7 @@ var Exchange = class {
     if (this.closure) return;
     const handleTimeout = () => {
       this.hasInterruptedBody = this.response?.status === 200 && this.bufferedBytes > 0;
-      this.close(new Error(`the response did not end within ${timeoutMs} ms`));
+      this.close(new Error(`the response did not end within ${Math.max(timeoutMs, 0)} ms`));
     };
     this.timer = setTimeout(handleTimeout, Math.min(timeoutMs, MAX_DELAY_MS));
   }
