@@ -68,3 +68,7 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | An upgrade of a backup whose drain ends in the restored cluster may take the lineage of another task of that block | Only read. It needs a `#[post_upgrade]` whose work makes an external call that no worker leases |
 | Both replicas of one host did not listen 60 s after a restore | Seen once in over 50 restores, whose logs were lost |
 | When one member returns while another fails, a saturated group resumes only after 6 to 9 s | Seen in 4 of 4 runs at a load average above 65, without a control |
+| A gateway opens new connections at 1 Mbit/s beside a large reply and three uploads | With the fix of the status timeout, 1 or 2 per round remained, and all requests succeeded. The cause was not examined |
+| A lost renewal of a worker is not repeated; `checkRoute` of TypeScript ignores a failure at an earlier hop, and a `Retry-After` | Only read |
+| `ssc node replace` accepts a port with a leading zero beside the same one, and the address of a member whose replacement can still be cancelled | Seen in dry runs, and left |
+| `ssc registry submit` does not repeat the check of grants | Only read |
