@@ -1,7 +1,7 @@
 //! What the schema query shows of the fields of an `Encoded<T>` that `skip_serializing_if` omits. An upgrade compares that.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::num::NonZeroU8;
 
 use serde::de::DeserializeOwned;
@@ -252,6 +252,80 @@ fn empty_map_is_no_value_of_a_struct_in_or_below_an_untagged_enum() {
     assert_eq!(query_empty_map::<Row<BTreeMap<String, Option<u8>>>>(), Ok(json!({"value": {}})));
 }
 
+/// Accepts each item that `T` refuses.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum CatchAll<T, U = Value> {
+    Content(T),
+    Other(U),
+}
+
+#[test]
+fn empty_map_is_no_value_of_a_struct_for_any_error_text_or_catch_all_variant() {
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    #[serde(default, deny_unknown_fields)]
+    struct Taxes {
+        tax: u8,
+    }
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(untagged, expecting = "a row")]
+    enum Described<T> {
+        Content(T),
+    }
+    impl<T: Default> Default for Described<T> {
+        fn default() -> Self {
+            Self::Content(T::default())
+        }
+    }
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    struct Extensible {
+        #[serde(default)]
+        tax: u8,
+        #[serde(flatten)]
+        others: BTreeMap<String, u8>,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct OtherRow {
+        value: Value,
+    }
+    assert_unknown_omission::<Described<Row<Taxes>>>();
+    assert_unknown_omission::<Row<Described<Taxes>>>();
+    assert_unknown_omission::<CatchAll<Row<Taxes>>>();
+    assert_unknown_omission::<CatchAll<Row<Taxes>, OtherRow>>();
+    assert_unknown_omission::<Row<Extensible>>();
+}
+
+/// No candidate decodes as this type.
+#[derive(PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Point {
+    x: u8,
+}
+
+#[test]
+fn omitted_standard_map_is_found() {
+    for result in [
+        query_empty_map::<Row<BTreeMap<String, Point>>>(),
+        query_empty_map::<Row<BTreeMap<(u8, u8), [u8; 2]>>>(),
+        query_empty_map::<Row<HashMap<Point, Option<Point>>>>(),
+        query_empty_map::<Row<serde_json::Map<String, Value>>>(),
+        query_empty_map::<CatchAll<Row<HashMap<u64, String>>>>(),
+    ] {
+        assert_eq!(result, Ok(json!({"value": {}})));
+    }
+}
+
+/// An expected failure of quill-2. Serde's buffer does not pass on the type of the field.
+#[test]
+#[should_panic(expected = "omits an unknown value of the field `value`")]
+fn omitted_map_of_structs_is_found_in_a_tagged_enum() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Shape {
+        Path(Row<BTreeMap<String, Point>>),
+    }
+    assert_eq!(reencode_item::<Shape>(&json!({"type": "Path"})), Ok(json!({"type": "Path", "value": {}})));
+}
+
 #[test]
 fn candidate_that_selects_another_untagged_variant_is_no_value() {
     #[derive(Serialize, Deserialize)]
@@ -297,6 +371,8 @@ fn null_is_no_value_of_a_field_that_is_no_option() {
     assert_eq!(query_empty_map::<Buffered<NullableRow<19>>>(), Ok(json!({"value": 19})));
     assert_unknown_omission::<NullableRow<200>>();
     assert_unknown_omission::<Buffered<NullableRow<200>>>();
+    assert_eq!(query_empty_map::<CatchAll<NullableRow<19>>>(), Ok(json!({"value": 19})));
+    assert_unknown_omission::<CatchAll<NullableRow<200>>>();
 }
 
 #[test]
@@ -412,7 +488,7 @@ struct Task {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     steps: Vec<Step>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    subtasks: BTreeMap<String, (u8, Task)>,
+    subtasks: BTreeMap<String, Option<(u8, Task)>>,
     #[serde(skip_serializing_if = "is_default")]
     is_done: bool,
 }

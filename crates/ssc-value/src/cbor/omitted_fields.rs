@@ -40,6 +40,10 @@ pub(super) struct Trace {
     /// The offset of the item whose type is recorded as `probed_type`.
     probed_offset: usize,
     probed_type: &'static str,
+    /// The name of the field with that item, and the number of open structs around it, until its struct has ended.
+    open_probed_field: Option<(&'static str, usize)>,
+    /// The `Omission::field_id` that this field would have, or 0 if the item is no field of a struct.
+    probed_field_id: u64,
     /// For each open struct: the hash of its type, tag and field names, and the number of earlier omissions.
     open_structs: Vec<(u64, usize)>,
 }
@@ -54,8 +58,12 @@ pub(super) fn is_option(type_name: &str) -> bool {
     type_name.as_bytes().starts_with(b"core::option::Option<")
 }
 
-fn is_map(type_name: &str) -> bool {
-    ["alloc::collections::", "std::collections::", "serde_json::"].iter().any(|prefix| type_name.starts_with(prefix))
+#[inline(always)]
+pub(super) fn is_map(type_name: &str) -> bool {
+    let name = type_name.as_bytes();
+    name.starts_with(b"alloc::collections::btree::map::")
+        || name.starts_with(b"std::collections::hash::map::")
+        || name.starts_with(b"serde_json::map::")
 }
 
 impl Trace {
@@ -81,6 +89,15 @@ impl Trace {
         self.open_structs.last_mut().into_iter().for_each(|(hash, _)| *hash = add_name(*hash, name));
     }
 
+    /// Adds a field that is not omitted, whose value starts at `offset`.
+    #[inline(never)]
+    pub fn start_field(&mut self, name: &'static str, offset: usize) {
+        self.add_field_name(name);
+        if offset == self.probed_offset {
+            self.open_probed_field = Some((name, self.open_structs.len()));
+        }
+    }
+
     pub fn add_tag(&mut self, encoding: &[u8]) {
         if let Some((hash, _)) = self.open_structs.last_mut() {
             *hash = encoding.iter().fold(*hash, |hash, byte| add_name(hash ^ u64::from(*byte), ""));
@@ -89,8 +106,12 @@ impl Trace {
 
     pub fn end_struct(&mut self) {
         let Some((hash, earlier_count)) = self.open_structs.pop() else { return };
+        let compute_field_id = |name| add_name(hash, name) | 1;
+        if let Some((name, _)) = self.open_probed_field.take_if(|(_, depth)| *depth > self.open_structs.len()) {
+            self.probed_field_id = compute_field_id(name);
+        }
         for omission in self.omissions[earlier_count..].iter_mut().filter(|omission| omission.field_id == 0) {
-            omission.field_id = add_name(hash, omission.name) | 1;
+            omission.field_id = compute_field_id(omission.name);
         }
     }
 }
@@ -106,6 +127,8 @@ pub(super) struct TracedItem {
     pub decoded_type: &'static str,
     /// The type as which it was encoded, or nothing if it was omitted.
     pub encoded_type: &'static str,
+    /// Identifies the field that has `encoded_type`.
+    pub encoded_field_id: u64,
 }
 
 /// Decodes an item as a serde type, and traces the result. The value of the probed field starts at the offset, which is 0 without one.
@@ -122,6 +145,7 @@ fn trace_decoded_item<T: Serialize + DeserializeOwned>(item: &[u8], probed_offse
         omissions: trace.omissions,
         decoded_type: reader.probed_type,
         encoded_type: trace.probed_type,
+        encoded_field_id: trace.probed_field_id,
         has_short_tuple: reader.has_short_tuple,
         probed_variants: reader.probed_variants,
     })
@@ -144,10 +168,10 @@ impl OmittedValues {
             return Err(describe_unknown_omission("at the end of a tuple"));
         }
         let (mut output, mut copied_bytes) = (Vec::new(), 0);
-        for &Omission { offset, name, field_id } in &traced.omissions {
+        for omission @ &Omission { offset, name, field_id } in &traced.omissions {
             let index = self.0.partition_point(|(id, _)| *id < field_id);
             if self.0.get(index).is_none_or(|(id, _)| *id != field_id) {
-                let value = find_omitted_value(&traced.bytes, (offset, name), trace_item);
+                let value = find_omitted_value(&traced.bytes, omission, trace_item);
                 let value = value.ok_or_else(|| describe_unknown_omission(&["`", name, "`"].concat()))?;
                 self.0
                     .insert(index, (field_id, if value == NULL { Vec::new() } else { [encode(name), value].concat() }));
@@ -179,8 +203,9 @@ fn describe_unknown_omission(field: &str) -> Error {
     Error::new(format_args!("{UNKNOWN_OMISSION_PREFIX} {field}; remove its `skip_serializing_if`"))
 }
 
-/// Returns the encoding of the field `name` that `traced` omits at `offset`.
-fn find_omitted_value(traced: &[u8], (offset, name): (usize, &str), trace_item: TraceItem) -> Option<Vec<u8>> {
+/// Returns the encoding of the value of `omission`, which is one of `traced`.
+fn find_omitted_value(traced: &[u8], omission: &Omission, trace_item: TraceItem) -> Option<Vec<u8>> {
+    let Omission { offset, name, field_id } = *omission;
     let mut pruner = Pruner { input: traced, offset, output: Vec::new(), output_offset: 0 };
     pruner.copy_item(&mut Reader::new(traced)).ok()?;
     // A type that validates a string or a collection may refuse the pruned item.
@@ -189,8 +214,14 @@ fn find_omitted_value(traced: &[u8], (offset, name): (usize, &str), trace_item: 
         Err(_) => (traced, offset, trace_item(traced, 0).ok()?),
     };
     let key = encode(name);
-    let insert_candidate =
-        |value: &[u8]| trace_item(&[&item[..offset], &key, value, &item[offset..]].concat(), offset + key.len());
+    let insert_candidate = |value: &[u8]| {
+        let mut other = trace_item(&[&item[..offset], &key, value, &item[offset..]].concat(), offset + key.len())?;
+        // The candidate may select another variant of an enclosing untagged enum, whose types say nothing about this field.
+        if other.encoded_field_id != field_id {
+            other.encoded_type = "";
+        }
+        Ok::<_, Error>(other)
+    };
     let is_omitted = |other: &TracedItem| other.has_same_size(&expected);
     let null_match = insert_candidate(NULL).ok().filter(is_omitted);
     if null_match.as_ref().is_some_and(|other| is_option(other.decoded_type)) {
@@ -214,15 +245,15 @@ fn find_omitted_value(traced: &[u8], (offset, name): (usize, &str), trace_item: 
             _ => true,
         }
     };
-    // An empty map does not show the defaults of a struct, which ignores or refuses a further name.
-    // An untagged enum hides that refusal, so only an entry that is encoded again by the type of a map then shows that it is none.
-    let is_struct = || match insert_candidate(&[MAP | 1, TEXT, NULL[0]]) {
-        Err(error) if !error.0.contains("did not match any variant") => error.0.starts_with("unknown field"),
-        _ => !NULL.iter().chain(&COMMON_CANDIDATES).any(|&value| {
-            [TEXT, 0]
-                .into_iter()
-                .any(|key| insert_candidate(&[MAP | 1, key, value]).is_ok_and(|other| is_map(other.encoded_type)))
-        }),
+    // An empty map does not show the defaults of a struct, so it is a value only if the field has the type of a map.
+    // Serde's buffer hides the decoded type. The encoded type then shows it, if the field accepts an entry.
+    let has_map_type = |other: &TracedItem| {
+        let encodes_map = |key, value| {
+            insert_candidate(&[MAP | 1, key, value])
+                .is_ok_and(|other| is_map(other.encoded_type) || other.encoded_type.starts_with("serde_json::"))
+        };
+        is_map(other.decoded_type)
+            || NULL.iter().chain(&COMMON_CANDIDATES).any(|&value| encodes_map(TEXT, value) || encodes_map(0, value))
     };
     let mut candidates = VecDeque::from(COMMON_CANDIDATES.map(|byte| vec![byte]));
     let mut integers = (1..24).chain([NEGATIVE]);
@@ -230,7 +261,7 @@ fn find_omitted_value(traced: &[u8], (offset, name): (usize, &str), trace_item: 
         let result = insert_candidate(&candidate);
         match &result {
             Ok(other) if is_omitted(other) => {
-                if candidate == [MAP] && is_struct() {
+                if candidate == [MAP] && !has_map_type(other) {
                     return None;
                 } else if is_value(&candidate, other) {
                     return Some(candidate);

@@ -226,7 +226,9 @@ macro_rules! implement_container {
             $(#[inline]
             fn $method<T: Serialize + ?Sized>(&mut self, $($field_name: &'static str,)? item: &T) -> Status {
                 $(self.serializer.write_scalar($field_name)?;
-                self.serializer.trace.iter_mut().for_each(|trace| trace.add_field_name($field_name));)?
+                if let Some(trace) = &mut self.serializer.trace {
+                    trace.start_field($field_name, self.serializer.encoder.get_length());
+                })?
                 self.serializer.write_item(item)
             }
 
