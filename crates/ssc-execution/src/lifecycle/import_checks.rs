@@ -8,7 +8,8 @@ use crate::block::context::BlockContext;
 use crate::resources::cost::SCHEMA_STEP_FUEL;
 use crate::state::keys::{Table, read_record};
 
-/// Each value has its own [`StepBudget`], as in an upgrade. A page starts no further check after this many steps.
+/// Each value has its own [`StepBudget`], and its searches for variants may also take the remainder of these steps.
+/// A page starts no further check after them.
 const MAX_PAGE_STEP_COUNT: u64 = 1 << 28;
 
 /// Describes the first value among `entries` that `schema` does not decode, or that has a member which `formats` lack.
@@ -32,7 +33,7 @@ pub(super) fn find_unfit_value(
             if step_count > MAX_PAGE_STEP_COUNT {
                 return Err(format!("the values of one page take more than {MAX_PAGE_STEP_COUNT} steps to check"));
             }
-            let mut budget = StepBudget::default();
+            let mut budget = StepBudget::with_search_steps(MAX_PAGE_STEP_COUNT - step_count);
             let result = check_retyped_value(value_type, None, value, ValueSource::Storage, &mut budget);
             step_count += budget.get_step_count();
             result.map_err(|mismatch| mismatch.to_string())

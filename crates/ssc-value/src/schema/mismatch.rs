@@ -55,6 +55,8 @@ impl Mismatch {
 pub struct StepBudget {
     step_count: u64,
     max_step_count: u64,
+    /// How many more steps of searches for variants, which take no memory, may raise `max_step_count`.
+    extra_search_step_count: u64,
 }
 
 impl Default for StepBudget {
@@ -66,7 +68,20 @@ impl Default for StepBudget {
 
 impl StepBudget {
     pub(super) fn with_limit(max_step_count: u64) -> Self {
-        Self { step_count: 0, max_step_count }
+        Self { step_count: 0, max_step_count, extra_search_step_count: 0 }
+    }
+
+    /// Returns the default budget, with `extra_search_step_count` further steps that only searches for variants can take.
+    pub fn with_search_steps(extra_search_step_count: u64) -> Self {
+        Self { extra_search_step_count, ..Self::default() }
+    }
+
+    /// Like [`Self::take_steps`], for a search among `count` variants.
+    pub(super) fn take_search_steps(&mut self, count: usize) -> Result<(), Mismatch> {
+        let extra_count = self.extra_search_step_count.min(count as u64);
+        self.extra_search_step_count -= extra_count;
+        self.max_step_count += extra_count;
+        self.take_steps(count)
     }
 
     /// Returns the number of steps that the checks have taken.

@@ -812,7 +812,8 @@ impl<'a, 'b> Checker<'a, 'b> {
             Node::Enum(definition) => Some((replaced.schema, definition)),
             _ => None,
         });
-        self.budget.take_steps(definition.variants.len() + replaced.map_or(0, |(_, other)| other.variants.len()))?;
+        self.budget
+            .take_search_steps(definition.variants.len() + replaced.map_or(0, |(_, other)| other.variants.len()))?;
         let replaced_variant = replaced.map(|(schema, definition)| (schema, definition.find_variant(name)));
         self.append_canonical(name)?;
         let Some(variant) = definition.find_variant(name) else {

@@ -160,3 +160,13 @@ fn import_accepts_a_page_whose_values_together_exceed_the_step_budget_of_one() {
     decode_reply::<()>(&fixture.run_command(Command::ForceDelete));
     decode_reply::<()>(&fixture.run_import(&export));
 }
+
+#[test]
+fn import_accepts_a_value_whose_variant_searches_exceed_the_default_step_budget() {
+    let variants = Vec::from_iter((0..1000).map(|index| format!("V{index}")));
+    let mut fixture = Fixture::new(&format!("items: list enum {{{}}}", variants.join(", ")));
+    fixture.put_values(0..1, &json!(vec!["V999"; 40_000]));
+    let export = export::export_pages(&mut fixture.cluster, &fixture.service);
+    decode_reply::<()>(&fixture.run_command(Command::ForceDelete));
+    decode_reply::<()>(&fixture.run_import(&export));
+}
