@@ -229,7 +229,13 @@ impl CallQueue {
                 _ = self.send_report(client, renewals).await;
             }
             let start_time = Instant::now();
-            let client = if report_bytes < MIN_PACED_REQUEST_BYTES { client } else { upload_client };
+            let client = if report_bytes < MIN_PACED_REQUEST_BYTES {
+                client
+            } else {
+                // An idle client learns no registry record, so all members that it knows may have been replaced.
+                upload_client.merge_history(&client.get_history());
+                upload_client
+            };
             // A report can be repeated, and a rejected one would be rejected again.
             if !matches!(self.send_report(client, attempts).await, Err(ManagementError::Client(_))) {
                 let previous_count = pending.len();

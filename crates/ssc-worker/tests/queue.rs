@@ -4,7 +4,7 @@
 #[path = "../../ssc-client/tests/mock/mod.rs"]
 mod mock;
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
 use mock::{Behaviour, start_cluster};
@@ -12,12 +12,14 @@ use ssc_client::{Client, SigningKey, encode_cbor};
 use ssc_sdk::HttpRequest;
 use ssc_sdk::codec::{self, Destination};
 use ssc_types::{
-    Action, Attempt, AttemptResult, CallOutcome, ExternalCallId, LeasedCall, Registry, Request, RequestOutcome,
-    WorkerCommand,
+    Action, Attempt, AttemptResult, CallOutcome, ExternalCallId, LeasedCall, Operators, Registry, RegistryChange,
+    RegistryRecord, RegistryUpdate, Request, RequestOutcome, SignedUpdate, WorkerCommand,
 };
 use ssc_worker::{Worker, WorkerMetrics, load_endpoints};
 
-const CALL_COUNT: u8 = 8;
+/// A report holds two responses of this size.
+const LARGE_RESPONSE_BYTES: usize = 500_000;
+const CALL_COUNT: u8 = 6;
 /// The duration of a lease with the default timeout.
 const LEASE_MS: u32 = 13_000;
 
@@ -36,6 +38,13 @@ fn get_command(request: &Request) -> Option<&WorkerCommand> {
     if let Action::Worker(request) = &request.action { Some(&request.command) } else { None }
 }
 
+fn accept_reports(group: &mock::MockGroup) {
+    group.lock_script().behaviours.fill(Behaviour::Select(|request| match get_command(request) {
+        Some(WorkerCommand::Report(_)) => certify_reply(&()),
+        _ => Behaviour::Stall,
+    }));
+}
+
 async fn wait_until(description: &str, is_done: impl Fn() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(60);
     while !is_done() {
@@ -44,22 +53,32 @@ async fn wait_until(description: &str, is_done: impl Fn() -> bool) {
     }
 }
 
-/// Starts a worker whose first client, which leases, has `lease_registry`. Returns once it has all responses.
-async fn start_worker(lease_registry: &Registry, other_registry: &Registry) -> WorkerMetrics {
+/// Starts a worker whose first client, which leases, has `lease_registry`. Returns its metrics and clients once it has all responses.
+async fn start_worker(
+    lease_registry: &Registry,
+    other_registry: &Registry,
+    response_bytes: usize,
+) -> (WorkerMetrics, Vec<Client>) {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (directory, address) = (tempfile::tempdir().unwrap(), listener.local_addr().unwrap());
-    // A report holds two responses.
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(async || vec![0_u8; 500_000])).into_future());
+    tokio::spawn(
+        axum::serve(listener, axum::Router::new().fallback(async move || vec![0_u8; response_bytes])).into_future(),
+    );
     let path = directory.path().join("worker.toml");
     std::fs::write(&path, format!("[endpoints.cards]\nurl = 'http://{address}'\nservices = ['dev/shop']")).unwrap();
-    let next_registry = Cell::new(lease_registry);
-    let create_client = |settings| Ok(Client::new(next_registry.replace(other_registry).clone().into(), settings)?);
+    let clients = RefCell::new(Vec::new());
+    let create_client = |settings| {
+        let registry = if clients.borrow().is_empty() { lease_registry } else { other_registry };
+        let client = Client::new(registry.clone().into(), settings)?;
+        clients.borrow_mut().push(client.clone());
+        Ok(client)
+    };
     let worker = Worker::new(load_endpoints(&path).unwrap(), SigningKey::generate(), create_client, |_| {}).unwrap();
     let metrics = worker.get_metrics();
     tokio::spawn(worker.serve_calls(std::future::pending()));
     wait_until("all responses", || metrics.encode_text().contains(&format!("result=\"response\"}} {CALL_COUNT}\n")))
         .await;
-    metrics
+    (metrics, clients.into_inner())
 }
 
 /// Returns the reported attempts of calls with `remaining_ms`, if the first report takes `report_delay` after the last response.
@@ -67,12 +86,9 @@ async fn collect_reported_attempts(remaining_ms: u64, report_delay: Duration) ->
     let (registry, groups) = start_cluster(&[1], Duration::from_millis(1));
     groups[0].lock_script().behaviours.fill(Behaviour::Stall);
     groups[0].lock_script().next_behaviours.push(grant_leases(remaining_ms));
-    let metrics = start_worker(&registry, &registry).await;
+    let metrics = start_worker(&registry, &registry, LARGE_RESPONSE_BYTES).await.0;
     tokio::time::sleep(report_delay).await;
-    groups[0].lock_script().behaviours.fill(Behaviour::Select(|request| match get_command(request) {
-        Some(WorkerCommand::Report(_)) => certify_reply(&()),
-        _ => Behaviour::Stall,
-    }));
+    accept_reports(&groups[0]);
     wait_until("all reports", || metrics.encode_text().contains("leased_calls{endpoint=\"cards\"} 0\n")).await;
 
     let script = groups[0].lock_script();
@@ -98,7 +114,7 @@ async fn leases_are_not_renewed_beyond_half_of_the_remaining_time_of_their_calls
 
 #[tokio::test]
 async fn responses_that_wait_for_a_report_keep_their_leases() {
-    let attempts = collect_reported_attempts(600_000, Duration::from_millis(LEASE_MS.into()) / 2).await;
+    let attempts = collect_reported_attempts(60_000, Duration::from_millis(LEASE_MS.into()) / 2).await;
     let last = attempts.last().unwrap();
     let first = attempts.iter().find(|attempt| attempt.id == last.id).unwrap();
     assert!(matches!(last.result, AttemptResult::Response(_)), "the last attempt is no response");
@@ -106,13 +122,13 @@ async fn responses_that_wait_for_a_report_keep_their_leases() {
     assert!(is_renewal, "the lease of the last response was not renewed");
 }
 
-#[tokio::test]
-async fn large_reports_do_not_use_the_connections_of_leases() {
+/// Returns whether the client that leases also reports responses of `response_bytes`.
+async fn is_reported_by_lease_client(response_bytes: usize) -> bool {
     let [(lease_registry, lease_groups), (registry, groups)] =
         [(); 2].map(|()| start_cluster(&[1], Duration::from_millis(1)));
     lease_groups.iter().chain(&groups).for_each(|group| group.lock_script().behaviours.fill(Behaviour::Stall));
     lease_groups[0].lock_script().next_behaviours.push(grant_leases(600_000));
-    start_worker(&lease_registry, &registry).await;
+    start_worker(&lease_registry, &registry, response_bytes).await;
     let has_report = |group: &mock::MockGroup| {
         group
             .lock_script()
@@ -122,5 +138,38 @@ async fn large_reports_do_not_use_the_connections_of_leases() {
             .any(|(_, request)| matches!(get_command(request), Some(WorkerCommand::Report(_))))
     };
     wait_until("a report", || has_report(&lease_groups[0]) || has_report(&groups[0])).await;
-    assert!(!has_report(&lease_groups[0]));
+    has_report(&lease_groups[0])
+}
+
+#[tokio::test]
+async fn large_reports_do_not_use_the_connections_of_leases() {
+    assert!(!is_reported_by_lease_client(LARGE_RESPONSE_BYTES).await);
+}
+
+/// The bug tang-2.
+#[tokio::test]
+#[should_panic(expected = "share the connections of large reports")]
+async fn medium_reports_do_not_wait_behind_large_ones() {
+    assert!(is_reported_by_lease_client(9000).await, "responses of 9,000 bytes share the connections of large reports");
+}
+
+#[tokio::test]
+async fn client_of_large_reports_gets_the_registry_records_of_the_lease_client() {
+    let ((mut registry, groups), key) = (start_cluster(&[1], Duration::from_millis(1)), SigningKey::generate());
+    // The mock group lacks this operator, so it passes no update on.
+    registry.operators = Operators::new([key.get_public_key()]);
+    groups[0].lock_script().behaviours.fill(Behaviour::Stall);
+    groups[0].lock_script().next_behaviours.push(grant_leases(600_000));
+    let clients = start_worker(&registry, &registry, LARGE_RESPONSE_BYTES).await.1;
+    let [lease_client, _, upload_client] = &clients[..] else { panic!("expected 3 clients") };
+
+    let changes = vec![RegistryChange::SetMonitors { keys: vec![SigningKey::generate().get_public_key()] }];
+    let update =
+        RegistryUpdate { cluster: registry.cluster, version: 2, parent_digest: registry.update_digest, changes };
+    let signatures = [(key.get_public_key(), key.sign(&update.build_statement()))].into();
+    let mut history = lease_client.get_history();
+    history.add_record(RegistryRecord::Update(SignedUpdate { update, signatures })).unwrap();
+    lease_client.merge_history(&history);
+    accept_reports(&groups[0]);
+    wait_until("version 2 at the upload client", || upload_client.get_current_registry().version == 2).await;
 }
