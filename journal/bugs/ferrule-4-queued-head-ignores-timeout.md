@@ -6,7 +6,7 @@
 
 **Cause.** The query for a head waited in the queue of chunks, whose timeout starts only with its turn.
 
-**Fix.** It waits for one timeout of the gateway, and then gets status 503.
+**Fix.** It waits for one timeout of the gateway, and then got status 503. Since [tang-3](tang-3-revalidations-get-503.md), it gets the head of its first query.
 
 **Test.** `query_for_a_head_waits_for_its_turn_only_until_the_timeout`.
 

@@ -200,14 +200,17 @@ async fn serve_request(
         Ok((status, headers, present_range, range))
     };
     let (mut status, mut headers, mut first_range, mut range) = select_part(&first, &request)?;
-    // Invariant: the head and a body of up to `FIRST_CHUNK_BYTES` come from one query, so no update can cut that body off.
+    // The head and a body of up to `FIRST_CHUNK_BYTES` come from one query, so no update can cut that body off.
     let is_missing = range.start < first_range.start || range.end > first_range.end;
     if is_missing && head.method == Method::GET && (1..=FIRST_CHUNK_BYTES).contains(&(range.end - range.start)) {
         // The size or a condition may differ in the next response, which can then need another part.
         let start = if first.get_total_bytes() <= FIRST_CHUNK_BYTES { 0 } else { range.start };
         request.set_chunk_range(start..start.saturating_add(FIRST_CHUNK_BYTES));
-        first = endpoint.query_head_in_turn(&request).await?;
-        (status, headers, first_range, range) = select_part(&first, &request)?;
+        // After a timeout, the first head is still valid, and its body waits for its turn like a large one.
+        if let Some(response) = endpoint.query_head(&request).await? {
+            first = response;
+            (status, headers, first_range, range) = select_part(&first, &request)?;
+        }
     }
     if range != (0..first.get_total_bytes()) {
         headers.remove("content-digest");

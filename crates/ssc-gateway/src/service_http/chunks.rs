@@ -66,13 +66,17 @@ struct ChunkReader {
 }
 
 impl Endpoint {
-    /// Like [`Self::query_in_turn`], for a response whose head is not sent yet. So it can fail, and waits for one timeout at most.
-    pub(super) async fn query_head_in_turn(&self, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
-        let timeout = self.context.settings.timeout;
-        match tokio::time::timeout(timeout, self.query_in_turn(request, FIRST_CHUNK_BYTES)).await {
-            Ok(result) => Ok(result?.0),
-            Err(_) => Err(HttpError::Unavailable(format!("the group has not answered the query within {timeout:?}"))),
-        }
+    /// Sends `request` for a response whose head is not sent yet. It is queued only after a refusal, and gets `None` after the timeout.
+    pub(super) async fn query_head(&self, request: &HttpRequest) -> Result<Option<HttpResponse>, HttpError> {
+        let query = async {
+            match self.send_request(request).await {
+                Err(HttpError::Unavailable(_) | HttpError::BlockFull(_)) => {
+                    Ok(self.query_in_turn(request, FIRST_CHUNK_BYTES).await?.0)
+                }
+                result => result,
+            }
+        };
+        tokio::time::timeout(self.context.settings.timeout, query).await.ok().transpose()
     }
 
     /// Sends `request`, which asks for `chunk_bytes`, once it has the permits of its client, its service and its group.
@@ -168,7 +172,11 @@ mod tests {
     use crate::routes::Context;
 
     fn create_context() -> Arc<Context> {
-        let registry = ssc_crypto::deal_cluster(&[1], |_| "127.0.0.1:1".into(), [1; 32]).0;
+        create_context_for_member("127.0.0.1:1")
+    }
+
+    fn create_context_for_member(address: &str) -> Arc<Context> {
+        let registry = ssc_crypto::deal_cluster(&[1], |_| address.into(), [1; 32]).0;
         Context::new(Client::new(registry.into(), Default::default()).unwrap(), Default::default()).into()
     }
 
@@ -206,8 +214,23 @@ mod tests {
         let endpoint =
             Endpoint { context: context.clone(), address: build_address(0), service: "dev/a".parse().unwrap() };
         let request = HttpRequest::new("GET", "/");
-        let result = tokio::time::timeout(2 * context.settings.timeout, endpoint.query_head_in_turn(&request)).await;
-        assert!(matches!(result, Ok(Err(HttpError::Unavailable(_)))));
+        let result = tokio::time::timeout(2 * context.settings.timeout, endpoint.query_head(&request)).await;
+        assert!(matches!(result, Ok(Ok(None))));
+    }
+
+    #[tokio::test]
+    async fn query_for_a_head_does_not_wait_behind_chunks() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let context = create_context_for_member(&listener.local_addr().unwrap().to_string());
+        let admit_query = || context.chunk_capacity.admit_query(GroupId(0)).now_or_never();
+        let _group_permits = Vec::from_iter(std::iter::from_fn(admit_query));
+        let endpoint =
+            Endpoint { context: context.clone(), address: build_address(0), service: "dev/a".parse().unwrap() };
+        let request = HttpRequest::new("GET", "/");
+        tokio::select! {
+            connection = listener.accept() => drop(connection.unwrap()),
+            _ = endpoint.query_head(&request) => panic!("the query has not reached the member"),
+        }
     }
 
     #[tokio::test]
