@@ -73,7 +73,7 @@ async fn list_grants(
         registry.iter_active_groups().all(|(id, _)| registry.get_group_version(id) >= FIRST_LISTING_VERSION),
         "the check needs protocol version {FIRST_LISTING_VERSION} in all groups"
     );
-    let key = match options.find_admin_key() {
+    let key = match options.find_admin_key().filter(|key| registry.operators.keys.contains(&key.get_public_key())) {
         Some(key) => key,
         None => (options.submit.cluster.find_key(key_path)?)
             .filter(|key| registry.is_namespace_owner(namespace, &key.get_public_key()))

@@ -134,6 +134,15 @@ fn owner_checks_the_grants_of_a_proposal_without_an_operator_key() {
 }
 
 #[test]
+fn former_operator_key_does_not_hide_the_key_of_an_owner() {
+    let cluster = Cluster::start(1, 1);
+    let [operator, owner] = ["offline", "owner"].map(|name| cluster.generate_key(name));
+    cluster.run_line(&format!("registry set-operators {operator}")).parse_json(0);
+    let command = format!("registry set-namespace dev {owner} --propose removal.toml");
+    assert_eq!(cluster.run_line(&command).parse_json(0)["signature_count"], 0);
+}
+
+#[test]
 fn revocation_that_matches_nothing_says_so() {
     let cluster = Cluster::start(1, 1);
     let name = &cluster.deploy("external", 0, MODULE).name;
