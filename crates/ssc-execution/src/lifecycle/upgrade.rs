@@ -234,8 +234,7 @@ fn run_step(
         let withdrawn_modules = &formats.interface.withdrawn_modules;
         let names = withdrawn_modules.iter().flat_map(|module| &module.methods).chain(&plan.reinterpreted_methods);
         methods.extend(names.filter_map(|name| name.parse::<MethodName>().ok()));
-        let review =
-            run_schema_check(context, |budget| Review::new(&upgrade.unchecked_fields, new.declared.as_ref(), budget))?;
+        let review = run_schema_check(context, |budget| Review::new(&upgrade.unchecked_fields, new, budget))?;
         pending.scan = Scan::new(plan.field_scans.clone(), Vec::from_iter(methods), is_forced || is_undo, review);
     }
     pending.awaited_module_ids.clear();
@@ -290,12 +289,15 @@ fn advance_scan(
     pending: &mut PendingUpgrade,
 ) -> CommandResult<bool> {
     let mut fuel = ScanFuel { used_fuel: 0, max_fuel: context.limits.max_block_fuel.div_ceil(SCAN_FUEL_DIVISOR) };
+    let call_count = context.state.scheduler.get_call_count(name);
+    pending.scan.review.observe_queue(call_count);
     let open_cursors = || context.state.scheduler.open_call_cursors(name);
     let is_complete =
         pending.scan.run_step(context.tree, modules, (name, pending.service_id), open_cursors, &mut fuel)?;
     context.charge_fuel(fuel.used_fuel);
-    // The scan does not gain on the queue. Without further starts, the credits bound that.
-    if !is_complete && pending.scan.checked_call_count > 2 * context.state.scheduler.get_call_count(name) {
+    // The scan does not gain on the queue. Without further starts, the credits bound that. The calls that were reviewed when sent
+    // need no hold, because the queue soon has no earlier one.
+    if !is_complete && pending.scan.checked_call_count > 2 * (call_count + pending.scan.review.sent_call_count) {
         pending.held_callers = None;
     }
     check_encoded_items(context, name, pending)?;

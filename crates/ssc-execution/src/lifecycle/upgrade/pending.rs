@@ -14,7 +14,7 @@ use super::scan::Scan;
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
 use crate::calls::invocation_table::InvocationTable;
-use crate::guest::host::TransactionState;
+use crate::guest::host::{NewCall, TransactionState};
 use crate::guest::storage::StorageEffects;
 use crate::lifecycle::release_module;
 use crate::lifecycle::type_cache::{load_cached_formats, load_cached_schema};
@@ -221,6 +221,7 @@ pub fn check_transaction_during_upgrade(
         service,
         Some(&effects.storage),
         effects.timers.iter().flat_map(|timers| timers.iter_new_timers()),
+        &effects.calls,
     )
 }
 
@@ -231,7 +232,7 @@ pub fn check_timer_during_upgrade(
     service: &Service,
     timer: &MethodTimer,
 ) -> Result<(), StateError> {
-    check_effects(context, name, service, None, std::iter::once(timer))
+    check_effects(context, name, service, None, std::iter::once(timer), &[])
 }
 
 fn check_effects<'a>(
@@ -240,6 +241,7 @@ fn check_effects<'a>(
     service: &Service,
     storage: Option<&StorageEffects>,
     timers: impl Iterator<Item = &'a MethodTimer>,
+    calls: &'a [NewCall],
 ) -> Result<(), StateError> {
     let upgrade = context.state.upgrades.upgrades.get(name).filter(|upgrade| upgrade.scan.checks_transactions());
     let Some(new_module_id) = upgrade.map(|upgrade| upgrade.module_id) else { return Ok(()) };
@@ -248,9 +250,12 @@ fn check_effects<'a>(
     let (formats, withdrawn) = (&load_cached_formats(context, service.id)?, &load_withdrawn_schemas(context, service)?);
     let writes = storage.map(|storage| context.state.service_states.copy_written_values(storage)).unwrap_or_default();
     let writes = writes.iter().map(|(key, value)| (&key[..], &value[..]));
+    let (group, has_holds) = (context.group, context.state.moves.has_holds());
+    let own_calls = calls.iter().filter(|call| call.service == *name);
+    let own_calls = own_calls.map(|call| (call, call.callee.group == group && !has_holds));
     let PendingUpgrades { upgrades, changed_names } = &mut context.state.upgrades;
     let scan = &mut upgrades.get_mut(name).expect("the upgrade is pending").scan;
-    let fuel = scan.check_transaction(ModulePair { deployed, new, formats, withdrawn }, writes, timers);
+    let fuel = scan.check_transaction(ModulePair { deployed, new, formats, withdrawn }, writes, timers, own_calls);
     changed_names.insert(name.clone());
     context.charge_fuel(fuel);
     Ok(())

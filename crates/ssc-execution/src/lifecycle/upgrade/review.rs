@@ -14,7 +14,7 @@ use ssc_value::schema::{
 
 use super::checks::ModulePair;
 use super::reencoding::MAX_STEP_ITEM_BYTES;
-use crate::lifecycle::schema::{format_field_name, format_key};
+use crate::lifecycle::schema::{ModuleSchema, format_field_name, format_key};
 use crate::lifecycle::withdrawn_modules::select_withdrawn_module;
 use crate::state::outcomes::build_rejection;
 
@@ -31,7 +31,7 @@ type TypeIndices = (Option<usize>, Option<usize>);
 /// An `Encoded<T>` in a stored value or a pending argument.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncodedItem {
-    /// That of its storage field, or the name of its method.
+    /// That of its storage field, or the result of [`format_method_root`].
     pub prefix: String,
     /// The key of its value, without `prefix`, or `None` in an argument.
     pub key: Option<Bytes>,
@@ -51,6 +51,10 @@ pub struct Review {
     confirmed_paths: Vec<String>,
     /// Whether a parameter of the new module has an `Encoded<T>` with an unconfirmed path.
     pub has_encoded_parameters: bool,
+    /// The number of the service's calls to itself that were reviewed when sent, and that leave its queue only in order.
+    pub sent_call_count: u64,
+    /// Whether each queued call of the service to itself was reviewed when sent.
+    pub has_reviewed_own_calls: bool,
     /// The unconfirmed paths, each with a description of its first value. One refuses the upgrade.
     pub samples: Vec<(String, String)>,
     /// The items that the new module has yet to re-encode.
@@ -64,7 +68,14 @@ pub fn format_encoded_path(prefix: &str) -> String {
     format!("{}.Encoded", format_field_name(prefix))
 }
 
-/// Returns the path that stands for the sizes of those items.
+/// Returns the start of the paths in the arguments of the method `name`, which differs from that of each storage field.
+fn format_method_root(module: &ModuleSchema, name: &str) -> String {
+    let next_field = module.key_layouts.range(name.to_string()..).next();
+    let is_ambiguous = next_field.is_some_and(|(prefix, _)| format_field_name(prefix) == name);
+    if is_ambiguous { format!("{name}.argument") } else { name.into() }
+}
+
+/// Returns the path that stands for the sizes of the `Encoded<T>` in the storage field `prefix`.
 pub fn format_size_path(prefix: &str) -> String {
     format!("{}.size", format_encoded_path(prefix))
 }
@@ -119,18 +130,29 @@ fn pair_encoded_items<'a>(new: &[(usize, &'a [u8])], old: &[(usize, &'a [u8])]) 
 
 impl Review {
     /// Starts the review for the module `new`. The error is an exceeded `budget`.
-    pub fn new(confirmed_paths: &[String], new: Option<&Schema>, budget: &mut StepBudget) -> Result<Self, Mismatch> {
+    pub fn new(confirmed_paths: &[String], new: &ModuleSchema, budget: &mut StepBudget) -> Result<Self, Mismatch> {
         let mut review = Self { confirmed_paths: confirmed_paths.to_vec(), ..Self::default() };
         review.confirmed_paths.sort_unstable();
-        let Some(schema) = new.filter(|schema| !schema.encoded_nodes.is_empty()) else { return Ok(review) };
+        let Some(schema) = new.declared.as_ref().filter(|schema| !schema.encoded_nodes.is_empty()) else {
+            return Ok(review);
+        };
         for method in schema.methods.iter().filter(|method| method.kind.is_callable()) {
             for parameter in &method.parameters {
                 review.has_encoded_parameters = review.has_encoded_parameters
                     || (schema.get_type(parameter.node).has_encoded_type(budget)?
-                        && review.needs_sample(&format_encoded_path(&method.name)));
+                        && review.needs_sample(&format_encoded_path(&format_method_root(new, &method.name))));
             }
         }
         Ok(review)
+    }
+
+    /// Updates `has_reviewed_own_calls` for a queue of `call_count` calls. The calls of one caller start in order, so a queue that
+    /// still had one from before the review would also have all `sent_call_count` later ones.
+    pub fn observe_queue(&mut self, call_count: u64) {
+        self.has_reviewed_own_calls |= self.sent_call_count >= call_count;
+        if self.has_reviewed_own_calls {
+            self.sent_call_count = 0;
+        }
     }
 
     /// Returns whether a sample of `path` would be stored.
@@ -207,12 +229,13 @@ impl Review {
         });
         let Some(new) = new else { return budget.get_step_count() };
         let parts = list_opaque_argument_parts(new, written, argument, budget);
-        self.review_port(new, name, &parts, || "a pending argument".into(), budget);
-        if is_own && !parts.encoded_items.is_empty() && self.needs_sample(&format_encoded_path(name)) {
+        let root = &format_method_root(modules.new, name);
+        self.review_port(new, root, &parts, || "a pending argument".into(), budget);
+        if is_own && !parts.encoded_items.is_empty() && self.needs_sample(&format_encoded_path(root)) {
             // Only the deployed module re-encodes, so the items of a withdrawn one are compared with their own bytes.
             let old = written.filter(|_| index.is_none());
             let old_items = old.map(|old| list_opaque_argument_parts(old, None, argument, budget).encoded_items);
-            self.add_encoded_items((name, None), &parts, &old_items.unwrap_or_default());
+            self.add_encoded_items((root, None), &parts, &old_items.unwrap_or_default());
         }
         budget.get_step_count()
     }

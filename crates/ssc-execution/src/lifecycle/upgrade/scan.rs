@@ -1,7 +1,8 @@
 //! Checks all entries of the retyped fields and all pending arguments, over several blocks, while the service runs.
 //!
-//! Each transaction of the service passes its writes and timers to [`Scan::check_transaction`], so one pass over the keys that
+//! Each transaction of the service passes its writes, timers and own calls to [`Scan::check_transaction`], so one pass over the keys that
 //! existed at the start suffices. Queued calls are read from bookmarks, and only a step that reaches their end completes the scan.
+//! The review of the service's calls to itself also ends once the queue has only those that a transaction has passed.
 
 use std::ops::ControlFlow;
 
@@ -13,6 +14,7 @@ use super::checks::{CheckResult, ModulePair};
 use super::plan::{FieldScan, ScanFindings};
 use super::reencoding::MAX_STEP_ITEM_BYTES;
 use super::review::Review;
+use crate::guest::host::NewCall;
 use crate::resources::cost::{DATA_BYTE_FUEL, SCHEMA_STEP_FUEL, STATE_ENTRY_FUEL};
 use crate::scheduler::lane::{LaneBookmark, LaneCursor};
 use crate::scheduler::task::Task;
@@ -110,6 +112,7 @@ impl Scan {
         }
         Ok(self.refusal.is_some()
             || !self.checks_arguments()
+            || (self.methods.is_empty() && self.review.has_reviewed_own_calls)
             || self.check_calls(state, modules, name, open_cursors(), fuel)?)
     }
 
@@ -187,8 +190,8 @@ impl Scan {
             {
                 self.checked_call_count += 1;
                 let payload = (&call.payload.method, &call.payload.argument[..]);
-                fuel.used_fuel +=
-                    self.review.review_argument(modules, call.caller == *name, payload) * SCHEMA_STEP_FUEL;
+                let needs_own_review = call.caller == *name && !self.review.has_reviewed_own_calls;
+                fuel.used_fuel += self.review.review_argument(modules, needs_own_review, payload) * SCHEMA_STEP_FUEL;
                 self.refusal = fuel.run_check(payload.1.len(), |budget| {
                     modules.check_pending_argument(
                         &self.methods,
@@ -204,12 +207,15 @@ impl Scan {
         Ok(is_complete || self.refusal.is_some())
     }
 
-    /// Checks the `writes` and the new `timers` of a transaction that commits. Returns the fuel of that.
+    /// Checks the `writes`, the new `timers` and the `own_calls` of a transaction that commits. Returns the fuel of that.
+    ///
+    /// Each call comes with whether the commit appends it to the queue of the service.
     pub fn check_transaction<'a, 'b>(
         &mut self,
         modules: ModulePair,
         mut writes: impl Iterator<Item = (&'a [u8], &'a [u8])>,
         mut timers: impl Iterator<Item = &'b MethodTimer>,
+        own_calls: impl Iterator<Item = (&'b NewCall, bool)>,
     ) -> u64 {
         let (budget, mut review_step_count) = (&mut StepBudget::default(), 0);
         let result = writes.try_for_each(|entry @ (key, _)| {
@@ -225,6 +231,12 @@ impl Scan {
             check_timer(modules, &self.methods, timer, budget)
         };
         self.refusal = result.and_then(|()| timers.try_for_each(check_new_timer)).err();
+        let checks_arguments = self.checks_arguments();
+        for (NewCall { payload, .. }, is_queued) in own_calls.filter(|_| checks_arguments) {
+            review_step_count += self.review.review_argument(modules, true, (&payload.method, &payload.argument));
+            // A call with a deadline can expire before an earlier one starts.
+            self.review.sent_call_count += u64::from(is_queued && payload.start_deadline.is_none());
+        }
         (budget.get_step_count() + review_step_count) * SCHEMA_STEP_FUEL
     }
 }

@@ -244,6 +244,43 @@ fn upgrade_sees_the_encoded_item_of_a_timer_that_is_set_during_its_scan() {
 }
 
 #[test]
+fn upgrade_neither_holds_nor_misses_the_own_calls_of_a_busy_service() {
+    for is_changed in [false, true] {
+        let mut fixture = Fixture::with_module(build_reencoding_guest(ENCODED_METHODS, 0, 9));
+        let (upgrade, service) = (fixture.upload_reencoder(ENCODED_METHODS, 5), fixture.service.clone());
+        // The timers take several steps. Each script sends more items than one step reviews.
+        fixture.run_script((0..500).map(|_| SetTimer(build_act(json!([0, vec![1; 20]])), HOUR_MS)));
+        let build_calls = |last_item: u8| {
+            let items = (0..200).map(move |index| vec![if index == 199 { last_item } else { 1 }; 20]);
+            items.map(|items| Send(service.clone(), build_act(json!([0, items]))))
+        };
+        let id = fixture.start_upgrade(&upgrade);
+        for round in 0..30 {
+            fixture.submit_script(build_calls(if is_changed && round == 0 { 9 } else { 1 }));
+            fixture.cluster.run_rounds(1);
+        }
+        assert!(fixture.cluster.outcomes.contains_key(&id), "the upgrade does not end while the service sends calls");
+        let outcome = fixture.cluster.wait_for_outcome(id);
+        if is_changed {
+            assert_conflict(outcome, "the item 9 of a pending argument would read as 5");
+        } else {
+            decode_reply::<()>(&outcome);
+        }
+    }
+}
+
+#[test]
+fn path_of_a_storage_field_does_not_confirm_a_method_with_its_name() {
+    let declarations = &format!("act: encoded, {ENCODED_METHODS}");
+    let mut fixture = Fixture::with_module(build_reencoding_guest(declarations, 0, 9));
+    fixture.run_script([SetTimer(build_act(json!([0, [9]])), HOUR_MS)]);
+    let upgrade = fixture.upload_reencoder(declarations, 5);
+    let outcome = fixture.run_command(confirm_paths(&upgrade, &["act.Encoded"]));
+    assert_conflict(outcome, "in `act.argument.Encoded`, the item 9 of a pending argument");
+    decode_reply::<()>(&fixture.run_command(confirm_paths(&upgrade, &["act.argument.Encoded"])));
+}
+
+#[test]
 fn pending_argument_keeps_its_defaults_if_a_parameter_becomes_or_stops_being_encoded() {
     let (declared, encoded) = ("act(order: {tax: u8 = 19}): unit", "act(order: encoded): unit");
     for (old, new, path) in [(declared, encoded, "act.Encoded"), (encoded, declared, "act.Struct.tax")] {
