@@ -88,7 +88,7 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
     let mut work = TurnWork::default();
     while turn_fuel < max_turn_fuel
         && has_budget(context, budget)
-        && !context.state.disk.is_waiting_debtor(&service)
+        && !context.is_waiting_for_repayment(&service)?
         && (!slowdown.is_slow() || context.state.costs.find_cooldown_end(&service, timer_time).is_none())
         && !context.state.moves.is_throttled(&service)
     {

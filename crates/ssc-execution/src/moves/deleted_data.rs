@@ -4,7 +4,7 @@
 //! that is older than that starts only while it has no dead entry, and that of a deleted one only after its removal.
 
 use ssc_messaging::visit_unacknowledged_messages;
-use ssc_types::{GroupId, StateError, StateWrite, Timestamp};
+use ssc_types::{GroupId, ServiceName, StateError, StateWrite, Timestamp};
 
 use super::messages::may_hold_state;
 use super::source::{Batch, Member, Stage};
@@ -35,6 +35,12 @@ pub(super) fn awaits_erasure(context: &mut BlockContext, move_id: u64, batch: &B
     };
     Ok(has_deleted_data
         && read_record(context.tree, &build_acceptance_key(move_id))?.is_none_or(|last_id: u64| *id <= last_id))
+}
+
+/// Returns whether [`drain_next_members`] erases the dead entries of `name`.
+pub fn is_next_member(context: &BlockContext, name: &ServiceName) -> bool {
+    let mut members = context.state.moves.outgoing.values().filter_map(|outgoing| find_next_member(&outgoing.batch));
+    members.any(|member| member.name == *name)
 }
 
 /// Erases the dead entries of the next member of each batch. It must follow the tasks of the block.

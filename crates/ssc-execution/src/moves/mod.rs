@@ -44,7 +44,7 @@ use ssc_types::{GroupId, HashRange, Registry, RequestId, RouteTable, StateError,
 use self::call_fences::{CallFences, repair_call_fences};
 pub use self::call_fences::{is_call_fenced, reject_earlier_argument, start_call_fence};
 pub use self::copy::mirror_writes;
-pub use self::deleted_data::{drain_next_members, has_outgoing_copy, list_streams_with_copies};
+pub use self::deleted_data::{drain_next_members, has_outgoing_copy, is_next_member, list_streams_with_copies};
 use self::destination::{IncomingBatch, answer_sources, discard_batches};
 pub use self::ended_calls::record_ended_call;
 use self::holds::Hold;

@@ -4,12 +4,14 @@
 //! planned size. What the last task writes beyond it becomes a *debt*, and after the reserve all writes do. The blocks that repay
 //! it take checkpoints, so the merges process a multiple of what was written.
 //!
-//! **Invariant:** while the files have space, a debt stops only the *debtors*, which are the services whose tasks write much.
+//! **Invariant:** while the files have space, only the *debtors* wait for a whole debt. They are the services whose tasks write much.
 //! The tasks of the others write less than a block repays, and each service exceeds that at most once before it is a debtor.
 //!
-//! **Invariant:** nor does it stop the *stages*, which are all paced work outside tasks, such as erasures and the copies of moves.
+//! **Invariant:** a debt does not stop the *stages*, which are all paced work outside tasks, such as erasures and the copies of moves.
 //! They get half of what the tasks leave of each repayment: all take a step in the same block, and wait until that half has
-//! covered it. The other half reduces the debt.
+//! covered it. The other half reduces the debt. Between two steps, a service with dead entries waits too, since its tasks could
+//! add more of them than that half erases. So the erasure takes a step in each block that runs such a service, as without a debt.
+//! It does not wait while a scrub or its move drains dead entries, which erases what the tasks add.
 
 use std::collections::BTreeSet;
 
@@ -19,6 +21,8 @@ use ssc_types::{Limits, ServiceName, StateError, StateWrite};
 
 use super::{DiskLevel, DiskState};
 use crate::block::context::BlockContext;
+use crate::moves::is_next_member;
+use crate::resources::scrub::ScrubStep;
 use crate::state::keys::{Table, decode_record, scan_records};
 
 /// A flush may exceed `flush_bytes` up to this fraction of the free space. Each of several merges writes a multiple of it.
@@ -54,10 +58,9 @@ pub(super) fn load_debtors(tree: &StateTree) -> Result<BTreeSet<ServiceName>, St
 }
 
 impl DiskState {
-    /// Returns whether the tasks of `service` wait for the repayment of the debt.
-    #[inline]
-    pub fn is_waiting_debtor(&self, service: &ServiceName) -> bool {
-        self.pressure.is_repaying && self.debtors.contains(service)
+    /// Returns whether the open block is between two steps of the stages.
+    fn has_waiting_stages(&self) -> bool {
+        self.pressure.is_repaying && self.stage_debt_bytes > 0
     }
 
     /// Records that a task of `service` has written `written_bytes`, in a block with `budget_bytes` for all tasks.
@@ -159,6 +162,19 @@ impl BlockContext<'_> {
         self.state.disk.set_pressure(self.tree, pressure);
     }
 
+    /// Returns whether the tasks of `name` wait for the repayment of the debt, or for the next step of its erasure.
+    #[inline]
+    pub fn is_waiting_for_repayment(&mut self, name: &ServiceName) -> Result<bool, StateError> {
+        let disk = &self.state.disk;
+        if disk.pressure.is_repaying && disk.debtors.contains(name) {
+            return Ok(true);
+        }
+        Ok(disk.has_waiting_stages()
+            && !matches!(self.state.scrub.get_step(), Some(ScrubStep::DeadEntries { .. }))
+            && !is_next_member(self, name)
+            && self.state.services.find_service(self.tree, name)?.is_some_and(|service| service.is_erasing))
+    }
+
     /// Returns what a phase of the open block may write without a debt. It is 0 only while a checkpoint is due.
     pub fn compute_write_budget_bytes(&self) -> u64 {
         let disk = &self.state.disk;
@@ -168,7 +184,7 @@ impl BlockContext<'_> {
     /// Returns the size of the writes after which a stage of the open block ends. It is 0 for all stages or for none.
     pub fn compute_stage_budget_bytes(&self) -> u64 {
         let disk = &self.state.disk;
-        let is_waiting = disk.pressure.is_repaying && disk.stage_debt_bytes > 0;
+        let is_waiting = disk.has_waiting_stages();
         if is_waiting || self.compute_task_budget_bytes() == 0 { 0 } else { disk.compute_block_bytes(self.limits) }
     }
 

@@ -38,12 +38,13 @@ pub(super) fn predict_turn(
     budget_bytes: &mut u64,
     inputs: &mut Vec<(LaneId, Input)>,
 ) -> Option<(ServiceName, Service)> {
-    let GroupState { scheduler, costs, clock, disk, .. } = &*context.state;
+    let GroupState { scheduler, costs, clock, .. } = &*context.state;
     let name = scheduler.get_service(queue);
-    if *budget_bytes == 0 || costs.find_cooldown_end(name, clock.timer_time).is_some() || disk.is_waiting_debtor(name) {
+    if *budget_bytes == 0 || costs.find_cooldown_end(name, clock.timer_time).is_some() {
         return None;
     }
-    if context.state.moves.is_throttled(context.state.scheduler.get_service(queue)) {
+    let name = name.clone();
+    if context.is_waiting_for_repayment(&name).ok()? || context.state.moves.is_throttled(&name) {
         return None;
     }
     let (GroupState { scheduler, services, invocations, streams, disk, .. }, tree) =

@@ -137,6 +137,38 @@ fn no_stage_starves_and_the_debt_falls_while_a_large_writer_renews_it() {
     }
 }
 
+/// The small writer could add more dead rows than the share of the stages erases, and no scrub or move drains its dead rows.
+#[test]
+fn erasure_keeps_up_with_a_small_writer_while_a_large_writer_renews_the_debt() {
+    let large_rows = Parameters { value_bytes: VALUE_BYTES, ..build_rows(0, 40) };
+    for seed in read_seeds(2) {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (mut cluster, [writer, service]) = start_cluster([0, 0], &[0]);
+        // A repayment must cover more rows than a range removal deletes at once.
+        cluster.set_group_capacity(0, 4 * CAPACITY_BYTES);
+        let mut next_key = 2000;
+        cluster.fill_guest_rows(&service, next_key, 0);
+        let (mut large_client, mut small_client) = (SerialClient::default(), SerialClient::default());
+        while large_client.reply_count < 3 {
+            large_client.poll_update(&mut cluster, &writer, "write_rows", large_rows);
+            cluster.run_checked_rounds(1);
+        }
+        for round in 0..240 {
+            large_client.poll_update(&mut cluster, &writer, "write_rows", large_rows);
+            let rows = build_rows(next_key, random.random_range(400..750));
+            next_key += rows.call_count;
+            small_client.poll_update(&mut cluster, &service, "replace_rows", rows);
+            cluster.run_checked_rounds(1);
+            if round % 16 == 0 {
+                let key_count = cluster.count_storage_keys();
+                assert!(key_count < 4000, "seed {seed}: {key_count} keys in round {round}");
+            }
+        }
+        let reply_counts = [large_client.reply_count, small_client.reply_count];
+        assert!(reply_counts[0] > 3 && reply_counts[1] > 20, "seed {seed}: only {reply_counts:?} updates");
+    }
+}
+
 /// The destination receives one slice in 8 blocks, and each step of an erasure mirrors over two slices.
 #[test]
 fn throttle_of_a_move_bounds_the_mirrored_deletions_and_stops_no_scrub() {
