@@ -7,6 +7,7 @@
 **Cause.** A timer is removed before its first transaction. Once the allowance was used up, that transaction could only fail.
 
 **Fix.** If the disks refuse that transaction, a timer of at most 64 KiB is stored again, due after 60 s. It is an ordinary pending timer for cancellations, upgrades, exports and moves.
+Storing it again was a mistake, which [spindle-3](spindle-3-waiting-timers-fill-disks.md) corrects, together with the lost limits below.
 In the same run, all 5,000 timers ran once after the space was freed.
 
 | Option | Assessment |

@@ -37,6 +37,7 @@ mod timed_waits;
 pub(crate) mod timers;
 pub(crate) mod transaction;
 pub(crate) mod turns;
+mod waiting_timers;
 pub(crate) mod waits;
 pub(crate) mod waves;
 pub(crate) mod work_limits;

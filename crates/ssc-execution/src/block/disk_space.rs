@@ -15,6 +15,7 @@
 //! | Unacknowledged messages to one group | A share of `Reserve` | Its invocations wait: see [`responses`]. Moves to it fail |
 //! | Small writes of a small started invocation | `Files`, and an allowance | It waits |
 //! | Other writes of a started invocation or a timer | `Files` | It fails. A small timer without a schedule waits |
+//! | The rewrites of a large scheduled timer | `Files` | Its run waits |
 //! | A large response | `Files` | It is replaced by a failure |
 //! | A handoff | `Files`, and a reservation at `Growth` | The move fails. If the disks shrink after that, the destination defers the message |
 //!
@@ -47,7 +48,7 @@ const LOG_FLUSH_COUNT: u64 = 3;
 /// A small state needs at most this multiple of its size, so that many small replicas can share a file system.
 const MAX_SPACE_FACTOR: u64 = 5;
 /// An overwrite of this size adds little more than the record of its request.
-const SMALL_OVERWRITE_BYTES: u64 = 4 << 10;
+pub const SMALL_OVERWRITE_BYTES: u64 = 4 << 10;
 /// A transaction of a started invocation with at most this size may use the allowance of an [`Exhaustion`].
 pub const SMALL_STEP_BYTES: u64 = 64 << 10;
 /// That allowance, as a fraction of the capacity.

@@ -92,6 +92,8 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         ErasingService => Prefix, ();
         DeferredResume => Single, (ServiceName, InvocationKey);
         CancelledTimerCount => Single, u64;
+        WaitingTimer.range if |key| key.len() == 1 => Single, super::waiting_timers::RetryRange;
+        WaitingTimer.task if |key| key.len() > 1 => Single, super::waiting_timers::WaitingTimer;
         SegmentDeadline => Single, (Timestamp, ServiceName);
         Erasure => Single, ServiceName;
         Scrub => Single, crate::resources::scrub::Scrub;

@@ -69,7 +69,7 @@ impl BlockContext<'_> {
 
     /// Stores `timer` with `delay_ms` instead of the timer of its name, or only removes that one. Returns 1 if the removed
     /// timer had become a task, and otherwise 0.
-    pub(super) fn replace_timer(
+    fn replace_timer(
         &mut self,
         name: &ServiceName,
         mut service: Service,

@@ -4,7 +4,7 @@ use ssc_types::{Caller, ServiceName, StateError, StateRead, StateWrite};
 
 use crate::ExecutionError;
 use crate::block::context::BlockContext;
-use crate::block::disk_space::{DiskLevel, SMALL_STEP_BYTES};
+use crate::block::disk_space::{DiskLevel, SMALL_OVERWRITE_BYTES, SMALL_STEP_BYTES};
 use crate::block::error_reports::ErrorKind;
 use crate::lifecycle::save_preimages;
 use crate::resources::cost::DATA_BYTE_FUEL;
@@ -12,9 +12,7 @@ use crate::scheduler::task::Origin;
 use crate::scheduler::timers::{CancelledTimer, MethodTimer, TIMER_TASK_BYTES, TimerEffects, build_name_key};
 use crate::scheduler::waits::{Timer, TimerKey};
 use crate::state::keys::{Table, read_record};
-
-/// The delay of a timer whose transaction the disks have refused. Each attempt rewrites its record on those disks.
-const SPACE_RETRY_DELAY_MS: u64 = 60_000;
+use crate::state::services::Service;
 
 impl BlockContext<'_> {
     pub fn commit_timers(&mut self, name: &ServiceName, service_id: u64, effects: TimerEffects) {
@@ -53,35 +51,46 @@ impl BlockContext<'_> {
         self.output.task_lineage = timer.lineage;
         self.output.is_started_timer_unchecked = timer.is_unchecked;
         let mut service = self.state.services.find_same_service(self.tree, name, service_id)?;
+        let bytes = timer.measure_size();
         if let Some(service) = service.filter(|_| timer.schedule.is_some()) {
+            // The record is rewritten before and after the run.
+            if bytes > SMALL_OVERWRITE_BYTES && !self.has_disk_space(DiskLevel::Files, 2 * bytes) {
+                return Ok(self.postpone_timer((name.clone(), service_id, timer_key), bytes)?);
+            }
             return self.start_timer_run(name, service, timer_key, timer);
         }
         if let Some(service) = service.as_mut().filter(|service| service.snapshot_id != 0) {
             save_preimages(self, service, std::iter::once(key.clone()))?;
         }
-        self.tree.delete(&key);
         if !timer.name.is_empty() {
             self.tree.delete(&build_name_key(service_id, &timer.name));
         }
-        let bytes = timer.measure_size();
         self.state.counters.storage_bytes -= bytes;
         self.state.counters.timer_count -= 1;
-        let Some(mut service) = service else {
+        let Some(service) = service else {
+            self.tree.delete(&key);
             self.charge_fuel(bytes * DATA_BYTE_FUEL);
             let cause = format!("{}: its service was deleted", timer.method);
             self.report_errors(name, service_id, ErrorKind::FailedTimer, cause, 1);
             return Ok(());
         };
-        service.timer_count -= 1;
-        service.storage_bytes -= bytes;
-        self.state.services.set_service(name, Some(service));
+        let (timer_count, storage_bytes) = (service.timer_count - 1, service.storage_bytes - bytes);
+        self.state.services.set_service(name, Some(Service { timer_count, storage_bytes, ..service }));
         self.output.started_timer_bytes = bytes;
         self.start_method(name, Origin::Timer, Caller::Service(name.clone()), 0, &timer.method, &timer.argument)?;
         self.output.started_timer_bytes = 0;
-        if std::mem::take(&mut self.output.is_started_timer_postponed) {
-            self.replace_timer(name, service, timer, Some(SPACE_RETRY_DELAY_MS))?;
+        // A transaction finds a stored timer only by its name, so the record can outlast it.
+        if !std::mem::take(&mut self.output.is_started_timer_postponed) {
+            self.tree.delete(&key);
+            return Ok(());
         }
-        Ok(())
+        if let Some((name_key, value)) = timer.build_name_record(service_id, timer_key) {
+            self.tree.put(&name_key, value);
+        }
+        self.state.counters.storage_bytes += bytes;
+        self.state.counters.timer_count += 1;
+        self.state.services.set_service(name, Some(service));
+        Ok(self.postpone_timer((name.clone(), service_id, timer_key), bytes)?)
     }
 
     /// Deletes the records of a timer that has not started, and frees its part of the group's storage.

@@ -159,6 +159,9 @@ impl BlockContext<'_> {
         for (timer_key, timer) in timers {
             match timer {
                 Timer::Method(name, id) => self.state.scheduler.push_task(&name, Task::Timer(id, timer_key)),
+                Timer::Retry => {
+                    self.retry_waiting_timers(compute_fired_timer_limit(self.state.scheduler.get_active_count()))?
+                }
                 Timer::Sleep(key, handle) => {
                     self.state.counters.timer_count -= 1;
                     let result = self.expire_wait(key, handle)?;

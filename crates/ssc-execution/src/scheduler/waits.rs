@@ -38,6 +38,8 @@ pub enum Timer {
     Sleep(InvocationKey, Handle),
     /// The name and the ID of the service. The method and its argument are in [`Table::MethodTimer`].
     Method(ServiceName, u64),
+    /// Queues the tasks in [`Table::WaitingTimer`] again. It belongs to no service.
+    Retry,
 }
 
 impl Timer {
@@ -45,6 +47,7 @@ impl Timer {
         match self {
             Self::Sleep(key, _) => key.service_id,
             Self::Method(_, service_id) => *service_id,
+            Self::Retry => 0,
         }
     }
 

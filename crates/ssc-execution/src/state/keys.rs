@@ -95,6 +95,8 @@ pub enum Table {
     DeferredResume = 0x3a,
     /// Service ID → the number of its queued tasks whose timers were cancelled, unless it is 0.
     CancelledTimerCount = 0x3b,
+    /// Sequence → the task of a timer that waits for disk space. Nothing → the range of those that are retried next.
+    WaitingTimer = 0x9c,
     /// Lane serial, segment index → the earliest start deadline in that segment, and the name of its service.
     SegmentDeadline = 0x3c,
     /// Name → that name, if its service may have a pending erasure. Nothing → the name whose turn was last.

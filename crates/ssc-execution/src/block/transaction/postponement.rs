@@ -7,7 +7,7 @@
 //! - No resumption fails for lack of disk space if the invocation and the transaction each store at most [`SMALL_STEP_BYTES`]. It may
 //!   be a refund. A larger invocation can be what fills the disks, and a larger transaction may never fit.
 //! - No timer without a schedule fails in its first transaction for lack of disk space, if the timer has at most that size. It has
-//!   no caller that would wait, so its transaction may have any size. It is [pending again](crate::block::timers) instead.
+//!   no caller that would wait, so its transaction may have any size. It [stays pending](crate::block::waiting_timers) instead.
 
 use ssc_runtime::End;
 use ssc_types::{CallOutcome, FailureReason, ServiceName, Timestamp};
