@@ -113,9 +113,8 @@ fn upgrade_group(
         let has_exited = command.has_exited();
         let is_frozen = log_paths.iter().any(|path| fs::read_to_string(path).unwrap().contains("the state is frozen"));
         if has_exited && !is_frozen {
-            // The command of version 4 refuses, before it signs, if a replica is silent for 5 s during its trial.
             let errors = fs::read_to_string(&error_path).unwrap();
-            let is_silent = errors.contains("replicas are not ready") && errors.contains("nothing was received for");
+            let is_silent = super::is_silent_replica_refusal(&errors);
             assert!(release == VERSION_4 && is_silent, "the command has exited before the freeze: {errors}");
             assert!(!std::mem::replace(&mut is_repeated, true), "the trial is refused again: {errors}");
             eprintln!("repeating the command of version 4: {errors}");
