@@ -160,6 +160,7 @@ Each file `ID-TITLE.md` in [bugs](bugs) records one bug, and [measurements-versi
 | [stored-state-check](stored-state-check.md) | The state in memory must equal the one that a restart loads |
 | [promise-check-version-4](promise-check-version-4.md) | The promises of the main job and of cluster operations, on real processes |
 | [final-checks-version-4](final-checks-version-4.md) | Seeds, planted faults, migrations, and the second reading of changed tests |
+| [final-checks-version-5](final-checks-version-5.md) | The same for version 5 |
 | [test-strictness](test-strictness.md) | A second reading of four fault tests that had become less strict, and of a changed excuse of the simulator |
 | [manual-reader-test](manual-reader-test.md) | Where a reader of the manual alone got stuck, and the install from a git URL |
 | [suspected-bugs](suspected-bugs.md) | Which suspected bugs of version 2 were reproduced, and which were not tried |
