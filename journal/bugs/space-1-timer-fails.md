@@ -21,8 +21,8 @@ In the same run, all 5,000 timers ran once after the space was freed.
 **Tests.** `small_timers_wait_for_disk_space_and_run_once`, in which 111 timers failed without the fix. `periodic_timer_continues_after_other_timers_have_filled_the_disks` took failed timers as its sign of full disks.
 It now takes waiting ones, allows no failure, and also checks that the periodic timer keeps running.
 
-**Open.** The tester "spindle" lowered a quota before the disks filled, and 159 of 200 waiting timers then failed at it (spindle-1). Without the fix, the full disks would have failed them. The sequence number selects the earlier limits, but also the postponements after a
-clock step and the timers of a snapshot, so the new timer cannot keep it.
+**Later.** The tester "spindle" lowered a quota before the disks filled, and 159 of 200 waiting timers then failed at it (spindle-1). Without the fix, the full disks would have failed them. The sequence number selects the earlier limits, but also the postponements after a
+clock step and the timers of a snapshot, so a new timer could not keep it. The timer now keeps its whole record.
 
 **Cost.** Such a timer is up to 60 s late after space is freed, later timers pass it, and it keeps only the current limits. It keeps its space, also in the handoff of a move.
 Beside 4,250 waiting timers, the median update of a neighbour took 24 ms instead of 21 ms, and the slowest 156 ms instead of 107 ms, in one run each on a busy machine.

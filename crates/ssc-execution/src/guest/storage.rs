@@ -347,6 +347,20 @@ mod tests {
         });
     }
 
+    /// The rest of warden-12.
+    #[test]
+    #[should_panic(expected = "removal 3 has failed")]
+    fn range_can_be_removed_and_refilled_repeatedly_before_its_erasure() {
+        const ROW_COUNT: u32 = 17_000;
+        let (tree, states) = (&mut open_tree(), &mut ServiceStates::new(0));
+        for index in 0..4 {
+            count_passed_deletions(tree, states, |view| {
+                assert!(view.delete_range(&[], None).is_ok(), "removal {index} has failed");
+                write_numbered_rows(view, 0..ROW_COUNT, index).unwrap();
+            });
+        }
+    }
+
     #[test]
     fn repeated_removals_at_most_double_the_searches_of_a_read() {
         const ROW_COUNT: u32 = 2000;
