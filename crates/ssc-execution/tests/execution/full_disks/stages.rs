@@ -169,6 +169,36 @@ fn erasure_keeps_up_with_a_small_writer_while_a_large_writer_renews_the_debt() {
     }
 }
 
+/// lintel-2: the service waits for the steps of its erasure, although its updates add no dead row.
+#[test]
+#[should_panic(expected = "the erasure has slowed its service")]
+fn small_overwrites_keep_their_rate_during_an_erasure_beside_a_large_writer() {
+    let large_rows = Parameters { value_bytes: VALUE_BYTES, ..build_rows(0, 15) };
+    let [base_count, reply_count] = [false, true].map(|has_removal| {
+        let (mut cluster, [writer, service]) = start_cluster([0, 0], &[0]);
+        cluster.fill_guest_rows(&service, 40_000, 0);
+        let (mut large_client, mut small_client) = (SerialClient::default(), SerialClient::default());
+        while large_client.reply_count < 3 {
+            large_client.poll_update(&mut cluster, &writer, "write_rows", large_rows);
+            cluster.run_checked_rounds(1);
+        }
+        if has_removal {
+            assert!(is_replied(&cluster.run_guest_update(&service, "replace_rows", build_rows(40_000, 1))));
+        }
+        for _ in 0..60 {
+            large_client.poll_update(&mut cluster, &writer, "write_rows", large_rows);
+            small_client.poll_update(&mut cluster, &service, "write_rows", build_rows(40_000, 1));
+            cluster.run_checked_rounds(1);
+        }
+        small_client.reply_count
+    });
+    assert!(base_count > 40, "only {base_count} updates without a removal");
+    assert!(
+        2 * reply_count > base_count,
+        "the erasure has slowed its service from {base_count} to {reply_count} updates"
+    );
+}
+
 /// The destination receives one slice in 8 blocks, and each step of an erasure mirrors over two slices.
 #[test]
 fn throttle_of_a_move_bounds_the_mirrored_deletions_and_stops_no_scrub() {
