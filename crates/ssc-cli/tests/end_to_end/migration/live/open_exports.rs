@@ -111,6 +111,9 @@ exec '{SSC}' "$@""#
     );
     install_script(&cluster.get_path("ssc-v5"), &script);
     cluster.dev_environment.push(("SSC_RELEASE_DIR", cluster.get_path("")));
+    // By default, a replica on a contended host executes in its event loop. It would then answer no status during a block with
+    // thousands of rows, and the released command gives up after 2 s.
+    cluster.dev_environment.push(("SSC_THREADS", "2".into()));
     let _process = release.start_dev(&cluster, "--groups 1 --replicas 1").0;
     cluster.hold_port_blocks();
     release.write_module(&cluster, "job-service");

@@ -285,7 +285,7 @@ fn released_version_upgrades_under_load_and_loses_nothing() {
     print_step("the timers have run");
 }
 
-/// The load of the previous test can saturate the unoptimized binary of version 4, which then declines requests without any upgrade.
+/// The load of the previous test can saturate the groups on a busy host, which then decline requests without any upgrade.
 #[test]
 #[ignore = "needs the old binaries; run scripts/test-migration"]
 fn no_request_and_no_call_fails_at_the_handovers_of_the_released_version() {
