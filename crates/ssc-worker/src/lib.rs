@@ -19,7 +19,7 @@ use tokio::sync::watch;
 pub use crate::config::load_endpoints;
 pub use crate::endpoint::Endpoint;
 pub use crate::metrics::WorkerMetrics;
-use crate::queue::{CallQueue, Connection, WAIT_DURATION};
+use crate::queue::{CallQueue, Connection, MIN_UPLOAD_BYTES, WAIT_DURATION};
 
 /// Serves the calls of all services of its endpoints.
 pub struct Worker {
@@ -41,7 +41,10 @@ impl Worker {
         let connection = Connection {
             client: create_client(ClientSettings::default())?,
             waiting_client: create_client(ClientSettings { min_attempt_timeout, ..ClientSettings::default() })?,
-            upload_client: create_client(ClientSettings::default())?,
+            upload_clients: MIN_UPLOAD_BYTES
+                .iter()
+                .map(|_| create_client(ClientSettings::default()))
+                .collect::<Result<_>>()?,
             key,
             metrics: WorkerMetrics::new(),
             print_warning: Box::new(print_warning),

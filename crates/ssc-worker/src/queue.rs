@@ -23,16 +23,29 @@ const ERROR_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// Renewals keep a call from other workers for at most this many leases, and for half of its remaining time.
 const MAX_HELD_LEASE_COUNT: u32 = 3;
+/// The smallest report of each upload client. A report waits behind those of other services only if they have at most four times its size.
+pub const MIN_UPLOAD_BYTES: [usize; 4] = [MIN_PACED_REQUEST_BYTES, 32 << 10, 128 << 10, 512 << 10];
 
 /// What all queues of a worker share.
 pub struct Connection {
     pub client: Client,
     pub waiting_client: Client,
-    /// It sends the large reports, so that the leases and the small reports of other services do not wait behind them.
-    pub upload_client: Client,
+    /// One for each size class. A connection delivers in order, so a report shares one only with reports of a similar size.
+    pub upload_clients: Vec<Client>,
     pub key: SigningKey,
     pub metrics: WorkerMetrics,
     pub print_warning: Box<dyn Fn(&str) + Send + Sync>,
+}
+
+impl Connection {
+    fn select_report_client(&self, report_bytes: usize) -> &Client {
+        let Some(index) = MIN_UPLOAD_BYTES.iter().rposition(|min_bytes| report_bytes >= *min_bytes) else {
+            return &self.client;
+        };
+        // An idle client learns no registry record, so all members that it knows may have been replaced.
+        self.upload_clients[index].merge_history(&self.client.get_history());
+        &self.upload_clients[index]
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -210,7 +223,6 @@ impl CallQueue {
     }
 
     async fn report_attempts(&self, mut receiver: mpsc::UnboundedReceiver<FinishedAttempt>) {
-        let Connection { client, upload_client, .. } = &*self.connection;
         let (mut pending, mut report_duration) = (Vec::new(), Duration::ZERO);
         while !pending.is_empty() || receiver.recv_many(&mut pending, MAX_WORKER_BATCH_LENGTH).await > 0 {
             pending.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
@@ -226,16 +238,9 @@ impl CallQueue {
             let renewals = build_renewals(&mut pending, attempt_count, now, durations);
             if !renewals.is_empty() {
                 // An error costs at most further attempts of these calls.
-                _ = self.send_report(client, renewals).await;
+                _ = self.send_report(&self.connection.client, renewals).await;
             }
-            let start_time = Instant::now();
-            let client = if report_bytes < MIN_PACED_REQUEST_BYTES {
-                client
-            } else {
-                // An idle client learns no registry record, so all members that it knows may have been replaced.
-                upload_client.merge_history(&client.get_history());
-                upload_client
-            };
+            let (start_time, client) = (Instant::now(), self.connection.select_report_client(report_bytes));
             // A report can be repeated, and a rejected one would be rejected again.
             if !matches!(self.send_report(client, attempts).await, Err(ManagementError::Client(_))) {
                 let previous_count = pending.len();

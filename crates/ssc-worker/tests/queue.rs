@@ -20,6 +20,7 @@ use ssc_worker::{Worker, WorkerMetrics, load_endpoints};
 /// A report holds two responses of this size.
 const LARGE_RESPONSE_BYTES: usize = 500_000;
 const CALL_COUNT: u8 = 6;
+const CLIENT_COUNT: usize = 6;
 /// The duration of a lease with the default timeout.
 const LEASE_MS: u32 = 13_000;
 
@@ -27,11 +28,11 @@ fn certify_reply(value: &impl serde::Serialize) -> Behaviour {
     Behaviour::Certify(RequestOutcome::Completed(CallOutcome::Replied(encode_cbor(value).unwrap())))
 }
 
-fn grant_leases(remaining_ms: u64) -> Behaviour {
+fn grant_leases(remaining_ms: u64, call_count: u8) -> Behaviour {
     let request = ssc_types::Bytes::from(codec::encode(&HttpRequest::new("GET", "/"), Destination::Argument).unwrap());
     let build_call =
         |index| LeasedCall { id: ExternalCallId([index; 16]), lease_number: 7, remaining_ms, request: request.clone() };
-    certify_reply(&Vec::from_iter((0..CALL_COUNT).map(build_call)))
+    certify_reply(&Vec::from_iter((0..call_count).map(build_call)))
 }
 
 fn get_command(request: &Request) -> Option<&WorkerCommand> {
@@ -53,12 +54,8 @@ async fn wait_until(description: &str, is_done: impl Fn() -> bool) {
     }
 }
 
-/// Starts a worker whose first client, which leases, has `lease_registry`. Returns its metrics and clients once it has all responses.
-async fn start_worker(
-    lease_registry: &Registry,
-    other_registry: &Registry,
-    response_bytes: usize,
-) -> (WorkerMetrics, Vec<Client>) {
+/// Starts a worker whose clients take `registries` in turn. Returns its metrics and clients once it has `call_count` responses.
+async fn start_worker(registries: &[Registry], response_bytes: usize, call_count: u8) -> (WorkerMetrics, Vec<Client>) {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (directory, address) = (tempfile::tempdir().unwrap(), listener.local_addr().unwrap());
     tokio::spawn(
@@ -68,7 +65,7 @@ async fn start_worker(
     std::fs::write(&path, format!("[endpoints.cards]\nurl = 'http://{address}'\nservices = ['dev/shop']")).unwrap();
     let clients = RefCell::new(Vec::new());
     let create_client = |settings| {
-        let registry = if clients.borrow().is_empty() { lease_registry } else { other_registry };
+        let registry = &registries[clients.borrow().len() % registries.len()];
         let client = Client::new(registry.clone().into(), settings)?;
         clients.borrow_mut().push(client.clone());
         Ok(client)
@@ -76,7 +73,7 @@ async fn start_worker(
     let worker = Worker::new(load_endpoints(&path).unwrap(), SigningKey::generate(), create_client, |_| {}).unwrap();
     let metrics = worker.get_metrics();
     tokio::spawn(worker.serve_calls(std::future::pending()));
-    wait_until("all responses", || metrics.encode_text().contains(&format!("result=\"response\"}} {CALL_COUNT}\n")))
+    wait_until("all responses", || metrics.encode_text().contains(&format!("result=\"response\"}} {call_count}\n")))
         .await;
     (metrics, clients.into_inner())
 }
@@ -85,8 +82,8 @@ async fn start_worker(
 async fn collect_reported_attempts(remaining_ms: u64, report_delay: Duration) -> Vec<Attempt> {
     let (registry, groups) = start_cluster(&[1], Duration::from_millis(1));
     groups[0].lock_script().behaviours.fill(Behaviour::Stall);
-    groups[0].lock_script().next_behaviours.push(grant_leases(remaining_ms));
-    let metrics = start_worker(&registry, &registry, LARGE_RESPONSE_BYTES).await.0;
+    groups[0].lock_script().next_behaviours.push(grant_leases(remaining_ms, CALL_COUNT));
+    let metrics = start_worker(&[registry], LARGE_RESPONSE_BYTES, CALL_COUNT).await.0;
     tokio::time::sleep(report_delay).await;
     accept_reports(&groups[0]);
     wait_until("all reports", || metrics.encode_text().contains("leased_calls{endpoint=\"cards\"} 0\n")).await;
@@ -122,35 +119,38 @@ async fn responses_that_wait_for_a_report_keep_their_leases() {
     assert!(is_renewal, "the lease of the last response was not renewed");
 }
 
-/// Returns whether the client that leases also reports responses of `response_bytes`.
-async fn is_reported_by_lease_client(response_bytes: usize) -> bool {
-    let [(lease_registry, lease_groups), (registry, groups)] =
-        [(); 2].map(|()| start_cluster(&[1], Duration::from_millis(1)));
-    lease_groups.iter().chain(&groups).for_each(|group| group.lock_script().behaviours.fill(Behaviour::Stall));
-    lease_groups[0].lock_script().next_behaviours.push(grant_leases(600_000));
-    start_worker(&lease_registry, &registry, response_bytes).await;
-    let has_report = |group: &mock::MockGroup| {
-        group
+/// Returns the index of the client that reports a response of `response_bytes`. Each client has a cluster of its own, and the first leases.
+async fn find_reporting_client(response_bytes: usize) -> usize {
+    let (registries, clusters): (Vec<_>, Vec<_>) =
+        (0..CLIENT_COUNT).map(|_| start_cluster(&[1], Duration::from_millis(1))).unzip();
+    clusters.iter().for_each(|groups| groups[0].lock_script().behaviours.fill(Behaviour::Stall));
+    clusters[0][0].lock_script().next_behaviours.push(grant_leases(600_000, 1));
+    start_worker(&registries, response_bytes, 1).await;
+    let has_report = |groups: &Vec<mock::MockGroup>| {
+        groups[0]
             .lock_script()
             .attempts
             .iter()
             .flatten()
             .any(|(_, request)| matches!(get_command(request), Some(WorkerCommand::Report(_))))
     };
-    wait_until("a report", || has_report(&lease_groups[0]) || has_report(&groups[0])).await;
-    has_report(&lease_groups[0])
+    wait_until("a report", || clusters.iter().any(has_report)).await;
+    clusters.iter().position(has_report).unwrap()
 }
 
 #[tokio::test]
 async fn large_reports_do_not_use_the_connections_of_leases() {
-    assert!(!is_reported_by_lease_client(LARGE_RESPONSE_BYTES).await);
+    assert_ne!(find_reporting_client(LARGE_RESPONSE_BYTES).await, 0);
 }
 
-/// The bug tang-2.
 #[tokio::test]
-#[should_panic(expected = "share the connections of large reports")]
 async fn medium_reports_do_not_wait_behind_large_ones() {
-    assert!(is_reported_by_lease_client(9000).await, "responses of 9,000 bytes share the connections of large reports");
+    // Each size exceeds four times the previous one.
+    let mut sizes_by_client = std::collections::BTreeMap::new();
+    for size in [2000, 9000, 40_000, 170_000] {
+        let other_size = sizes_by_client.insert(find_reporting_client(size).await, size);
+        assert_eq!(other_size, None, "responses of {size} bytes share the connections of much smaller ones");
+    }
 }
 
 #[tokio::test]
@@ -159,9 +159,10 @@ async fn client_of_large_reports_gets_the_registry_records_of_the_lease_client()
     // The mock group lacks this operator, so it passes no update on.
     registry.operators = Operators::new([key.get_public_key()]);
     groups[0].lock_script().behaviours.fill(Behaviour::Stall);
-    groups[0].lock_script().next_behaviours.push(grant_leases(600_000));
-    let clients = start_worker(&registry, &registry, LARGE_RESPONSE_BYTES).await.1;
-    let [lease_client, _, upload_client] = &clients[..] else { panic!("expected 3 clients") };
+    groups[0].lock_script().next_behaviours.push(grant_leases(600_000, CALL_COUNT));
+    let clients = start_worker(std::slice::from_ref(&registry), LARGE_RESPONSE_BYTES, CALL_COUNT).await.1;
+    // At least one report holds two responses, so it has the largest size class.
+    let (lease_client, upload_client) = (&clients[0], &clients[CLIENT_COUNT - 1]);
 
     let changes = vec![RegistryChange::SetMonitors { keys: vec![SigningKey::generate().get_public_key()] }];
     let update =
