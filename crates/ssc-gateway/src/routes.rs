@@ -28,7 +28,7 @@ use crate::inputs::{
     check_inputs,
 };
 use crate::route_certificates::{RouteParameters, fetch_route_certificate};
-use crate::service_http::{ChunkCapacity, route_service_request};
+use crate::service_http::{ChunkCapacity, RetryBudgets, route_service_request};
 use crate::subscriptions::{convert_transient_errors, relay_subscription, stream_public_events};
 use crate::warnings::WarningThrottle;
 use crate::{ClusterKeys, GatewayMetrics, GatewaySettings};
@@ -55,6 +55,7 @@ pub(crate) struct Context {
     pub(crate) subscriber_capacity: Arc<Semaphore>,
     pub(crate) subscriber_warning: WarningThrottle,
     pub(crate) chunk_capacity: ChunkCapacity,
+    pub(crate) retry_budgets: RetryBudgets,
     pub(crate) metrics: GatewayMetrics,
     start_time: Instant,
 }
@@ -70,6 +71,7 @@ impl Context {
             subscriber_capacity,
             subscriber_warning: Default::default(),
             chunk_capacity: Default::default(),
+            retry_budgets: Default::default(),
             metrics: GatewayMetrics::new(),
             start_time: Instant::now(),
         }

@@ -5,7 +5,10 @@
 mod chunk_capacity;
 mod chunks;
 mod conditions;
+#[cfg(test)]
+mod fixture;
 mod header_filter;
+mod retry_budget;
 mod target;
 
 use std::net::IpAddr;
@@ -30,6 +33,7 @@ pub(crate) use self::chunk_capacity::ChunkCapacity;
 use self::chunks::{FIRST_CHUNK_BYTES, INITIAL_RETRY_DELAY};
 use self::conditions::Conditions;
 use self::header_filter::{add_gateway_headers, filter_request_headers, filter_response_headers};
+pub(crate) use self::retry_budget::RetryBudgets;
 pub use self::target::ServiceDomain;
 use self::target::{Target, find_target};
 use crate::body::read_limited_body;
@@ -40,7 +44,7 @@ use crate::routes::{Context, build_invalid_error, identify_client_address};
 
 /// It leaves room for the largest head in the argument.
 const MAX_BODY_BYTES: usize = MAX_PAYLOAD_BYTES - (64 << 10);
-/// A first query that full blocks refuse is repeated this often, which takes about 2 s, and then gets status 503.
+/// A first query that full blocks refuse is repeated at most this often, which takes about 2 s, and then gets status 503.
 const MAX_FIRST_RETRY_COUNT: u32 = 16;
 const MAX_FIRST_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -90,19 +94,22 @@ impl Endpoint {
         range: Range<u64>,
     ) -> Result<HttpResponse, HttpError> {
         let (end_time, mut failure_count) = (Instant::now() + self.context.settings.timeout, 0);
-        if request.is_query() {
-            request.set_chunk_range(range.start..range.end.min(range.start.saturating_add(FIRST_CHUNK_BYTES)));
+        if !request.is_query() {
+            return self.send_request(request).await;
         }
+        request.set_chunk_range(range.start..range.end.min(range.start.saturating_add(FIRST_CHUNK_BYTES)));
         loop {
-            match self.send_request(request).await {
-                Err(HttpError::BlockFull(_))
-                    if request.is_query() && failure_count < MAX_FIRST_RETRY_COUNT && Instant::now() < end_time =>
-                {
-                    request.set_chunk_range(0..0)
-                }
-                result => return result,
+            let (result, budgets) = (self.send_request(request).await, &self.context.retry_budgets);
+            let may_repeat = failure_count < MAX_FIRST_RETRY_COUNT && Instant::now() < end_time;
+            if !matches!(result, Err(HttpError::BlockFull(_))) || !may_repeat {
+                return result.inspect(|_| budgets.record_response(&self.service));
             }
             sleep(compute_backoff(INITIAL_RETRY_DELAY, MAX_FIRST_RETRY_DELAY, failure_count)).await;
+            // By now, the responses of the same block have added their tokens.
+            if !budgets.try_consume_token(&self.service) {
+                return result;
+            }
+            request.set_chunk_range(0..0);
             failure_count += 1;
         }
     }

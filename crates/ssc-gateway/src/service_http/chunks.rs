@@ -170,10 +170,7 @@ mod tests {
 
     use super::*;
     use crate::routes::Context;
-
-    fn create_context() -> Arc<Context> {
-        create_context_for_member("127.0.0.1:1")
-    }
+    use crate::service_http::fixture::start_overloaded_endpoint;
 
     fn create_context_for_member(address: &str) -> Arc<Context> {
         let registry = ssc_crypto::deal_cluster(&[1], |_| address.into(), [1; 32]).0;
@@ -193,7 +190,7 @@ mod tests {
     #[tokio::test]
     async fn queued_chunks_reserve_no_memory() {
         for service_count in [1, 700] {
-            let context = create_context();
+            let (Endpoint { context, .. }, _group) = start_overloaded_endpoint();
             let admit_query = || context.chunk_capacity.admit_query(GroupId(0)).now_or_never();
             let _group_permits = Vec::from_iter(std::iter::from_fn(admit_query));
             let mut reads = Vec::from_iter((0..700).map(|index| {
@@ -206,16 +203,25 @@ mod tests {
         }
     }
 
-    #[tokio::test(start_paused = true)]
+    #[tokio::test]
     async fn query_for_a_head_waits_for_its_turn_only_until_the_timeout() {
-        let context = create_context();
-        let admit_query = || context.chunk_capacity.admit_query(GroupId(0)).now_or_never();
-        let _group_permits = Vec::from_iter(std::iter::from_fn(admit_query));
-        let endpoint =
-            Endpoint { context: context.clone(), address: build_address(0), service: "dev/a".parse().unwrap() };
-        let request = HttpRequest::new("GET", "/");
-        let result = tokio::time::timeout(2 * context.settings.timeout, endpoint.query_head(&request)).await;
-        assert!(matches!(result, Ok(Ok(None))));
+        let (endpoint, _group) = start_overloaded_endpoint();
+        let (capacity, timeout) = (&endpoint.context.chunk_capacity, endpoint.context.settings.timeout);
+        let _group_permits = Vec::from_iter(std::iter::from_fn(|| capacity.admit_query(GroupId(0)).now_or_never()));
+        let admit_service = || tokio::task::unconstrained(capacity.admit_service(&endpoint.service)).now_or_never();
+        let count_service_permits = || Vec::from_iter(std::iter::from_fn(admit_service)).len();
+        let (permit_count, request, start_time) =
+            (count_service_permits(), HttpRequest::new("GET", "/"), Instant::now());
+        let mut query = Box::pin(endpoint.query_head(&request));
+        // A query holds a permit of its service while it waits for one of its group.
+        while count_service_permits() == permit_count {
+            let result = tokio::time::timeout(Duration::from_millis(1), &mut query).await;
+            assert!(result.is_err(), "the query has ended before it was queued: {result:?}");
+        }
+        tokio::time::pause();
+        let result = tokio::time::timeout(timeout + Duration::from_secs(1), query).await;
+        assert!(matches!(result, Ok(Ok(None))) && start_time.elapsed() >= timeout, "{result:?}");
+        assert_eq!(count_service_permits(), permit_count);
     }
 
     #[tokio::test]
@@ -235,7 +241,7 @@ mod tests {
 
     #[tokio::test]
     async fn chunks_without_memory_hold_no_permit_of_their_service() {
-        let (context, address) = (create_context(), build_address(0));
+        let (Endpoint { context, address, .. }, _group) = start_overloaded_endpoint();
         let _permits = Vec::from_iter(std::iter::from_fn(|| reserve_response(&context, address, 100_000).ok()));
         let mut reads =
             Vec::from_iter((0..8).map(|_| Box::pin(read_first_chunk(context.clone(), address, "dev/a".into()))));

@@ -213,30 +213,6 @@ fn downloads_whose_first_chunks_exceed_a_block_get_no_status_503() {
     }
 }
 
-/// The bug fuel-refusals.
-#[test]
-#[should_panic(expected = "the gateway has repeated refusals for fuel")]
-fn query_that_exceeds_the_fuel_of_a_block_is_not_repeated() {
-    const REQUEST_COUNT: usize = 16;
-    // A block has fuel for one query.
-    let cluster = Cluster::start_with_limits(&[4], Limits { max_block_fuel: 1, ..Limits::default() });
-    let (service, gateway) = (cluster.deploy("http", 0, HTTP_MODULE), Gateway::start(&cluster, &["--rate-limit=0"]));
-    let (prefix, barrier) = (build_prefix(&service.name), Barrier::new(REQUEST_COUNT));
-    let send_request = |index| {
-        barrier.wait();
-        gateway.send_request(&format!("GET {prefix}/?{index}"), "", "");
-    };
-    let settings = ssc_client::ClientSettings { admin_key: Some(cluster.load_key()), ..Default::default() };
-    let client = ssc_client::Client::new(cluster.load_registry().into(), settings).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let replica = ssc_types::ReplicaId { group: ssc_types::GroupId(0), member: 0 };
-    let count_refusals = || runtime.block_on(client.get_details(replica)).unwrap().counters.overloaded_request_count;
-    for round in 1..=20 {
-        std::thread::scope(|scope| (0..REQUEST_COUNT).for_each(|index| drop(scope.spawn(move || send_request(index)))));
-        assert!(count_refusals() <= round * REQUEST_COUNT as u64, "the gateway has repeated refusals for fuel");
-    }
-}
-
 #[test]
 fn small_chunked_body_is_complete_although_its_query_is_repeated_and_it_changes() {
     const DOWNLOAD_COUNT: usize = 8;
