@@ -38,9 +38,9 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | The idle balancer reports a load ratio of 60; `ssc cluster grow` ignores `--base-port` | Confirmed and fixed: [the balancer](bugs/idle-balancer-reports-a-load-ratio.md), [the growth](bugs/growth-ignores-base-port.md) |
 | The build command in `experiments/rolling-upgrade/README.md` does not enable the test release | Fixed: it names `-p ssc-execution` |
 | A repeated first HTTP query gives status 200 with a cut body | Confirmed and [fixed](bugs/lead-repeated-query-cuts-a-small-body.md) |
-| The gateway repeats refusals for fuel 16 times per GET | Confirmed, and left. At 1,000 expensive GETs/s, 92% got 503 after 2.5 s, and the gateway used 0.6 cores, against 0.07 for GETs that fail at once. A neighbour had no failure, and a p99 of 80 against 47 ms. A refusal does not name its budget. Charging the repetitions to the rate limit would refuse the other requests of a page with many images. Open as fuel-refusals |
+| The gateway repeats refusals for fuel 16 times per GET | Confirmed and [fixed](bugs/fuel-refusals-flood-is-repeated.md). At 1,000 expensive GETs/s, 92% got 503 after 2.5 s, and the gateway used 0.6 cores, against 0.07 for GETs that fail at once. A neighbour had no failure, and a p99 of 80 against 47 ms. |
 | A route search near its deadline is cached for other operations | Confirmed with mock groups and [fixed](bugs/lead-hurried-route-search-is-reused.md) |
-| `prepare_update` in a new client checks no route | Confirmed with mock groups: it signs for a former group that is down, and `submit` fails. The function is synchronous, and sends nothing. The manual now stores requests with `run_update`, which reached the host. `ssc sign` is the same: it serves machines that reach no replica, where a check would only add its timeout. Open as offline-signing |
+| `prepare_update` in a new client checks no route | Confirmed with mock groups: it signs for a former group that is down, and `submit` fails. The function is synchronous, and sends nothing. The manual now stores requests with `run_update`, which reached the host. `ssc sign` is the same: it serves machines that reach no replica, where a check would only add its timeout. Open as [offline-signing](bugs/offline-signing-needs-the-group.md) |
 | A lookup by another device reports an effectless `StorageFull` as withheld | Fixed earlier: [courier-2](bugs/courier-2-lookup-withholds-storage-full.md) |
 | A held update starts after its delegation has expired | Fixed earlier: [courier-11](bugs/design-3-held-update-reported-expired.md) |
 | A restored cluster reports `Rejected` for a call that the old one has sent | Fixed earlier: [courier-3](bugs/courier-3-restored-call-rejected.md) |

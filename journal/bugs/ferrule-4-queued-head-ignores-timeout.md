@@ -8,6 +8,6 @@
 
 **Fix.** It waits for one timeout of the gateway, and then got status 503. Since [tang-3](tang-3-revalidations-get-503.md), it gets the head of its first query.
 
-**Test.** `query_for_a_head_waits_for_its_turn_only_until_the_timeout`.
+**Test.** `query_for_a_head_waits_for_its_turn_only_until_the_timeout`. A mock group refuses its first query, and it waits until the second is queued. It fails without the timeout, with half of it, and if the query is never queued.
 
 **Cost.** That also holds if chunks of other responses keep the queue busy for that long.
