@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap};
 use std::num::NonZeroU8;
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -314,16 +315,192 @@ fn omitted_standard_map_is_found() {
     }
 }
 
-/// An expected failure of quill-2. Serde's buffer does not pass on the type of the field.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Newtype<T>(T);
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(transparent)]
+struct Transparent<T>(T);
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type")]
+enum Tagged<T> {
+    Content(T),
+}
+
+/// Returns the omitted field of a [`Row`] in a tagged enum.
+fn query_tagged_row<T: Default + PartialEq + Serialize + DeserializeOwned>() -> Result<Value, String> {
+    reencode_item::<Tagged<Row<T>>>(&json!({"type": "Content"})).map(|item| item["value"].clone())
+}
+
+#[test]
+fn omitted_map_is_found_in_a_wrapper_and_in_a_tagged_enum() {
+    #[track_caller]
+    fn assert_map_is_found<M: Default + PartialEq + Serialize + DeserializeOwned>() {
+        let expected = Ok(json!({"value": {}}));
+        assert_eq!(query_empty_map::<Row<Newtype<M>>>(), expected);
+        assert_eq!(query_empty_map::<Row<Transparent<M>>>(), expected);
+        assert_eq!(query_empty_map::<Row<Box<M>>>(), expected);
+        assert_eq!(query_empty_map::<Row<Arc<Newtype<Transparent<M>>>>>(), expected);
+        assert_eq!(query_tagged_row::<M>(), Ok(json!({})));
+        assert_eq!(query_tagged_row::<Box<M>>(), Ok(json!({})));
+    }
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Line {
+        x: Point,
+        ends: [Point; 2],
+        tags: Vec<String>,
+        weights: BTreeMap<String, f64>,
+        width: (NonZeroU8, Priority),
+        is_closed: bool,
+    }
+    #[derive(PartialEq, Serialize, Deserialize)]
+    enum Shape {
+        Circle { center: Point, radius: f32 },
+        Dot(Point),
+    }
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Event {
+        Click { position: Point },
+    }
+    #[derive(PartialEq, Eq, Hash, Serialize, Deserialize)]
+    enum Region {
+        North,
+    }
+    assert_map_is_found::<BTreeMap<String, String>>();
+    assert_map_is_found::<BTreeMap<String, Point>>();
+    assert_map_is_found::<BTreeMap<u64, Line>>();
+    assert_map_is_found::<HashMap<Region, (Shape, Event)>>();
+}
+
+#[test]
+fn empty_map_is_no_value_of_a_wrapper_that_reads_it_as_its_default() {
+    type Points = BTreeMap<String, Point>;
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(from = "Points")]
+    struct Origins(Points);
+    impl Default for Origins {
+        fn default() -> Self {
+            Self(Points::from([("origin".into(), Point { x: 19 })]))
+        }
+    }
+    impl From<Points> for Origins {
+        fn from(points: Points) -> Self {
+            if points.is_empty() { Self::default() } else { Self(points) }
+        }
+    }
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    struct Extensible {
+        #[serde(flatten)]
+        others: Points,
+        #[serde(default, skip_serializing_if = "is_default")]
+        tax: u8,
+    }
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    #[serde(default, expecting = "a map")]
+    struct Taxes {
+        #[serde(rename = "", skip_serializing_if = "is_default")]
+        tax: u8,
+    }
+    #[track_caller]
+    fn assert_always_unknown<T: Default + PartialEq + Serialize + DeserializeOwned>() {
+        assert_unknown_omission::<Row<T>>();
+        assert_unknown_omission::<Row<Box<T>>>();
+        assert_unknown_omission::<Row<Transparent<T>>>();
+        assert!(query_tagged_row::<T>().unwrap_err().starts_with(UNKNOWN_OMISSION_PREFIX));
+    }
+    assert_always_unknown::<Origins>();
+    assert_always_unknown::<Extensible>();
+    assert_always_unknown::<Taxes>();
+}
+
+#[test]
+fn empty_map_is_no_value_of_a_buffered_map_whose_decoding_function_adds_an_entry() {
+    fn read_points<'a, D: serde::Deserializer<'a>>(deserializer: D) -> Result<BTreeMap<String, Point>, D::Error> {
+        let mut points = BTreeMap::deserialize(deserializer)?;
+        points.extend(get_default_points());
+        Ok(points)
+    }
+    fn get_default_points() -> BTreeMap<String, Point> {
+        BTreeMap::from([("origin".into(), Point { x: 19 })])
+    }
+    fn has_default_points(points: &BTreeMap<String, Point>) -> bool {
+        *points == get_default_points()
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Path {
+        #[serde(default = "get_default_points", skip_serializing_if = "has_default_points")]
+        #[serde(deserialize_with = "read_points")]
+        points: BTreeMap<String, Point>,
+    }
+    let result = reencode_item::<Tagged<Path>>(&json!({"type": "Content"}));
+    assert!(result.unwrap_err().starts_with(UNKNOWN_OMISSION_PREFIX));
+}
+
+/// An expected failure of lintel-1. Within serde's buffer, this wrapper looks like one that reads an empty map as its default.
 #[test]
 #[should_panic(expected = "omits an unknown value of the field `value`")]
-fn omitted_map_of_structs_is_found_in_a_tagged_enum() {
-    #[derive(Serialize, Deserialize)]
-    #[serde(tag = "type")]
-    enum Shape {
-        Path(Row<BTreeMap<String, Point>>),
+fn omitted_map_is_found_in_a_wrapper_within_a_tagged_enum() {
+    assert_eq!(query_tagged_row::<Newtype<BTreeMap<String, u8>>>(), Ok(json!({})));
+}
+
+#[test]
+fn null_is_the_value_of_a_custom_type_only_if_that_encodes_it_again() {
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Limit {
+        #[default]
+        Unlimited,
+        Count(u32),
     }
-    assert_eq!(reencode_item::<Shape>(&json!({"type": "Path"})), Ok(json!({"type": "Path", "value": {}})));
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(from = "Option<u8>")]
+    struct Tax(Option<u8>);
+    impl Default for Tax {
+        fn default() -> Self {
+            Self(Some(200))
+        }
+    }
+    impl From<Option<u8>> for Tax {
+        fn from(tax: Option<u8>) -> Self {
+            Self(tax.or(Self::default().0))
+        }
+    }
+    assert_eq!(query_empty_map::<Row<Limit>>(), Ok(json!({})));
+    assert_eq!(query_empty_map::<Row<Newtype<Option<u8>>>>(), Ok(json!({})));
+    assert_unknown_omission::<Row<Tax>>();
+}
+
+/// An expected failure of rivet-5. No error shows the names of the variants.
+#[test]
+#[should_panic(expected = "omits an unknown value of the field `value`")]
+fn omitted_unit_variant_of_a_partly_untagged_enum_is_found() {
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    enum Status {
+        #[default]
+        Open,
+        #[serde(untagged)]
+        Other(String),
+    }
+    assert_eq!(query_empty_map::<Row<Status>>(), Ok(json!({"value": "Open"})));
+}
+
+/// An expected failure of rivet-5. The tag alone also decodes as a struct variant whose fields all have defaults.
+#[test]
+#[should_panic(expected = "omits an unknown value of the field `value`")]
+fn omitted_unit_variant_of_a_tagged_enum_is_found() {
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Method {
+        #[default]
+        Cash,
+        Card {
+            number: u64,
+        },
+    }
+    assert_eq!(query_empty_map::<Row<Method>>(), Ok(json!({"value": {"type": "Cash"}})));
 }
 
 #[test]
@@ -488,7 +665,7 @@ struct Task {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     steps: Vec<Step>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    subtasks: BTreeMap<String, Option<(u8, Task)>>,
+    subtasks: BTreeMap<String, (u8, Task)>,
     #[serde(skip_serializing_if = "is_default")]
     is_done: bool,
 }

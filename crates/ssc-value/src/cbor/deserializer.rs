@@ -5,8 +5,7 @@ use std::any::type_name;
 use serde::de::value::BorrowedStrDeserializer;
 use serde::de::{self, DeserializeSeed, Error as _, Expected, Unexpected, Visitor};
 
-use super::omitted_fields::{is_map, is_option};
-use super::round_trip::may_hide_variant;
+use super::omitted_fields::{is_custom_type, is_map, is_option};
 use super::{
     ARRAY, BYTES, Error, Head, MAP, NEGATIVE_BIGNUM_TAG, NULL, POSITIVE_BIGNUM_TAG, RAW_ITEM_NAME, Reader, SOME_HEAD,
     SOME_TAG, TEXT, UNSIGNED, describe_f32_overflow, overflows_f32,
@@ -391,12 +390,20 @@ impl<'de> de::MapAccess<'de> for Container<'_, 'de> {
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Error> {
         // The first condition is a constant, so most fields take no fuel for this.
-        if (may_hide_variant::<V::Value>() || is_option(type_name::<V::Value>()) || is_map(type_name::<V::Value>()))
-            && self.reader.input.len() == self.reader.probed_remaining_bytes
-        {
+        let is_probed =
+            (is_custom_type::<V::Value>() || is_option(type_name::<V::Value>()) || is_map(type_name::<V::Value>()))
+                && self.reader.input.len() == self.reader.probed_remaining_bytes;
+        if is_probed {
             self.reader.probed_type = type_name::<V::Value>();
         }
-        self.reader.read_seed(seed)
+        let result = self.reader.read_seed(seed);
+        if is_custom_type::<V::Value>()
+            && is_probed
+            && let Ok(value) = &result
+        {
+            self.reader.probed_head = self.reader.probed_encoder.and_then(|encoder| encoder.encode_head(value));
+        }
+        result
     }
 
     fn size_hint(&self) -> Option<usize> {

@@ -5,6 +5,7 @@
 //! sends without a schema, such as an integer for a float.
 
 mod deserializer;
+mod entry_search;
 mod omitted_fields;
 mod reader;
 mod round_trip;

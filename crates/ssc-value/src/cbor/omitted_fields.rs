@@ -7,11 +7,14 @@
 //! **Invariant:** the result has the value of each omitted field that serde reports, or it is an error. An omitted element of a tuple
 //! is an error.
 
+use std::any::{TypeId, type_name};
 use std::collections::VecDeque;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::entry_search::find_entry;
+use super::round_trip::may_hide_variant;
 use super::serializer::Serializer;
 use super::{ARRAY, BREAK, BYTES, Error, FALSE, Head, MAP, NEGATIVE, NULL, Reader, TEXT, encode};
 
@@ -44,6 +47,7 @@ pub(super) struct Trace {
     open_probed_field: Option<(&'static str, usize)>,
     /// The `Omission::field_id` that this field would have, or 0 if the item is no field of a struct.
     probed_field_id: u64,
+    probed_encoder: Option<FieldEncoder>,
     /// For each open struct: the hash of its type, tag and field names, and the number of earlier omissions.
     open_structs: Vec<(u64, usize)>,
 }
@@ -58,12 +62,52 @@ pub(super) fn is_option(type_name: &str) -> bool {
     type_name.as_bytes().starts_with(b"core::option::Option<")
 }
 
+/// Returns the name of the content of a `Box`, an `Rc` or an `Arc`, which serde treats as that content.
+#[inline(always)]
+fn strip_pointer(name: &[u8]) -> Option<&[u8]> {
+    name.strip_prefix(b"alloc::boxed::Box<")
+        .or(name.strip_prefix(b"alloc::rc::Rc<"))
+        .or(name.strip_prefix(b"alloc::sync::Arc<"))
+}
+
+/// Returns whether `T` may have its own `Deserialize`, or point to such a type. It compiles to a constant.
+#[inline(always)]
+pub(super) fn is_custom_type<T: ?Sized>() -> bool {
+    may_hide_variant::<T>() || strip_pointer(type_name::<T>().as_bytes()).is_some()
+}
+
 #[inline(always)]
 pub(super) fn is_map(type_name: &str) -> bool {
-    let name = type_name.as_bytes();
+    let name = strip_pointer(type_name.as_bytes()).unwrap_or(type_name.as_bytes());
     name.starts_with(b"alloc::collections::btree::map::")
         || name.starts_with(b"std::collections::hash::map::")
         || name.starts_with(b"serde_json::map::")
+}
+
+/// Encodes a field of one type without its struct, which would omit it. Only a serializer knows that this type is `Serialize`.
+#[derive(Clone, Copy)]
+pub(super) struct FieldEncoder(unsafe fn(TypeId, *const ()) -> Option<u8>);
+
+impl FieldEncoder {
+    #[inline(always)]
+    pub fn new<T: Serialize + ?Sized>() -> Option<Self> {
+        /// # Safety
+        ///
+        /// `reference` must point to a valid value of the type `type_id`.
+        unsafe fn encode_reference<T: Serialize + ?Sized>(type_id: TypeId, reference: *const ()) -> Option<u8> {
+            // SAFETY: `reference` points to a `&T` if the IDs are equal.
+            let value = (type_id == typeid::of::<&T>()).then(|| unsafe { *reference.cast::<&T>() })?;
+            Serializer::trace_value(value, 0).ok()?.0.first().copied()
+        }
+        if is_custom_type::<T>() { Some(Self(encode_reference::<T>)) } else { None }
+    }
+
+    /// Returns the first byte of the traced encoding of `value`, if that has the type of this encoder.
+    #[inline]
+    pub fn encode_head<T>(self, value: &T) -> Option<u8> {
+        // SAFETY: The ID is that of the type of `value`.
+        unsafe { self.0(typeid::of::<&T>(), std::ptr::from_ref(&value).cast()) }
+    }
 }
 
 impl Trace {
@@ -91,9 +135,10 @@ impl Trace {
 
     /// Adds a field that is not omitted, whose value starts at `offset`.
     #[inline(never)]
-    pub fn start_field(&mut self, name: &'static str, offset: usize) {
+    pub fn start_field(&mut self, name: &'static str, offset: usize, encoder: Option<FieldEncoder>) {
         self.add_field_name(name);
         if offset == self.probed_offset {
+            self.probed_encoder = encoder;
             self.open_probed_field = Some((name, self.open_structs.len()));
         }
     }
@@ -129,13 +174,22 @@ pub(super) struct TracedItem {
     pub encoded_type: &'static str,
     /// Identifies the field that has `encoded_type`.
     pub encoded_field_id: u64,
+    /// The encoder of `encoded_type`, if that is a custom type.
+    pub encoder: Option<FieldEncoder>,
+    /// The first byte that the given encoder writes for the decoded field. Serde's buffer and `deserialize_with` hide that field.
+    pub decoded_head: Option<u8>,
 }
 
 /// Decodes an item as a serde type, and traces the result. The value of the probed field starts at the offset, which is 0 without one.
-type TraceItem = fn(&[u8], usize) -> Result<TracedItem, Error>;
+type TraceItem = fn(&[u8], usize, Option<FieldEncoder>) -> Result<TracedItem, Error>;
 
-fn trace_decoded_item<T: Serialize + DeserializeOwned>(item: &[u8], probed_offset: usize) -> Result<TracedItem, Error> {
+fn trace_decoded_item<T: Serialize + DeserializeOwned>(
+    item: &[u8],
+    probed_offset: usize,
+    encoder: Option<FieldEncoder>,
+) -> Result<TracedItem, Error> {
     let mut reader = Reader::new(item);
+    reader.probed_encoder = encoder;
     reader.probed_remaining_bytes = item.len() - probed_offset;
     let value: T = reader.read_value()?;
     reader.check_end()?;
@@ -146,6 +200,8 @@ fn trace_decoded_item<T: Serialize + DeserializeOwned>(item: &[u8], probed_offse
         decoded_type: reader.probed_type,
         encoded_type: trace.probed_type,
         encoded_field_id: trace.probed_field_id,
+        encoder: trace.probed_encoder,
+        decoded_head: reader.probed_head,
         has_short_tuple: reader.has_short_tuple,
         probed_variants: reader.probed_variants,
     })
@@ -162,9 +218,9 @@ impl OmittedValues {
     }
 
     fn insert_values(&mut self, item: &[u8], trace_item: TraceItem) -> Result<Vec<u8>, Error> {
-        let traced = trace_item(item, 0)?;
+        let traced = trace_item(item, 0, None)?;
         // Serde reports no omitted element, but the encoding is then too short again.
-        if traced.has_short_tuple && trace_item(&traced.bytes, 0)?.has_short_tuple {
+        if traced.has_short_tuple && trace_item(&traced.bytes, 0, None)?.has_short_tuple {
             return Err(describe_unknown_omission("at the end of a tuple"));
         }
         let (mut output, mut copied_bytes) = (Vec::new(), 0);
@@ -209,19 +265,24 @@ fn find_omitted_value(traced: &[u8], omission: &Omission, trace_item: TraceItem)
     let mut pruner = Pruner { input: traced, offset, output: Vec::new(), output_offset: 0 };
     pruner.copy_item(&mut Reader::new(traced)).ok()?;
     // A type that validates a string or a collection may refuse the pruned item.
-    let (item, offset, expected) = match trace_item(&pruner.output, 0) {
+    let (item, offset, expected) = match trace_item(&pruner.output, 0, None) {
         Ok(expected) => (&pruner.output[..], pruner.output_offset, expected),
-        Err(_) => (traced, offset, trace_item(traced, 0).ok()?),
+        Err(_) => (traced, offset, trace_item(traced, 0, None).ok()?),
     };
     let key = encode(name);
-    let insert_candidate = |value: &[u8]| {
-        let mut other = trace_item(&[&item[..offset], &key, value, &item[offset..]].concat(), offset + key.len())?;
+    let trace_candidate = |value: &[u8], encoder| {
+        let mut other =
+            trace_item(&[&item[..offset], &key, value, &item[offset..]].concat(), offset + key.len(), encoder)?;
         // The candidate may select another variant of an enclosing untagged enum, whose types say nothing about this field.
         if other.encoded_field_id != field_id {
             other.encoded_type = "";
         }
         Ok::<_, Error>(other)
     };
+    let insert_candidate = |value: &[u8]| trace_candidate(value, None);
+    // Returns the first byte of the value as which the field reads `candidate`. The field was not omitted in `encoded`.
+    let encode_decoded_head =
+        |candidate: &[u8], encoded: &TracedItem| trace_candidate(candidate, Some(encoded.encoder?)).ok()?.decoded_head;
     let is_omitted = |other: &TracedItem| other.has_same_size(&expected);
     let null_match = insert_candidate(NULL).ok().filter(is_omitted);
     if null_match.as_ref().is_some_and(|other| is_option(other.decoded_type)) {
@@ -245,15 +306,19 @@ fn find_omitted_value(traced: &[u8], omission: &Omission, trace_item: TraceItem)
             _ => true,
         }
     };
-    // An empty map does not show the defaults of a struct, so it is a value only if the field has the type of a map.
-    // Serde's buffer hides the decoded type. The encoded type then shows it, if the field accepts an entry.
-    let has_map_type = |other: &TracedItem| {
-        let encodes_map = |key, value| {
-            insert_candidate(&[MAP | 1, key, value])
-                .is_ok_and(|other| is_map(other.encoded_type) || other.encoded_type.starts_with("serde_json::"))
+    // An empty map does not show the defaults of a struct, so it is a value only if the field is a standard map, or is encoded as
+    // an empty map again. With an entry, the field is not omitted, which shows its type even within serde's buffer.
+    let is_empty_map = |other: &TracedItem| {
+        let encode_field = |map: &[u8]| match insert_candidate(map)? {
+            other if other.encoded_type.is_empty() => Err(Error::new(format_args!("the field is not encoded"))),
+            other => Ok(other),
         };
         is_map(other.decoded_type)
-            || NULL.iter().chain(&COMMON_CANDIDATES).any(|&value| encodes_map(TEXT, value) || encodes_map(0, value))
+            || find_entry(&encode_field).is_some_and(|encoded| {
+                let has_one_entry = encoded.bytes.get(offset + key.len()) == Some(&(MAP | 1));
+                has_one_entry && (is_map(encoded.encoded_type) || encoded.encoded_type.starts_with("serde_json::"))
+                    || encode_decoded_head(&[MAP], &encoded) == Some(MAP)
+            })
     };
     let mut candidates = VecDeque::from(COMMON_CANDIDATES.map(|byte| vec![byte]));
     let mut integers = (1..24).chain([NEGATIVE]);
@@ -261,7 +326,7 @@ fn find_omitted_value(traced: &[u8], omission: &Omission, trace_item: TraceItem)
         let result = insert_candidate(&candidate);
         match &result {
             Ok(other) if is_omitted(other) => {
-                if candidate == [MAP] && !has_map_type(other) {
+                if candidate == [MAP] && !is_empty_map(other) {
                     return None;
                 } else if is_value(&candidate, other) {
                     return Some(candidate);
@@ -270,7 +335,7 @@ fn find_omitted_value(traced: &[u8], omission: &Omission, trace_item: TraceItem)
             // The field was encoded, so its type shows whether null was `None`.
             Ok(other) if may_be_null && !other.encoded_type.is_empty() => {
                 let is_nullable = is_option(other.encoded_type) || other.encoded_type.starts_with("serde_json::");
-                if is_nullable && !other.has_decoding_function() {
+                if is_nullable && !other.has_decoding_function() || encode_decoded_head(NULL, other) == Some(NULL[0]) {
                     return Some(NULL.to_vec());
                 }
                 // `serialize_with` hides the type.

@@ -2,6 +2,7 @@
 
 use serde::Deserialize;
 
+use super::omitted_fields::FieldEncoder;
 use super::round_trip::VariantHasher;
 use super::{BREAK, Error, MAX_DEPTH, describe_excess_depth};
 
@@ -46,8 +47,12 @@ pub struct Reader<'a> {
     pub(super) probed_variants: &'static [&'static str],
     /// The length of the unread input at the start of the map value whose type it records.
     pub(super) probed_remaining_bytes: usize,
-    /// That type, if it is an `Option` or no type of the standard library.
+    /// That type, if it is an `Option`, a map or a custom type.
     pub(super) probed_type: &'static str,
+    /// Encodes that value after it has been decoded.
+    pub(super) probed_encoder: Option<FieldEncoder>,
+    /// The result of `probed_encoder`.
+    pub(super) probed_head: Option<u8>,
 }
 
 #[cold]
@@ -120,6 +125,8 @@ impl<'a> Reader<'a> {
             probed_variants: &[],
             probed_remaining_bytes: 0,
             probed_type: "",
+            probed_encoder: None,
+            probed_head: None,
         }
     }
 

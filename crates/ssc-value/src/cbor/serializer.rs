@@ -4,7 +4,7 @@ use std::any::type_name;
 
 use serde::ser::{self, Serialize};
 
-use super::omitted_fields::{Omission, Trace};
+use super::omitted_fields::{FieldEncoder, Omission, Trace};
 use super::{
     ARRAY, BREAK, Error, MAP, MAX_DEPTH, NULL, RAW_ITEM_NAME, SOME_HEAD, decode, describe_excess_depth, try_encode,
 };
@@ -35,7 +35,7 @@ impl Serializer {
         Self { encoder: Encoder::new(Destination::Argument), remaining_depth: MAX_DEPTH, trace: None }
     }
 
-    pub fn trace_value<T: Serialize>(value: &T, probed_offset: usize) -> Result<(Vec<u8>, Trace), Error> {
+    pub fn trace_value<T: Serialize + ?Sized>(value: &T, probed_offset: usize) -> Result<(Vec<u8>, Trace), Error> {
         let mut serializer = Self { trace: Some(Trace::new(probed_offset)), ..Self::new() };
         serializer.write_item(value)?;
         let trace = serializer.trace.take().unwrap_or_default();
@@ -227,7 +227,7 @@ macro_rules! implement_container {
             fn $method<T: Serialize + ?Sized>(&mut self, $($field_name: &'static str,)? item: &T) -> Status {
                 $(self.serializer.write_scalar($field_name)?;
                 if let Some(trace) = &mut self.serializer.trace {
-                    trace.start_field($field_name, self.serializer.encoder.get_length());
+                    trace.start_field($field_name, self.serializer.encoder.get_length(), FieldEncoder::new::<T>());
                 })?
                 self.serializer.write_item(item)
             }
