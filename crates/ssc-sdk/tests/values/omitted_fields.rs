@@ -605,28 +605,59 @@ fn none_is_found_in_an_option_with_encoding_functions() {
     assert_eq!(query_empty_map::<Buffered<Note>>(), Ok(json!({})));
 }
 
-/// An expected failure of flint-5. The decoder cannot tell this zero from that of a newtype.
+/// Reads zero as its default.
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(from = "i16")]
+struct Tax<const TAX: i16>(i16);
+
+impl<const TAX: i16> From<i16> for Tax<TAX> {
+    fn from(tax: i16) -> Self {
+        Self(if tax == 0 { TAX } else { tax })
+    }
+}
+
+impl<const TAX: i16> Default for Tax<TAX> {
+    fn default() -> Self {
+        Self(TAX)
+    }
+}
+
+#[test]
+fn schema_query_shows_the_change_of_an_omitted_default_that_its_type_reads_from_zero() {
+    assert_eq!(query_empty_map::<Row<Tax<19>>>(), Ok(json!({"value": 19})));
+    assert_eq!(query_empty_map::<Row<Tax<7>>>(), Ok(json!({"value": 7})));
+    assert_eq!(query_empty_map::<Row<Tax<1>>>(), Ok(json!({"value": 1})));
+    assert_eq!(query_empty_map::<Row<Tax<0>>>(), Ok(json!({"value": 0})));
+    assert_eq!(query_empty_map::<Row<Tax<-1>>>(), Ok(json!({"value": -1})));
+    assert_unknown_omission::<Row<Box<Tax<200>>>>();
+    assert_eq!(query_empty_map::<Row<Newtype<u64>>>(), Ok(json!({"value": 0})));
+    assert_eq!(query_empty_map::<Row<Newtype<f64>>>(), Ok(json!({"value": 0})));
+}
+
+#[test]
+fn empty_string_is_no_value_of_a_type_that_reads_it_as_its_default() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(from = "String")]
+    struct Currency(String);
+    impl Default for Currency {
+        fn default() -> Self {
+            Self("EUR".into())
+        }
+    }
+    impl From<String> for Currency {
+        fn from(code: String) -> Self {
+            if code.is_empty() { Self::default() } else { Self(code) }
+        }
+    }
+    assert_unknown_omission::<Row<Currency>>();
+    assert_eq!(query_empty_map::<Row<Newtype<String>>>(), Ok(json!({"value": ""})));
+}
+
+/// An expected failure of flint-5. Within serde's buffer, the decoder cannot tell this zero from that of a newtype.
 #[test]
 #[should_panic(expected = "both defaults give the same result")]
-fn schema_query_shows_the_change_of_an_omitted_default_that_its_type_reads_from_zero() {
-    #[derive(PartialEq, Serialize, Deserialize)]
-    #[serde(from = "u8")]
-    struct Tax<const TAX: u8>(u8);
-    impl<const TAX: u8> From<u8> for Tax<TAX> {
-        fn from(tax: u8) -> Self {
-            Self(if tax == 0 { TAX } else { tax })
-        }
-    }
-    impl<const TAX: u8> Default for Tax<TAX> {
-        fn default() -> Self {
-            Self(TAX)
-        }
-    }
-    assert_ne!(
-        query_empty_map::<Row<Tax<19>>>(),
-        query_empty_map::<Row<Tax<7>>>(),
-        "both defaults give the same result"
-    );
+fn schema_query_shows_the_change_of_a_buffered_default_that_its_type_reads_from_zero() {
+    assert_ne!(query_tagged_row::<Tax<19>>(), query_tagged_row::<Tax<7>>(), "both defaults give the same result");
 }
 
 /// An expected failure of flint-5. Serde's buffer does not pass on the names of the variants.

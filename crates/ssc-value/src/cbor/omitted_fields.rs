@@ -9,6 +9,7 @@
 
 use std::any::{TypeId, type_name};
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -253,6 +254,11 @@ impl TracedItem {
     fn has_decoding_function(&self) -> bool {
         self.decoded_type.contains("__DeserializeWith")
     }
+
+    /// Returns whether the probed field was decoded as a custom type, other than serde's buffer.
+    fn has_custom_type(&self) -> bool {
+        !self.decoded_type.is_empty() && !self.decoded_type.contains("::content::Content")
+    }
 }
 
 fn describe_unknown_omission(field: &str) -> Error {
@@ -293,8 +299,18 @@ fn find_omitted_value(traced: &[u8], omission: &Omission, trace_item: TraceItem)
     let is_value = |candidate: &[u8], other: &TracedItem| {
         let is_lenient = null_match.is_some() || other.has_decoding_function();
         let is_match = |neighbor: &[u8]| insert_candidate(neighbor).is_ok_and(|other| is_omitted(&other));
+        // A custom type may read the candidate as its default. `other_heads` start the other integers or the other strings.
+        // The first of `neighbors` that is not omitted gives the encoder.
+        let is_converted = |neighbors: &[&[u8]], other_heads: Range<u8>| {
+            let mut traced_neighbors = neighbors.iter().filter_map(|neighbor| insert_candidate(neighbor).ok());
+            let encoded = traced_neighbors.find(|other| !other.encoded_type.is_empty());
+            let head = encoded.and_then(|encoded| encode_decoded_head(candidate, &encoded));
+            head.is_some_and(|head| other_heads.contains(&head))
+        };
         match *candidate {
             [0 | NEGATIVE | TEXT | ARRAY | MAP] if other.has_decoding_function() => false,
+            [0] if other.has_custom_type() && is_converted(&[&[1], &[2]], 1..BYTES) => false,
+            [TEXT] if other.has_custom_type() && is_converted(&[&[TEXT | 1, b'?']], TEXT + 1..ARRAY) => false,
             [ARRAY] => !other.has_short_tuple,
             // If a neighbor matches too, the field reads a range of items alike, as an enum with `other` does.
             [TEXT] => !is_match(&[TEXT | 1, b'?']),
