@@ -60,7 +60,7 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | `unchecked_methods` applies the joined history to later own calls | No longer so, by reading: only a timer with the [mark in its record](bugs/reamer-3-later-timer-takes-imported-mark.md) is checked against it |
 | A group that is added during a long call fence has stale routes, so its first valid calls are forwarded and rejected | Refuted for an outage: the first move to that group waits for the same unavailable group, in `group_that_is_added_during_a_fence_hosts_no_caller_until_the_unavailable_group_returns`. By reading, it holds while a fence waits for the upgrade of a group of version 4. Such a call does not run, and a forwarded call cannot show that it is new |
 | `scan_timers` has one step budget, so very many timers can all count as withdrawn, and refuse a complete export | Holds by reading, and is unchanged: that budget bounds one block. It needs an undone module with suspended invocations |
-| A hidden `Encoded<T>` that omitted a default passes if it is declared again as an omitted `Option` | Holds by reading, and is open: only the deployed module re-encodes, and it lacks that type |
+| A hidden `Encoded<T>` that omitted a default passes if it is declared again as an omitted `Option` | Confirmed, and an [expected failure](bugs/flint-5-omitted-default-changes.md): only the deployed module re-encodes, and it lacks that type. A refusal would also stop each release after an undo whose type omits a `None` |
 | Signed queries through a gateway end as "already answered" in runs with faults | The cost of [relay-7](bugs/relay-7-signed-query-waits-for-paused-member.md), and no new bug. With 12 kills and 12 pauses of single members, 11 of 43,857 did. Each was sent at most 20 ms before a fault, and none during a stall or a return. A gateway cannot sign again; the clients do |
 | `ssc service move` says that it needs an answer of a group that only lags | The source cannot tell a lag from an outage, so the message names both |
 | The TypeScript client reports a timeout of a negative duration | It reports 0 ms if the deadline has passed before the attempt |

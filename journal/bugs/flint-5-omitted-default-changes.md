@@ -37,11 +37,14 @@ results as an unchanged one for all items that it tries, it must accept both or 
 | Case | Two modules that only a guess tells apart | Refusing both would refuse |
 |---|---|---|
 | In or beside a flattened field | Serde passes the name of the omitted field neither to the serializer nor to the deserializer. So the defaults 19 and 0, and a type without that field, all read and write `{}`. They differ only on an item with a name that nothing shows | Each upgrade of each type with `flatten` |
-| A decoder that reads zero as the default | With `from = "u64"` and `into = "u64"`, two such types agree on all integers but their two defaults, and so does a plain newtype | Each upgrade of a type that omits 0 in a newtype |
+| A decoder that reads zero as the default, within a tagged or untagged enum | With `from = "u64"`, two such types agree on all integers but their two defaults, and so does a plain newtype | Each upgrade of such an enum that omits 0 in a newtype |
+| A hidden item that is declared again with an omitted `Option` | No module that can still run has the hidden type, so a default of 19 and a `None` both left `{}` | Each release after an undo whose type omits a `None` |
 | A later write of a suspended invocation | The item does not exist at the upgrade, and two types can agree on all that do | Each upgrade beside a long sleep. Failing the write instead would lose a refund |
 
-Encoding the decoded field itself, through the type ID as in `round_trip.rs`, would show the default of a type with only `from`. It was not built: it is one more special case in unsafe code, and sees nothing within a tagged enum or with `into`.
+Outside those enums, the check [encodes the decoded field itself](lintel-1-omitted-map-refuses-upgrade.md) if a custom type omits 0 or an empty string. If that gives another integer or string, the candidate is no value.
+The tests are `schema_query_shows_the_change_of_an_omitted_default_that_its_type_reads_from_zero` and `empty_string_is_no_value_of_a_type_that_reads_it_as_its_default`.
+It takes two more decodes per such field and query. One is of the integer 1, so a decoder that accepts 0 and panics for 1 now needs `--unchecked-field`. It does not cover floats, empty lists, or an `into` that writes the default as zero.
 The remedy is a declared type, whose defaults are in the schema. [The manual](../../docs/services.md#encoded-values) lists all places that the check misses.
 
-The expected failures are `schema_query_shows_the_change_of_an_omitted_default_in_a_flattened_struct`, `schema_query_shows_the_change_of_an_omitted_default_that_its_type_reads_from_zero` and
-`upgrade_waits_for_an_invocation_that_writes_an_encoded_item_which_it_changes`.
+The expected failures are `schema_query_shows_the_change_of_an_omitted_default_in_a_flattened_struct`, `schema_query_shows_the_change_of_a_buffered_default_that_its_type_reads_from_zero`,
+`hidden_encoded_item_keeps_its_omitted_default_if_it_is_declared_again` and `upgrade_waits_for_an_invocation_that_writes_an_encoded_item_which_it_changes`.

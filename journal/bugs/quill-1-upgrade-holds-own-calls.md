@@ -16,5 +16,10 @@ Two other options were not built. A larger step would let one upgrade fill a blo
 **Cost.** While an upgrade is pending, the service pays for re-encoding what it sends to itself, and a changed item refuses the upgrade even if its call would have run before the end.
 The review has two more fields, in version 5 only.
 
-**What remains** (read, not run). A call with a start deadline can expire before an earlier one starts, so it is not counted. A service that keeps sending itself over 32 KiB of items per block only in such calls is still held.
+**What remains.** A call with a start deadline can expire before an earlier one starts, so it is not counted. A service that keeps sending itself over 32 KiB of items per block only in such calls is still held.
 So is a service with an `Encoded<T>` parameter whose queue other services fill faster than the scan reads it.
+In the test harness, 2,000 calls of another service per round made the upgrade take 131 rounds, and held the calls of the last 44. The expected failures are `upgrade_holds_no_call_if_other_services_fill_the_queue` and
+`upgrade_holds_no_own_call_with_a_start_deadline`, and their control is `upgrade_holds_no_call_for_own_calls_without_a_deadline_or_few_other_calls`.
+With 2,000 own calls per round, it took 85 rounds and held none; with deadlines it took 821 and held the calls of the last 293.
+
+No fix was built. The calls of all services of a group share a lane, so skipping the others needs a stored count of own calls, which each start, expiry, hold and move would have to keep.

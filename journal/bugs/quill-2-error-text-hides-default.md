@@ -11,10 +11,5 @@ An entry could also select the catch-all variant, whose `serde_json::Value` then
 
 **Tests.** `empty_map_is_no_value_of_a_struct_for_any_error_text_or_catch_all_variant`, `null_is_no_value_of_a_field_that_is_no_option` and `omitted_standard_map_is_found`.
 
-**Cost.** These omitted empty maps now need `--unchecked-field`, as the manual says: a wrapper of a map, and within a tagged enum a map of which no candidate is an entry.
-There, serde's buffer hides the type, and only the error tells such a map from a struct with `deny_unknown_fields`. The expected failure is `omitted_map_of_structs_is_found_in_a_tagged_enum`.
-The random test had such a map, so its values are now options; its items and expected results are the same.
+**Cost.** It refused an omitted empty map in a wrapper, and within a tagged enum one of which no candidate is an entry. That is [lintel-1](lintel-1-omitted-map-refuses-upgrade.md).
 Decoding takes one comparison more for each field that is a map. That was not measured.
-
-**lintel-1 (open).** The tester "lintel" confirmed that an omitted empty map in a newtype, a `Box` or a tagged enum now needs `--unchecked-field`, although no type changes. The fix stays, because a changed value is worse
-than a refusal. That tester also judged the property test weaker, since its map now avoids the tagged enum's case, which the expected failure holds.

@@ -11,3 +11,5 @@
 **Test.** `import_accepts_a_value_whose_variant_searches_exceed_the_default_step_budget`.
 
 **What remains.** A page is still refused beyond about 300 million steps, such as 1 MiB of names with two letters of an enum with 900 variants. The scan of an upgrade keeps the budget of one value.
+The expected failure is `import_accepts_a_value_whose_variant_searches_exceed_the_steps_of_a_page`, which is refused at item 301,688 of an enum of 1,000.
+A sorted index of the variants would fix it, but changes the fuel of each check of an enum. It was not built.

@@ -25,10 +25,10 @@ It tried null last, because it could not tell `None` from a null that means the 
 
 **Tests.** Eight in `omitted_fields.rs` of `ssc-sdk`, from `omitted_catch_all_variant_is_shown_by_its_name_or_is_unknown` to `common_omitted_values_take_few_decodes`.
 
-**Cost.** A field with `deserialize_with` that omits zero or an empty value needs `--unchecked-field` until the type stores it. So does a newtype that omits its `None`.
+**Cost.** A field with `deserialize_with` that omits zero or an empty value needs `--unchecked-field` until the type stores it. So does a newtype that omits its `None` within a tagged or untagged enum.
 Decoding takes one comparison more for each map value that is an `Option` or of a type outside the standard library. That was not measured.
 
 **What remains.** Both are expected failures.
 
-- A type whose own `Deserialize` reads 0 as its default looks like a newtype that omits 0. So does a field with `deserialize_with` within a tagged or untagged enum. Null is still taken for a field that decodes no other candidate, or has `serialize_with`.
+- Within a tagged or untagged enum, a type whose own `Deserialize` reads 0 as its default looks like a newtype that omits 0. So does a field with `deserialize_with`. Null is still taken for a field that decodes no other candidate, or has `serialize_with`.
 - Within a tagged or untagged enum, serde passes on no names of an enum with `other`, so its omitted variant is refused as unknown.

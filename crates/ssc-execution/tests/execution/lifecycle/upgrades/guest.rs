@@ -153,6 +153,7 @@ fn escape_bytes(bytes: &[u8]) -> String {
 
 /// Returns the module `version` with `declarations`. If those start with `undeclared`, it has the schema of an earlier SDK.
 /// If they contain `without_timers`, it imports no function that sets one. With `with_schedules`, each timer is hourly, under one name.
+/// With `with_deadlines`, each one-way call has a start deadline that never passes.
 pub fn build_guest(declarations: &str, version: u32) -> &'static [u8] {
     wat::parse_str(build_guest_text(declarations, version)).unwrap().leak()
 }
@@ -161,7 +162,11 @@ fn build_guest_text(declarations: &str, version: u32) -> String {
     let methods = "run(script: bytes): unit, run_async(script: bytes): unit";
     let schema = parse_schema(&format!(
         "{methods} {}",
-        declarations.trim_start_matches("undeclared").replace("without_timers", "").replace("with_schedules", "")
+        declarations
+            .trim_start_matches("undeclared")
+            .replace("without_timers", "")
+            .replace("with_schedules", "")
+            .replace("with_deadlines", "")
     ));
     let encoded = match declarations.starts_with("undeclared") {
         false => schema.encode().into(),
@@ -179,6 +184,7 @@ fn build_guest_text(declarations: &str, version: u32) -> String {
         .replace("SCHEMA_LENGTH", &encoded.len().to_string())
         .replace("FURTHER_EXPORTS", &String::from_iter(exports))
         .replace("TRACE_EXPORT", &trace_export.concat())
+        .replace("START_DEADLINE_MS", if declarations.contains("with_deadlines") { "4_000_000_000_000" } else { "0" })
         .replace("VERSION", &version.to_string());
     match declarations.contains("without_timers") {
         true => text

@@ -48,7 +48,7 @@
       (if (i32.eq (local.get $opcode) (i32.const 2)) (then (call $require_success
         (call $set_timer (call $read_span) (call $read_span) (i64.extend_i32_u (call $read_number))))))
       (if (i32.eq (local.get $opcode) (i32.const 3)) (then (call $require_success
-        (call $call (call $read_span) (call $read_span) (call $read_span) (i32.const 1) (i64.const 0)))))
+        (call $call (call $read_span) (call $read_span) (call $read_span) (i32.const 1) (i64.const START_DEADLINE_MS)))))
       (if (i32.eq (local.get $opcode) (i32.const 4)) (then (return (call $await_handle
         (call $call (call $read_span) (call $read_span) (call $read_span) (i32.const 0) (i64.const 0))))))
       (if (i32.eq (local.get $opcode) (i32.const 5)) (then (return (call $await_handle

@@ -161,12 +161,24 @@ fn import_accepts_a_page_whose_values_together_exceed_the_step_budget_of_one() {
     decode_reply::<()>(&fixture.run_import(&export));
 }
 
-#[test]
-fn import_accepts_a_value_whose_variant_searches_exceed_the_default_step_budget() {
+/// Exports and imports one list of `item_count` variants of an enum with 1,000.
+fn import_variant_list(name: &str, item_count: usize) -> RequestOutcome {
     let variants = Vec::from_iter((0..1000).map(|index| format!("V{index}")));
     let mut fixture = Fixture::new(&format!("items: list enum {{{}}}", variants.join(", ")));
-    fixture.put_values(0..1, &json!(vec!["V999"; 40_000]));
+    fixture.put_values(0..1, &json!(vec![name; item_count]));
     let export = export::export_pages(&mut fixture.cluster, &fixture.service);
     decode_reply::<()>(&fixture.run_command(Command::ForceDelete));
-    decode_reply::<()>(&fixture.run_import(&export));
+    fixture.run_import(&export)
+}
+
+#[test]
+fn import_accepts_a_value_whose_variant_searches_exceed_the_default_step_budget() {
+    decode_reply::<()>(&import_variant_list("V999", 40_000));
+}
+
+/// The expected failure of quill-5. Each item takes one step per variant of its enum.
+#[test]
+#[should_panic(expected = "steps to check")]
+fn import_accepts_a_value_whose_variant_searches_exceed_the_steps_of_a_page() {
+    decode_reply::<()>(&import_variant_list("V0", 310_000));
 }

@@ -269,6 +269,61 @@ fn upgrade_neither_holds_nor_misses_the_own_calls_of_a_busy_service() {
     }
 }
 
+/// Upgrades a service to the same `declarations` while `send_calls` runs in each round. Asserts that the upgrade holds no call.
+fn assert_calls_run_during_upgrade(declarations: &str, send_calls: impl Fn(&mut Fixture)) {
+    /// A call from the other group starts within this many rounds, unless it is held.
+    const TRANSIT_ROUND_COUNT: usize = 2;
+    const MAX_ROUND_COUNT: usize = 1000;
+    let mut fixture = Fixture::with_module(build_reencoding_guest(declarations, 0, 9));
+    let upgrade = fixture.upload_reencoder(declarations, 9);
+    fixture.run_script((0..500).map(|_| SetTimer(build_act(json!([0, vec![1; 20]])), HOUR_MS)));
+    send_calls(&mut fixture);
+    let id = fixture.start_upgrade(&upgrade);
+    let end_round = (0..MAX_ROUND_COUNT).position(|round| {
+        send_calls(&mut fixture);
+        fixture.send_calls(1, [build_script([Trace(round as u32)])]);
+        fixture.cluster.run_rounds(1);
+        fixture.cluster.outcomes.contains_key(&id)
+    });
+    fixture.cluster.wait_for_reply::<()>(id);
+    let early_count = fixture.read_trace().iter().filter(|(_, version)| *version == 0).count();
+    let late_count = end_round.map_or(MAX_ROUND_COUNT, |round| round + 1) - early_count;
+    assert!(late_count <= TRANSIT_ROUND_COUNT, "the upgrade has held the calls of {late_count} rounds");
+}
+
+/// Lets the service send more items to itself than one step reviews.
+fn send_own_calls(fixture: &mut Fixture) {
+    for _ in 0..10 {
+        fixture.submit_script(vec![Send(fixture.service.clone(), build_act(json!([0, vec![1; 20]]))); 200]);
+    }
+}
+
+fn send_foreign_calls(fixture: &mut Fixture, call_count: usize) {
+    for _ in 0..call_count / 100 {
+        fixture.send_calls(0, vec![build_act(json!([0, [1]])); 100]);
+    }
+}
+
+#[test]
+fn upgrade_holds_no_call_for_own_calls_without_a_deadline_or_few_other_calls() {
+    assert_calls_run_during_upgrade(ENCODED_METHODS, send_own_calls);
+    assert_calls_run_during_upgrade(ENCODED_METHODS, |fixture| send_foreign_calls(fixture, 100));
+}
+
+/// An expected failure of quill-1. Such a call can expire before an earlier one starts, so it does not end the review.
+#[test]
+#[should_panic(expected = "the upgrade has held the calls")]
+fn upgrade_holds_no_own_call_with_a_start_deadline() {
+    assert_calls_run_during_upgrade(&format!("{ENCODED_METHODS} with_deadlines"), send_own_calls);
+}
+
+/// An expected failure of quill-1. The calls of all services of a group share a lane, which the scan reads to find the own ones.
+#[test]
+#[should_panic(expected = "the upgrade has held the calls")]
+fn upgrade_holds_no_call_if_other_services_fill_the_queue() {
+    assert_calls_run_during_upgrade(ENCODED_METHODS, |fixture| send_foreign_calls(fixture, 2000));
+}
+
 #[test]
 fn path_of_a_storage_field_does_not_confirm_a_method_with_its_name() {
     let declarations = &format!("act: encoded, {ENCODED_METHODS}");
@@ -307,6 +362,26 @@ fn upgrade_waits_for_an_invocation_that_writes_an_encoded_item_which_it_changes(
     assert!(
         matches!(outcome, RequestOutcome::Completed(CallOutcome::Rejected(_))),
         "the upgrade has changed a later item"
+    );
+}
+
+/// An expected failure of flint-5. No module that can still run has the hidden type, which may have omitted a `None` too.
+#[test]
+#[should_panic(expected = "the hidden item has lost its default")]
+fn hidden_encoded_item_keeps_its_omitted_default_if_it_is_declared_again() {
+    let mut fixture = Fixture::new("others: u8");
+    let [original, changed] = [(1, json!({"tax": 19})), (2, json!({}))].map(|(version, reencoding)| {
+        let module = build_constant_reencoder("others: u8, items: encoded", version, Ok(reencoding));
+        Command::Upgrade(Upgrade::new(fixture.cluster.upload_module(module), Bytes::new()))
+    });
+    decode_reply::<()>(&fixture.run_command(original));
+    fixture.run_script([Put(0, json!({}))]);
+    assert_conflict(fixture.run_command(changed.clone()), "would read as {} instead of");
+    decode_reply::<()>(&fixture.run_undo());
+    let outcome = fixture.run_command(changed);
+    assert!(
+        matches!(outcome, RequestOutcome::Completed(CallOutcome::Rejected(_))),
+        "the hidden item has lost its default"
     );
 }
 
