@@ -24,7 +24,7 @@ up to 2 MiB that each connection holds, and repeated attempts bypass it.
 | 90 of five sizes, 8 Mbit/s, MTU 1,500 | 35 of 36 | | 0 of 21 |
 
 The run with 10 failures was not explained. Its link buffered only 11 packets for up to 20 connections, so TCP timeouts are the likely cause.
-No large call failed in any run. On an unlimited link, 900 responses of five sizes took 5.9 and 14.2 s with one client, and 5.9 and 14.0 s with size classes, in
+No large call failed in any run. On an unlimited link, 900 responses of five sizes took 5.9, 14.2 and 9.8 s with one client, and 5.9, 14.0 and 9.2 s with size classes, in
 simultaneous pairs. Runs in turn varied from 5.5 to 19 s with the load of the host.
 
 **Test.** `medium_reports_do_not_wait_behind_large_ones`.
