@@ -20,3 +20,4 @@ The exceptions are the step of a scrub that drains dead entries, and the member 
 With the tester's script and 1,000 rows, the two services stored 8.2 MB after 30 s without the fix, and at most 145 kB with it.
 
 **Cost.** While blocks repay a debt, a service with dead entries runs only as often as the stages take a step, however little it writes. In the table, that is every third to fifth block, and smaller disks have fewer steps. No format changes.
+[lintel-2](lintel-2-erasing-service-is-refused.md) has since limited that wait to services that grow.

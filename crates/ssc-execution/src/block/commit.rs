@@ -31,6 +31,9 @@ impl BlockContext<'_> {
         service.storage_bytes = service.storage_bytes.strict_add_signed(growth_bytes);
         service.timer_count = service.timer_count.strict_add_signed(effects.get_timer_count_change());
         service.is_erasing |= effects.storage.starts_erasure;
+        if service.is_erasing {
+            self.state.disk.record_erasing_growth(effects.storage.growth_bytes);
+        }
         self.state.service_states.commit_writes(&effects.storage);
         if effects.has_only_storage_effects() {
             return Ok(service);

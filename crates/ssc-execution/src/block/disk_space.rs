@@ -35,7 +35,7 @@ use ssc_store::{SizeScale, StateTree, estimate_headroom_bytes};
 use ssc_types::{GroupId, Limits, ServiceName, StateError, StateWrite, codec};
 
 use self::calls::CallReservation;
-use self::pressure::DiskPressure;
+use self::pressure::{DiskPressure, StageDebt};
 use crate::Payload;
 use crate::block::context::BlockContext;
 use crate::block::group_state::GroupState;
@@ -144,9 +144,8 @@ pub struct DiskState {
     /// What the open block repays of a debt.
     #[serde(skip)]
     repayment_bytes: u64,
-    /// The record in [`Table::StageDebt`], or 0.
     #[serde(skip)]
-    stage_debt_bytes: u64,
+    stage_debt: StageDebt,
     /// The debt before the writes of the open block, and what its tasks have written.
     #[serde(skip)]
     start_debt_bytes: u64,
@@ -174,9 +173,9 @@ impl DiskState {
         let deferred_groups = responses::list_deferred_groups(tree)?;
         let debtors = pressure::load_debtors(tree)?;
         let pressure = read_record(tree, &Table::DiskPressure.build_key(&[]))?.unwrap_or_default();
-        let stage_debt_bytes = read_record(tree, &Table::StageDebt.build_key(&[]))?.unwrap_or(0);
+        let stage_debt = read_record(tree, &Table::StageDebt.build_key(&[]))?.unwrap_or_default();
         let capacity_bytes = UNLIMITED_CAPACITY_BYTES;
-        Ok(Self { capacity_bytes, pressure, debtors, stage_debt_bytes, deferred_groups, ..state })
+        Ok(Self { capacity_bytes, pressure, debtors, stage_debt, deferred_groups, ..state })
     }
 
     /// Returns the size of the files, plus what the open block has added so far.
@@ -421,7 +420,7 @@ impl DescribeState for DiskState {
         describe_fields!(
             description,
             DiskState = self,
-            loaded: [capacities, exhaustion, pressure, debtors, stage_debt_bytes, deferred_groups],
+            loaded: [capacities, exhaustion, pressure, debtors, stage_debt, deferred_groups],
             local: [
                 capacity_bytes, size_scale, file_bytes, counted_bytes, handoff_bytes, max_storage_bytes,
                 pending_allowance_bytes, reply_allowance_bytes, call_reservation, repayment_bytes, start_debt_bytes,

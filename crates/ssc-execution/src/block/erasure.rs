@@ -23,7 +23,9 @@ impl BlockContext<'_> {
         let (mut last_name, mut first_skipped_name) = (read_record(self.tree, &cursor_key)?, None);
         while budget_bytes > 0 {
             let next_name = self.find_erasing_service(last_name.as_ref())?;
-            last_name = if next_name.is_some() { next_name } else { self.find_erasing_service(None)? };
+            let next_name = if next_name.is_some() { next_name } else { self.find_erasing_service(None)? };
+            let previous_name = std::mem::replace(&mut last_name, next_name);
+            let has_full_budget = budget_bytes == STAGE_BUDGET_BYTES;
             let Some(name) = &last_name else { break };
             budget_bytes = budget_bytes.saturating_sub(STEP_COST_BYTES);
             if self.state.moves.is_throttled(name) {
@@ -37,6 +39,9 @@ impl BlockContext<'_> {
             let service = self.state.services.find_service(self.tree, name)?.filter(|service| service.is_erasing);
             if service.map_or(Ok(true), |service| self.erase_service_entries(name, service, &mut budget_bytes))? {
                 self.tree.delete(&Table::Erasure.build_name_key(name));
+            } else if budget_bytes == 0 && !has_full_budget {
+                // It keeps its turn. Otherwise it could get only what another service leaves of each step.
+                last_name = previous_name;
             }
         }
         match &last_name {

@@ -70,7 +70,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         Clock.service_cursor if |key| key.get(8) == Some(&3) => Single, u64;
         DiskPressure => Single, disk_space::pressure::DiskPressure;
         WriteDebtor => Single, ServiceName;
-        StageDebt => Single, u64;
+        StageDebt => Single, disk_space::pressure::StageDebt;
         Disk => Single, disk_space::DiskState;
         OutcomeUsage.group if |key| key.len() == 1 => Single, requests::usage::OutcomeUsage;
         OutcomeUsage.service if |key| key.len() > 1 => Single, ExpiringUsage;

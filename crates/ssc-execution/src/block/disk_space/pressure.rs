@@ -9,9 +9,12 @@
 //!
 //! **Invariant:** a debt does not stop the *stages*, which are all paced work outside tasks, such as erasures and the copies of moves.
 //! They get half of what the tasks leave of each repayment: all take a step in the same block, and wait until that half has
-//! covered it. The other half reduces the debt. Between two steps, a service with dead entries waits too, since its tasks could
-//! add more of them than that half erases. So the erasure takes a step in each block that runs such a service, as without a debt.
-//! It does not wait while a scrub or its move drains dead entries, which erases what the tasks add.
+//! covered it. The other half reduces the debt.
+//!
+//! **Invariant:** from one step to the next, the services with dead entries together grow by no more than in the block of the
+//! step, or by [`MAX_ERASING_GROWTH_BYTES`] and one task. Then they wait for the next step, so the erasure keeps up as without a
+//! debt. Live rows count too, since one task can remove any number of them. A removal or an overwrite adds nothing that has to be
+//! erased, and the ring of events bounds the purged ones. A service does not wait while a scrub or its move drains its dead entries.
 
 use std::collections::BTreeSet;
 
@@ -21,7 +24,9 @@ use ssc_types::{Limits, ServiceName, StateError, StateWrite};
 
 use super::{DiskLevel, DiskState};
 use crate::block::context::BlockContext;
+use crate::lifecycle::reclaim::STAGE_BUDGET_BYTES;
 use crate::moves::is_next_member;
+use crate::resources::cost::{ENTRY_COST_BYTES, ENTRY_OVERHEAD_BYTES};
 use crate::resources::scrub::ScrubStep;
 use crate::state::keys::{Table, decode_record, scan_records};
 
@@ -38,6 +43,16 @@ const REPAYING_BUDGET_DIVISOR: u64 = 4;
 const DEBTOR_TASK_DIVISOR: u64 = 2;
 /// The stages get this fraction of what the tasks leave of a repayment.
 const STAGE_SHARE_DIVISOR: u64 = 2;
+/// A quarter of the storage that one step erases if all rows have the minimum size.
+const MAX_ERASING_GROWTH_BYTES: u64 = STAGE_BUDGET_BYTES / ENTRY_COST_BYTES * ENTRY_OVERHEAD_BYTES as u64 / 4;
+
+/// The record in [`Table::StageDebt`], which exists only between two steps of the stages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageDebt {
+    bytes: u64,
+    /// The net growth of the services with dead entries since the last step.
+    erasing_growth_bytes: u64,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskPressure {
@@ -60,7 +75,13 @@ pub(super) fn load_debtors(tree: &StateTree) -> Result<BTreeSet<ServiceName>, St
 impl DiskState {
     /// Returns whether the open block is between two steps of the stages.
     fn has_waiting_stages(&self) -> bool {
-        self.pressure.is_repaying && self.stage_debt_bytes > 0
+        self.pressure.is_repaying && self.stage_debt.bytes > 0
+    }
+
+    /// Records that a transaction has changed the rows of a service with dead entries by `growth_bytes`.
+    pub fn record_erasing_growth(&mut self, growth_bytes: i64) {
+        let total_bytes = &mut self.stage_debt.erasing_growth_bytes;
+        *total_bytes = total_bytes.saturating_add_signed(growth_bytes);
     }
 
     /// Records that a task of `service` has written `written_bytes`, in a block with `budget_bytes` for all tasks.
@@ -97,7 +118,8 @@ impl DiskState {
 
     /// Charges the stages for their step in the open block, and credits their share. It must follow all other writes.
     pub(super) fn update_stage_debt(&mut self, tree: &mut StateTree) {
-        let mut debt_bytes = self.stage_debt_bytes;
+        let previous_bytes = self.stage_debt.bytes;
+        let mut debt_bytes = previous_bytes;
         if debt_bytes == 0 {
             let block_bytes = self.counted_bytes.max(self.pressure.debt_bytes - self.start_debt_bytes);
             debt_bytes = block_bytes.saturating_sub(self.task_bytes);
@@ -106,11 +128,14 @@ impl DiskState {
         let max_task_bytes =
             self.repayment_bytes / REPAYING_BUDGET_DIVISOR + self.repayment_bytes / DEBTOR_TASK_DIVISOR;
         let share_bytes = (self.repayment_bytes - self.task_bytes.min(max_task_bytes)).div_ceil(STAGE_SHARE_DIVISOR);
-        let debt_bytes = if self.pressure.is_repaying { debt_bytes.saturating_sub(share_bytes) } else { 0 };
-        match std::mem::replace(&mut self.stage_debt_bytes, debt_bytes) {
-            previous_bytes if previous_bytes == debt_bytes => {}
-            _ if debt_bytes == 0 => tree.delete(&Table::StageDebt.build_key(&[])),
-            _ => tree.put_record(&Table::StageDebt.build_key(&[]), &debt_bytes, false),
+        if self.pressure.is_repaying && debt_bytes > share_bytes {
+            self.stage_debt.bytes = debt_bytes - share_bytes;
+            tree.put_record(&Table::StageDebt.build_key(&[]), &self.stage_debt, false);
+        } else {
+            self.stage_debt = StageDebt::default();
+            if previous_bytes > 0 {
+                tree.delete(&Table::StageDebt.build_key(&[]));
+            }
         }
     }
 
@@ -170,6 +195,7 @@ impl BlockContext<'_> {
             return Ok(true);
         }
         Ok(disk.has_waiting_stages()
+            && disk.stage_debt.erasing_growth_bytes >= MAX_ERASING_GROWTH_BYTES
             && !matches!(self.state.scrub.get_step(), Some(ScrubStep::DeadEntries { .. }))
             && !is_next_member(self, name)
             && self.state.services.find_service(self.tree, name)?.is_some_and(|service| service.is_erasing))

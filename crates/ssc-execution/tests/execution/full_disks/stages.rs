@@ -169,9 +169,45 @@ fn erasure_keeps_up_with_a_small_writer_while_a_large_writer_renews_the_debt() {
     }
 }
 
-/// lintel-2: the service waits for the steps of its erasure, although its updates add no dead row.
+/// Each update of the two services adds less than the growth at which they wait, and only every eighth one removes rows.
+/// The erasure of such a removal takes most of one step.
 #[test]
-#[should_panic(expected = "the erasure has slowed its service")]
+fn erasure_keeps_up_with_insertions_between_rare_removals() {
+    let large_rows = Parameters { value_bytes: VALUE_BYTES, ..build_rows(0, 40) };
+    for seed in read_seeds(1) {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (mut cluster, [writer, services @ ..]) = start_cluster([0, 0, 0], &[0]);
+        cluster.set_group_capacity(0, 4 * CAPACITY_BYTES);
+        let (mut large_client, mut small_clients) = (SerialClient::default(), <[SerialClient; 2]>::default());
+        while large_client.reply_count < 3 {
+            large_client.poll_update(&mut cluster, &writer, "write_rows", large_rows);
+            cluster.run_checked_rounds(1);
+        }
+        for round in 0..160 {
+            large_client.poll_update(&mut cluster, &writer, "write_rows", large_rows);
+            for (client, service) in small_clients.iter_mut().zip(&services) {
+                let method = if client.reply_count % 8 == 7 { "replace_rows" } else { "write_rows" };
+                client.poll_update(
+                    &mut cluster,
+                    service,
+                    method,
+                    build_rows(300 * round, random.random_range(200..280)),
+                );
+            }
+            cluster.run_checked_rounds(1);
+            if round % 16 == 0 {
+                let key_count = cluster.count_storage_keys();
+                assert!(key_count < 5500, "seed {seed}: {key_count} keys in round {round}");
+            }
+        }
+        let reply_counts = small_clients.map(|client| client.reply_count);
+        assert!(reply_counts.iter().all(|count| *count > 48), "seed {seed}: only {reply_counts:?} updates");
+        cluster.verify_replay(seed);
+    }
+}
+
+/// lintel-2: these updates add no row, so they need not wait for the steps of the erasure.
+#[test]
 fn small_overwrites_keep_their_rate_during_an_erasure_beside_a_large_writer() {
     let large_rows = Parameters { value_bytes: VALUE_BYTES, ..build_rows(0, 15) };
     let [base_count, reply_count] = [false, true].map(|has_removal| {
@@ -194,7 +230,7 @@ fn small_overwrites_keep_their_rate_during_an_erasure_beside_a_large_writer() {
     });
     assert!(base_count > 40, "only {base_count} updates without a removal");
     assert!(
-        2 * reply_count > base_count,
+        10 * reply_count > 9 * base_count,
         "the erasure has slowed its service from {base_count} to {reply_count} updates"
     );
 }
