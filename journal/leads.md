@@ -65,7 +65,7 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | `ssc service move` says that it needs an answer of a group that only lags | The source cannot tell a lag from an outage, so the message names both |
 | The TypeScript client reports a timeout of a negative duration | It reports 0 ms if the deadline has passed before the attempt |
 | A queued request of a backup counts as new work if `max_request_lifetime_ms` is raised before it runs | Not reproduced. A pause rejects such a request, so the limit must rise during a backlog or a drain directly after the restore |
-| An upgrade of a backup whose drain ends in the restored cluster may take the lineage of another task of that block | Only read. It needs a `#[post_upgrade]` whose work makes an external call that no worker leases |
+| An upgrade of a backup whose drain ends in the restored cluster may take the lineage of another task of that block | Refuted for an unrelated task: each step of the command sets its own lineage. Confirmed for a repeated command, and [fixed](bugs/lead-repeated-upgrade-rejects-sent-call.md) |
 | Both replicas of one host did not listen 60 s after a restore | Seen once in over 50 restores, whose logs were lost |
 | When one member returns while another fails, a saturated group resumes only after 6 to 9 s | Seen in 4 of 4 runs at a load average above 65, without a control |
 | A gateway opens new connections at 1 Mbit/s beside a large reply and three uploads | With the fix of the status timeout, 1 or 2 per round remained, and all requests succeeded. The cause was not examined |

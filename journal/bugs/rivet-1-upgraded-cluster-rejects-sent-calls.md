@@ -19,8 +19,10 @@ The tester "mallet" found two more cases:
 
 - **mallet-2.** A call that version 4 had accepted in the restored cluster was rejected after the upgrade, because it had that cluster's ID. New work of a restored cluster now stores the complement of the ID. The test is
   `call_that_version_4_has_stored_is_rejected_only_if_the_cluster_is_not_restored`.
-- **mallet-4.** Old work that set an equal timer left its new lineage. That now counts as a change. A later update that sets *another* schedule does make a new timer, and the manual says so: a new update can always repeat what the old cluster has done.
+- **mallet-4.** Old work that set an equal timer left its new lineage. That now counts as a change. A later update that sets *another* schedule was [fixed later](mallet-4-replaced-timer-rejects-sent-call.md).
 
-**Cost.** A recurring timer of a backup gets `Failed` for unsent calls too, until the service cancels it and sets it again.
+**Cost.** A recurring timer of a backup gets `Failed` for unsent calls too, until the service cancels it, and sets it again in a later transaction.
 
-**Limit.** A restored group that still runs version 4 has courier-3 itself.
+**Limit.** A restored group that still runs version 4 has courier-3 itself. That has no expected failure. The faulty code is in the released binary of version 4, which no
+in-process test can run. A script would need two clusters, a worker and a backup on real processes, each with a timeout, and no change of this repository could make it pass.
+`only_work_that_has_begun_after_the_backup_gets_a_rejection` covers the upgraded groups of such a cluster.

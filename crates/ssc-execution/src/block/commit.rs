@@ -49,7 +49,7 @@ impl BlockContext<'_> {
         self.output.sent_signals = effects.timed_waits.map(|effects| effects.sent_signals).unwrap_or_default();
         self.commit_events(name, &mut service, effects.events);
         if let Some(mut timers) = effects.timers {
-            timers.set_lineage(Lineage::split_depth(depth).0);
+            timers.set_lineage(self.tree, service.id, Lineage::split_depth(depth).0)?;
             self.add_cancelled_tasks(service.id, timers.count_cancelled_tasks() as i64)?;
             self.commit_timers(name, service.id, *timers);
         }

@@ -19,7 +19,7 @@ impl BlockContext<'_> {
         if effects.is_empty() {
             return;
         }
-        for (name_key, CancelledTimer { key, is_queued }) in effects.cancelled {
+        for (name_key, CancelledTimer { key, is_queued, .. }) in effects.cancelled {
             self.tree.delete(&name_key);
             self.tree.delete(&key.build_method_key(service_id));
             if !is_queued {

@@ -18,7 +18,8 @@ use crate::block::transaction::Step;
 use crate::calls::invocation::Frame;
 use crate::moves::start_call_fence;
 use crate::resources::cost::{DATA_BYTE_FUEL, DEPLOYMENT_FUEL};
-use crate::scheduler::task::{Origin, Task};
+use crate::scheduler::task::{LaneId, Origin, Task};
+use crate::state::lineage::Lineage;
 use crate::state::services::Service;
 
 /// Who deploys which service, and where the outcome goes.
@@ -142,12 +143,16 @@ fn requeue_command(context: &mut BlockContext, deployment: &Deployment) {
 /// Runs `entry` and sends its outcome. Returns whether it has committed, and so has stored `service`.
 fn run_deployment(
     context: &mut BlockContext,
-    Deployment { name, origin, caller, depth, .. }: Deployment,
+    Deployment { name, origin, caller, mut depth, .. }: Deployment,
     service: Service,
     entry: Entry,
     argument: &[u8],
 ) -> CommandResult<bool> {
     context.charge_fuel(DEPLOYMENT_FUEL);
+    // This command may complete the upgrade of a queued one, which may descend from a backup.
+    if context.state.scheduler.has_lane(name, LaneId::Upgrade) {
+        (context.output.task_lineage, depth) = (Lineage::default(), Lineage::split_depth(depth).1);
+    }
     let frame = Frame { origin, caller, module_id: service.module_id, depth, await_count: 0 };
     Ok(context.start_invocation(Step { name, service, frame, entry, argument })?)
 }

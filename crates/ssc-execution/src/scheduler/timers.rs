@@ -19,6 +19,8 @@ pub const TIMER_TASK_BYTES: u64 = 32;
 /// A schedule starts with the bytes 0 and 1 instead.
 const LINEAGE_PREFIX: [u8; 2] = [0, 2];
 const UNCHECKED_PREFIX: [u8; 2] = [0, 3];
+/// No fuel covers the read of a replaced timer, so the lineage of a larger one counts as unknown.
+const MAX_LINEAGE_READ_BYTES: u64 = 4 << 10;
 
 /// The call that a timer makes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,7 +31,7 @@ pub struct MethodTimer {
     pub name: Bytes,
     /// Present if the timer recurs or has retries. It then has a name.
     pub schedule: Option<Box<Schedule>>,
-    /// That of the transaction that has set it. An occurrence that is scheduled after a restore has that of its cluster.
+    /// See [`TimerEffects::set_lineage`].
     pub lineage: Lineage,
     /// Whether it needed a withdrawn module that an export has omitted. Only an import sets it.
     pub is_unchecked: bool,
@@ -132,6 +134,8 @@ pub struct CancelledTimer {
     pub key: TimerKey,
     /// Whether it has become a task.
     pub is_queued: bool,
+    /// See [`MethodTimer::measure_size`].
+    bytes: u64,
 }
 
 /// The timers that a transaction has set and cancelled.
@@ -177,12 +181,22 @@ impl TimerEffects {
         self.unnamed.iter_mut().chain(self.named.values_mut()).map(|(key, _)| key)
     }
 
-    /// Sets the lineage of the timers. One that continues a stored timer of another lineage gets none.
-    pub fn set_lineage(&mut self, lineage: Lineage) {
+    /// Gives the timers the `lineage` of their transaction. One that continues or replaces a stored timer of another lineage gets none.
+    pub fn set_lineage(&mut self, state: &impl StateRead, service_id: u64, lineage: Lineage) -> Result<(), StateError> {
         self.unnamed.iter_mut().chain(self.named.values_mut()).for_each(|(_, timer)| timer.lineage = lineage);
         for (_, timer) in self.continued.values_mut().filter(|(_, timer)| timer.lineage != lineage) {
             timer.lineage = Lineage::default();
         }
+        for (_, timer) in self.named.values_mut().filter(|_| lineage != Lineage::default()) {
+            let Some(replaced) = self.cancelled.get(&build_name_key(service_id, &timer.name)) else { continue };
+            let key = replaced.key.build_method_key(service_id);
+            let record = if replaced.bytes <= MAX_LINEAGE_READ_BYTES { state.get(&key)? } else { None };
+            let stored = record.map(|record| MethodTimer::decode(&key, &record)).transpose()?;
+            if stored.is_none_or(|stored| stored.lineage != lineage) {
+                timer.lineage = Lineage::default();
+            }
+        }
+        Ok(())
     }
 
     /// Adds `timer`, whose name no pending timer has.
@@ -239,7 +253,8 @@ impl TimerEffects {
             return Ok(false);
         }
         let Some((key, bytes)) = read_record::<(TimerKey, u64)>(state, &name_key)? else { return Ok(false) };
-        self.cancelled.insert(name_key, CancelledTimer { key, is_queued: state.get(&key.build_key())?.is_none() });
+        let is_queued = state.get(&key.build_key())?.is_none();
+        self.cancelled.insert(name_key, CancelledTimer { key, is_queued, bytes });
         self.growth_bytes -= self.continued.remove(name).map_or(bytes, |(_, timer)| timer.measure_size()) as i64;
         Ok(true)
     }

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use ssc_types::PROTOCOL_VERSION;
+use ssc_value::schema::{Schema, SchemaWriter};
 
 use super::*;
 use crate::program::Operand::*;
-use crate::program::{Instruction, build_interval, build_program_call, encode_programs};
+use crate::program::{
+    Instruction, assert_replied, build_declared_guest, build_interval, build_program_call, encode_programs,
+};
 
 /// The first byte of the result of a call.
 const REJECTED: u8 = 1;
@@ -110,5 +113,82 @@ fn schedule_that_work_of_the_backup_has_set_again_gets_no_rejection() {
         cluster.submit_program(&service, &[build_schedule(&new_program)]);
         cluster.run_rounds(13_000 / BLOCK_INTERVAL_MS);
         assert_eq!(read_result(&mut cluster, &service), FAILED, "{} instructions", new_program.len());
+    }
+}
+
+/// mallet-4. The old cluster may have run the stored timer, so its replacement may repeat that run.
+#[test]
+fn timer_that_replaces_one_of_the_backup_gets_no_rejection() {
+    let build_timer = |interval_ms: Option<u64>, delay_ms| {
+        let operands = vec!["job".into(), "run".into(), Data(encode_programs(&[], &build_external_call()))];
+        let schedule = Vec::from_iter(interval_ms.map(build_interval));
+        let import = if interval_ms.is_some() { "set_scheduled_timer" } else { "set_named_timer" };
+        Instruction::new(import, [operands, schedule, vec![Number(delay_ms)]].concat())
+    };
+    let cancellation = || Instruction::new("cancel_timer", ["job".into()]);
+    for (first_interval_ms, interval_ms) in
+        [(None, None), (None, Some(50_000)), (Some(60_000), None), (Some(60_000), Some(50_000))]
+    {
+        let timer = || build_timer(interval_ms, 1000);
+        let cases = [
+            (true, vec![vec![timer()]], FAILED),
+            (true, vec![vec![timer(), timer()]], FAILED),
+            (true, vec![vec![timer()], vec![timer()]], FAILED),
+            (true, vec![vec![cancellation(), timer()]], FAILED),
+            (true, vec![vec![cancellation()], vec![timer()]], REJECTED),
+            (false, vec![vec![timer()]], REJECTED),
+        ];
+        for (index, (is_in_backup, programs, expected)) in cases.into_iter().enumerate() {
+            let (mut cluster, [service, _]) = create_restored_cluster((5, None));
+            cluster.time = cluster.time.add_ms(if is_in_backup { 0 } else { 10_000 });
+            cluster.run_program(&service, &[build_timer(first_interval_ms, 30_000)]);
+            cluster.time = cluster.time.add_ms(10_000);
+            programs.iter().for_each(|program| cluster.run_program(&service, program));
+            cluster.run_rounds(3000 / BLOCK_INTERVAL_MS);
+            let result = read_result(&mut cluster, &service);
+            assert_eq!(result, expected, "case {index}, from the interval {first_interval_ms:?} to {interval_ms:?}");
+            cluster.verify_replay(index as u64);
+        }
+    }
+}
+
+fn build_guest_with_field<T: ssc_sdk::Encode>() -> &'static [u8] {
+    let mut writer = SchemaWriter::new("Job");
+    writer.begin_storage_field("field", "", &[] as &[(&str, usize)]);
+    T::describe_type(&mut writer);
+    build_declared_guest(&Schema::decode(&writer.into_bytes()).unwrap()).leak()
+}
+
+/// A new update runs in each block of the drain. Equal commands share an upgrade, and take turns to run its steps.
+#[test]
+fn upgrade_of_the_backup_gets_no_rejection_whichever_command_ends_its_drain() {
+    let (old_wasm, wasm) = (build_guest_with_field::<u8>(), build_guest_with_field::<String>());
+    let timer = ["run".into(), Data(encode_programs(&[], &build_external_call())), Number(0)];
+    let argument = encode_programs(&[], &[Instruction::new("set_timer", timer)]);
+    let cases = [(true, false, FAILED), (true, true, FAILED), (false, false, REJECTED)];
+    for ((is_in_backup, is_repeated, expected), offset) in cases.into_iter().flat_map(|case| [(case, 0), (case, 1)]) {
+        let (mut cluster, [service, neighbour]) = create_restored_cluster((5, None));
+        cluster.move_service(&neighbour, 0);
+        let first_upgrade = Upgrade::new(cluster.upload_module(old_wasm), encode_programs(&[], &[]));
+        let unchecked_fields = vec!["field".into()];
+        let command = Command::ForceDeploy(Upgrade { unchecked_fields, ..first_upgrade });
+        assert_replied(&cluster.run_command(&service, command));
+        let upgrade =
+            Upgrade { drain_timeout_ms: Some(60_000), ..Upgrade::new(cluster.upload_module(wasm), argument.clone()) };
+        cluster.time = cluster.time.add_ms(if is_in_backup { 0 } else { 10_000 });
+        let sleep = Instruction::new("sleep", [Number(12_000 + offset * BLOCK_INTERVAL_MS)]);
+        cluster.submit_program(&service, &[sleep, build_suspension()]);
+        cluster.run_rounds(2);
+        let mut ids = vec![cluster.submit_command(OWNER, &service, Command::Upgrade(upgrade.clone()))];
+        cluster.run_rounds(11_000 / BLOCK_INTERVAL_MS);
+        assert_eq!(cluster.outcomes.get(&ids[0]), None, "the upgrade needs no drain");
+        ids.extend(is_repeated.then(|| cluster.submit_command(OWNER, &service, Command::Upgrade(upgrade))));
+        for _ in 0..3000 / BLOCK_INTERVAL_MS {
+            cluster.submit_program(&neighbour, &[]);
+            cluster.run_rounds(1);
+        }
+        ids.into_iter().for_each(|id| assert_replied(&cluster.wait_for_outcome(id)));
+        let result = read_result(&mut cluster, &service);
+        assert_eq!(result, expected, "is_in_backup {is_in_backup}, is_repeated {is_repeated}, offset {offset}");
     }
 }
