@@ -67,7 +67,7 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | A queued request of a backup counts as new work if `max_request_lifetime_ms` is raised before it runs | Not reproduced. A pause rejects such a request, so the limit must rise during a backlog or a drain directly after the restore |
 | An upgrade of a backup whose drain ends in the restored cluster may take the lineage of another task of that block | Refuted for an unrelated task: each step of the command sets its own lineage. Confirmed for a repeated command, and [fixed](bugs/lead-repeated-upgrade-rejects-sent-call.md) |
 | Both replicas of one host did not listen 60 s after a restore | Seen once in over 50 restores, whose logs were lost |
-| When one member returns while another fails, a saturated group resumes only after 6 to 9 s | Seen in 4 of 4 runs at a load average above 65, without a control |
+| When one member returns while another fails, a saturated group resumes only after 6 to 9 s | It is paused-members, and no new bug: [the stall is the returning member's replay](returning-members.md#a-return-while-another-member-fails), typically 1 to 4 s against 0.1 s in the control. The tester's figure also contained the latency of its probes under overload |
 | A gateway opens new connections at 1 Mbit/s beside a large reply and three uploads | With the fix of the status timeout, 1 or 2 per round remained, and all requests succeeded. The cause was not examined |
 | A lost renewal of a worker is not repeated | Only read, and left. The client repeats it for at least 10 s, after which the next one is due with the default lease of 13 s. With a `timeout_ms` above 19,000, an outage can end a lease early, and the server then gets the call again with the same key |
 | `checkRoute` of TypeScript ignores a failure at an earlier hop, and a `Retry-After` | Only read, and left. A probe of that hop's group follows the failure, so it matters only if that group is down too. Either delays the next check by up to a quarter of the timeout. Checking every 2 s after a `Retry-After` would multiply the route requests in each outage of a cluster with one group |

@@ -60,3 +60,36 @@ The load was the first phase of `recovery/absence.toml`, with 16 MB preloaded pe
 
 **The target of 15 s is missed there too.** The member gained 18 to 28 blocks per second, while its group made about 21. The history of the first case has no violation. That of the second was not checked, because the
 hosts were given back before its generator had ended. The member's host lost about 1% of its time to the hypervisor in the first case, and over 10% in the second. A state of 70 GB fits none of the available disks.
+
+## A return while another member fails
+
+A model, as the tester tally, saw a saturated group resume only 6 to 9 s after one member had returned and another had failed. The stall is real, and is that of [paused-members](paused-members.md#what-stands-in-the-way):
+every quorum now needs the returning member, which votes once it has executed the blocks that it lacks. After a restart, those include [the replay from its checkpoint](restart-time.md).
+
+`measure_swap.py` in `experiments/returning-member` ran a group of 4 under 24 clients of a service that computes, three times per case, at a load average of 80 to 250. The stall lasts until three more blocks are applied.
+
+| Beside the kill of one member | Lag, blocks | Stall, s |
+|---|---|---|
+| Nothing: the control | 0 | 0.1, 0.3, 0.1 |
+| Another resumes after a pause of 2 s | 24 to 32 | 0.8, 0.7, 0.9 |
+| The same after 6 s | 108 to 118 | 1.7, 1.8, 2.0 |
+| Another restarts after 2 s | 118 to 147 | 3.5, 3.1, 2.6 |
+| The same after 6 s | 216 to 236 | 3.5, 13.6, 3.5 |
+| Two others restart at once, without an absence | 177 to 195 | 4.4, 7.1, 3.0 |
+
+In an earlier run that sampled the heights, the returning member executed from its first half second until the end of the stall, so no timeout is in it. During the 13.6 s, two unrelated clusters on the host stalled too, and a member
+that the group did not need took 10 s for the same replay.
+
+Without a host, `simulated-swap.patch` gives these stalls in s. The simulator pauses two of 7 members and then two others, and its cells are the time until the first reply over three seeds.
+
+| Absence | 0 s | 2 s | 6 s | 30 s |
+|---|---|---|---|---|
+| Simulator, blocks of 2 ms on average | 0.04 to 0.07 | 0.2 | 0.8 to 0.9 | |
+| Simulator, blocks of 50 ms on average | 0.2 to 0.3 | 1.0 to 1.2 | 3.4 to 4.7 | |
+| In-process group of 4, blocks of 50 ms | 0.1 | 2.1 | 3.5, with a sync | 3.7, with a sync |
+| The same with a restart | 1.6 | 3.2 | 3.0, with a sync | 3.1, with a sync |
+
+**The tester's figure also contained its own overload.** It was the time until a new probe had completed an awaited call in each group, and each probe waited for the previous one. Its script, with chosen cases, printed 10.1 s for the control,
+in which no remaining member reported a lost quorum and a probe had taken 4.6 s before the fault. It printed 10.7 s after a pause of 2 s, again with a quorum, and 9.3 s after a restart, where the group stood still for 5.1 s while 92 blocks were replayed in 4.6 s.
+
+Nothing was changed. The ways to shorten the stall are [a vote without execution](paused-members.md#what-failed-or-was-rejected) and [more checkpoints](restart-time.md#options-that-were-not-built), which were both rejected.
