@@ -49,8 +49,8 @@ All on a shared host with 32 cores at a load average of about 50 to 135, with
 | 1 | 3 of 4 | 4 | quick, of the frozen trunk | 325 | 44 | 36 | 70,080 | 53,362 | 185,015 | 3.1 |
 | 1, after the last fix of the client | 3 of 4 | 4 | quick, of the frozen trunk | 349 | 44 | 33 | 66,491 | 51,696 | 180,889 | 2.5 |
 
-The stalls include the injected outages. The three above 8 s are not diagnosed, because a run that passes keeps no record. They may be
-the last request of a round with the delay of 15 s below, which the search for them found.
+The stalls include the injected outages. The three above 8 s kept no record. The last request of a round with the delay of 15 s below
+[reproduces them](bugs/recorded-33-audit-stalls-at-the-end-of-a-round.md).
 Seven earlier attempts failed on defects of the new audit code, and none on a rule. A rehearsal of the soak, of 400 s and with the binary from before the fixes below, had 82,852 operations, no violation and flat series.
 
 
