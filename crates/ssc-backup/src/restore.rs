@@ -151,12 +151,13 @@ impl GroupRestore<'_> {
                 }
             }
             let records = self.backup.history.iter_missing(executor.get_history().get_position()).cloned().collect();
-            let parent = executor.get_header();
+            let (parent, clock) = (executor.get_header(), executor.get_clock_status());
             let input = BlockInput {
                 epoch: parent.epoch,
                 view: parent.view,
                 height: parent.height + 1,
-                time: executor.get_clock_status().wall_time,
+                // No time may pass. Block time would follow a reading that is ahead of it by an ignored step.
+                time: clock.wall_time.add_offset_ms(clock.block_time_offset_ms.min(0)),
                 time_quality: TimeQuality::Plausible,
                 block_digest: Digest::hash_value(Domain::Backup, &parent.compute_digest()),
                 log_bytes: self.store.genesis.limits.flush_log_bytes,

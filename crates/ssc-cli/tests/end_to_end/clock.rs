@@ -4,6 +4,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use ssc_client::build_call;
 
+use crate::backup::{build_restore_line, create_backup};
 use crate::harness::{COUNTER_MODULE, Cluster, TEST_MODULE, build_command, wait_until};
 
 const TWO_DAYS_S: i64 = 48 * 3600;
@@ -65,6 +66,25 @@ fn step_while_running_repeats_nothing_and_fires_no_timer_early() {
             cluster.run(&["status"]).stdout.contains("clocks of group 0 stepped")
         });
     }
+}
+
+#[test]
+fn restore_ignores_a_step_that_its_backup_has_ignored() {
+    let old = start_cluster(0);
+    set_timer(&old, 3_600_000);
+    set_clock_offset(&old, TWO_DAYS_S);
+    assert_single_execution_of_key(&old);
+    wait_until("the status names the step", || old.run(&["status"]).stdout.contains("clocks of group 0 stepped"));
+    let restore_line = build_restore_line(&old, &create_backup(&old)) + " --local .ssc";
+    assert_eq!(count_fired_timers(&old), 0);
+
+    let mut new = Cluster::prepare();
+    new.run_line(&restore_line).parse_json(0);
+    new.start_dev(&[]);
+    assert_single_execution_of_key(&new);
+    assert_eq!(count_fired_timers(&new), 0);
+    set_timer(&new, 100);
+    wait_until("the new timer fires", || count_fired_timers(&new) == 1);
 }
 
 #[tokio::test]

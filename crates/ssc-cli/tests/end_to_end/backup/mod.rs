@@ -36,11 +36,11 @@ fn get_backup_id(report: &Value) -> String {
 }
 
 #[track_caller]
-fn create_backup(cluster: &Cluster) -> String {
+pub fn create_backup(cluster: &Cluster) -> String {
     get_backup_id(&cluster.run_line("backup create --store store").parse_json(0))
 }
 
-fn build_restore_line(source: &Cluster, id: &str) -> String {
+pub fn build_restore_line(source: &Cluster, id: &str) -> String {
     let [store_path, source_path] = ["store", ".ssc/cluster.toml"].map(|path| source.get_path(path));
     format!("backup restore {id} --store {} --source {}", store_path.display(), source_path.display())
 }
