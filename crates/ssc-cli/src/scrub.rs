@@ -10,7 +10,9 @@ use futures_util::future::join_all;
 use indicatif::HumanBytes;
 use serde_json::json;
 use ssc_client::{Client, ClientSettings, SigningKey};
-use ssc_types::{AdminCommand, AdminReply, Epoch, GroupId, PROTOCOL_VERSION, ReplicaId, ScrubPhase};
+use ssc_types::{
+    AdminCommand, AdminReply, Epoch, Group, GroupId, MemberIndex, PROTOCOL_VERSION, ReplicaId, ScrubPhase,
+};
 
 use crate::cluster::ClusterArguments;
 use crate::output::{ExitStatus, Printer, print_diagnostic};
@@ -48,6 +50,11 @@ struct GroupScrub {
     finished_epoch: Option<Epoch>,
 }
 
+fn has_joining_members(group: &Group) -> bool {
+    let next_members = group.next_members.as_deref().unwrap_or_default();
+    (0..next_members.len()).any(|index| !group.is_staying(index as MemberIndex, next_members))
+}
+
 /// Starts or advances the `scrub` of `group`. Returns what remains to be done.
 async fn poll_group(
     client: &Client,
@@ -82,7 +89,11 @@ async fn poll_group(
             Err(error) => Some(format!("replica {replica} has not finished: {error}")),
         }
     }));
-    let cause = causes.await.into_iter().flatten().reduce(|causes, cause| format!("{causes}, and {cause}"));
+    let mut cause = causes.await.into_iter().flatten().reduce(|causes, cause| format!("{causes}, and {cause}"));
+    // A member that starts to join after those answers can copy no old file. An earlier one is asked in its own epoch.
+    if cause.is_none() && client.fetch_registry().await.get_group(group).is_some_and(has_joining_members) {
+        cause = Some("a pending handover has new members, which may have copied old files; finish or cancel it".into());
+    }
     scrub.finished_epoch = cause.is_none().then_some(epoch);
     Ok(cause)
 }

@@ -236,7 +236,7 @@ fn f_members_are_replaced_at_once_after_a_cancelled_replacement() {
 }
 
 /// Returns the machine of a replacement of member 3 that waits for it, after it has stopped without its data.
-fn start_blocked_replacement(cluster: &Cluster, address: &str) -> String {
+pub fn start_blocked_replacement(cluster: &Cluster, address: &str) -> String {
     let machine = start_machine(cluster, "new", "0.3", address);
     machine.process.stop(Signal::KILL);
     cluster.run_line(&format!("node replace {} --timeout-s 1", machine.member)).assert_error(6, "repeat the command");

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use serde_json::json;
 
 use crate::harness::*;
+use crate::replacement::{start_blocked_replacement, start_machine};
 
 /// Returns the files below `directory` that contain any of `texts`.
 pub fn find_files(directory: &Path, texts: &[String]) -> Vec<PathBuf> {
@@ -55,4 +56,21 @@ fn scrub_neither_deletes_nor_ignores_copies_of_the_files_of_a_replica() {
         std::fs::remove_dir_all(&path).unwrap();
         assert_eq!(cluster.run(&["cluster", "scrub", "--resume", "--json"]).parse_json(0), json!({ "groups": [0] }));
     }
+}
+
+#[test]
+fn scrub_waits_for_a_joining_member() {
+    let cluster = Cluster::start(1, 4);
+    let (_reservation, addresses) = cluster.reserve_addresses();
+    start_blocked_replacement(&cluster, &addresses[0]);
+    let resume = |timeout_s| cluster.run_line(&format!("cluster scrub --resume --timeout-s {timeout_s}"));
+    cluster.run_line("cluster scrub --timeout-s 0").assert_error(1, "the scrub is unfinished");
+    wait_until("only the joining member remains", || {
+        let output = resume(0);
+        output.assert_error(1, "the scrub is unfinished");
+        output.stderr.contains("a pending handover has new members")
+    });
+    let _machine = start_machine(&cluster, "new", "0.3", &addresses[0]);
+    assert_eq!(resume(120).parse_json(0), json!({ "groups": [0] }));
+    assert_eq!(cluster.fetch_statuses(0)[0]["epoch"], 1);
 }
