@@ -8,9 +8,9 @@ import os
 import re
 import subprocess
 
-from harness import IS_CONTROL, Cluster, SetupError, create_service, fetch_count, run_check, wait_until
+from harness import IS_CONTROL, MEMBER_COUNT, Cluster, SetupError, create_service, fetch_count, run_check, wait_until
 
-GATEWAY_PORT = int(os.environ["BASE_PORT"]) + 20
+GATEWAY_PORT = int(os.environ["BASE_PORT"]) + MEMBER_COUNT
 
 
 def send_transfer(service: str, authorization: str) -> int:

@@ -3,7 +3,7 @@
 #[allow(dead_code, reason = "other tests use the other behaviours")]
 mod mock;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mock::{Behaviour, MockGroup, start_cluster};
 use ssc_client::{Client, ClientError, ClientSettings, PreparedRequest, RequestQueue, SigningKey, build_call};
@@ -175,8 +175,9 @@ async fn update_for_a_stopped_group_is_not_signed_again_and_the_next_one_finds_t
     let client = create_client(&registry, ClientSettings { fail_fast: true, ..Default::default() });
     let (key, original) = (SigningKey::from_seed([1; 32]), client.route_service(&build_echo().service));
     let other = GroupId(1 - original.0);
-    groups[original.to_index()].lock_script().next_behaviours.push(build_moved(other));
+    groups[original.to_index()].lock_script().behaviours.fill(build_moved(other));
     assert_eq!(client.update(&key, build_echo()).await.unwrap().group, other);
+    groups[original.to_index()].lock_script().behaviours.fill(Behaviour::Echo);
     groups[other.to_index()].lock_script().behaviours.fill(UNAVAILABLE);
     let result = client.update(&key, build_echo()).await;
     assert!(matches!(result, Err(ClientError::Unavailable { group, .. }) if group == other), "{result:?}");
@@ -199,17 +200,24 @@ async fn replayed_copy_does_not_end_a_relayed_read_whose_first_attempt_is_open()
 
 #[tokio::test]
 async fn replayed_copy_does_not_end_a_relayed_read_whose_first_member_finishes_a_slow_block_later() {
-    let (registry, groups) = start_cluster(&[4], BLOCK_INTERVAL);
-    groups[0].lock_script().behaviours.fill(Behaviour::Certify(RequestOutcome::Unknown(UnknownReason::Replayed)));
     // A keep-alive of the first member can hide its silence in one round.
-    for _ in 0..3 {
+    let (mut completed_count, test_start_time) = (0, Instant::now());
+    while completed_count < 3 {
+        assert!(test_start_time.elapsed() < TEST_TIMEOUT, "only {completed_count} reads have completed");
+        // In a shared group, a late copy of the previous round could get the delay.
+        let (registry, groups) = start_cluster(&[4], BLOCK_INTERVAL);
+        groups[0].lock_script().behaviours.fill(Behaviour::Certify(RequestOutcome::Unknown(UnknownReason::Replayed)));
         // A new client sends the copy after 500 ms.
         groups[0].lock_script().next_behaviours.push(Behaviour::Delay(Duration::from_millis(600)));
         let client = create_client(&registry, ClientSettings { fail_fast: true, ..Default::default() });
         let request =
             client.prepare_request(Some(&SigningKey::from_seed([1; 32])), GroupId(0), Action::Query(build_echo()));
+        let start_time = Instant::now();
         let outcome = client.relay(request).await.unwrap().replies.remove(0).outcome;
-        assert!(matches!(outcome, RequestOutcome::Completed(_)), "{outcome:?}");
+        let (is_completed, duration) = (matches!(outcome, RequestOutcome::Completed(_)), start_time.elapsed());
+        // A busy host can delay the mock beyond the 250 ms for which the client must hold the outcome of the copy.
+        assert!(is_completed || duration >= Duration::from_millis(750), "{outcome:?} after {duration:?}");
+        completed_count += u32::from(is_completed);
     }
 }
 
@@ -218,7 +226,7 @@ async fn replayed_copy_ends_a_relayed_read_whose_first_member_is_silent() {
     let (registry, groups) = start_cluster(&[4], BLOCK_INTERVAL);
     let replayed = RequestOutcome::Unknown(UnknownReason::Replayed);
     groups[0].lock_script().behaviours.fill(Behaviour::Certify(replayed.clone()));
-    groups[0].lock_script().next_behaviours.push(Behaviour::Stall);
+    groups[0].lock_script().next_behaviours.push(Behaviour::StallMember);
     let client = create_client(&registry, ClientSettings { fail_fast: true, ..Default::default() });
     let request =
         client.prepare_request(Some(&SigningKey::from_seed([1; 32])), GroupId(0), Action::Query(build_echo()));

@@ -70,7 +70,10 @@ async fn requests_hold_capacity_until_they_end_or_their_queue_is_dropped() {
 /// Returns the route probes that accompany 500 requests after a group has answered one request and declined the next.
 async fn count_probes_after_decline(reason: DeclineReason) -> usize {
     let (registry, groups) = start_cluster(&[1, 1], Duration::from_millis(1));
-    let client = Client::new(registry.into(), ClientSettings { fail_fast: true, ..Default::default() }).unwrap();
+    // A retry could get the decline. With a thread of its own, the other group could end the checks before their probes are sent.
+    let min_attempt_timeout = Duration::from_secs(100);
+    let settings = ClientSettings { fail_fast: true, min_attempt_timeout, max_thread_count: 1, ..Default::default() };
+    let client = Client::new(registry.into(), settings).unwrap();
     let (mut queue, group) =
         (RequestQueue::new(client.clone()), &groups[prepare_echo(&client, 0).get_group().to_index()]);
     client.submit(prepare_echo(&client, 0)).await.unwrap();

@@ -409,9 +409,10 @@ async fn group_redirects_only_the_names_that_lead_to_it() {
         calls.find(|call| registry.route_service(&call.service) == GroupId(group)).unwrap()
     });
     let route = ssc_types::Route { group: GroupId(2), range: ssc_types::HashRange::ALL };
-    groups[0].lock_script().next_behaviours.push(Behaviour::Certify(RequestOutcome::Moved(route)));
+    groups[0].lock_script().behaviours.fill(Behaviour::Certify(RequestOutcome::Moved(route)));
     for (call, expected_group) in [(moved.clone(), 2), (moved, 2), (other, 1)] {
         assert_eq!(client.update(&SigningKey::from_seed([1; 32]), call).await.unwrap().group, GroupId(expected_group));
+        groups[0].lock_script().behaviours.fill(Behaviour::Echo);
     }
 }
 
@@ -421,15 +422,17 @@ async fn subscription_uses_the_learned_route_and_does_not_need_the_old_group() {
     let (call, client) = (build_echo(1), Client::new(registry.clone().into(), build_settings()).unwrap());
     let old_group = registry.route_service(&call.service);
     let route = Route { group: GroupId(1 - old_group.0), range: HashRange::ALL };
-    let push_outcome = |group: GroupId, outcome| {
-        groups[group.to_index()].lock_script().next_behaviours.push(Behaviour::Certify(outcome))
-    };
-    push_outcome(old_group, RequestOutcome::Moved(route));
+    let set_behaviour = |group: GroupId, behaviour| groups[group.to_index()].lock_script().behaviours.fill(behaviour);
+    set_behaviour(old_group, Behaviour::Certify(RequestOutcome::Moved(route)));
     assert_eq!(client.query(None, call.clone()).await.unwrap().group, route.group);
+    set_behaviour(old_group, Behaviour::Echo);
 
     let generation = EventGeneration { service_id: 7, revocation_count: 0 };
     let grant = Grant { lease_end: None, backlog: EventBatch { generation, first_index: 0, events: Vec::new() } };
-    push_outcome(route.group, RequestOutcome::Completed(CallOutcome::Replied(codec::encode(&grant))));
+    set_behaviour(
+        route.group,
+        Behaviour::Certify(RequestOutcome::Completed(CallOutcome::Replied(codec::encode(&grant)))),
+    );
     let mut subscription = client.subscribe(None, call.service, Default::default());
     subscription.request_lease().await.unwrap();
     assert_eq!(subscription.get_service_id(), Some(7));

@@ -138,10 +138,10 @@ async fn search_of_an_operation_near_its_deadline_is_not_reused_by_a_new_one() {
     assert_eq!(certified.unwrap().page.version, 2);
 }
 
-/// The delays of these hops exceed a quarter of the timeout.
+/// The delays of these hops exceed a quarter of the timeout. At their maximum of 1.25 s per hop, they would exceed all of it.
 #[tokio::test]
-async fn update_follows_a_certified_route_through_six_silent_groups_under_a_short_timeout() {
-    const HOST: u16 = 6;
+async fn update_follows_a_certified_route_through_seven_silent_groups_under_a_short_timeout() {
+    const HOST: u16 = 7;
     let mut fixture = Fixture::start_groups(2 * usize::from(HOST));
     // Each silent group has passed the service to the next one, and one group from `HOST` on serves its page.
     for index in 0..HOST {
@@ -151,7 +151,7 @@ async fn update_follows_a_certified_route_through_six_silent_groups_under_a_shor
         let certificate = fixture.certify_stream_message(groups, &message, &fixture.original_key);
         fixture.serve_certificate(usize::from(HOST + index), certificate);
     }
-    let settings = ClientSettings { timeout: Duration::from_secs(3), ..Default::default() };
+    let settings = ClientSettings { timeout: Duration::from_secs(8), ..Default::default() };
     let client = Client::new(fixture.registry.clone().into(), settings).unwrap();
     let result = client.update(&SigningKey::from_seed([1; 32]), fixture.call.clone()).await;
     assert_eq!(result.expect("the update has not reached the host").group, GroupId(HOST));

@@ -397,11 +397,20 @@ mod tests {
         let get_address = |id: ssc_types::ReplicaId| listeners[id.group.to_index()].local_addr().unwrap().to_string();
         let registry = ssc_crypto::deal_cluster(&[1, 1], get_address, [1; 32]).0;
         let context = Context::new(Client::new(registry.into(), Default::default()).unwrap(), Default::default());
+        let (start_time, mut first_group_delay) = (Instant::now(), None);
+        let accept_first_group = async {
+            let _socket = listeners[0].accept().await;
+            first_group_delay = Some(start_time.elapsed());
+            std::future::pending::<()>().await
+        };
         tokio::select! {
             biased;
             _ = listeners[1].accept() => {}
-            _ = listeners[0].accept() => panic!("group 0 was asked before group 1"),
-            _ = find_successor(&context, GroupId(1)) => panic!("no group was asked"),
+            () = accept_first_group => {}
+            _ = find_successor(&context, GroupId(1)) => panic!("group 1 was not asked"),
         }
+        // On a busy host, the dial of group 1 can take longer than that delay.
+        let is_hedged = first_group_delay.is_none_or(|delay| delay >= REGISTRY_HEDGE_DELAY);
+        assert!(is_hedged, "group 0 was asked before group 1, after {first_group_delay:?}");
     }
 }

@@ -44,6 +44,8 @@ fn accept_reports(group: &mock::MockGroup) {
         Some(WorkerCommand::Report(_)) => certify_reply(&()),
         _ => Behaviour::Stall,
     }));
+    // Otherwise the open report would last until its next attempt, up to 8 s later.
+    group.lock_script().resumes_stalled_requests = true;
 }
 
 async fn wait_until(description: &str, is_done: impl Fn() -> bool) {

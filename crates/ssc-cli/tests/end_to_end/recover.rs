@@ -133,6 +133,10 @@ fn a_forced_member_that_fetches_old_blocks_from_a_late_survivor_stays_forced() {
         let statuses = hosts.cluster.fetch_statuses(0);
         statuses[0]["height"].as_u64() > Some(0) && statuses[0]["height"] == statuses[1]["height"]
     });
+    // After a view change before the loss, the survivor has a vote that member 1 has forgotten, so that recovers again (R2).
+    if !is_voting(&hosts, 1) {
+        force_member(&hosts, 1, &[0]);
+    }
     let report = run_recover(&hosts, &["--json"]).parse_json(0);
     assert_eq!(get_fields(&report, ["survivors", "forced", "can_lose_updates"]), json!([["0.0"], ["0.1"], true]));
 

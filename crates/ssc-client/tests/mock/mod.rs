@@ -20,6 +20,8 @@ pub enum Behaviour {
     Forge(fn(&mut CertifiedReplies)),
     Decline(DeclineReason),
     Stall,
+    /// Stalls this request and all later ones of its member.
+    StallMember,
     /// Echoes only requests below [`MIN_PACED_REQUEST_BYTES`].
     StallLargeRequests,
     /// Echoes after this delay.
@@ -39,6 +41,8 @@ pub struct Script {
     pub next_behaviours: Vec<Behaviour>,
     /// The member and the request of each attempt, or `None` to record nothing.
     pub attempts: Option<Vec<(usize, Request)>>,
+    /// If set, the requests that have stalled get the current behaviours of their members. That clears it.
+    pub resumes_stalled_requests: bool,
 }
 
 pub struct MockGroup {
@@ -77,6 +81,7 @@ pub fn start_cluster(group_sizes: &[usize], block_interval: Duration) -> (Regist
             behaviours: vec![Behaviour::Echo; keys.len()],
             next_behaviours: Vec::new(),
             attempts: Some(Vec::new()),
+            resumes_stalled_requests: false,
         };
         let handle = MockGroup { script: Arc::new(script.into()), is_stopping: Arc::default() };
         let (script, is_stopping) = (handle.script.clone(), handle.is_stopping.clone());
@@ -88,6 +93,7 @@ pub fn start_cluster(group_sizes: &[usize], block_interval: Duration) -> (Regist
             leaves: Vec::new(),
             answers: Vec::new(),
             delayed_requests: Vec::new(),
+            stalled_requests: Vec::new(),
             slow_transfers: Vec::new(),
         };
         std::thread::spawn(move || {
@@ -140,6 +146,7 @@ struct Server {
     leaves: Vec<Digest>,
     answers: Vec<Answer>,
     delayed_requests: Vec<(Instant, (usize, ConnectionId), RequestTag, Request)>,
+    stalled_requests: Vec<((usize, ConnectionId), RequestTag, Request)>,
     /// The end and the destination of each [`Behaviour::SlowTransfer`].
     slow_transfers: Vec<(Instant, (usize, ConnectionId))>,
 }
@@ -149,6 +156,11 @@ impl Server {
         let due_requests = Vec::from_iter(self.delayed_requests.extract_if(.., |(time, ..)| *time <= Instant::now()));
         for (_, destination, tag, request) in due_requests {
             self.handle_request(destination, tag, &request, Behaviour::Echo);
+        }
+        if std::mem::take(&mut script.resumes_stalled_requests) {
+            for (destination, tag, request) in std::mem::take(&mut self.stalled_requests) {
+                self.handle_request(destination, tag, &request, script.behaviours[destination.0].clone());
+            }
         }
         self.slow_transfers.retain(|(time, _)| *time > Instant::now());
         for (_, (member, connection)) in &self.slow_transfers {
@@ -169,6 +181,9 @@ impl Server {
                     self.endpoints[member].send(event.connection, codec::encode(&answer), Priority::Bulk);
                 } else if let ClientMessage::Submit { tag, request } = message {
                     let behaviour = script.next_behaviours.pop().unwrap_or_else(|| script.behaviours[member].clone());
+                    if matches!(behaviour, Behaviour::StallMember) {
+                        script.behaviours[member] = Behaviour::Stall;
+                    }
                     self.handle_request((member, event.connection), tag, &request, behaviour);
                     script.attempts.iter_mut().for_each(|attempts| attempts.push((member, request.clone())));
                 }
@@ -202,7 +217,9 @@ impl Server {
                     Priority::Bulk,
                 );
             }
-            Behaviour::Stall => return,
+            Behaviour::Stall | Behaviour::StallMember => {
+                return self.stalled_requests.push((destination, tag, request.clone()));
+            }
             Behaviour::Delay(delay) => {
                 return self.delayed_requests.push((Instant::now() + delay, destination, tag, request.clone()));
             }
