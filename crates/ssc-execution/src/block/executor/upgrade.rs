@@ -85,7 +85,7 @@ impl Executor {
         ids.try_for_each(|id| modules.load_module(&tree, id).map(drop))
     }
 
-    /// Lets the following blocks execute as if no upgrade were pending, for a restore into another cluster.
+    /// Lets the following blocks execute as if no upgrade or other handover were pending, for a restore into another cluster.
     pub fn abandon_upgrade(&mut self) {
         self.is_upgrade_abandoned = true;
         self.state.iter_mut().for_each(|state| state.frozen = None);
@@ -105,6 +105,9 @@ impl Executor {
         input: &BlockInput,
         previous_registry: &ssc_types::Registry,
     ) -> Option<Handover> {
+        if self.is_upgrade_abandoned {
+            return None;
+        }
         let (state, registry, index) = (self.state.as_mut()?, self.history.get_registry(), self.group.to_index());
         let release = &registry.groups[index].next_release;
         // A member sends the messages of an attempt only after it has tried the release of that attempt.
@@ -112,7 +115,7 @@ impl Executor {
             state.key_generations.remove_attempt(&mut self.tree);
         }
         // A move copies records without converting them.
-        let may_freeze = !self.is_upgrade_abandoned && !state.moves.has_unfinished_batch();
+        let may_freeze = !state.moves.has_unfinished_batch();
         // The next key would give a draw another value.
         let has_coin = state.draws.iter_coins().any(|coin| coin.key == registry.groups[index].key);
         let may_finish = |tree: &mut StateTree| !has_coin && (release.is_none() || (may_freeze && tree.try_freeze()));

@@ -118,6 +118,18 @@ fn handover_waits_for_assigned_draws_and_postpones_the_later_ones() {
     cluster.verify_replay(0);
 }
 
+#[test]
+fn blocks_of_a_restore_do_not_hand_over_when_the_last_draw_ends() {
+    let (mut cluster, service) = create_cluster(build_limits());
+    start_update(&mut cluster, &service, "draw", "");
+    let change = RegistryChange::ReplaceMembers { group: GroupId(0), epoch: 0, replacements: Vec::new() };
+    cluster.run_block(0, Some(build_payload(&[&sign_change(&cluster.registry, change)])));
+    generate_key(&mut cluster);
+    cluster.groups[0].replica.executor.abandon_upgrade();
+    reveal_coins(&mut cluster, 0);
+    assert_eq!((&cluster.groups[0].replica.executor.get_header().handover, list_coins(&cluster, 0)), (&None, vec![]));
+}
+
 /// Orders the upgrade of group 0, and completes its key generation.
 fn start_upgrade(cluster: &mut Cluster) {
     let (group, fingerprint) = (GroupId(0), "0".into());
