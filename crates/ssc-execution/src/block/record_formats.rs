@@ -94,6 +94,7 @@ pub fn visit_record_formats(visitor: &mut impl FormatVisitor) {
         CancelledTimerCount => Single, u64;
         WaitingTimer.range if |key| key.len() == 1 => Single, super::waiting_timers::RetryRange;
         WaitingTimer.task if |key| key.len() > 1 => Single, super::waiting_timers::WaitingTimer;
+        WaitingTimerService => Single, ServiceName;
         SegmentDeadline => Single, (Timestamp, ServiceName);
         Erasure => Single, ServiceName;
         Scrub => Single, crate::resources::scrub::Scrub;

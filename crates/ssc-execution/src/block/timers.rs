@@ -55,7 +55,7 @@ impl BlockContext<'_> {
         if let Some(service) = service.filter(|_| timer.schedule.is_some()) {
             // The record is rewritten before and after the run.
             if bytes > SMALL_OVERWRITE_BYTES && !self.has_disk_space(DiskLevel::Files, 2 * bytes) {
-                return Ok(self.postpone_timer((name.clone(), service_id, timer_key), bytes)?);
+                return Ok(self.postpone_timer(name, (service_id, timer_key), bytes)?);
             }
             return self.start_timer_run(name, service, timer_key, timer);
         }
@@ -90,7 +90,7 @@ impl BlockContext<'_> {
         self.state.counters.storage_bytes += bytes;
         self.state.counters.timer_count += 1;
         self.state.services.set_service(name, Some(service));
-        Ok(self.postpone_timer((name.clone(), service_id, timer_key), bytes)?)
+        Ok(self.postpone_timer(name, (service_id, timer_key), bytes)?)
     }
 
     /// Deletes the records of a timer that has not started, and frees its part of the group's storage.

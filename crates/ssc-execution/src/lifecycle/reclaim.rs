@@ -157,6 +157,7 @@ fn erase_timers(
         context.output.statistics.failed_timer_count += 1;
     }
     context.add_cancelled_tasks(service_id, i64::MIN)?;
+    context.erase_waiting_timer_service(service_id)?;
     Ok(page.next_key)
 }
 

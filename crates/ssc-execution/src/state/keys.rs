@@ -97,6 +97,8 @@ pub enum Table {
     CancelledTimerCount = 0x3b,
     /// Sequence → the task of a timer that waits for disk space. Nothing → the range of those that are retried next.
     WaitingTimer = 0x9c,
+    /// Service ID → its name, from the first wait of one of its timers until the erasure of the service.
+    WaitingTimerService = 0x9d,
     /// Lane serial, segment index → the earliest start deadline in that segment, and the name of its service.
     SegmentDeadline = 0x3c,
     /// Name → that name, if its service may have a pending erasure. Nothing → the name whose turn was last.

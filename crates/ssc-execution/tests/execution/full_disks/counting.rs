@@ -101,6 +101,37 @@ fn timers_that_wait_for_disk_space_take_no_further_space() {
     }
 }
 
+/// burin-2. The timer of another service keeps the retry from reaching that of the deleted one.
+#[test]
+fn scrub_removes_the_name_of_a_deleted_service_whose_timer_has_waited() {
+    let (mut cluster, [service, deleted_service]) = start_program_cluster();
+    set_storing_timers(&mut cluster, &service, "set_timer", 1);
+    set_storing_timers(&mut cluster, &deleted_service, "set_timer", 1);
+    take_free_space(&mut cluster, &service);
+    run_slow_rounds(&mut cluster, 10);
+    assert_eq!(cluster.describe_moved_service(&deleted_service).timer_count, 1);
+    let count_records = |cluster: &Cluster| {
+        let mut record_count = 0;
+        let tree = cluster.groups[0].replica.executor.get_tree();
+        let visit_record = &mut |key: &[u8], value: &[u8]| {
+            let has_name = |bytes| memchr::memmem::find(bytes, deleted_service.as_bytes()).is_some();
+            record_count += usize::from(has_name(key) || has_name(value));
+            std::ops::ControlFlow::Continue(())
+        };
+        tree.scan(&[], &[0xff], Direction::Forward, visit_record).unwrap();
+        record_count
+    };
+    assert!(count_records(&cluster) > 0);
+    cluster.submit_delete(&deleted_service);
+    run_slow_rounds(&mut cluster, 10);
+    crate::scrub::poll_group_scrub(&mut cluster, 0, true);
+    run_slow_rounds(&mut cluster, 10);
+    assert_ne!(crate::scrub::poll_group_scrub(&mut cluster, 0, false), ScrubPhase::Erasing);
+    assert_eq!(count_records(&cluster), 0);
+    assert_eq!(count_stored_rows(&mut cluster, &service), 1);
+    cluster.verify_replay(0);
+}
+
 #[test]
 fn more_waiting_timers_than_a_block_fires_all_run_once() {
     let (mut cluster, [service, _]) = start_program_cluster();
