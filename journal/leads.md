@@ -64,7 +64,7 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | Signed queries through a gateway end as "already answered" in runs with faults | The cost of [relay-7](bugs/relay-7-signed-query-waits-for-paused-member.md), and no new bug. With 12 kills and 12 pauses of single members, 11 of 43,857 did. Each was sent at most 20 ms before a fault, and none during a stall or a return. A gateway cannot sign again; the clients do |
 | `ssc service move` says that it needs an answer of a group that only lags | The source cannot tell a lag from an outage, so the message names both |
 | The TypeScript client reports a timeout of a negative duration | It reports 0 ms if the deadline has passed before the attempt |
-| A queued request of a backup counts as new work if `max_request_lifetime_ms` is raised before it runs | Not reproduced. A pause rejects such a request, so the limit must rise during a backlog or a drain directly after the restore |
+| A queued request of a backup counts as new work if `max_request_lifetime_ms` is raised before it runs | Confirmed and [fixed](bugs/caliper-2-raised-lifetime-rejects-sent-calls.md) |
 | An upgrade of a backup whose drain ends in the restored cluster may take the lineage of another task of that block | Refuted for an unrelated task: each step of the command sets its own lineage. Confirmed for a repeated command, and [fixed](bugs/lead-repeated-upgrade-rejects-sent-call.md) |
 | Both replicas of one host did not listen 60 s after a restore | Seen once in over 50 restores, whose logs were lost |
 | When one member returns while another fails, a saturated group resumes only after 6 to 9 s | It is paused-members, and no new bug: [the stall is the returning member's replay](returning-members.md#a-return-while-another-member-fails), typically 1 to 4 s against 0.1 s in the control. The tester's figure also contained the latency of its probes under overload |

@@ -183,6 +183,11 @@ impl From<Registry> for RegistryHistory {
 }
 
 impl RegistryHistory {
+    /// Returns the registry before all records.
+    pub fn get_origin(&self) -> &Registry {
+        &self.origin
+    }
+
     /// Returns the registry after all records.
     pub fn get_registry(&self) -> &Arc<Registry> {
         &self.registry

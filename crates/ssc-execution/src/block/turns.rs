@@ -105,7 +105,7 @@ pub fn run_turn(context: &mut BlockContext, index: QueueIndex, budget: TaskBudge
         (context.output.warm_read_fuel, context.output.task_read_count) = (0, 0);
         context.charge_fuel(TASK_FUEL);
         if let Task::Request(request) = &task {
-            context.output.task_lineage = Lineage::for_request(context.registry, request.accepted_time);
+            context.output.task_lineage = Lineage::for_request(&context.state.history, request.accepted_time);
         }
         match task {
             Task::Resume(key) if context.defer_resumption(&service, key)? => {}

@@ -3,9 +3,10 @@
 //! The old cluster may have run the latter too, with all calls, timers and external calls that follow from it. A backup has
 //! certified stream messages, which no restore can mark. So the new work carries the mark, from a client's request on.
 //!
-//! **Invariant:** an external call is rejected as not sent only if [`Lineage::is_new_work`] holds for its invocation.
+//! **Invariant:** an external call is rejected, or refused because of other work, only if [`Lineage::is_new_work`] holds for its invocation.
 
 use serde::{Deserialize, Serialize};
+use ssc_crypto::RegistryHistory;
 use ssc_types::{Digest, Domain, Registry, Timestamp};
 
 /// The `depth` of a call or a frame has its lineage above these bits, which hold the highest `max_call_depth`.
@@ -31,8 +32,10 @@ impl Lineage {
 
     /// Returns that of a request which was accepted at the block time `accepted_time`, perhaps before the backup.
     #[inline]
-    pub fn for_request(registry: &Registry, accepted_time: Timestamp) -> Self {
-        let last_expiry = accepted_time.add_ms(registry.limits.max_request_lifetime_ms);
+    pub fn for_request(history: &RegistryHistory, accepted_time: Timestamp) -> Self {
+        // `max_request_expiry` includes the limit of the backup, with which the restored cluster has started.
+        let last_expiry = accepted_time.add_ms(history.get_origin().limits.max_request_lifetime_ms);
+        let registry = history.get_registry();
         match registry.restored_from {
             Some(restoration) if last_expiry > restoration.max_request_expiry => Self::for_cluster(registry),
             _ => Self::default(),

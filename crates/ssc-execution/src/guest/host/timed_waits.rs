@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ssc_runtime::Handle;
-use ssc_types::{Bytes, EndpointName, Refusal};
+use ssc_types::{Bytes, EndpointName, FailureReason, Refusal};
 
 use super::TransactionHost;
 use crate::calls::invocation::SlotState;
 use crate::calls::timed_waits::{ExternalCall, MAX_SIGNAL_WAITER_COUNT, WaitSubject, compute_call_mark};
 use crate::state::lineage::Lineage;
+use crate::state::outcomes::build_failure;
 
 /// The signals and the timed waits of one transaction.
 #[derive(Debug, Default)]
@@ -61,7 +62,18 @@ impl TransactionHost<'_, '_> {
             available_time: self.block.timer_time,
             last_cause: None,
         };
-        self.accept_timed_wait(WaitSubject::External(call), timeout_ms)
+        // These two limits depend on no other work.
+        self.check_handle_limit(self.transaction.slots)?;
+        let is_valid = timeout_ms <= registry.limits.max_wait_ms;
+        match self.accept_timed_wait(WaitSubject::External(call), timeout_ms) {
+            Err(refusal) if is_valid && !is_new_work => {
+                self.transaction.effects.refused_call_count += 1;
+                let message = format!("the call was refused after a restore, but may have been sent before: {refusal}");
+                let outcome = build_failure(FailureReason::OutcomeUnknown, true, message);
+                Ok(self.transaction.slots.push_slot(SlotState::Outcome(outcome), false))
+            }
+            result => result,
+        }
     }
 
     /// Its timer counts as a sleep.

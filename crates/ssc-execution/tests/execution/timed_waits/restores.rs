@@ -10,6 +10,7 @@ use crate::program::Operand::*;
 use crate::program::{
     Instruction, assert_replied, build_declared_guest, build_interval, build_program_call, encode_programs,
 };
+use crate::registry::{build_payload, sign_change};
 
 /// The first byte of the result of a call.
 const REJECTED: u8 = 1;
@@ -190,5 +191,42 @@ fn upgrade_of_the_backup_gets_no_rejection_whichever_command_ends_its_drain() {
         ids.into_iter().for_each(|id| assert_replied(&cluster.wait_for_outcome(id)));
         let result = read_result(&mut cluster, &service);
         assert_eq!(result, expected, "is_in_backup {is_in_backup}, is_repeated {is_repeated}, offset {offset}");
+    }
+}
+
+/// caliper-2. A request of the backup can stay queued until after the change.
+#[test]
+fn changed_request_lifetime_does_not_change_which_requests_are_new() {
+    for (is_in_backup, lifetime_factor, expected) in [(true, 2.0, FAILED), (false, 0.9, REJECTED)] {
+        let (mut cluster, [service, _]) = create_restored_cluster((5, None));
+        let value = (cluster.registry.limits.max_request_lifetime_ms as f64 * lifetime_factor) as u64;
+        let change = RegistryChange::SetLimit { name: "max_request_lifetime_ms".into(), value };
+        cluster.run_block(0, Some(build_payload(&[&sign_change(&cluster.registry, change)])));
+        cluster.time = cluster.time.add_ms(if is_in_backup { 0 } else { 10_000 });
+        cluster.run_program(&service, &build_external_call());
+        assert_eq!(read_result(&mut cluster, &service), expected, "max_request_lifetime_ms = {value}");
+    }
+}
+
+/// caliper-6. The overdue timers of a backup run at once, so they can exceed a limit that the old cluster never reached.
+#[test]
+fn call_of_the_backup_beyond_the_limit_of_timers_fails_instead_of_being_refused() {
+    for is_in_backup in [true, false] {
+        let (mut cluster, [service, _]) = create_restored_cluster((5, None));
+        let change = RegistryChange::SetLimit { name: "max_service_timer_count".into(), value: 1 };
+        cluster.run_block(0, Some(build_payload(&[&sign_change(&cluster.registry, change)])));
+        cluster.time = cluster.time.add_ms(if is_in_backup { 0 } else { 10_000 });
+        let program = [vec![Instruction::new("sleep", [Number(60_000)])], build_external_call()].concat();
+        let id = cluster.submit_program(&service, &program);
+        let outcome = cluster.wait_for_outcome(id);
+        if is_in_backup {
+            assert_replied(&outcome);
+            assert_eq!(read_result(&mut cluster, &service), FAILED);
+        } else {
+            // The guest awaits the refusal as if it were a handle.
+            assert_eq!(expect_failure(&outcome), (FailureReason::Trapped, false));
+        }
+        assert_eq!(cluster.sum_statistic(|statistics| statistics.refused_call_count), 1);
+        cluster.verify_replay(0);
     }
 }
