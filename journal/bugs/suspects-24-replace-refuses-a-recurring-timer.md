@@ -12,4 +12,4 @@ occurrence that a paused service still owes.
 
 **Test.** `replacing_import_skips_exactly_the_occurrences_that_the_replaced_service_has_run`.
 
-**Cost.** More than 1,024 overdue timers still need `--paused`.
+**Cost.** More than 1,024 overdue timers, or [16 MiB of them](burin-3-import-exceeds-memory.md), still need `--paused`.

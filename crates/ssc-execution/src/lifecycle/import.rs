@@ -42,6 +42,8 @@ use crate::state::services::Service;
 const MAX_PAGE_ENTRY_COUNT: usize = 16_384;
 /// Bounds the work of [`skip_repeated_runs`].
 const MAX_ADVANCED_TIMER_COUNT: usize = 1024;
+/// Bounds its memory and its reads. It counts the imported timers and their namesakes.
+const MAX_ADVANCED_TIMER_BYTES: u64 = 32 << 20;
 /// Keeps an imported counter or time from overflowing, and exact in JavaScript.
 const MAX_COUNTER: u64 = 1 << 52;
 
@@ -346,12 +348,18 @@ fn skip_repeated_runs(
 ) -> CommandResult<()> {
     let (service_id, timer_time) = (import.service.id, context.state.clock.timer_time);
     let overdue_keys = Vec::from_iter(import.timers.iter_mut().filter(|key| key.due_time <= timer_time));
-    let mut advanced_timers = Vec::new();
+    let (mut advanced_timers, mut read_bytes) = (Vec::new(), 0);
     for key in overdue_keys.iter().take(MAX_ADVANCED_TIMER_COUNT).map(|key| key.build_method_key(service_id)) {
         let mut timer = MethodTimer::decode(&key, &read_required(context.tree, &key)?)?;
         context.charge_fuel(RESCHEDULE_FUEL + timer.measure_size() * DATA_BYTE_FUEL);
-        let namesake = find_named_timer(context.tree, replaced.id, &timer.name)?.and_then(|(_, timer)| timer.schedule);
-        let Some((schedule, namesake)) = timer.schedule.as_mut().zip(namesake) else { break };
+        let namesake = find_named_timer(context.tree, replaced.id, &timer.name)?.map(|(_, timer)| timer);
+        read_bytes += timer.measure_size() + namesake.as_ref().map_or(0, MethodTimer::measure_size);
+        if read_bytes > MAX_ADVANCED_TIMER_BYTES {
+            break;
+        }
+        let Some((schedule, namesake)) = timer.schedule.as_mut().zip(namesake.and_then(|timer| timer.schedule)) else {
+            break;
+        };
         let Some(time) = schedule.skip_runs_of(&namesake) else { break };
         advanced_timers.push((context.state.clock.convert_to_timer_time(time), timer));
     }

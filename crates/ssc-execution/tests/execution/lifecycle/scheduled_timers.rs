@@ -403,6 +403,38 @@ fn recurring_timer_survives_random_failures_moves_and_upgrades() {
 }
 
 #[test]
+fn replacing_import_needs_a_pause_if_its_overdue_timers_are_too_large_for_one_block() {
+    for (timer_count, needs_pause) in [(16u8, false), (17, true)] {
+        let mut jobs = Jobs::new();
+        jobs.set_job((1000, true), 0, (0, None));
+        let (snapshot, mut pages) = super::export::export_pages(&mut jobs.cluster, &jobs.name);
+        let mut entries = pages.iter().flat_map(|page| codec::decode::<Vec<StateEntry>>(page).unwrap());
+        let timer = entries.find(|entry| matches!(entry, StateEntry::ScheduledTimer { .. })).unwrap();
+        pages.extend((0..timer_count).map(|index| {
+            let mut timer = timer.clone();
+            let StateEntry::ScheduledTimer { name, argument, .. } = &mut timer else { unreachable!() };
+            (*name, *argument) = (vec![index].into(), vec![0; 1_000_000].into());
+            codec::encode(&vec![timer])
+        }));
+        let plan = build_plan(&snapshot, &pages, true);
+        let run_import = |jobs: &mut Jobs, is_paused| {
+            jobs.cluster.run_command(&jobs.name, Command::StartImport(plan.clone()));
+            (0..pages.len()).for_each(|index| jobs.cluster.call_command(&jobs.name, build_page(&plan, &pages, index)));
+            jobs.cluster.run_command(&jobs.name, Command::ForceImport { checksum: plan.checksum, is_paused })
+        };
+        // The first import gives each timer a namesake.
+        decode_reply::<()>(&run_import(&mut jobs, true));
+        jobs.cluster.run_rounds(1000 / BLOCK_INTERVAL_MS);
+        let mut outcome = run_import(&mut jobs, false);
+        if needs_pause {
+            super::deployment_checks::assert_conflict(outcome, "import with --paused");
+            outcome = run_import(&mut jobs, true);
+        }
+        decode_reply::<()>(&outcome);
+    }
+}
+
+#[test]
 fn replacing_import_skips_exactly_the_occurrences_that_the_replaced_service_has_run() {
     for case in ["running", "paused", "cancelled"] {
         let mut jobs = Jobs::new();
