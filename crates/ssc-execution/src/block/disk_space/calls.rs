@@ -16,6 +16,8 @@ const BURST_MARGIN_DIVISOR: u64 = 8;
 /// The reservation for calls is at most this fraction of the capacity. A source without quorum cannot confirm a smaller grant, and
 /// must not stop a group whose disks have shrunk.
 const MAX_RESERVATION_DIVISOR: u64 = 4;
+/// Bounds the allowance of held calls on large disks, because one block releases them, with about three copies in memory.
+const MAX_HELD_ALLOWANCE_BYTES: u64 = 64 << 20;
 
 /// The space beside the files for the further calls that other groups may send.
 #[derive(Clone, Copy, Debug, Default)]
@@ -80,7 +82,8 @@ impl BlockContext<'_> {
     /// unless they are within one allowance. Held calls have only allowances.
     pub fn limit_outgoing_calls(&mut self) {
         let allowance_bytes = self.state.disk.compute_allowance_bytes();
-        if self.has_credit_space(MAX_MESSAGE_BYTES as u64) && self.state.moves.get_held_bytes() < allowance_bytes {
+        let held_allowance_bytes = allowance_bytes.min(MAX_HELD_ALLOWANCE_BYTES);
+        if self.has_credit_space(MAX_MESSAGE_BYTES as u64) && self.state.moves.get_held_bytes() < held_allowance_bytes {
             return;
         }
         let free_bytes = self.compute_growth_space_bytes();
@@ -98,7 +101,7 @@ impl BlockContext<'_> {
             refused_callees: self
                 .state
                 .moves
-                .iter_refused_callees(self.state.clock.timer_time, allowance_bytes)
+                .iter_refused_callees(self.state.clock.timer_time, held_allowance_bytes)
                 .collect(),
         };
         self.state.credits.set_disk_limits(Some(limits));

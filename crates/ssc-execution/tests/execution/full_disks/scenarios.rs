@@ -479,6 +479,30 @@ fn calls_that_a_moved_caller_holds_during_an_outage_leave_space_for_their_releas
 }
 
 #[test]
+fn calls_that_a_moved_caller_holds_on_large_disks_are_few_enough_for_one_block_to_release() {
+    let (mut cluster, [caller, neighbour, callees @ ..]) = start_cluster([0, 0, 2, 2, 2, 2, 2, 2, 2, 2], &[]);
+    cluster.move_service(&neighbour, 1);
+    let mut expected_counts = callees.each_ref().map(|callee| cluster.count_runs(callee));
+    cluster.groups[2].is_down = true;
+    let mut send_calls = |cluster: &mut Cluster, call_count, padding_bytes| -> u32 {
+        let counts =
+            callees.each_ref().map(|callee| cluster.send_one_way_calls(&caller, callee, call_count, padding_bytes));
+        expected_counts.iter_mut().zip(counts).for_each(|(expected_count, count)| *expected_count += count);
+        counts.iter().sum()
+    };
+    send_calls(&mut cluster, 1, 0);
+    cluster.move_service(&caller, 1);
+    cluster.run_checked_rounds(1000 / BLOCK_INTERVAL_MS);
+    let held_count: u32 = (0..6).map(|_| send_calls(&mut cluster, 10, VALUE_BYTES)).sum();
+    let held_mib = (held_count * VALUE_BYTES) >> 20;
+    assert!((62..68).contains(&held_mib), "the hold has accepted {held_mib} MiB");
+    cluster.groups[2].is_down = false;
+    cluster.run_checked_rounds(400);
+    assert_eq!(callees.each_ref().map(|callee| cluster.count_runs(callee)), expected_counts);
+    assert_eq!(cluster.send_one_way_calls(&caller, &callees[0], 10, VALUE_BYTES), 10);
+}
+
+#[test]
 fn service_leaves_full_disks_with_its_waiting_invocations() {
     let (mut cluster, [store, service, _]) = start_cluster([0, 0, 1], &[0]);
     let ids = Vec::from_iter((0..200).map(|key| {
