@@ -318,7 +318,7 @@ async fn gateway_and_subscription_of_the_previous_version_lose_nothing() {
 fn gateways_without_a_connection_to_the_group_wait_for_its_pause() {
     let fleet = Fleet::start();
     let script = format!(
-        "until [ -n \"$SSC_TRIAL_DIRECTORY\" ] || [ -e may-start ]; do sleep 0.02; done\nSSC_TEST_RELEASE=1 exec '{SSC}' \"$@\""
+        "until [ -n \"$SSC_TRIAL_DIRECTORY\" ] || [ -e may-start ]; do touch \"$0.waits\"; sleep 0.02; done\nSSC_TEST_RELEASE=1 exec '{SSC}' \"$@\""
     );
     (0..4).for_each(|host| fleet.install_script(host, &script));
     let cluster = fleet.get_cluster();
@@ -328,7 +328,9 @@ fn gateways_without_a_connection_to_the_group_wait_for_its_pause() {
     let gateways = [(); 2].map(|()| Gateway::start(cluster, &[]));
     assert_eq!(gateways[0].send_request(&routes[1], "", "").status, 200);
     let upgrade = fleet.spawn_upgrade(&["--group", "0"]);
-    wait_until("all members have left their version", || fleet.count_log_lines(0, "executing") == 4);
+    // A replica waits only 1 s for its last log lines, so they may be missing.
+    let is_waiting = |host| cluster.get_path(&format!(".ssc/hosts/h{host}/ssc-v{NEXT_VERSION}.waits")).exists();
+    wait_until("all members have left their version", || (0..4).all(is_waiting));
     std::thread::scope(|scope| {
         let queries = gateways.each_ref().map(|gateway| scope.spawn(|| gateway.send_request(&routes[0], "", "")));
         std::thread::sleep(Duration::from_millis(1500));
