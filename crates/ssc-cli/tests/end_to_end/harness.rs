@@ -98,6 +98,10 @@ impl Process {
         self.0.as_mut().unwrap().try_wait().unwrap().is_some()
     }
 
+    pub fn has_failed(&mut self) -> bool {
+        self.0.as_mut().unwrap().try_wait().unwrap().is_some_and(|status| !status.success())
+    }
+
     pub fn wait_for_exit(mut self) -> Output {
         wait_until("the process exits", || self.has_exited());
         self.0.take().unwrap().wait_with_output().unwrap().into()

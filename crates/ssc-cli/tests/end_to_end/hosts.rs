@@ -125,12 +125,15 @@ fn a_replica_that_exits_is_restarted_and_all_end_with_their_supervisor() {
     let hosts = Hosts::create();
     let mut processes = Vec::from_iter((0..3).map(|host| hosts.initialize_and_start_host(host, &[], "initialized")));
     hosts.wait_until_serving(&[0, 1, 2]);
+    wait_until("the log has the process IDs", || ["0.2", "1.2"].iter().all(|id| !hosts.list_pids(2, id).is_empty()));
     kill_process(hosts.list_pids(2, "1.2")[0], Signal::KILL).unwrap();
     wait_until("the replica restarts", || hosts.list_pids(2, "1.2").len() == 2);
     assert_eq!(hosts.cluster.deploy("counter", 1, COUNTER_MODULE).call("add", json!([1])), 1);
     assert_eq!(hosts.list_pids(2, "0.2").len(), 1);
-    let log = fs::read_to_string(hosts.cluster.get_path("h2.log")).unwrap();
-    assert!(log.lines().any(|line| line.starts_with("[0.2] ") && line.contains("listens at")), "{log}");
+    wait_until("the log has a line of replica 0.2", || {
+        let log = fs::read_to_string(hosts.cluster.get_path("h2.log")).unwrap();
+        log.lines().any(|line| line.starts_with("[0.2] ") && line.contains("listens at"))
+    });
 
     // Two restarts of 1.2 take longer than one of 0.2 would.
     fs::remove_file(hosts.cluster.get_path(".ssc/hosts/h2/keys/0.2.key")).unwrap();

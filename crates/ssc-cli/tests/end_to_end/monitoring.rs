@@ -306,7 +306,9 @@ fn diverged_replica_halts_and_keeps_reporting_it() {
         cluster.get_path(".ssc/data/0.3/diverged").exists()
     });
     node.wait_for_phase("diverged");
-    assert!(node.list_log_messages().iter().any(|message| message.starts_with("execution diverged at height")));
+    wait_until("the log names the divergence", || {
+        node.list_log_messages().iter().any(|message| message.starts_with("execution diverged at height"))
+    });
     assert_eq!(node.process.stop(Signal::TERM).exit_code, Some(0));
 
     let node = MonitoredNode::start(&cluster, ".ssc/cluster.toml", "0.3");

@@ -78,9 +78,9 @@ fn a_group_is_retired_despite_crashes_in_each_phase() {
         command.args(["cluster", "shrink", "2"]).stdout(log.try_clone().unwrap()).stderr(log);
         let mut process = Process::spawn(&mut command);
         wait_until(message, || {
-            let (has_exited, mut logs) = (process.has_exited(), fs::read_dir(cluster.get_path(".ssc/logs")).unwrap());
+            let (has_failed, mut logs) = (process.has_failed(), fs::read_dir(cluster.get_path(".ssc/logs")).unwrap());
             let is_logged = logs.any(|entry| fs::read_to_string(entry.unwrap().path()).unwrap().contains(message));
-            assert!(is_logged || !has_exited, "{}", fs::read_to_string(&log_path).unwrap());
+            assert!(is_logged || !has_failed, "{}", fs::read_to_string(&log_path).unwrap());
             is_logged
         });
         replicas.restart_replicas(&victims);

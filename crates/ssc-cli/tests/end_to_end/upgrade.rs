@@ -298,7 +298,7 @@ async fn gateway_and_subscription_of_the_previous_version_lose_nothing() {
     (0..4).for_each(|host| fleet.install_release(host));
     let cluster = fleet.get_cluster();
     let (service, client, key) = (cluster.deploy("a", 0, TEST_MODULE), cluster.create_client(), cluster.load_key());
-    let gateway = Gateway::start(cluster, &[]);
+    let gateway = Gateway::start(cluster, &["--rate-limit=0"]);
     let mut subscription = open_subscription(cluster, &service, None).await;
     let mut upgrade = fleet.spawn_upgrade(&["--concurrency", "2"]);
     let (mut is_upgraded, mut index) = (false, 0u64);
