@@ -72,4 +72,4 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | A lost renewal of a worker is not repeated | Only read, and left. The client repeats it for at least 10 s, after which the next one is due with the default lease of 13 s. With a `timeout_ms` above 19,000, an outage can end a lease early, and the server then gets the call again with the same key |
 | `checkRoute` of TypeScript ignores a failure at an earlier hop, and a `Retry-After` | Only read, and left. A probe of that hop's group follows the failure, so it matters only if that group is down too. Either delays the next check by up to a quarter of the timeout. Checking every 2 s after a `Retry-After` would multiply the route requests in each outage of a cluster with one group |
 | `ssc node replace` accepts a port with a leading zero beside the same one, and the address of a member whose replacement can still be cancelled | Seen in dry runs, and left |
-| `ssc registry submit` does not repeat the check of grants | Only read |
+| `ssc registry submit` does not repeat the check of grants | Confirmed, and [fixed](bugs/caliper-3-submitted-proposal-revokes-grants.md) |

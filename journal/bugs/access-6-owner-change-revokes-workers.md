@@ -22,4 +22,4 @@
 
 **Cost.** One read per 256 services of the namespace. Without `--revoke-grants`, a removal needs one of those keys, and all groups in version 5.
 
-**Limits.** A grant that is added between the check and the update lapses. So do the grants of an owner that the inventory of a restore omits, which the restore procedure says.
+**Limits.** A grant that is added between the last check and the update lapses; [`ssc registry submit` repeats it](caliper-3-submitted-proposal-revokes-grants.md). So do the grants of an owner that the inventory of a restore omits, which the restore procedure says.

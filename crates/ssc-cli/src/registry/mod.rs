@@ -117,9 +117,11 @@ pub enum RegistryCommand {
     Submit {
         /// The proposal
         file: PathBuf,
-        /// The key file of an operator, with which a replica at its client limit accepts the connection
+        /// The key file of an operator, for the check of grants, and with which a replica at its client limit accepts the connection
         #[arg(long, value_name = "FILE")]
         operator_key: Option<PathBuf>,
+        #[command(flatten)]
+        grants: namespace::GrantOptions,
         #[command(flatten)]
         options: SubmitOptions,
     },
@@ -193,8 +195,8 @@ pub async fn run_registry_command(command: RegistryCommand, printer: Printer) ->
             printer.print_json(&json!({ "update": signed.update, "signers": signers }));
             Ok(ExitStatus::Success)
         }
-        RegistryCommand::Submit { file, operator_key, options } => {
-            options.submit_proposal(load_proposal(&file)?, operator_key, printer).await
+        RegistryCommand::Submit { file, operator_key, grants, options } => {
+            options.submit_proposal(load_proposal(&file)?, operator_key, &grants, printer).await
         }
     }
 }

@@ -14,6 +14,7 @@ use ssc_types::{
 };
 
 use super::membership::{check_new_addresses, find_group};
+use super::namespace::GrantOptions;
 use super::proposal::{describe_update, load_proposal, save_proposal, sign_update};
 use super::session::{HandoverGoal, Session};
 use crate::cluster::ClusterArguments;
@@ -33,12 +34,18 @@ impl SubmitOptions {
         &self,
         signed: SignedUpdate,
         key_path: Option<PathBuf>,
+        grants: &GrantOptions,
         printer: Printer,
     ) -> Result<ExitStatus> {
-        let session = match key_path {
-            Some(path) => Session::connect_with_key(&self.cluster, Some(load_signing_key(path)?)).await?,
-            None => Session::connect(&self.cluster).await?,
-        };
+        let admin_key =
+            key_path.map(load_signing_key).transpose()?.or_else(|| self.cluster.load_operator_key(None).ok());
+        let session = Session::connect_with_key(&self.cluster, admin_key.clone()).await?;
+        let mut history = session.client.get_history();
+        let registry = history.get_registry().clone();
+        // An update that the registry has already, or that is invalid, revokes nothing.
+        if history.add_record(RegistryRecord::Update(signed.clone()))? {
+            grants.check_changes(&session.client, &registry, &signed.update.changes, admin_key, self).await?;
+        }
         self.submit_update(session, Some(signed), Vec::new(), printer).await
     }
 

@@ -134,6 +134,26 @@ fn owner_checks_the_grants_of_a_proposal_without_an_operator_key() {
 }
 
 #[test]
+fn proposal_revokes_later_grants_only_on_request() {
+    let cluster = Cluster::start(1, 1);
+    let (name, owner) = (cluster.deploy("external", 0, MODULE).name, cluster.generate_key("owner"));
+    let proposal =
+        format!("registry set-namespace dev {owner} --propose removal.toml --operator-key .ssc/operator.key");
+    cluster.run_line(&proposal).parse_json(0);
+    cluster.run_line(&format!("service add-worker {name} cards {owner}")).parse_json(0);
+    let submit_proposal = |options: &str| cluster.run_line(&format!("registry submit removal.toml{options}"));
+    let refusal = format!("has added to {name} would lapse");
+    submit_proposal(" --key owner.key").assert_error(1, &refusal);
+    std::fs::remove_file(cluster.get_path(".ssc/operator.key")).unwrap();
+    submit_proposal("").assert_error(1, &refusal);
+    submit_proposal(" --key owner.key").assert_error(1, "the key of an operator or of an owner");
+    // A repetition only waits for the update.
+    for options in [" --revoke-grants", ""] {
+        assert_eq!(submit_proposal(options).parse_json(0)["version"], 2);
+    }
+}
+
+#[test]
 fn former_operator_key_does_not_hide_the_key_of_an_owner() {
     let cluster = Cluster::start(1, 1);
     let [operator, owner] = ["offline", "owner"].map(|name| cluster.generate_key(name));
