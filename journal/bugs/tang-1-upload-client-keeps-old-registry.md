@@ -6,8 +6,5 @@
 
 **Cause.** The client for large reports has its own registry history, and learns no record while it has no connection.
 
-**Fix.** Before each large report, it merges the history of the client that leases.
-
-**Test.** `client_of_large_reports_gets_the_registry_records_of_the_lease_client`.
-
-**Cost.** One comparison of two histories per large report.
+**Fix.** At first, it merged the history of the client that leases before each large report. That client can be idle too, so
+[caliper-5](caliper-5-idle-worker-keeps-old-members.md) replaced the merge and its test with one shared history.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
-use ssc_client::SigningKey;
+use ssc_client::{ClientSettings, SigningKey};
 use ssc_worker::{Endpoint, Worker, load_endpoints};
 
 use crate::cluster::ClusterArguments;
@@ -29,7 +29,7 @@ pub struct WorkerArguments {
 
 pub fn create_worker(endpoints: Vec<Endpoint>, cluster: &ClusterArguments, key: SigningKey) -> Result<Worker> {
     let print_warning = |message: &str| print_diagnostic(format_args!("worker: {message}"));
-    Worker::new(endpoints, key, |settings| cluster.create_client(settings), print_warning)
+    Worker::new(endpoints, key, cluster.create_client(ClientSettings::default())?, print_warning)
 }
 
 pub async fn run_worker(arguments: WorkerArguments, printer: Printer) -> Result<ExitStatus> {

@@ -57,12 +57,33 @@ impl Client {
     /// Starts the I/O threads. It does not connect yet.
     pub fn new(registry: Arc<Registry>, settings: ClientSettings) -> Result<Self, ClientError> {
         registry.validate().map_err(|error| ClientError::Internal(format!("invalid registry: {error}")))?;
-        let history = SharedHistory::new(registry.clone().into());
+        Self::with_shared_history(registry.clone(), SharedHistory::new(registry.into()), settings)
+    }
+
+    /// Returns a client with its own connections and `settings`, and without a delegation. It shares the registry history of this one,
+    /// so an idle one knows the members that the other has learned.
+    pub fn create_sibling(&self, settings: ClientSettings) -> Result<Self, ClientError> {
+        Self::with_shared_history(self.0.registry.clone(), self.0.history.clone(), settings)
+    }
+
+    fn with_shared_history(
+        registry: Arc<Registry>,
+        history: SharedHistory,
+        settings: ClientSettings,
+    ) -> Result<Self, ClientError> {
         let settings = ClientSettings { timeout: settings.timeout.min(MAX_TIMEOUT), ..settings };
         let capacity = Capacity::new(settings.max_pending_bytes);
         let health = GroupHealth::create_table();
         let workers = (0..settings.max_thread_count.clamp(1, registry.groups.len()))
-            .map(|_| WorkerHandle::spawn(history.clone(), settings.clone(), capacity.clone(), health.clone()))
+            .map(|_| {
+                WorkerHandle::spawn(
+                    registry.clone(),
+                    history.clone(),
+                    settings.clone(),
+                    capacity.clone(),
+                    health.clone(),
+                )
+            })
             .collect::<Result<_, _>>()
             .map_err(|error| ClientError::Internal(format!("cannot start an I/O thread: {error}")))?;
         let clock = clock::ClientClock::new(settings.clock_offset_ms);
@@ -84,6 +105,11 @@ impl Client {
         Ok(Self(Arc::new(shared), None, 0))
     }
 
+    /// Returns the settings with which the client was created.
+    pub fn get_settings(&self) -> &ClientSettings {
+        &self.0.settings
+    }
+
     /// Returns whether an I/O thread has failed. The operations of its groups then fail until the client is replaced.
     pub fn has_stopped(&self) -> bool {
         self.0.workers.iter().any(WorkerHandle::has_stopped)
@@ -102,7 +128,6 @@ impl Client {
     /// Adds the records of `history` that verify. Each replica gets those that it lacks before any later request.
     pub fn merge_history(&self, history: &RegistryHistory) {
         self.0.history.merge_history(history);
-        self.0.workers.iter().for_each(WorkerHandle::announce_history);
     }
 
     /// Returns the registry with which the client was created. [`Self::get_current_registry`] may have more groups.

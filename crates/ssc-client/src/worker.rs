@@ -32,24 +32,12 @@ pub(crate) enum Command {
     DropAt(Instant, oneshot::Sender<()>),
 }
 
-impl Command {
-    fn get_group(&self) -> Option<GroupId> {
-        match self {
-            Self::Submit(submission) => Some(submission.request.get_group()),
-            Self::GetStatus(replica, _) => Some(replica.group),
-            Self::DropAt(..) => None,
-        }
-    }
-}
-
 /// The commands for one thread. Each belongs to a future or a queue entry of a caller.
 #[derive(Default)]
 struct Inbox {
     commands: Vec<Command>,
     /// Whether the thread may block, so that the next command must wake it.
     needs_wake: bool,
-    /// Whether the shared history may have records that the thread lacks.
-    has_new_history: bool,
     is_closed: bool,
 }
 
@@ -70,13 +58,14 @@ pub(crate) struct WorkerHandle {
 }
 
 impl WorkerHandle {
+    /// `history` must start at `registry`.
     pub(crate) fn spawn(
+        registry: Arc<Registry>,
         history: SharedHistory,
         settings: ClientSettings,
         capacity: Capacity,
         health: HealthTable,
     ) -> Result<Self, TransportError> {
-        let registry = history.get_registry();
         let endpoint_settings = EndpointSettings { client_key: settings.admin_key.clone(), ..Default::default() };
         let endpoint = Endpoint::new(registry.clone(), None, endpoint_settings)?;
         let handle = Self { inbox: Arc::default(), waker: endpoint.get_waker(), is_saturated: Arc::default() };
@@ -84,6 +73,7 @@ impl WorkerHandle {
         let worker = Worker {
             registry,
             history,
+            merged_change_count: 0,
             health,
             next_probe_time: Instant::now(),
             admission: AdmissionQueue::new(
@@ -113,11 +103,6 @@ impl WorkerHandle {
 
     pub(crate) fn has_stopped(&self) -> bool {
         lock_inbox(&self.inbox).is_closed
-    }
-
-    /// Makes the thread read the shared history before its next command.
-    pub(crate) fn announce_history(&self) {
-        lock_inbox(&self.inbox).has_new_history = true;
     }
 
     /// Queues `commands`. If the thread has stopped, their responders are dropped.
@@ -154,6 +139,8 @@ struct Worker {
     /// The current registry of the endpoint.
     registry: Arc<Registry>,
     history: SharedHistory,
+    /// The changes of `history` that the endpoint has.
+    merged_change_count: u64,
     health: HealthTable,
     next_probe_time: Instant,
     settings: Arc<ClientSettings>,
@@ -183,16 +170,17 @@ impl Worker {
                 timeout
             })?;
             let now = Instant::now();
-            let has_new_history = {
+            {
                 let mut inbox = lock_inbox(&self.inbox);
                 if inbox.is_closed {
                     return Ok(());
                 }
                 inbox.needs_wake = false;
                 std::mem::swap(&mut inbox.commands, &mut commands);
-                std::mem::take(&mut inbox.has_new_history)
-            };
-            if has_new_history {
+            }
+            // It is read after the commands, which may name a group that only another thread has learned of.
+            let change_count = self.history.get_change_count();
+            if std::mem::replace(&mut self.merged_change_count, change_count) != change_count {
                 self.endpoint.merge_history(&self.history.get_history());
             }
             while let Some(event) = self.endpoint.poll_event() {
@@ -267,11 +255,6 @@ impl Worker {
     }
 
     fn handle_command(&mut self, now: Instant, command: Command) {
-        // Another thread may have learned of the group.
-        if command.get_group().is_some_and(|group| self.registry.get_group(group).is_none()) {
-            self.endpoint.merge_history(&self.history.get_history());
-            self.follow_registry(now);
-        }
         match command {
             Command::DropAt(time, responder) => self.sleepers.push((time, responder)),
             Command::Submit(submission) => self.admission.push_submission(submission),

@@ -27,6 +27,7 @@ use ssc_types::Registry;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectReader;
@@ -59,16 +60,22 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// this. So aborted requests leave the other connections to the open ones.
 const HALF_CLOSED_DIVISOR: u32 = 4;
 
+/// The delay between two fetches of the registry. An open connection brings new records at once, so it bounds only how long a
+/// restarted member stays unconnected.
+const REGISTRY_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
 /// A gateway that is listening.
 pub struct Gateway {
     listener: TcpListener,
     address: SocketAddr,
     tls_acceptor: Option<TlsAcceptor>,
     context: Arc<Context>,
+    /// It follows the members while no request arrives. It has its own connections, because an overdue status closes one.
+    registry_client: Client,
 }
 
 impl Gateway {
-    /// Opens the listener. The gateway connects to a group when it first gets a request for it.
+    /// Opens the listener. The connections for the requests to a group open with the first of them.
     pub async fn bind(registry: Arc<Registry>, mut settings: GatewaySettings) -> Result<Self, GatewayError> {
         settings.allowed_origins.normalize_origins()?;
         settings.trusted_proxies.iter_mut().for_each(|address| *address = address.to_canonical());
@@ -80,7 +87,9 @@ impl Gateway {
         // With fail_fast the backlog of an unavailable group waits in the clients, which get 503.
         let client_settings = ClientSettings { timeout: settings.timeout, fail_fast: true, ..Default::default() };
         let context = Arc::new(Context::new(Client::new(registry, client_settings)?, settings));
-        Ok(Self { listener, address, tls_acceptor, context })
+        let registry_client =
+            context.client.create_sibling(ClientSettings { max_thread_count: 1, ..Default::default() })?;
+        Ok(Self { listener, address, tls_acceptor, context, registry_client })
     }
 
     /// Adds the records of `history` that verify, so that the gateway starts with the current addresses.
@@ -98,8 +107,9 @@ impl Gateway {
         self.context.metrics.clone()
     }
 
-    /// Accepts connections until the future is dropped.
+    /// Accepts connections and follows the registry until the future is dropped.
     pub async fn serve_connections(self) -> Infallible {
+        let _registry_task = JoinSet::from_iter([poll_registry(self.registry_client)]);
         let router = build_router(self.context.clone());
         let settings = &self.context.settings;
         let capacity = Arc::new(Semaphore::new(settings.max_connection_count));
@@ -151,6 +161,13 @@ impl Gateway {
             };
             tokio::spawn(connection.serve_stream(stream, self.tls_acceptor.clone()));
         }
+    }
+}
+
+async fn poll_registry(client: Client) {
+    loop {
+        client.fetch_registry().await;
+        sleep(REGISTRY_POLL_INTERVAL).await;
     }
 }
 
@@ -382,6 +399,7 @@ mod tests {
     use tokio::net::TcpSocket;
 
     use super::*;
+    use crate::service_http::fixture::mock;
 
     #[tokio::test]
     async fn socket_is_writable_again_after_the_client_has_read_little() {
@@ -421,6 +439,20 @@ mod tests {
             result = timeout(Duration::from_secs(10), client.read_u8()) => {
                 result.expect("a new client gets neither an answer nor a refusal").unwrap();
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn gateway_without_requests_learns_registry_records_also_after_a_disconnection() {
+        let (registry, groups) = mock::start_cluster(&[1], Duration::from_millis(1));
+        let settings = GatewaySettings { address: ([127, 0, 0, 1], 0).into(), ..Default::default() };
+        let gateway = Gateway::bind(registry.into(), settings).await.unwrap();
+        let client = gateway.context.client.clone();
+        tokio::spawn(gateway.serve_connections());
+        for version in 2..=3 {
+            groups[0].lock_script().disconnect_clients_and_update_registry();
+            let is_version_known = || client.get_current_registry().version == version;
+            mock::wait_until("the gateway has the update", is_version_known).await;
         }
     }
 

@@ -6,7 +6,7 @@ mod chunk_capacity;
 mod chunks;
 mod conditions;
 #[cfg(test)]
-mod fixture;
+pub(crate) mod fixture;
 mod header_filter;
 mod retry_budget;
 mod target;

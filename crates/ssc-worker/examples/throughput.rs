@@ -56,16 +56,14 @@ async fn main() -> Result<()> {
 
     let registry = Arc::new(load_registry(directory.join("cluster.toml"))?);
     let key = load_signing_key(directory.join("developer.key"))?;
-    let create_client =
-        |settings| Ok(Client::new(registry.clone(), ClientSettings { max_thread_count: 1, ..settings })?);
-    let (client, service) =
-        (create_client(ClientSettings::default())?, format!("dev/throughput/{}", rand::random::<u32>()));
+    let create_client = || Client::new(registry.clone(), ClientSettings { max_thread_count: 1, ..Default::default() });
+    let (client, service) = (create_client()?, format!("dev/throughput/{}", rand::random::<u32>()));
     client.deploy(&key, service.parse()?, std::fs::read(module)?.into(), encode_cbor(&())?).await?.get_reply()?;
     let config_file = tempfile::NamedTempFile::new()?;
     let config = format!("url = 'http://{address}'\nservices = ['{service}']\nmax_concurrency = {worker_concurrency}");
     std::fs::write(&config_file, format!("[endpoints.echo]\n{config}"))?;
     let worker =
-        Worker::new(load_endpoints(config_file.path())?, key.clone(), create_client, |line| eprintln!("{line}"))?;
+        Worker::new(load_endpoints(config_file.path())?, key.clone(), create_client()?, |line| eprintln!("{line}"))?;
     let worker_runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     std::thread::spawn(move || worker_runtime.block_on(worker.serve_calls(std::future::pending())));
 

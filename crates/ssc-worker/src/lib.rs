@@ -28,23 +28,23 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// `create_client` connects to the cluster with the given settings. `print_warning` gets at most two lines per service,
-    /// endpoint and 10 s.
+    /// `client` leases the calls, and its siblings take its settings. `print_warning` gets at most two lines per service, endpoint and 10 s.
     pub fn new(
         endpoints: Vec<Endpoint>,
         key: SigningKey,
-        create_client: impl Fn(ClientSettings) -> Result<Client>,
+        client: Client,
         print_warning: impl Fn(&str) + Send + Sync + 'static,
     ) -> Result<Self> {
         // A client takes a pending request for a sign of a slow replica, so the waits have their own.
         let min_attempt_timeout = WAIT_DURATION + Duration::from_secs(1);
+        let settings = client.get_settings();
         let connection = Connection {
-            client: create_client(ClientSettings::default())?,
-            waiting_client: create_client(ClientSettings { min_attempt_timeout, ..ClientSettings::default() })?,
+            waiting_client: client.create_sibling(ClientSettings { min_attempt_timeout, ..settings.clone() })?,
             upload_clients: MIN_UPLOAD_BYTES
                 .iter()
-                .map(|_| create_client(ClientSettings::default()))
-                .collect::<Result<_>>()?,
+                .map(|_| client.create_sibling(settings.clone()))
+                .collect::<Result<_, _>>()?,
+            client,
             key,
             metrics: WorkerMetrics::new(),
             print_warning: Box::new(print_warning),

@@ -26,7 +26,7 @@ const MAX_HELD_LEASE_COUNT: u32 = 3;
 /// The smallest report of each upload client. A report waits behind those of other services only if they have at most four times its size.
 pub const MIN_UPLOAD_BYTES: [usize; 4] = [MIN_PACED_REQUEST_BYTES, 32 << 10, 128 << 10, 512 << 10];
 
-/// What all queues of a worker share.
+/// What all queues of a worker share. The clients are siblings, because only `waiting_client` is never idle.
 pub struct Connection {
     pub client: Client,
     pub waiting_client: Client,
@@ -39,12 +39,8 @@ pub struct Connection {
 
 impl Connection {
     fn select_report_client(&self, report_bytes: usize) -> &Client {
-        let Some(index) = MIN_UPLOAD_BYTES.iter().rposition(|min_bytes| report_bytes >= *min_bytes) else {
-            return &self.client;
-        };
-        // An idle client learns no registry record, so all members that it knows may have been replaced.
-        self.upload_clients[index].merge_history(&self.client.get_history());
-        &self.upload_clients[index]
+        let index = MIN_UPLOAD_BYTES.iter().rposition(|min_bytes| report_bytes >= *min_bytes);
+        index.map_or(&self.client, |index| &self.upload_clients[index])
     }
 }
 

@@ -4,23 +4,23 @@
 #[path = "../../ssc-client/tests/mock/mod.rs"]
 mod mock;
 
-use std::cell::RefCell;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
-use mock::{Behaviour, start_cluster};
+use mock::{Behaviour, start_cluster, wait_until};
 use ssc_client::{Client, SigningKey, encode_cbor};
 use ssc_sdk::HttpRequest;
 use ssc_sdk::codec::{self, Destination};
+use ssc_transport::ConnectionId;
 use ssc_types::{
-    Action, Attempt, AttemptResult, CallOutcome, ExternalCallId, LeasedCall, Operators, Registry, RegistryChange,
-    RegistryRecord, RegistryUpdate, Request, RequestOutcome, SignedUpdate, WorkerCommand,
+    Action, Attempt, AttemptResult, CallOutcome, ExternalCallId, LeasedCall, Registry, Request, RequestOutcome,
+    WorkerCommand,
 };
 use ssc_worker::{Worker, WorkerMetrics, load_endpoints};
 
 /// A report holds two responses of this size.
 const LARGE_RESPONSE_BYTES: usize = 500_000;
 const CALL_COUNT: u8 = 6;
-const CLIENT_COUNT: usize = 6;
 /// The duration of a lease with the default timeout.
 const LEASE_MS: u32 = 13_000;
 
@@ -48,36 +48,19 @@ fn accept_reports(group: &mock::MockGroup) {
     group.lock_script().resumes_stalled_requests = true;
 }
 
-async fn wait_until(description: &str, is_done: impl Fn() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while !is_done() {
-        assert!(Instant::now() < deadline, "expected within 60 s: {description}");
-        tokio::time::sleep(Duration::from_millis(5)).await;
-    }
-}
-
-/// Starts a worker whose clients take `registries` in turn. Returns its metrics and clients once it has `call_count` responses.
-async fn start_worker(registries: &[Registry], response_bytes: usize, call_count: u8) -> (WorkerMetrics, Vec<Client>) {
+/// Starts a worker for the server `router`, with the further settings `config` of its endpoint. Returns its metrics and its lease client.
+async fn start_worker(registry: Registry, router: axum::Router, config: &str) -> (WorkerMetrics, Client) {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (directory, address) = (tempfile::tempdir().unwrap(), listener.local_addr().unwrap());
-    tokio::spawn(
-        axum::serve(listener, axum::Router::new().fallback(async move || vec![0_u8; response_bytes])).into_future(),
-    );
+    tokio::spawn(axum::serve(listener, router).into_future());
     let path = directory.path().join("worker.toml");
-    std::fs::write(&path, format!("[endpoints.cards]\nurl = 'http://{address}'\nservices = ['dev/shop']")).unwrap();
-    let clients = RefCell::new(Vec::new());
-    let create_client = |settings| {
-        let registry = &registries[clients.borrow().len() % registries.len()];
-        let client = Client::new(registry.clone().into(), settings)?;
-        clients.borrow_mut().push(client.clone());
-        Ok(client)
-    };
-    let worker = Worker::new(load_endpoints(&path).unwrap(), SigningKey::generate(), create_client, |_| {}).unwrap();
+    std::fs::write(&path, format!("[endpoints.cards]\nurl = 'http://{address}'\nservices = ['dev/shop']\n{config}"))
+        .unwrap();
+    let client = Client::new(registry.into(), Default::default()).unwrap();
+    let worker = Worker::new(load_endpoints(&path).unwrap(), SigningKey::generate(), client.clone(), |_| {}).unwrap();
     let metrics = worker.get_metrics();
     tokio::spawn(worker.serve_calls(std::future::pending()));
-    wait_until("all responses", || metrics.encode_text().contains(&format!("result=\"response\"}} {call_count}\n")))
-        .await;
-    (metrics, clients.into_inner())
+    (metrics, client)
 }
 
 /// Returns the reported attempts of calls with `remaining_ms`, if the first report takes `report_delay` after the last response.
@@ -85,7 +68,10 @@ async fn collect_reported_attempts(remaining_ms: u64, report_delay: Duration) ->
     let (registry, groups) = start_cluster(&[1], Duration::from_millis(1));
     groups[0].lock_script().behaviours.fill(Behaviour::Stall);
     groups[0].lock_script().next_behaviours.push(grant_leases(remaining_ms, CALL_COUNT));
-    let metrics = start_worker(&[registry], LARGE_RESPONSE_BYTES, CALL_COUNT).await.0;
+    let router = axum::Router::new().fallback(async || vec![0_u8; LARGE_RESPONSE_BYTES]);
+    let metrics = start_worker(registry, router, "").await.0;
+    wait_until("all responses", || metrics.encode_text().contains(&format!("result=\"response\"}} {CALL_COUNT}\n")))
+        .await;
     tokio::time::sleep(report_delay).await;
     accept_reports(&groups[0]);
     wait_until("all reports", || metrics.encode_text().contains("leased_calls{endpoint=\"cards\"} 0\n")).await;
@@ -121,58 +107,57 @@ async fn responses_that_wait_for_a_report_keep_their_leases() {
     assert!(is_renewal, "the lease of the last response was not renewed");
 }
 
-/// Returns the index of the client that reports a response of `response_bytes`. Each client has a cluster of its own, and the first leases.
-async fn find_reporting_client(response_bytes: usize) -> usize {
-    let (registries, clusters): (Vec<_>, Vec<_>) =
-        (0..CLIENT_COUNT).map(|_| start_cluster(&[1], Duration::from_millis(1))).unzip();
-    clusters.iter().for_each(|groups| groups[0].lock_script().behaviours.fill(Behaviour::Stall));
-    clusters[0][0].lock_script().next_behaviours.push(grant_leases(600_000, 1));
-    start_worker(&registries, response_bytes, 1).await;
-    let has_report = |groups: &Vec<mock::MockGroup>| {
-        groups[0]
-            .lock_script()
-            .attempts
-            .iter()
-            .flatten()
-            .any(|(_, request)| matches!(get_command(request), Some(WorkerCommand::Report(_))))
+/// Returns the connection of the first lease, and those of the reports of one response of each of `response_sizes`.
+async fn collect_connections(response_sizes: &[usize]) -> (ConnectionId, Vec<ConnectionId>) {
+    let (registry, groups) = start_cluster(&[1], Duration::from_millis(1));
+    accept_reports(&groups[0]);
+    groups[0].lock_script().next_behaviours.push(grant_leases(600_000, response_sizes.len() as u8));
+    // The server sends one response for each size in the channel, so that each report has one.
+    let (size_sender, size_receiver) = tokio::sync::mpsc::unbounded_channel();
+    let size_receiver = Arc::new(tokio::sync::Mutex::new(size_receiver));
+    let handle_request = async move || vec![0_u8; size_receiver.lock().await.recv().await.unwrap_or(0)];
+    start_worker(registry, axum::Router::new().fallback(handle_request), "timeout_ms = 50000").await;
+    let list_report_connections = || {
+        let (script, mut connections) = (groups[0].lock_script(), std::collections::BTreeMap::new());
+        for ((_, request), connection) in script.attempts.iter().flatten().zip(&script.attempt_connections) {
+            if let Some(WorkerCommand::Report(attempts)) = get_command(request) {
+                connections.entry(attempts[0].id).or_insert(*connection);
+            }
+        }
+        Vec::from_iter(connections.into_values())
     };
-    wait_until("a report", || clusters.iter().any(has_report)).await;
-    clusters.iter().position(has_report).unwrap()
+    for (index, size) in response_sizes.iter().enumerate() {
+        size_sender.send(*size).unwrap();
+        wait_until("a report", || list_report_connections().len() > index).await;
+    }
+    let lease_connection = groups[0].lock_script().attempt_connections[0];
+    (lease_connection, list_report_connections())
 }
 
 #[tokio::test]
 async fn large_reports_do_not_use_the_connections_of_leases() {
-    assert_ne!(find_reporting_client(LARGE_RESPONSE_BYTES).await, 0);
+    let (lease_connection, report_connections) = collect_connections(&[LARGE_RESPONSE_BYTES]).await;
+    assert_ne!(report_connections[0], lease_connection);
 }
 
 #[tokio::test]
 async fn medium_reports_do_not_wait_behind_large_ones() {
     // Each size exceeds four times the previous one.
-    let mut sizes_by_client = std::collections::BTreeMap::new();
-    for size in [2000, 9000, 40_000, 170_000] {
-        let other_size = sizes_by_client.insert(find_reporting_client(size).await, size);
-        assert_eq!(other_size, None, "responses of {size} bytes share the connections of much smaller ones");
-    }
+    let connections = collect_connections(&[2000, 9000, 40_000, 170_000]).await.1;
+    let connection_count = std::collections::HashSet::<_>::from_iter(&connections).len();
+    assert_eq!(connection_count, 4, "responses share the connections of much smaller ones: {connections:?}");
 }
 
 #[tokio::test]
-async fn client_of_large_reports_gets_the_registry_records_of_the_lease_client() {
-    let ((mut registry, groups), key) = (start_cluster(&[1], Duration::from_millis(1)), SigningKey::generate());
-    // The mock group lacks this operator, so it passes no update on.
-    registry.operators = Operators::new([key.get_public_key()]);
-    groups[0].lock_script().behaviours.fill(Behaviour::Stall);
-    groups[0].lock_script().next_behaviours.push(grant_leases(600_000, CALL_COUNT));
-    let clients = start_worker(std::slice::from_ref(&registry), LARGE_RESPONSE_BYTES, CALL_COUNT).await.1;
-    // At least one report holds two responses, so it has the largest size class.
-    let (lease_client, upload_client) = (&clients[0], &clients[CLIENT_COUNT - 1]);
-
-    let changes = vec![RegistryChange::SetMonitors { keys: vec![SigningKey::generate().get_public_key()] }];
-    let update =
-        RegistryUpdate { cluster: registry.cluster, version: 2, parent_digest: registry.update_digest, changes };
-    let signatures = [(key.get_public_key(), key.sign(&update.build_statement()))].into();
-    let mut history = lease_client.get_history();
-    history.add_record(RegistryRecord::Update(SignedUpdate { update, signatures })).unwrap();
-    lease_client.merge_history(&history);
-    accept_reports(&groups[0]);
-    wait_until("version 2 at the upload client", || upload_client.get_current_registry().version == 2).await;
+async fn lease_client_gets_the_registry_records_of_the_waiting_client() {
+    let (registry, groups) = start_cluster(&[1], Duration::from_millis(1));
+    groups[0].lock_script().behaviours.fill(Behaviour::Select(|request| match get_command(request) {
+        Some(WorkerCommand::WaitForCalls(_)) => certify_reply(&false),
+        _ => grant_leases(0, 0),
+    }));
+    let lease_client = start_worker(registry, axum::Router::new(), "").await.1;
+    let is_wait = |(_, request): &(_, Request)| matches!(get_command(request), Some(WorkerCommand::WaitForCalls(_)));
+    wait_until("a wait for calls", || groups[0].lock_script().attempts.iter().flatten().any(is_wait)).await;
+    groups[0].lock_script().disconnect_clients_and_update_registry();
+    wait_until("version 2 at the lease client", || lease_client.get_current_registry().version == 2).await;
 }

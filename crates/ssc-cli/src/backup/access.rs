@@ -26,7 +26,7 @@ impl ClientAccess {
     pub async fn connect(cluster: &ClusterArguments, key: &SigningKey) -> Result<Self> {
         let public_client = Session::connect_with_key(cluster, Some(key.clone())).await?.client;
         let settings = ClientSettings { admin_key: Some(key.clone()), ..ClientSettings::default() };
-        let backup_client = Client::new(cluster.load_history()?.0, settings)?;
+        let backup_client = public_client.create_sibling(settings)?;
         Ok(Self { public_client, backup_client, start_time: Instant::now() })
     }
 }
@@ -44,7 +44,6 @@ impl ClusterAccess for ClientAccess {
     }
 
     fn get_history(&self) -> RegistryHistory {
-        self.backup_client.merge_history(&self.public_client.get_history());
         self.backup_client.get_history()
     }
 

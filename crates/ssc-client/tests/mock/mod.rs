@@ -1,10 +1,11 @@
 //! A mock group on real sockets. Each member has a scripted behaviour, and every method echoes its argument.
 
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use ssc_crypto::{MerkleTree, SigningKey, deal_cluster};
+use ssc_crypto::{MerkleTree, RegistryHistory, SigningKey, deal_cluster};
 use ssc_transport::{ConnectionId, Endpoint, EndpointSettings, EventKind, Priority};
 use ssc_types::*;
 
@@ -43,6 +44,39 @@ pub struct Script {
     pub attempts: Option<Vec<(usize, Request)>>,
     /// If set, the requests that have stalled get the current behaviours of their members. That clears it.
     pub resumes_stalled_requests: bool,
+    /// The connection of each entry of `attempts`.
+    pub attempt_connections: Vec<ConnectionId>,
+    /// The records that the members have received, or get before they read their next request.
+    pub history: RegistryHistory,
+    /// The member and the ID of each connection that has sent a message.
+    connections: HashSet<(usize, ConnectionId)>,
+    /// These are closed before the members get new records of `history`.
+    closing_connections: Vec<(usize, ConnectionId)>,
+}
+
+#[allow(dead_code, reason = "only the tests of registry records use it")]
+impl Script {
+    /// Adds an update to the registry of this group. A client learns of it only on a new connection.
+    pub fn disconnect_clients_and_update_registry(&mut self) {
+        self.closing_connections.extend(self.connections.drain());
+        let changes = vec![RegistryChange::SetMonitors { keys: vec![SigningKey::generate().get_public_key()] }];
+        let (update, key) = (RegistryUpdate::new(self.history.get_registry(), changes), build_operator_key());
+        let signatures = [(key.get_public_key(), key.sign(&update.build_statement()))].into();
+        self.history.add_record(RegistryRecord::Update(SignedUpdate { update, signatures })).unwrap();
+    }
+}
+
+fn build_operator_key() -> SigningKey {
+    SigningKey::from_seed([1; 32])
+}
+
+#[allow(dead_code, reason = "not all tests poll")]
+pub async fn wait_until(description: &str, is_done: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !is_done() {
+        assert!(Instant::now() < deadline, "expected within 60 s: {description}");
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
 }
 
 pub struct MockGroup {
@@ -65,6 +99,7 @@ impl Drop for MockGroup {
 /// Starts one thread per group, which certifies a block every `block_interval` with the requests of the previous one.
 pub fn start_cluster(group_sizes: &[usize], block_interval: Duration) -> (Registry, Vec<MockGroup>) {
     let (mut registry, keys) = deal_cluster(group_sizes, |_| String::new(), rand::random());
+    registry.operators = Operators::new([build_operator_key().get_public_key()]);
     let dealt_registry = Arc::new(registry.clone());
     let mut groups = Vec::new();
     for ((id, group), keys) in (0..).map(GroupId).zip(&mut registry.groups).zip(&keys) {
@@ -82,6 +117,10 @@ pub fn start_cluster(group_sizes: &[usize], block_interval: Duration) -> (Regist
             next_behaviours: Vec::new(),
             attempts: Some(Vec::new()),
             resumes_stalled_requests: false,
+            attempt_connections: Vec::new(),
+            history: dealt_registry.clone().into(),
+            connections: HashSet::new(),
+            closing_connections: Vec::new(),
         };
         let handle = MockGroup { script: Arc::new(script.into()), is_stopping: Arc::default() };
         let (script, is_stopping) = (handle.script.clone(), handle.is_stopping.clone());
@@ -167,10 +206,13 @@ impl Server {
             let message = ServerMessage::LeasesEnded("dev/other".parse().unwrap());
             self.endpoints[*member].send(*connection, codec::encode(&message), Priority::Bulk);
         }
+        script.closing_connections.drain(..).for_each(|(member, connection)| self.endpoints[member].close(connection));
         for member in 0..self.endpoints.len() {
+            self.endpoints[member].merge_history(&script.history);
             self.endpoints[member].wait(Some(Duration::ZERO)).unwrap();
             while let Some(event) = self.endpoints[member].poll_event() {
                 let EventKind::Message(message) = event.kind else { continue };
+                script.connections.insert((member, event.connection));
                 let message = codec::decode(&message).unwrap();
                 if matches!(message, ClientMessage::GetStatus) {
                     let status = build_status(ReplicaId { group: self.scope.group, member: member as MemberIndex });
@@ -185,9 +227,13 @@ impl Server {
                         script.behaviours[member] = Behaviour::Stall;
                     }
                     self.handle_request((member, event.connection), tag, &request, behaviour);
-                    script.attempts.iter_mut().for_each(|attempts| attempts.push((member, request.clone())));
+                    if let Some(attempts) = &mut script.attempts {
+                        attempts.push((member, request.clone()));
+                        script.attempt_connections.push(event.connection);
+                    }
                 }
             }
+            script.history.merge(self.endpoints[member].get_history());
             self.endpoints[member].flush();
         }
     }

@@ -2,7 +2,7 @@
 
 #[allow(dead_code, reason = "the tests of the client use the other behaviours")]
 #[path = "../../../ssc-client/tests/mock/mod.rs"]
-mod mock;
+pub(crate) mod mock;
 
 use std::time::Duration;
 
