@@ -4,7 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, Write};
-use std::net::TcpListener;
+use std::net::SocketAddr;
 use std::process::Command;
 
 use crate::harness::{COUNTER_MODULE, Cluster, Output, Process, ROOT, SSC, build_command, wait_until};
@@ -86,8 +86,8 @@ fn a_planted_command_that_parses_and_cannot_succeed_fails() {
 #[test]
 fn the_documented_deployment_serves_and_its_log_replays() {
     let host = Cluster::prepare();
-    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let [coordinator, replica] = listeners.map(|listener| listener.local_addr().unwrap());
+    let (_reservation, ports) = ssc_node::PortReservation::allocate_ports(0, 2).unwrap();
+    let [coordinator, replica] = [0, 1].map(|index| SocketAddr::from(([127, 0, 0, 1], ports[index])));
     let text = (read_page("docs/deployment.md") + &read_page("docs/operations.md"))
         .replace(" /", &format!(" {}", host.get_path("").display()))
         .replace("admin.example.net:7399", &coordinator.to_string())
