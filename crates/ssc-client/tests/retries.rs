@@ -512,8 +512,8 @@ async fn module_is_uploaded_again_if_its_service_moves_before_the_deployment() {
         let client = Client::new(registry.clone().into(), build_settings()).unwrap();
         let old_group = registry.route_service(&service);
         let route = Route { group: GroupId(1 - old_group.0), range: HashRange::ALL };
-        // After this answer, the client sends no probe of the route.
-        client.query(None, build_echo(1)).await.unwrap();
+        // After this answer, the client sends no probe of the route. A slow `Client::query` would start one itself.
+        client.submit(client.prepare_request(None, old_group, Action::Query(build_echo(1)))).await.unwrap();
         let mut old_outcomes = vec![no_such_module.clone(), build_reply(Bytes::new()), RequestOutcome::Moved(route)];
         old_outcomes.splice(2..2, vec![RequestOutcome::Expired; expiry_count]);
         let mut new_outcomes = vec![no_such_module.clone(); if is_rollout { 2 } else { 1 }];
