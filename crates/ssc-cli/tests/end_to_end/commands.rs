@@ -22,7 +22,8 @@ fn demo_loses_nothing_and_leaves_no_files() {
 #[test]
 fn dev_takes_a_directory_and_a_port_that_other_commands_find() {
     let cluster = Cluster::prepare();
-    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port().to_string();
+    let (_reservation, ports) = ssc_node::PortReservation::allocate_ports(0, 1).unwrap();
+    let port = ports[0].to_string();
     let options = ["dev", "--groups=1", "--replicas=1", "--data-dir", "a b/c", "--base-port", &port];
     let mut process = Process::spawn(cluster.build_command().args(options));
     assert!(process.take_stdout().lines().next().unwrap().unwrap().starts_with("ready"));
