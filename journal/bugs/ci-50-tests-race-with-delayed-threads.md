@@ -43,8 +43,9 @@ Found by reading, without a failure:
 - The events page gave `curl` 2 s. It now reads three lines.
 - The script of suspects-7 used a port beyond its ten.
 
-**Strictness.** The changed tests of the client, the gateway and the worker failed on 9 planted faults: no hold of `Replayed`, a silent member that counts as live, unlimited delays of hops, one
-deadline for all hops, no learned route, no failed group, group 0 first, no renewal, and renewals beyond half of the time. The other changed tests got no planted fault.
+**Strictness.** Tests of the client, the gateway and the worker failed on 9 planted faults: no hold of `Replayed`, a silent member that counts as live, unlimited delays of hops, one
+deadline for all hops, no learned route, no failed group, group 0 first, no renewal, and renewals beyond half of the time. That of the slow block did so before it got a group per round.
+The end-to-end tests, `module_is_uploaded_again_…` and `subscription_uses_the_learned_route_…` got no planted fault.
 
 **Wrong guess.** The first replacement of the slow-block test covered only its margin, and failed 9 of 190 runs. Its new message showed the late copy.
 
