@@ -16,3 +16,11 @@ the second profile, single live tests took up to 2.7 times as long as with optim
 the longest remaining unit, with 174 s. It stays optimized, because the old releases let requests expire while they compile a module.
 
 The binaries are cached by commit in the user's cache directory, so a clean checkout does not build them again.
+
+## Optimized again
+
+The cheap profile was a mistake. The released commands give up on a replica that is silent for 2 or 5 s, which assumes an optimized one. Four runs of CI
+failed in a migration test; [this](bugs/busy-status-command-finds-no-replica.md) is the last.
+
+All four releases now have optimization level 2, without LTO, because rustc 1.95 can crash in thin LTO. That takes 62 minutes of CPU time, once per user. The cache
+has another directory, so that no earlier binary is used. The 29 migration tests then passed 4 of 4 times, at load averages of up to 170 on 32 cores.
