@@ -51,3 +51,6 @@ The end-to-end tests, `module_is_uploaded_again_…` and `subscription_uses_the_
 
 **Unchanged.** `kills_at_the_handover_and_in_the_next_binary_fail_no_request` got 11 refusals in 1 of 3 runs with paused processes. It kills one member of four itself,
 so a pause of a second one takes the quorum.
+
+`upgrade_cancels_a_move_whose_destination_is_down` never failed, but took 160 to 400 s instead of 20 s in 4 of 14 runs, and two more were stopped after 170 and 290 s. By reading: if the destination has acknowledged
+all parts before its kill, the move at 1 KiB/s counts as stalled only after its next part. The command waits for 600 s.
