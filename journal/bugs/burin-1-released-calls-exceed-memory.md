@@ -12,5 +12,4 @@
 
 **Cost.** The callees of a hold get `NoCredit` once the held calls have 128 MiB, or 64 MiB if the hold is older than 1 s. Disks of 4 GiB already had these bounds.
 
-**What remains** (read, not run). The bound is checked at the start of each block, so the calls of one block can exceed it. It applies to the calls of this group: those that other groups send to an arriving service are bounded
-only by their windows.
+The calls that other groups send to arriving services have [their own bound](lead-arrival-releases-all-calls.md).

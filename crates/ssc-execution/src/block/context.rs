@@ -61,6 +61,8 @@ pub struct BlockOutput {
     pub sent_signals: std::collections::BTreeSet<ssc_types::Bytes>,
     /// The services whose handoff waits for their draws. This block assigns them no further coin.
     pub leaving_service_ids: std::collections::BTreeSet<u64>,
+    /// The size of the held calls that this block has released.
+    pub released_call_bytes: u64,
     /// The slots of the invocations that a completion or a resumption of this block may have loaded.
     pub loaded_slot_count: u64,
     /// The least read fuel of the running phase.

@@ -11,7 +11,9 @@
 //! repeated fence of a refresh has a *probe*, which no hold stops. It is answered only after [`MAX_HOP_COUNT`] hops.
 
 use serde::{Deserialize, Serialize};
-use ssc_types::{CallOutcome, GroupId, HashRanges, MethodName, ServiceName, StateError, StateWrite, Timestamp};
+use ssc_types::{
+    CallOutcome, GroupId, HashRange, HashRanges, MethodName, ServiceName, StateError, StateWrite, Timestamp,
+};
 
 use super::messages::{MoveMessage, send_move_message};
 use super::routes::{MAX_HOP_COUNT, RoutedCall, dispatch_routed_call, route_call, set_routes};
@@ -29,6 +31,9 @@ const MAX_FENCE_INTERVAL_MS: u64 = 60_000;
 const OVERDUE_HOLD_AGE_MS: u64 = 1_000;
 /// The first `hop_count` of a probe, which tells it from a fence.
 const PROBE_HOP_OFFSET: u32 = 2 * MAX_HOP_COUNT;
+/// The answers of one block release this fraction of `group_credit_bytes`, or the calls of one callee. The block keeps about three
+/// copies of them in memory.
+const RELEASE_BUDGET_DIVISOR: u64 = 8;
 
 /// Why calls are held.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -345,16 +350,67 @@ fn answer_fence(context: &mut BlockContext, fence: Fence) -> Result<(), StateErr
     Ok(())
 }
 
-pub(super) fn handle_fence_answer(context: &mut BlockContext, host: GroupId, fence: Fence) -> Result<(), StateError> {
+/// Releases the callees of `fence` whose held calls fit the open block, and repeats the fence for the others.
+pub(super) fn handle_fence_answer(
+    context: &mut BlockContext,
+    host: GroupId,
+    mut fence: Fence,
+) -> Result<(), StateError> {
     let is_expected = fence.owner == context.group
         && context.state.moves.holds.get(&fence.hold_id).is_some_and(|hold| hold.get_callers() == fence.callers)
         && (host == context.group || may_speak_for(context, host, fence.callees.get_ranges()));
     if !is_expected {
         return Ok(());
     }
+    let hold = &context.state.moves.holds[&fence.hold_id];
+    let peer = hold.peer;
+    fence.callees = fence.callees.compute_intersection(&hold.callees);
+    if let Some(first) = find_excess_callee(context, &fence.callees)? {
+        let callees = fence.callees.take_intersection(&HashRange { first, last: u64::MAX }.into());
+        send_move_message(context, peer, &MoveMessage::Fence(Fence { hop_count: 0, ..fence.with_callees(callees) }));
+    }
     // The group that answers a probe is no host.
     let host = (fence.hop_count < PROBE_HOP_OFFSET).then_some(host);
     release_hold(context, fence.hold_id, host, &fence.callees)
+}
+
+/// Returns the lowest hash among `callees` whose held calls exceed the release budget of the open block. The first callee of a
+/// block always fits, so each round trip of a fence makes progress.
+fn find_excess_callee(context: &BlockContext, callees: &HashRanges) -> Result<Option<u64>, StateError> {
+    let budget_bytes = context.limits.group_credit_bytes / RELEASE_BUDGET_DIVISOR;
+    let mut bytes = context.output.released_call_bytes;
+    if bytes + context.state.moves.held_bytes <= budget_bytes {
+        return Ok(None);
+    }
+    let (mut first_hash, mut excess_hash) = (None, None);
+    scan_held_calls(context, callees, |key, routed| {
+        let hash = read_key_number(key, 0);
+        let is_first = context.output.released_call_bytes == 0 && *first_hash.get_or_insert(hash) == hash;
+        bytes += routed.measure_size();
+        excess_hash = (bytes > budget_bytes && !is_first).then_some(hash);
+        excess_hash.is_none()
+    })?;
+    Ok(excess_hash)
+}
+
+/// Calls `visit_call` with each held call to `callees` and its key, in the order of the keys, until it returns `false`.
+fn scan_held_calls(
+    context: &BlockContext,
+    callees: &HashRanges,
+    mut visit_call: impl FnMut(&[u8], RoutedCall) -> bool,
+) -> Result<(), StateError> {
+    let mut should_continue = true;
+    for range in callees.get_ranges() {
+        let end = build_prefix_end(&Table::HeldCall.build_key(&[range.last]));
+        scan_records(context.tree, &Table::HeldCall.build_key(&[range.first]), &end, |key, value| {
+            should_continue = visit_call(key, decode_record(key, value)?);
+            Ok(should_continue)
+        })?;
+        if !should_continue {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Ends the refreshes of `names`, whose routes a rollback has made cyclic and now lead to `host`. Such a refresh holds its own fence.
@@ -394,16 +450,14 @@ fn release_hold(
 /// If `is_cyclic`, the calls of other groups have reached the hop limit, because the next group would hold them again.
 fn release_calls(context: &mut BlockContext, callees: &HashRanges, is_cyclic: bool) -> Result<(), StateError> {
     let mut calls = Vec::<(Key, RoutedCall)>::new();
-    for range in callees.get_ranges() {
-        let end = build_prefix_end(&Table::HeldCall.build_key(&[range.last]));
-        scan_records(context.tree, &Table::HeldCall.build_key(&[range.first]), &end, |key, value| {
-            calls.push((Key::from_slice(key), decode_record(key, value)?));
-            Ok(true)
-        })?;
-    }
+    scan_held_calls(context, callees, |key, routed| {
+        calls.push((Key::from_slice(key), routed));
+        true
+    })?;
     // Each block has reserved the space of this copy.
     let released_bytes = calls.iter().map(|(_, routed)| routed.measure_size()).sum();
     context.state.moves.held_bytes -= released_bytes;
+    context.output.released_call_bytes += released_bytes;
     context.add_write_debt(released_bytes, context.compute_write_budget_bytes());
     for (key, routed) in calls {
         context.state.call_deadlines.delete_call(context.tree, &key, &routed.call);

@@ -4,6 +4,7 @@ mod counting;
 mod deletions;
 mod isolation;
 mod random;
+mod releases;
 mod scenarios;
 mod settlement;
 mod stages;
