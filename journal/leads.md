@@ -74,4 +74,5 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | `ssc node replace` accepts a port with a leading zero beside the same one, and the address of a member whose replacement can still be cancelled | Seen in dry runs, and left |
 | `ssc registry submit` does not repeat the check of grants | Confirmed, and [fixed](bugs/caliper-3-submitted-proposal-revokes-grants.md) |
 | One block releases all calls that other groups send to arriving services | Confirmed and [fixed](bugs/lead-arrival-releases-all-calls.md) |
+| `discard_imports` collects all staged imports | Confirmed and [fixed](bugs/lead-discarded-imports-exceed-memory.md) |
 | `scan_timers` reads all timers of a service in one block | Its memory is bounded, by reading: the scan decodes one timer at a time, and an export keeps a method name of at most 64 bytes and a hash per timer, which is about 10 MiB at `max_service_timer_count`. Its time grows with the size of the timers |

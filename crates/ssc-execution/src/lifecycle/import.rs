@@ -320,6 +320,10 @@ pub(super) fn finish_import(
     }
     require_free_name(context, name)?;
     close_import(context, name, &import);
+    context.charge_fuel(import.timers.len() as u64 * STATE_ENTRY_FUEL);
+    for key in &import.timers {
+        context.insert_timer(*key, &Timer::Method(name.clone(), import.service.id));
+    }
     context.write_ambiguous_indices(name, ambiguous_indices)?;
     let service = Service { timer_count: import.timers.len() as u64, checks_arguments, ..import.service };
     start_call_fence(context, name, reinterpreted_methods)?;
@@ -416,15 +420,17 @@ pub(super) fn cancel_import(context: &mut BlockContext, name: &ServiceName) -> C
 
 /// Discards the staged imports of `names`, which leave this group. No command could finish or cancel them.
 pub fn discard_imports(context: &mut BlockContext, names: &HashRanges) -> Result<(), StateError> {
-    let mut imports = Vec::new();
-    scan_records(context.tree, &Table::Import.build_key(&[]), &Table::Import.get_end_key(), |key, value| {
-        let name = parse_service_key(key)?;
-        if names.contains_hash(name.compute_hash()) {
-            imports.push((name, decode_record(key, value)?));
-        }
+    let mut import_names = Vec::new();
+    scan_records(context.tree, &Table::Import.build_key(&[]), &Table::Import.get_end_key(), |key, _| {
+        import_names.extend(Some(parse_service_key(key)?).filter(|name| names.contains_hash(name.compute_hash())));
         Ok(true)
     })?;
-    imports.into_iter().try_for_each(|(name, import)| discard_import(context, &name, import))
+    // Each record has the formats and the timer keys of its import, so only one is decoded at a time.
+    import_names.iter().try_for_each(|name| {
+        let key = Table::Import.build_name_key(name);
+        let import = decode_record(&key, &read_required(context.tree, &key)?)?;
+        discard_import(context, name, import)
+    })
 }
 
 /// Discards the import with the service ID `id` if it has had no page for long enough.
@@ -436,9 +442,10 @@ pub(super) fn reclaim_import(context: &mut BlockContext, name: &ServiceName, id:
     }
 }
 
-/// Treats the staged state as a deleted service, whose timers do nothing but free their space.
+/// Treats the staged state as a deleted service, whose gradual removal also deletes and uncounts its timers. They are never scheduled.
 fn discard_import(context: &mut BlockContext, name: &ServiceName, import: Import) -> Result<(), StateError> {
     close_import(context, name, &import);
+    context.state.counters.timer_count += import.timers.len() as u64;
     start_reclaiming(context, &import.service);
     release_module(context, import.service.module_id)
 }
@@ -447,10 +454,6 @@ fn close_import(context: &mut BlockContext, name: &ServiceName, import: &Import)
     context.tree.delete(&Table::Import.build_name_key(name));
     context.tree.delete(&Table::UnfitImport.build_key(&[import.service.id]));
     context.add_group_bytes(-measure_records(&import.plan.formats));
-    context.charge_fuel(import.timers.len() as u64 * STATE_ENTRY_FUEL);
-    for key in &import.timers {
-        context.insert_timer(*key, &Timer::Method(name.clone(), import.service.id));
-    }
 }
 
 fn find_import(context: &BlockContext, name: &ServiceName) -> Result<Option<Import>, StateError> {

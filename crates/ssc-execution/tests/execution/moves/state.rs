@@ -229,3 +229,27 @@ fn move_does_not_restore_a_pin_that_the_destination_has_removed() {
         cluster.finish_move_test(&[]);
     }
 }
+
+#[test]
+fn handoff_writes_no_record_per_timer_of_the_imports_that_it_discards() {
+    const TIMER_COUNT: usize = 4096;
+    let (mut cluster, services) = Cluster::with_services(Limits::default(), [0, 1]);
+    let (module, checksum) = (Digest::hash_parts(Domain::Module, &[TEST_SERVICE]), Digest::default());
+    let plan =
+        ImportPlan { module, formats: Default::default(), initial_checksum: checksum, checksum, may_replace: false };
+    let due_time = cluster.time.add_ms(3_600_000);
+    let timer = || StateEntry::Timer { due_time, method: "append".parse().unwrap(), argument: Bytes::new() };
+    let entries = codec::encode(&Vec::from_iter(std::iter::repeat_with(timer).take(TIMER_COUNT)));
+    for index in 0..3 {
+        let name = cluster.find_name(0, &format!("dev/import{index}"));
+        cluster.call_command::<ImportProgress>(&name, Command::StartImport(plan.clone()));
+        cluster.call_command::<()>(&name, Command::ImportPage { checksum, index: 0, entries: entries.clone() });
+    }
+    let scope = MoveScope::Slots { first: 0, last: cluster.registry.groups[1].first_slot - 1 };
+    let status = cluster.start_move(GroupId(0), build_order(scope, 1));
+    cluster.wait_for_handoff(&services[0]);
+    assert!(cluster.groups[0].count_queue_entries("timers") > TIMER_COUNT as u64);
+    assert_eq!(cluster.count_keys(0, 0x36..0x37), 0, "the handoff has scheduled discarded timers");
+    assert_eq!(cluster.wait_for_move(&status, MoveStatus::has_ended).phase, MovePhase::Finished);
+    cluster.finish_move_test(&services);
+}
