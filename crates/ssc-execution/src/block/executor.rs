@@ -475,7 +475,13 @@ impl Executor {
             BlockContext { registry, limits: &registry.limits, group, time, tree, state, modules, output };
         #[cfg(feature = "test-release")]
         crate::block::test_release::send_greetings(&mut context)?;
-        crate::block::phases::execute_payloads(&mut context, speculator, input, needs_replies)?;
+        crate::block::phases::execute_payloads(
+            &mut context,
+            speculator,
+            input,
+            needs_replies,
+            self.is_upgrade_abandoned,
+        )?;
         self.streams = state.streams.finish_block(tree, state.clock.timer_time)?;
         self.clock = state.clock;
         self.history = state.history.clone();

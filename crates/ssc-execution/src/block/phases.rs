@@ -20,11 +20,15 @@ const TRANSACTION_REPLAY_FUEL: u64 = 50_000;
 
 /// Without `needs_replies`, reads are skipped unless one can change the state. Whether that one is answered
 /// depends on the budget that the other reads leave.
+///
+/// With `is_restoring`, no timer fires and no task runs. Only the registry of the new cluster shows that the old one may have
+/// done that work too.
 pub fn execute_payloads(
     context: &mut BlockContext,
     speculator: &mut Speculator,
     input: &BlockInput,
     needs_replies: bool,
+    is_restoring: bool,
 ) -> Result<(), ExecutionError> {
     let payloads = input.payloads;
     context.output.replies = Replies::with_capacity(payloads.iter().map(|payload| payload.requests.len()).sum());
@@ -52,9 +56,11 @@ pub fn execute_payloads(
     context.queue_deferred_resumptions()?;
     context.expire_queued_calls()?;
     context.update_stalled_lanes();
-    context.fire_timers()?;
+    if !is_restoring {
+        context.fire_timers()?;
+    }
     let admission = Admission::admit_requests(context, payloads)?;
-    run_tasks(context, speculator)?;
+    run_tasks(context, speculator, !is_restoring)?;
     context.answer_worker_polls()?;
     context.assign_coin(input.epoch)?;
     context.state.service_states.flush_writes(context.tree)?;

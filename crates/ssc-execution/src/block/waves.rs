@@ -13,7 +13,7 @@ const MAX_GROUPED_TURN_COUNT: usize = 1024;
 
 /// Runs tasks until none is runnable or the block is full. Every block can run at least one, unless small disks
 /// wait for their merges.
-pub fn run_tasks(context: &mut BlockContext, speculator: &mut Speculator) -> Result<(), ExecutionError> {
+pub fn run_tasks(context: &mut BlockContext, speculator: &mut Speculator, may_run: bool) -> Result<(), ExecutionError> {
     let max_block_fuel = context.limits.max_block_fuel;
     let (start_file_bytes, budget_bytes) = (context.state.disk.get_file_bytes(), context.compute_write_budget_bytes());
     let budget = TaskBudget {
@@ -25,7 +25,7 @@ pub fn run_tasks(context: &mut BlockContext, speculator: &mut Speculator) -> Res
     };
     let mut wave = Vec::new();
     loop {
-        let has_budget = has_budget(context, budget);
+        let has_budget = may_run && has_budget(context, budget);
         if has_budget {
             context.state.scheduler.begin_wave(max_block_fuel, &mut wave);
             if !wave.is_empty() {

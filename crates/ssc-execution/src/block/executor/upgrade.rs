@@ -85,7 +85,7 @@ impl Executor {
         ids.try_for_each(|id| modules.load_module(&tree, id).map(drop))
     }
 
-    /// Lets the following blocks execute as if no upgrade or other handover were pending, for a restore into another cluster.
+    /// Lets the following blocks execute as if no upgrade or other handover were pending, and without tasks, for a restore into another cluster.
     pub fn abandon_upgrade(&mut self) {
         self.is_upgrade_abandoned = true;
         self.state.iter_mut().for_each(|state| state.frozen = None);

@@ -230,3 +230,21 @@ fn call_of_the_backup_beyond_the_limit_of_timers_fails_instead_of_being_refused(
         cluster.verify_replay(0);
     }
 }
+
+/// They have the registry of the old cluster, so they would take the work of the backup for new work.
+#[test]
+fn blocks_of_a_restore_run_no_task_and_end_no_external_call() {
+    let mut cluster = Cluster::new(2, build_limits());
+    let [service, _] = cluster.deploy_program_services();
+    cluster.submit_program(&service, &build_external_call());
+    cluster.run_rounds(1);
+    cluster.submit_program(&service, &[]);
+    let group = cluster.route_name(&service).to_index();
+    let transaction_count = cluster.sum_statistic(|statistics| statistics.transaction_count);
+    assert_eq!(cluster.groups[group].count_queue_entries("timers"), 1);
+    cluster.groups[group].replica.executor.abandon_upgrade();
+    cluster.time = cluster.time.add_ms(1000);
+    cluster.run_rounds(3);
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.transaction_count), transaction_count);
+    assert_eq!(cluster.groups[group].count_queue_entries("timers"), 1);
+}
