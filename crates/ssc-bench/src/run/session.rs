@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use ssc_balancer::Balancer;
-use ssc_client::{Client, ClientSettings};
+use ssc_client::{Client, ClientError, ClientSettings, ManagementError, SigningKey};
 use ssc_types::{Registry, codec};
 
 use super::calls::deploy_call_services;
@@ -33,6 +33,7 @@ use crate::workload::{OperationKind, Population, Workload};
 const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
 /// The memory for outstanding operations. Further ones count as refused.
 const MAX_PENDING_BYTES: usize = 4 << 30;
+const ROUTE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_AUDIT_ATTEMPT_COUNT: usize = 20;
 /// Lets the tasks of a run start before its first operation is due.
 const START_DELAY: Duration = Duration::from_millis(20);
@@ -68,7 +69,7 @@ impl<'a> Session<'a> {
             registry.clone(),
             ClientSettings { admin_key: Some(cluster.administrator.clone()), ..ClientSettings::default() },
         )?;
-        learn_routes(&client, cluster).await?;
+        learn_routes(&client, &cluster.administrator).await?;
         let deployment =
             Arc::new(Deployment::new(client, cluster.administrator.clone(), workload.population, &name_prefix)?);
         Schedule::new(&workload, &deployment.service_groups, 0)?;
@@ -81,7 +82,7 @@ impl<'a> Session<'a> {
             ..ClientSettings::default()
         };
         let load_client = Client::new(registry.clone(), load_settings)?;
-        learn_routes(&load_client, cluster).await?;
+        learn_routes(&load_client, &cluster.administrator).await?;
         let setup_times =
             SetupTimes { cluster_start_s: cluster.start_time.elapsed().as_secs_f64(), ..SetupTimes::default() };
         let balancer = create_balancer(arguments, &workload, cluster)?;
@@ -148,7 +149,7 @@ impl<'a> Session<'a> {
         }
         self.balancer = Some(balancer);
         for client in [&self.deployment.client, &self.load_client] {
-            learn_routes(client, self.cluster).await?;
+            learn_routes(client, &self.cluster.administrator).await?;
         }
         Arc::get_mut(&mut self.deployment).context("a task has outlived the warm-up")?.update_service_groups();
         Ok(None)
@@ -370,9 +371,19 @@ fn scale_workload(mut workload: Workload, arguments: &BenchArguments, group_coun
 }
 
 /// Reads the routes of all groups, because the registry does not say which names have moved.
-async fn learn_routes(client: &Client, cluster: &Cluster) -> Result<()> {
-    client.run_in_all_groups(|group| client.list_hosted_names(&cluster.administrator, group)).await?;
-    Ok(())
+async fn learn_routes(client: &Client, administrator: &SigningKey) -> Result<()> {
+    // The client of the load waits for no outage by itself, and the setup must outlast a short one.
+    let deadline = Instant::now() + ClientSettings::default().timeout;
+    loop {
+        match client.run_in_all_groups(|group| client.list_hosted_names(administrator, group)).await {
+            Err(ManagementError::Client(ClientError::Unavailable { .. }))
+                if client.get_settings().fail_fast && Instant::now() < deadline =>
+            {
+                tokio::time::sleep(ROUTE_RETRY_INTERVAL).await;
+            }
+            result => return Ok(result.map(drop)?),
+        }
+    }
 }
 
 /// Returns a prefix under which the top-ranked room is in a group of the largest size. On a shared cluster it also
@@ -391,4 +402,29 @@ fn choose_name_prefix(registry: &Registry, population: &Population, is_shared: b
         registry.get_group(registry.route_service(&room)).map(|group| group.members.len()) == max_size
     };
     prefixes.find(has_hot_room_in_largest_group).unwrap_or_else(|| format!("{NAMESPACE}/bench"))
+}
+
+#[cfg(test)]
+#[allow(dead_code, reason = "the tests of the client use the other behaviours")]
+#[path = "../../../ssc-client/tests/mock/mod.rs"]
+mod mock;
+
+#[cfg(test)]
+mod tests {
+    use ssc_types::{Bytes, CallOutcome, DeclineReason, RequestOutcome};
+
+    use super::mock::{Behaviour, start_cluster};
+    use super::*;
+
+    const EMPTY_CBOR_ARRAY: [u8; 1] = [0x80];
+
+    #[tokio::test]
+    async fn routes_are_learned_although_a_group_declines_at_first() {
+        let (registry, groups) = start_cluster(&[1], Duration::from_millis(1));
+        let routes = RequestOutcome::Completed(CallOutcome::Replied(Bytes::from_static(&EMPTY_CBOR_ARRAY)));
+        groups[0].lock_script().behaviours.fill(Behaviour::Certify(routes));
+        groups[0].lock_script().next_behaviours = vec![Behaviour::Decline(DeclineReason::Unavailable); 5];
+        let client = Client::new(registry.into(), ClientSettings { fail_fast: true, ..Default::default() }).unwrap();
+        learn_routes(&client, &SigningKey::from_seed([1; 32])).await.unwrap();
+    }
 }
