@@ -11,4 +11,7 @@ file. After the handover, the existing rule asks the new members. A pending hand
 
 **Test.** `scrub_waits_for_a_joining_member`.
 
-**Cost.** A blocked replacement or resize blocks the scrub of its group, which names it. The disk of a member whose join is cancelled counts as that of a former member.
+**Cost.** A blocked replacement or resize blocks the scrub of its group, which names it.
+
+**What remains** (dial-2, found by a model as the tester "dial"). The disk of a member whose join is cancelled counts as that of a former member. If it joins again after a scrub, it serves with its old log
+until that is trimmed. The scrub's message now says to delete its data. No fix was built.

@@ -92,7 +92,7 @@ async fn poll_group(
     let mut cause = causes.await.into_iter().flatten().reduce(|causes, cause| format!("{causes}, and {cause}"));
     // A member that starts to join after those answers can copy no old file. An earlier one is asked in its own epoch.
     if cause.is_none() && client.fetch_registry().await.get_group(group).is_some_and(has_joining_members) {
-        cause = Some("a pending handover has new members, which may have copied old files; finish or cancel it".into());
+        cause = Some("a pending handover has new members, which may have copied old files; finish it, or cancel it and delete their data".into());
     }
     scrub.finished_epoch = cause.is_none().then_some(epoch);
     Ok(cause)

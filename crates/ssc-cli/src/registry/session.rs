@@ -25,6 +25,8 @@ use crate::voters::{QuorumLoss, RemainingMembers};
 
 /// A replica that takes longer to answer counts as down.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A replica with one thread answers no status during a block, and all members of a group execute the same one.
+const FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(20);
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -48,9 +50,17 @@ impl Session {
 
     /// Like [`Self::connect`]. With an `admin_key`, a replica also accepts the connection at its client limit.
     pub async fn connect_with_key(cluster: &ClusterArguments, admin_key: Option<SigningKey>) -> Result<Self> {
-        let session = Self::open_session(cluster, admin_key).await?;
-        ensure!(!session.statuses.is_empty(), "no replica in {} answers", cluster.get_path().display());
-        Ok(session)
+        let start_time = Instant::now();
+        loop {
+            let session = Self::open_session(cluster, admin_key.clone()).await?;
+            if !session.statuses.is_empty() {
+                return Ok(session);
+            }
+            // If all replicas refuse the connection, no request reaches its timeout.
+            let may_be_busy = (STATUS_TIMEOUT..FIRST_STATUS_TIMEOUT).contains(&start_time.elapsed());
+            ensure!(may_be_busy, "no replica in {} answers", cluster.get_path().display());
+            tokio::time::sleep(MAX_POLL_INTERVAL).await;
+        }
     }
 
     /// Like [`Self::connect`], for a command that waits through an outage, or that may precede the start of the cluster.

@@ -243,3 +243,16 @@ fn history_file_of_another_cluster_is_skipped_and_replaced() {
     std::fs::write(history_path, content).unwrap();
     clusters[0].run_line("registry show --cluster shared.toml").assert_error(1, "delete the file");
 }
+
+#[test]
+fn command_waits_for_a_silent_replica_but_not_for_a_stopped_one() {
+    let mut cluster = Cluster::start(1, 1);
+    kill_process(cluster.replica_pids[0], Signal::STOP).unwrap();
+    let command = Process::spawn(cluster.build_command().args(["registry", "show", "--json"]));
+    // This exceeds the timeout of one status request.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    kill_process(cluster.replica_pids[0], Signal::CONT).unwrap();
+    command.wait_for_exit().parse_json(0);
+    cluster.stop_dev(Signal::TERM);
+    cluster.run_line("registry show").assert_error(1, "no replica in");
+}

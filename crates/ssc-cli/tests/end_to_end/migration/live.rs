@@ -102,18 +102,11 @@ fn upgrade_cluster(release: Release, cluster: &mut Cluster) {
     let (process, event) = VERSION_4.start_dev(cluster, "");
     assert_eq!(event["event"], "ready", "{event}");
     wait_for_version(cluster, 4);
-    let run_upgrade = || VERSION_4.run_command(cluster, "cluster upgrade 5 --concurrency 4");
-    let output = run_upgrade();
-    let output = if is_silent_replica_refusal(&output.stderr) { run_upgrade() } else { output };
-    output.parse_json(0);
+    // The command of version 4 can fail while all replicas switch their binaries. The tests of `rolling` run it.
+    cluster.run_line("cluster upgrade 5 --concurrency 4").parse_json(0);
     wait_for_version(cluster, 5);
     process.stop(Signal::TERM);
     cluster.start_dev(&[]);
-}
-
-/// The command of version 4 refuses, before it signs, if a replica is silent for 5 s during its trial.
-fn is_silent_replica_refusal(errors: &str) -> bool {
-    errors.contains("replicas are not ready") && errors.contains("nothing was received for")
 }
 
 fn wait_for_version(cluster: &Cluster, version: u32) {

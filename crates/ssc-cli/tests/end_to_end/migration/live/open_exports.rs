@@ -11,7 +11,7 @@ use ssc_types::{
 };
 use tokio::runtime::Runtime;
 
-use super::super::old_cluster::{Release, VERSION_4};
+use super::super::old_cluster::{CURRENT_VERSION, Release, VERSION_4};
 use super::super::records::decode_checkpoint;
 use super::wait_for_version;
 use crate::harness::{Cluster, Process, SSC, wait_until};
@@ -111,8 +111,8 @@ exec '{SSC}' "$@""#
     );
     install_script(&cluster.get_path("ssc-v5"), &script);
     cluster.dev_environment.push(("SSC_RELEASE_DIR", cluster.get_path("")));
-    // By default, a replica on a contended host executes in its event loop. It would then answer no status during a block with
-    // thousands of rows, and the released command gives up after 2 s.
+    // By default, a replica on a contended host executes in its event loop. It would then be silent for seconds
+    // during each block with thousands of rows.
     cluster.dev_environment.push(("SSC_THREADS", "2".into()));
     let _process = release.start_dev(&cluster, "--groups 1 --replicas 1").0;
     cluster.hold_port_blocks();
@@ -133,7 +133,7 @@ exec '{SSC}' "$@""#
     let (id, expected_rows) = (service.start_export(), service.rows.clone());
     (0..20).for_each(|_| service.change_rows());
 
-    let mut upgrade = Process::spawn(&mut release.build_command(&cluster, "cluster upgrade 5"));
+    let mut upgrade = Process::spawn(&mut CURRENT_VERSION.build_command(&cluster, "cluster upgrade 5"));
     wait_until("the upgrade ends", || {
         service.change_rows();
         upgrade.has_exited()

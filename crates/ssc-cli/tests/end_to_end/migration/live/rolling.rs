@@ -87,6 +87,11 @@ fn count_serving_members(cluster: &Cluster, group: u16, version: u32) -> usize {
     statuses.iter().filter(|status| status["phase"] == "serving" && status["protocol_version"] == version).count()
 }
 
+/// The command of version 4 refuses, before it signs, if a replica is silent for 5 s during its trial.
+fn is_silent_replica_refusal(errors: &str) -> bool {
+    errors.contains("replicas are not ready") && errors.contains("nothing was received for")
+}
+
 /// Upgrades `group` with the command of `release`, and kills its leader: in group 0 once the state is frozen, and in group 1
 /// between the two binaries. Returns the process of that member, which is started again as version 4, and the report.
 fn upgrade_group(
@@ -114,7 +119,7 @@ fn upgrade_group(
         let is_frozen = log_paths.iter().any(|path| fs::read_to_string(path).unwrap().contains("the state is frozen"));
         if has_exited && !is_frozen {
             let errors = fs::read_to_string(&error_path).unwrap();
-            let is_silent = super::is_silent_replica_refusal(&errors);
+            let is_silent = is_silent_replica_refusal(&errors);
             assert!(release == VERSION_4 && is_silent, "the command has exited before the freeze: {errors}");
             assert!(!std::mem::replace(&mut is_repeated, true), "the trial is refused again: {errors}");
             eprintln!("repeating the command of version 4: {errors}");
