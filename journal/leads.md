@@ -76,3 +76,10 @@ A model found these by reading. The confirmed ones are `bugs/lead-*`.
 | One block releases all calls that other groups send to arriving services | Confirmed and [fixed](bugs/lead-arrival-releases-all-calls.md) |
 | `discard_imports` collects all staged imports | Confirmed and [fixed](bugs/lead-discarded-imports-exceed-memory.md) |
 | `scan_timers` reads all timers of a service in one block | Its memory is bounded, by reading: the scan decodes one timer at a time, and an export keeps a method name of at most 64 bytes and a hash per timer, which is about 10 MiB at `max_service_timer_count`. Its time grows with the size of the timers |
+| The size classes of a worker's reports may fail more calls on a lossy link | With an MTU of 9,000 and a buffer of 11 packets, calls failed in 2 of 4 runs, and in none before that change. At an MTU of 1,500, none did worse |
+| A service of a restored cluster that repeats an immediate `Failed` in a loop appears to spin | Its cost was not measured |
+| The cursor of the erasure may keep the name of a deleted service for one more step; `DeferredResume` and `CallFence` may keep it while another group is down | Only read |
+| `MAX_HANDOFF_BYTES` omits formats, schemas and notices; each rollback reads all held calls and unacknowledged segments | Only read |
+| `ssc cluster upgrade` restarts all members, so it probably adopts an ignored step of the clocks | Only read |
+| No probe succeeded for 45 s after one member returned and another was killed | Seen once, at a load average of 160 |
+| A new group did not serve within 60 s | Seen once, without logs; 414 further starts took at most 0.3 s |

@@ -313,6 +313,19 @@ mod tests {
         }
     }
 
+    /// The expected failure of etch-1.
+    #[test]
+    #[should_panic(expected = "shares the connections of the largest responses")]
+    fn burst_of_small_responses_stays_below_the_largest_size_class() {
+        let now = Instant::now();
+        let mut pending = Vec::from_iter((0..200).map(|index| build_finished_attempt(index, 12_000, now, now)));
+        let report_bytes = select_report(&mut pending).1;
+        assert!(
+            MIN_UPLOAD_BYTES.iter().any(|min_bytes| report_bytes < *min_bytes),
+            "a report of {report_bytes} bytes shares the connections of the largest responses"
+        );
+    }
+
     #[test]
     fn only_responses_that_will_be_reported_by_their_deadline_are_renewed_and_not_beyond_it() {
         let (lease_time, lease_duration) = (Instant::now(), Duration::from_secs(13));
