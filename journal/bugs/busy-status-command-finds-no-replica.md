@@ -17,7 +17,7 @@ had started. By reading, a replica of version 4 reports the new epoch as serving
 The command of version 5 waits for a certified block of the new epoch instead.
 
 **Fix.** If no replica answers and a request has timed out, a command of version 5 keeps asking for 20 s. Refused connections still fail at once.
-A thread for every block would cost two switches each, which is what one thread saves on such hosts.
+A thread for every block would cost two switches each, which is what one thread saves on such hosts. So the silence itself stays open, with the expected failure `long_blocks_stay_off_the_event_loop_of_a_contended_replica`.
 
 **Tests.** `command_waits_for_a_silent_replica_but_not_for_a_stopped_one` fails without the fix.
 The released command cannot change, so the migration tests now upgrade with the command of version 5, as the changelog says, and no longer repeat a refusal. The two tests of `rolling.rs` still run the released one.

@@ -120,6 +120,18 @@ mod tests {
         }
     }
 
+    /// The expected failure of busy-status.
+    #[test]
+    #[should_panic(expected = "the event loop executes")]
+    fn long_blocks_stay_off_the_event_loop_of_a_contended_replica() {
+        let mut budget = ThreadBudget::new(NonZeroUsize::new(4).unwrap(), false, 4);
+        for _ in 0..SWITCH_SAMPLE_COUNT {
+            budget.observe_execution(Duration::from_secs(3));
+            budget.observe_sample(build_sample(HIGH_CONTENTION, 400));
+        }
+        assert!(budget.has_execution_thread(), "the event loop executes blocks of 3 s");
+    }
+
     #[test]
     fn share_of_one_core_gets_an_execution_thread_only_for_long_blocks_and_with_unused_time() {
         for (is_fixed, allowed_count, is_allowed) in [(false, 4, true), (false, 1, false), (true, 4, false)] {

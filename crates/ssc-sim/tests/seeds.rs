@@ -93,3 +93,10 @@ fn operations_finish_in_time_with_slow_reads() {
         assert_eq!(run_seed(seed).violation, None, "seed {seed}");
     }
 }
+
+/// The expected failure of seed-9102395.
+#[test]
+#[should_panic(expected = "recovers with an intact disk")]
+fn joining_member_that_crashes_in_a_sync_needs_no_rejoin() {
+    assert_eq!(run_seed(9_102_395).violation, None);
+}
