@@ -33,7 +33,7 @@ The scripts of the known bugs failed as expected in 3 runs each, and that of kee
 | `update_for_a_stopped_group_is_not_signed_again_…` | A route probe that the client had abandoned took the only `Moved` | All requests get it until the update has ended | 1 of 38; 0 of 212 |
 | `module_is_uploaded_again_…` | The route check of a slow first query took a scripted outcome | That query makes no check | 6 of 150; 0 of 300 |
 | `overload_causes_no_route_check_…` | The checks ended before the other thread had sent their probes. A retry took the decline | One thread, and no retry | 54 of 1,000; 0 of 400 |
-| `update_follows_a_certified_route_through_seven_silent_groups_…` | A delay of 0.6 s exhausted a hop | 7 hops in 8 s instead of 6 in 3 s. The delays keep their share of the timeout | 10 of 39; 0 of 212 |
+| `update_follows_a_certified_route_through_eight_silent_groups_…` | A delay of 0.6 s exhausted a hop | 7 hops (now 8) in 8 s instead of 6 in 3 s. The delays keep their share of the timeout | 10 of 39; 0 of 212 |
 | `search_for_a_successor_asks_the_group_itself_first` | The first dial took longer than the 250 ms after which the others are asked | They must not be asked before those 250 ms | 1 of 39; 0 of 212 |
 
 Found by reading, without a failure:
@@ -54,3 +54,14 @@ so a pause of a second one takes the quorum.
 
 `upgrade_cancels_a_move_whose_destination_is_down` never failed, but took 160 to 400 s instead of 20 s in 4 of 14 runs, and two more were stopped after 170 and 290 s. By reading: if the destination has acknowledged
 all parts before its kill, the move at 1 KiB/s counts as stalled only after its next part. The command waits for 600 s.
+
+**Second reading.** Another model judged some of these tests, and two others, weaker or risky. These runs had a load average of 15 to 35, and no added delays.
+
+| Test | Weakness | Change | Passed runs | Planted fault |
+|---|---|---|---|---|
+| `scrub_waits_for_a_joining_member` | A status is null after a timeout | It checks the first one that is not null | 56 of 56 | None |
+| `a_forced_member_that_fetches_old_blocks_…` | It forced again without evidence, and the proof could follow its check | The asserted report selects that case, and the log must show the second recovery | 100 of 100, and 40 of 40 with a view change, which all forced again | None |
+| `update_follows_a_certified_route_through_eight_silent_groups_…` | With only the 1 s delay unlimited, 7 hops could fit into 8 s | 8 hops, which take 3.3 s | 160 of 160 | That delay: 5 of 5 fail |
+| `all_clients_share_the_registry_history_of_the_lease_client` | No test covered the upload clients ([tang-1](tang-1-upload-client-keeps-old-registry.md)) | New, without a connection | 200 of 200 | Separate upload clients: it fails |
+| `replayed_copy_…_finishes_a_slow_block_later` | Its repeats might hide a discarded late reply | None | 20 of 20 | That fault: 10 of 10 fail, and none of 1,320 rounds completes |
+| `search_for_a_successor_asks_the_group_itself_first` | The hedge alone satisfied it | It polls the search once | 500 of 500 | Only the hedge asks: 2 of 2 fail |

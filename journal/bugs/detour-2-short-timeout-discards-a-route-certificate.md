@@ -13,5 +13,5 @@
 **Cost.** With a timeout below 8 s, a client asks the other groups earlier. It may follow an older page if the newer one arrives late. That is safe, because a former host answers `Moved`.
 
 **Second fix.** A chain through four or more silent groups still exceeded the check. Now the quarter of the timeout applies to each hop, so only a hop without a result ends
-the check, and each delay is 1/32 of the *remaining* time, so no number of hops exhausts it. `update_follows_a_certified_route_through_seven_silent_groups_under_a_short_timeout` was the expected failure.
+the check, and each delay is 1/32 of the *remaining* time, so no number of hops exhausts it. `update_follows_a_certified_route_through_eight_silent_groups_under_a_short_timeout` was the expected failure.
 The TypeScript client sends no update before its group has answered, so it needs no change.

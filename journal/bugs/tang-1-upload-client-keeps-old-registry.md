@@ -8,3 +8,5 @@
 
 **Fix.** At first, it merged the history of the client that leases before each large report. That client can be idle too, so
 [caliper-5](caliper-5-idle-worker-keeps-old-members.md) replaced the merge and its test with one shared history.
+
+**Test.** `all_clients_share_the_registry_history_of_the_lease_client`.

@@ -140,8 +140,9 @@ async fn search_of_an_operation_near_its_deadline_is_not_reused_by_a_new_one() {
 
 /// The delays of these hops exceed a quarter of the timeout. At their maximum of 1.25 s per hop, they would exceed all of it.
 #[tokio::test]
-async fn update_follows_a_certified_route_through_seven_silent_groups_under_a_short_timeout() {
-    const HOST: u16 = 7;
+async fn update_follows_a_certified_route_through_eight_silent_groups_under_a_short_timeout() {
+    // Without its limit, the 1 s wait for newer pages alone takes the whole timeout.
+    const HOST: u16 = 8;
     let mut fixture = Fixture::start_groups(2 * usize::from(HOST));
     // Each silent group has passed the service to the next one, and one group from `HOST` on serves its page.
     for index in 0..HOST {

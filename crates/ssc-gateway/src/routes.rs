@@ -398,6 +398,9 @@ mod tests {
         let registry = ssc_crypto::deal_cluster(&[1, 1], get_address, [1; 32]).0;
         let context = Context::new(Client::new(registry.into(), Default::default()).unwrap(), Default::default());
         let (start_time, mut first_group_delay) = (Instant::now(), None);
+        // Without a second poll, the hedge cannot ask any group.
+        let mut search = std::pin::pin!(find_successor(&context, GroupId(1)));
+        assert_eq!(futures_util::FutureExt::now_or_never(search.as_mut()), None);
         let accept_first_group = async {
             let _socket = listeners[0].accept().await;
             first_group_delay = Some(start_time.elapsed());
@@ -407,7 +410,7 @@ mod tests {
             biased;
             _ = listeners[1].accept() => {}
             () = accept_first_group => {}
-            _ = find_successor(&context, GroupId(1)) => panic!("group 1 was not asked"),
+            () = tokio::time::sleep(Duration::from_secs(60)) => panic!("group 1 was not asked within 60 s"),
         }
         // On a busy host, the dial of group 1 can take longer than that delay.
         let is_hedged = first_group_delay.is_none_or(|delay| delay >= REGISTRY_HEDGE_DELAY);

@@ -76,3 +76,31 @@ impl Worker {
         let _ = tokio::time::timeout(lease_durations.max().unwrap_or_default(), queues.join_all()).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ssc_types::{Operators, RegistryChange, RegistryRecord, RegistryUpdate, SignedUpdate};
+
+    use super::*;
+
+    #[test]
+    fn all_clients_share_the_registry_history_of_the_lease_client() {
+        let key = SigningKey::from_seed([1; 32]);
+        // No client has a request, so none connects.
+        let mut registry = ssc_crypto::deal_cluster(&[1], |_| "127.0.0.1:1".into(), [1; 32]).0;
+        registry.operators = Operators::new([key.get_public_key()]);
+        let lease_client = Client::new(registry.clone().into(), ClientSettings::default()).unwrap();
+        let connection = Worker::new(Vec::new(), key.clone(), lease_client.clone(), |_| {}).unwrap().connection;
+
+        let changes = vec![RegistryChange::SetMonitors { keys: vec![SigningKey::from_seed([2; 32]).get_public_key()] }];
+        let update = RegistryUpdate::new(&registry, changes);
+        let signatures = [(key.get_public_key(), key.sign(&update.build_statement()))].into();
+        let mut history = lease_client.get_history();
+        history.add_record(RegistryRecord::Update(SignedUpdate { update, signatures })).unwrap();
+        lease_client.merge_history(&history);
+
+        let get_version = |client: &Client| client.get_current_registry().version;
+        assert_eq!([&connection.client, &connection.waiting_client].map(get_version), [2, 2]);
+        assert_eq!(Vec::from_iter(connection.upload_clients.iter().map(get_version)), [2; MIN_UPLOAD_BYTES.len()]);
+    }
+}

@@ -115,6 +115,16 @@ fn force_member(hosts: &Hosts, member: usize, survivors: &[u8]) {
     });
 }
 
+/// Returns whether `member` of group 0 has found its safety record stale after the end of a recovery.
+fn has_logged_second_recovery(hosts: &Hosts, member: usize) -> bool {
+    let log = fs::read_to_string(hosts.cluster.get_path(&format!("h{member}.log"))).unwrap();
+    let prefix = format!("[0.{member}] ");
+    log.lines()
+        .filter(|line| line.starts_with(&prefix))
+        .skip_while(|line| !line.contains("the recovery has ended"))
+        .any(|line| line.contains("the safety record is lost or stale"))
+}
+
 #[test]
 fn a_forced_member_that_fetches_old_blocks_from_a_late_survivor_stays_forced() {
     let hosts = Hosts::create();
@@ -134,10 +144,13 @@ fn a_forced_member_that_fetches_old_blocks_from_a_late_survivor_stays_forced() {
         statuses[0]["height"].as_u64() > Some(0) && statuses[0]["height"] == statuses[1]["height"]
     });
     // After a view change before the loss, the survivor has a vote that member 1 has forgotten, so that recovers again (R2).
-    if !is_voting(&hosts, 1) {
+    // The asserted report itself selects that case, so the proof cannot arrive between a check and the report.
+    let mut report = run_recover(&hosts, &["--json"]).parse_json(0);
+    if report["recovering"].as_array().unwrap().contains(&json!("0.1")) {
+        wait_until("member 1 logs the proof of a forgotten vote", || has_logged_second_recovery(&hosts, 1));
         force_member(&hosts, 1, &[0]);
+        report = run_recover(&hosts, &["--json"]).parse_json(0);
     }
-    let report = run_recover(&hosts, &["--json"]).parse_json(0);
     assert_eq!(get_fields(&report, ["survivors", "forced", "can_lose_updates"]), json!([["0.0"], ["0.1"], true]));
 
     let height = report["height"].to_string();

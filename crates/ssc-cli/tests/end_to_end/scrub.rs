@@ -72,5 +72,11 @@ fn scrub_waits_for_a_joining_member() {
     });
     let _machine = start_machine(&cluster, "new", "0.3", &addresses[0]);
     assert_eq!(resume(120).parse_json(0), json!({ "groups": [0] }));
-    assert_eq!(cluster.fetch_statuses(0)[0]["epoch"], 1);
+    // The status is null after a timeout. Only the first one counts, because the handover must precede the end of the scrub.
+    let mut status = json!(null);
+    wait_until("member 0 reports its status", || {
+        status = cluster.fetch_statuses(0).remove(0);
+        !status.is_null()
+    });
+    assert_eq!(status["epoch"], 1);
 }
