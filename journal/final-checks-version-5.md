@@ -2,11 +2,19 @@
 
 All ran on one shared machine with 32 cores, except the benchmark. They were run and judged by a model.
 
+## Promises
+
+| Check | Code | Result |
+|---|---|---|
+| The record check: 10 histories with faults, full disks, restores and upgrades from version 4 | `7d1b9875`, the last change of the product | No violation. It reports all 142 planted violations |
+| Seeds 9100000..9103000 | The same | 2,999 pass. [One](bugs/seed-9102395-joining-member-rejoins.md) has a needless rejoin |
+| The soak, for 1,500 s | `f14a853f` | No violation |
+
 ## The scripts of earlier bugs
 
 | Scripts | Code | Pass | The others |
 |---|---|---|---|
-| 130 of version 4, and public-8 and -9 | The last fixes | 125 | suspects-3 is no bug, and suspects-7, -15 and -23 are open. releases-4 and suspects-26 need the command `migrate`. The cluster of access-2 did not start while an audit used its ports; on other ports it passed |
+| 129 of version 4 | `7d1b9875` | 124 | suspects-3 is no bug, and suspects-7 and -23 are open. releases-4 and suspects-26 need the command `migrate`. suspects-15 is open too, and passed in this run but not in an earlier one |
 | 163 of earlier versions | `031c2df2` | 144 | 16 [as on version 4](regression-scripts-version-4.md), and backup-4, whose setup no longer occurs. known-27 is open. known-28 did not reach its number of blocks on the loaded host |
 
 ## Planted faults
@@ -26,9 +34,12 @@ Models that did not write the changes have read them.
 |---|---|
 | The simulator's check of block time; its share of failed trials; `periodic_timer_continues_after_other_timers_have_filled_the_disks` | As strict or stricter |
 | `a_shrunk_cluster_grows_rebalances_and_is_restored`; `responses_that_wait_for_a_report_keep_their_leases` | Each had an easier input, which is restored |
-| The migration tests | Slightly looser: they repeat one refusal of the released command once |
-| `random_items_are_reencoded_with_all_omitted_values` | Weaker: one map has another type, because [the check now refuses it](bugs/quill-2-error-text-hides-default.md) |
-| `query_for_a_head_waits_for_its_turn_only_until_the_timeout` | Slightly weaker: it would also pass if the query never reached the queue |
+| The migration tests | Weaker for the released command: only the two of `rolling.rs` run it, and repeat one refusal once. The others use that of version 5, without a repetition. One fixes the thread count ([why](bugs/busy-status-command-finds-no-replica.md)) |
+| The expected failure of fuel-refusals | Its replacements allow repetitions, and use only a mock group |
+| The transcripts of docs/erasure.md and docs/events.md | Slightly weaker: they accept further lines |
+| `replayed_copy_does_not_end_a_relayed_read_whose_first_member_finishes_a_slow_block_later` | It repeats a delayed round. The fault that its reader expected it to miss fails it in 10 of 10 runs |
+| Four more of the tests that [raced with delayed threads](bugs/ci-50-tests-race-with-delayed-threads.md), or were replaced | Judged weaker, and then tightened as their reader proposed. Nobody has read those last changes |
+| About 27 others | As strict or stricter |
 
 One line of docs/promises.md promises less than in version 4: after an undo, some timers and own calls run on the undone module. A6 now names the forward steps that docs/time.md already had.
 

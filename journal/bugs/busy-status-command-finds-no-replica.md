@@ -12,11 +12,11 @@ was built without optimization. The command waits 2 s for a first status, and 5 
 | Optimized | Default | Up to 140 | 2 of 6, likewise |
 | Unoptimized | `SSC_THREADS=2` | Up to 170 | 0 of 6 |
 
-**Second cause.** The first was taken for the whole explanation, until a lightly loaded test failed with the original message, 1 of about 100 upgrades. Its log showed that the command had reported the handover before version 5
+**Second cause.** The first was taken for the whole explanation, until a lightly loaded test failed with the original message. Its log showed that the command had reported the handover before version 5
 had started. By reading, a replica of version 4 reports the new epoch as serving for one round before it switches. The command then connects again, and finds no replica if all are between their binaries.
 The command of version 5 waits for a certified block of the new epoch instead.
 
-**Fix.** If no replica answers and a request has timed out, a command of version 5 keeps asking for 20 s. Refused connections still fail at once.
+**Fix.** If no replica answers and a request has timed out, a command of version 5 keeps asking for 20 s. Refused connections still fail at once. `--timeout-s` does not shorten that wait.
 A thread for every block would cost two switches each, which is what one thread saves on such hosts. So the silence itself stays open, with the expected failure `long_blocks_stay_off_the_event_loop_of_a_contended_replica`.
 
 **Tests.** `command_waits_for_a_silent_replica_but_not_for_a_stopped_one` fails without the fix.

@@ -1,6 +1,6 @@
 # One block releases all calls that other groups have sent to arriving services
 
-**Found by** a model, by reading after [burin-1](burin-1-released-calls-exceed-memory.md). Reproduced in `ssc-execution`, but not on real processes.
+**Found by** a model, by reading after [burin-1](burin-1-released-calls-exceed-memory.md). Reproduced in `ssc-execution`, and after the fix on real processes.
 
 **Symptom.** The source of a move of slots forwards the fences of the other groups, and fails before that of the destination arrives. Those groups then send to the destination, which holds their calls.
 With the default limits, 12 callees and two sending groups, one block released 473 MiB. The windows allow about 1 GiB, and burin-1 needed 2.4 times the size of its calls in memory.
@@ -21,6 +21,7 @@ The fence is sent again for the other callees. A fence could already be split an
 With a budget of 0, so that each answer releases one callee, 108 tests of moves and windows passed.
 
 On real processes, a script paused the source and the destination of `ssc cluster shrink` in turn. In ten runs it missed the interval between the fences: either the senders held their calls, or nobody did.
+The tester "fathom" reached it with proxies and twice the default `callee_credit_bytes`: for 760 MB of calls, the destination peaked at 535 MiB, against 743 MiB without the fix, in one run each.
 
 **Cost.** Each further part takes one round trip to the previous host, so an outage of that host delays the remainder again. Below 128 MiB of held calls, nothing changes.
 
